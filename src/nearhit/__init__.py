@@ -1,0 +1,21 @@
+"""A distributed approximate-memoization cache, and a laminography reconstruction built on it."""
+
+from importlib import import_module
+from typing import Any
+
+from nearhit.errors import NearhitError
+
+# Loaded on first use, so that agents and cache processes never import the solver.
+_HOMES = {
+    "connect": "nearhit.cache.client",
+    "reconstruct": "nearhit.recon.api",
+}
+
+__all__ = ["NearhitError"]
+__all__.extend(_HOMES)
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _HOMES:
+        raise AttributeError(f"module 'nearhit' has no attribute {name!r}")
+    return getattr(import_module(_HOMES[name]), name)

@@ -1,0 +1,1 @@
+"""The approximate-memoization cache. It knows no laminography."""

@@ -1,0 +1,1 @@
+"""Agents, the registry, membership and launching."""

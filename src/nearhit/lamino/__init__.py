@@ -1,0 +1,1 @@
+"""Laminography mathematics: arrays in, arrays out."""

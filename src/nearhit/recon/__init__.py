@@ -1,0 +1,1 @@
+"""The distributed job: partition, exchange, iterate, recover."""

@@ -1,0 +1,1 @@
+"""Reading scans, preparing projections and writing volumes."""

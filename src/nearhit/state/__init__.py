@@ -1,0 +1,1 @@
+"""Tiles, offloading, replication and commit. It knows no laminography."""

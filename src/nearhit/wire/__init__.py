@@ -1,0 +1,1 @@
+"""Frames, authentication and connections."""

@@ -1,0 +1,17 @@
+import os
+from pathlib import Path
+
+import pytest
+from hypothesis import settings
+
+settings.register_profile("seeded", derandomize=True, deadline=None, max_examples=50)
+settings.load_profile("seeded")
+
+
+@pytest.fixture(scope="session")
+def outside_data():
+    """The folder of public test files that the project does not ship."""
+    folder = os.environ.get("NEARHIT_TEST_DATA")
+    if not folder:
+        pytest.skip("NEARHIT_TEST_DATA does not name the folder of outside test data")
+    return Path(folder)
