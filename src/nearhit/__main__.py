@@ -1,0 +1,3 @@
+from nearhit.cli.main import main
+
+main()

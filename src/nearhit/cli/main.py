@@ -1,0 +1,22 @@
+"""The `nearhit` command."""
+
+import sys
+
+import typer
+
+from nearhit.errors import NearhitError
+
+app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+
+
+@app.callback()
+def _root() -> None:
+    """Laminography reconstruction that reuses transform results across iterations."""
+
+
+def main() -> None:
+    try:
+        app()
+    except NearhitError as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(1)
