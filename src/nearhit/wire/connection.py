@@ -1,0 +1,185 @@
+"""A blocking, authenticated connection that carries frames without copying payloads."""
+
+import os
+import socket
+import struct
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import IO, Any, Self
+
+from nearhit.wire import frames
+from nearhit.wire.frames import Address, Buffer, WireError, WireTimeout
+from nearhit.wire.handshake import Handshake
+
+_MAX_VECTORS = 1024  # IOV_MAX
+_MAX_SENDFILE = 1 << 30
+
+
+class Connection:
+    """Any threads may send; one thread at a time receives.
+
+    The timeout bounds a wait without progress, not a whole transfer. It is kept by the kernel, so
+    the socket stays blocking and a whole buffer moves in one call without the GIL. A `WireError`
+    closes the connection, since its place in the stream is no longer known.
+    """
+
+    def __init__(self, sock: socket.socket, peer: Address) -> None:
+        sock.setblocking(True)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.socket = sock
+        self.peer = peer
+        self._timeout: float | None = None
+        self._unread = 0
+        self._sending = threading.RLock()
+        self._receiving = threading.RLock()
+
+    @classmethod
+    def open(cls, address: Address, secret: bytes, timeout: float = 5.0) -> Self:
+        """Connect and authenticate. `timeout` stays in force until `settimeout`."""
+        host, port = address
+        try:
+            connection = cls(socket.create_connection((host, port), timeout), (host, port))
+        except OSError as error:
+            kind = WireTimeout if isinstance(error, TimeoutError) else WireError
+            raise kind(f"cannot connect to {host}:{port}: {error}") from None
+        connection.authenticate(Handshake(secret, client=True), timeout)
+        connection.settimeout(timeout)
+        return connection
+
+    def authenticate(self, handshake: Handshake, timeout: float) -> None:
+        """Run a handshake within `timeout` in all, however slowly the peer's bytes arrive."""
+        deadline = time.monotonic() + timeout
+
+        def receive_some(views: list[memoryview]) -> int:
+            if (left := deadline - time.monotonic()) <= 0:
+                raise BlockingIOError
+            self.settimeout(left)
+            return self.socket.recv_into(views[0])
+
+        self._send_views(frames.byte_views([handshake.opening]))
+        while handshake.wanted:
+            message = bytearray(handshake.wanted)
+            self._move([memoryview(message)], receive_some, self._receiving, "authenticating with")
+            try:
+                answer = handshake.feed(bytes(message))
+            except WireError as error:
+                raise self._failure(error, "authenticating with") from None
+            self._send_views(frames.byte_views([answer]))
+        self.settimeout(None)
+
+    def settimeout(self, seconds: float | None) -> None:
+        self._timeout = seconds
+        microseconds = 0 if seconds is None else max(1, round(seconds * 1e6))
+        timeval = struct.pack("ll", *divmod(microseconds, 1_000_000))
+        with suppress(OSError):  # if it is closed, the next transfer says so
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeval)
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, timeval)
+
+    def send(self, header: Any, *buffers: Buffer) -> None:
+        """Send one frame whose payload is the C-contiguous buffers, one after another."""
+        views = frames.byte_views(buffers)
+        self._send_views([memoryview(frames.encode_head(header, sum(map(len, views)))), *views])
+
+    def send_file(self, header: Any, file: IO[bytes], size: int, offset: int | None = None) -> None:
+        """Send `size` bytes from `offset`, by default the file's position, which is not moved."""
+        position = file.tell() if offset is None else offset
+        end = position + size
+        with self._sending:
+            self._send_views([memoryview(frames.encode_head(header, size))])
+            try:
+                while position < end:
+                    count = min(end - position, _MAX_SENDFILE)
+                    if not (sent := os.sendfile(self.fileno(), file.fileno(), position, count)):
+                        raise WireError(f"the file ends {end - position} bytes early")
+                    position += sent
+                return
+            except OSError as error:
+                cause = error
+        raise self._failure(cause, "sending a file to")
+
+    def receive(self, kind: Any) -> tuple[Any, int]:
+        """The next header and its payload's size. Read all of the payload before the next one."""
+        if self._unread:
+            raise self._failure(WireError("the last payload was not read"), "receiving from")
+        prefix = self._receive_exactly(frames.PREFIX.size)
+        header_size, payload_size = self._checked(frames.decode_prefix, prefix)
+        header = self._checked(frames.decode_header, self._receive_exactly(header_size), kind)
+        self._unread = payload_size
+        return header, payload_size
+
+    def receive_into(self, *buffers: Buffer) -> None:
+        """Fill the buffers with the next bytes of the current payload."""
+        views = frames.byte_views(buffers)
+        if (size := sum(map(len, views))) > self._unread:
+            problem = WireError(f"expected {size} bytes, but the payload has {self._unread} left")
+            raise self._failure(problem, "receiving from")
+        self._move(views, self._receive_some, self._receiving, "receiving from")
+        self._unread -= size
+
+    def receive_bytes(self, limit: int = 1 << 30) -> bytearray:
+        """The rest of the current payload in a new buffer, unless it is over `limit`."""
+        if self._unread > limit:
+            problem = WireError(f"a payload of {self._unread} bytes is over the limit of {limit}")
+            raise self._failure(problem, "receiving from")
+        payload = bytearray(self._unread)
+        self.receive_into(payload)
+        return payload
+
+    def fileno(self) -> int:
+        return self.socket.fileno()
+
+    def close(self) -> None:
+        """Safe from any thread: blocked transfers wake with a `WireError`."""
+        with suppress(OSError):
+            self.socket.shutdown(socket.SHUT_RDWR)
+        with self._sending, self._receiving:  # the descriptor must not be reused under a transfer
+            self.socket.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _receive_exactly(self, size: int) -> bytearray:
+        data = bytearray(size)
+        self._move([memoryview(data)], self._receive_some, self._receiving, "receiving from")
+        return data
+
+    def _receive_some(self, views: list[memoryview]) -> int:
+        return self.socket.recvmsg_into(views, 0, socket.MSG_WAITALL)[0]
+
+    def _send_views(self, views: list[memoryview]) -> None:
+        self._move(views, self.socket.sendmsg, self._sending, "sending to")
+
+    def _move(
+        self, views: list[memoryview], step: Callable[[Any], int], lock: Any, action: str
+    ) -> None:
+        first = 0
+        try:
+            with lock:
+                while first < len(views):
+                    if not (count := step(views[first : first + _MAX_VECTORS])):
+                        raise WireError("the connection was closed")
+                    while first < len(views) and count >= len(views[first]):
+                        count -= len(views[first])
+                        first += 1
+                    if count:
+                        views[first] = views[first][count:]
+        except OSError as error:
+            raise self._failure(error, action) from None
+
+    def _checked(self, decode: Callable[..., Any], *arguments: Any) -> Any:
+        try:
+            return decode(*arguments)
+        except WireError as error:
+            raise self._failure(error, "receiving from") from None
+
+    def _failure(self, cause: OSError, action: str) -> WireError:
+        self.close()
+        where = f"{action} {self.peer[0]}:{self.peer[1]}"
+        if isinstance(cause, BlockingIOError):
+            return WireTimeout(f"{where}: nothing moved for {self._timeout or 0:.3g} s")
+        return (type(cause) if isinstance(cause, WireError) else WireError)(f"{where}: {cause}")

@@ -1,0 +1,115 @@
+"""The same handshake and frames as `Connection`, for an asyncio or uvloop event loop."""
+
+import asyncio
+from typing import Any, cast
+
+from nearhit.wire import frames, handshake
+from nearhit.wire.frames import Buffer, WireError, WireTimeout
+
+
+class FrameProtocol(asyncio.Protocol):
+    """Subclass it and define `frame_received`; `authenticated` and `closed` are optional.
+
+    Headers are decoded as `kind`. A payload is buffered whole, so one over `max_payload` ends the
+    connection. While the peer does not read its answers, no more of its requests are handled.
+    """
+
+    transport: asyncio.Transport
+
+    def __init__(
+        self, secret: bytes, kind: Any, *, client: bool = False, max_payload: int = 64 << 20
+    ) -> None:
+        self._handshake = handshake.Handshake(secret, client=client)
+        self._kind = kind
+        self._client = client
+        self._max_payload = max_payload
+        self._pending = bytearray()
+        self._needed = 0  # bytes that `_pending` must reach before it is worth parsing
+        self._stalled = False
+        self._error: WireError | None = None
+
+    def authenticated(self) -> None:
+        """The peer has proved itself; frames may be sent from now on."""
+
+    def frame_received(self, header: Any, payload: memoryview) -> None:
+        """Handle one frame. The payload is read-only and may be kept. `WireError` hangs up."""
+        raise NotImplementedError
+
+    def closed(self, error: Exception | None) -> None:
+        """The connection has ended; `error` is a `WireError` if the peer was refused."""
+
+    def send(self, header: Any, *buffers: Buffer) -> None:
+        """Queue one frame. The loop may hold on to the buffers until they have been sent."""
+        if not self.transport.is_closing():
+            views = frames.byte_views(buffers)
+            self.transport.writelines([frames.encode_head(header, sum(map(len, views))), *views])
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self._timer = asyncio.get_running_loop().call_later(
+            handshake.TIMEOUT, self._refuse, WireTimeout("the peer did not authenticate in time")
+        )
+        if self._handshake.opening:
+            self.transport.write(self._handshake.opening)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._timer.cancel()
+        self._pending = bytearray()
+        self.closed(self._error or exc)
+
+    def pause_writing(self) -> None:
+        if not self._client:  # if both ends stopped reading, neither would ever start again
+            self._stalled = True
+            self.transport.pause_reading()
+
+    def resume_writing(self) -> None:
+        if self._stalled and not self.transport.is_closing():
+            self._stalled = False
+            self.transport.resume_reading()
+            asyncio.get_running_loop().call_soon(self.data_received, b"")
+
+    def data_received(self, data: bytes) -> None:
+        if self._pending:
+            self._pending += data
+            if len(self._pending) < self._needed:
+                return
+            view = memoryview(self._pending).toreadonly()
+        else:
+            view = memoryview(data)
+        try:
+            while not self._stalled and not self.transport.is_closing():
+                self._needed = 0
+                if not (used := self._consume(view)):
+                    break
+                view = view[used:]
+        except WireError as error:
+            self._refuse(error)
+        else:
+            self._pending = bytearray(view)
+
+    def _consume(self, view: memoryview) -> int:
+        """Handle the first message in `view` and return its size, or 0 if it is incomplete."""
+        if wanted := self._handshake.wanted:
+            if len(view) < wanted:
+                return 0
+            if answer := self._handshake.feed(bytes(view[:wanted])):
+                self.transport.write(answer)
+            if not self._handshake.wanted:
+                self._timer.cancel()
+                self.authenticated()
+            return wanted
+        if len(view) < frames.PREFIX.size:
+            return 0
+        header_size, payload_size = frames.decode_prefix(view, self._max_payload)
+        middle = frames.PREFIX.size + header_size
+        end = middle + payload_size
+        if len(view) < end:
+            self._needed = end
+            return 0
+        header = frames.decode_header(view[frames.PREFIX.size : middle], self._kind)
+        self.frame_received(header, view[middle:end])
+        return end
+
+    def _refuse(self, error: WireError) -> None:
+        self._error = error
+        self.transport.abort()
