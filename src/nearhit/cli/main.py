@@ -4,6 +4,7 @@ import sys
 
 import typer
 
+from nearhit.cli.simulate import simulate
 from nearhit.errors import NearhitError
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
@@ -12,6 +13,9 @@ app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_
 @app.callback()
 def _root() -> None:
     """Laminography reconstruction that reuses transform results across iterations."""
+
+
+app.command()(simulate)
 
 
 def main() -> None:
