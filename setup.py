@@ -11,7 +11,13 @@ setup(
             [str(source)],
             depends=[str(header) for header in source.parent.glob("*.h")],
             define_macros=[("Py_LIMITED_API", "0x030B0000")],
-            extra_compile_args=["-O3", "-g0", "-fno-math-errno", "-fno-trapping-math"],
+            extra_compile_args=[
+                "-O3",
+                "-g0",
+                "-fno-math-errno",
+                "-fno-trapping-math",
+                "-fopenmp-simd",
+            ],
             py_limited_api=True,
         )
         for source in sorted(Path("src").rglob("_*.c"))

@@ -1,0 +1,129 @@
+"""The scan's geometry, and the grid and padded detector on which it is solved.
+
+With tilt `a`, rotation angle `t` and rotation axis `c`, voxel `(iz, iy, ix)` lands on
+
+    X = ix - n//2        Y = (n - 1 - iy) - n//2        Z = iz - nz//2
+    col = c    + X cos t + Y sin t
+    row = H//2 + (Y cos t - X sin t) sin a + Z cos a
+
+The solver sees a periodic *padded detector*, centred on the volume and just large enough for its
+shadow. It may be smaller than the real one: pixels that the volume cannot reach are left out.
+"""
+
+import math
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike
+
+from nearhit.errors import NearhitError
+
+
+class Geometry(msgspec.Struct, frozen=True):
+    """Everything that defines the operator. Build one with `make_geometry`."""
+
+    angles: tuple[float, ...]
+    """Rotation angles in radians, in any order."""
+    tilt: float
+    """Radians away from plain tomography."""
+    height: int
+    width: int
+    axis: float
+    """The detector column of the rotation axis."""
+    n: int
+    """The solved grid's size in y and in x; even."""
+    nz: int
+    padded_height: int
+    padded_width: int
+    weighting: float = 0.0
+    """The misfit is weighted by the ramp filter to this power; 0 is plain least squares."""
+    wide: bool = False
+    """Whether the sample reaches past the detector, so that the margin must be filled."""
+
+    @property
+    def planes(self) -> int:
+        """How many detector-row frequencies a real volume needs."""
+        return self.padded_height // 2 + 1
+
+    @property
+    def crop(self) -> slice:
+        """The range of y, and of x, that is output."""
+        size = min(self.n, self.width - self.width % 2)
+        return slice((self.n - size) // 2, (self.n + size) // 2)
+
+    @property
+    def row_offset(self) -> int:
+        """The padded detector's row on which the real row 0 lies; negative if it is left out."""
+        return self.padded_height // 2 - self.height // 2
+
+    @property
+    def column_offset(self) -> int:
+        """The padded detector's column on which the real column 0 lies; may be negative."""
+        return self.padded_width // 2 - round(self.axis)
+
+
+def make_geometry(
+    angles: ArrayLike,
+    tilt_degrees: float,
+    height: int,
+    width: int,
+    axis: float | None = None,
+    slices: int | None = None,
+    weighting: float = 0.0,
+    grid: int | None = None,
+) -> Geometry:
+    """Choose the grid and the padded detector for a scan whose `angles` are in radians.
+
+    `grid` is the size in y and x to solve on when the sample reaches past the detector. Without it
+    the sample is taken to lie in the cylinder that the detector's width sweeps.
+    """
+    angles = np.asarray(angles, np.float64)
+    axis = width / 2 if axis is None else float(axis)
+    if angles.ndim != 1 or not angles.size or not np.isfinite(angles).all():
+        raise NearhitError("The rotation angles must be a list of one or more finite numbers.")
+    if not abs(tilt_degrees) < 90:
+        raise NearhitError(
+            f"The lamino angle must lie between -90 and 90 degrees, not {tilt_degrees:g}. "
+            "It is measured from plain tomography, which is 0."
+        )
+    if height < 1 or width < 2:
+        raise NearhitError(f"A detector of {height} rows by {width} columns is too small.")
+    if not 0 <= axis <= width:
+        raise NearhitError(f"The rotation axis, {axis:g}, is outside the {width} detector columns.")
+    if slices is not None and slices < 1:
+        raise NearhitError(f"The volume needs at least one slice, not {slices}.")
+    if not 0 <= weighting <= 1:
+        raise NearhitError(f"The weighting must lie between 0 and 1, not {weighting:g}.")
+
+    tilt = math.radians(tilt_degrees)
+    nz = 2 * math.ceil(height / math.cos(tilt) / 2) if slices is None else slices
+    n = width - width % 2
+    if grid is not None:
+        n = max(n, grid + grid % 2)
+    diameter = n if grid is None else n * math.sqrt(2)
+    shadow = diameter * abs(math.sin(tilt)) + nz * math.cos(tilt)
+    return Geometry(
+        angles=tuple(angles.tolist()),
+        tilt=tilt,
+        height=int(height),
+        width=int(width),
+        axis=axis,
+        n=int(n),
+        nz=int(nz),
+        # An odd height has no Nyquist row, whose phase real data cannot give. Untilted, every
+        # slice is exactly one row and there is no such phase.
+        padded_height=fast_length(math.ceil(shadow), (3, 5, 7, 11, 13, 17, 19))
+        if tilt
+        else int(nz),
+        padded_width=fast_length(math.ceil(diameter) + 1, (2, 3, 5, 7, 11)),
+        weighting=float(weighting),
+        wide=grid is not None,
+    )
+
+
+def fast_length(least: int, primes: tuple[int, ...] = (2, 3, 5)) -> int:
+    """The smallest product of `primes` that is at least `least`."""
+    length = max(least, 1)
+    while pow(math.prod(primes), length.bit_length(), length):
+        length += 1
+    return length

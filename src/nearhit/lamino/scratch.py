@@ -1,0 +1,21 @@
+"""Working memory that each thread keeps, since first touching a page costs more than using it."""
+
+import math
+import threading
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+_ALIGNMENT = 64
+_held = threading.local()
+
+
+def scratch(name: str, shape: tuple[int, ...], dtype: DTypeLike = np.float32) -> np.ndarray:
+    """An aligned, uninitialised array, valid until this thread asks for the same `name` again."""
+    size = math.prod(shape) * np.dtype(dtype).itemsize
+    memory = getattr(_held, name, None)
+    if memory is None or len(memory) < size:
+        memory = np.empty(size + _ALIGNMENT, np.uint8)
+        memory = memory[-memory.ctypes.data % _ALIGNMENT :]
+        setattr(_held, name, memory)
+    return memory[:size].view(dtype).reshape(shape)

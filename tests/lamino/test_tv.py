@@ -1,0 +1,76 @@
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from nearhit.lamino import tv
+
+
+def gradient(u):
+    return np.stack([np.diff(u, axis=a, append=u.take([-1], a)) for a in range(3)])
+
+
+def divergence(p):
+    return sum(np.diff(p[a], axis=a, prepend=0) for a in range(3))
+
+
+def plain_prox(v, p, weight, floor):
+    for _ in range(2):
+        p = p + gradient(np.maximum(v + weight * divergence(p), floor)) / (12 * weight)
+        p /= np.maximum(1, np.sqrt((p**2).sum(0)))
+    return np.maximum(v + weight * divergence(p), floor), p
+
+
+def new_state(shape, seed=0):
+    v, x = np.random.default_rng(seed).normal(0.5, 1, (2, *shape)).astype(np.float32)
+    return v, x, np.zeros(tv.dual_shape(*shape), tv.DUAL_DTYPE)
+
+
+@pytest.mark.parametrize("shape", [(9, 7, 34), (1, 1, 2), (5, 1, 16), (2, 70, 5), (40, 37, 1)])
+@pytest.mark.parametrize("nonnegative", [True, False])
+def test_matches_the_formulas(shape, nonnegative):
+    v, x, dual = new_state(shape)
+    p = np.zeros((3, *shape))
+    for _ in range(3):
+        x_old = x.copy()
+        expected, p = plain_prox(v.astype(float), p, 0.2, 0 if nonnegative else -np.inf)
+        sums = tv.prox_step(v, x, dual, None, None, 0.2, 0.7, nonnegative)
+        np.testing.assert_allclose(x, expected, atol=5e-5)
+        np.testing.assert_allclose(v, x + 0.7 * (x - x_old), atol=1e-5)
+        np.testing.assert_allclose(sums, [((x - x_old) ** 2).sum(), (x**2).sum()], rtol=1e-4)
+
+
+@pytest.mark.parametrize("cuts", [(0, 70), (0, 35, 70), (0, 1, 2, 4, 4, 7, 40, 68, 69, 70)])
+@pytest.mark.parametrize("threads", [1, 3, 16])
+def test_result_does_not_depend_on_blocks_or_threads(cuts, threads):
+    whole, split = new_state((70, 67, 22)), new_state((70, 67, 22))
+    with ThreadPoolExecutor(threads) as pool:
+        for _ in range(3):
+            tv.prox_step(*whole, None, None, 0.2, 0.7, True)
+            v, dual = split[0].copy(), split[2].copy()
+            for y0, y1 in pairwise(cuts):
+                above, below = slice(max(0, y0 - tv.HALO), y0), slice(y1, y1 + tv.HALO)
+                halos = (v[above], dual[above]), (v[below], dual[below])
+                tv.prox_step(*(part[y0:y1] for part in split), *halos, 0.2, 0.7, True, pool)
+    for expected, found in zip(whole, split, strict=True):
+        np.testing.assert_array_equal(found, expected)
+
+
+def test_zero_weight_only_clips():
+    v, x, dual = new_state((4, 5, 6))
+    expected = np.maximum(v, 0)
+    tv.prox_step(v, x, dual, None, None, 0.0, 0.0, True)
+    np.testing.assert_array_equal(x, expected)
+
+
+def test_a_nan_shows_in_the_sums():
+    v, x, dual = new_state((4, 5, 6))
+    v[2, 2, 2] = np.nan
+    assert np.isnan(tv.prox_step(v, x, dual, None, None, 0.1, 0.5, True)).all()
+
+
+def test_mismatched_arrays_are_refused():
+    v, x, dual = new_state((4, 5, 6))
+    with pytest.raises(ValueError, match="dual"):
+        tv.prox_step(v, x, dual[:3], None, None, 0.1, 0.5, True)
