@@ -1,0 +1,36 @@
+"""What an agent hands its cache process, and the private line between the two."""
+
+import socket
+import struct
+from collections.abc import Callable
+from dataclasses import dataclass
+
+PING = b"p"
+METRICS = b"m"
+ANSWER_SIZE = struct.Struct("<I")
+
+
+@dataclass(frozen=True)
+class CacheSetup:
+    name: str
+    cluster: str
+    secret: bytes
+    memory: int
+    data_dir: str
+    listener: socket.socket  # the agent keeps it open, so the port survives a restart
+    agent: socket.socket
+
+    def answer_agent(self, metrics: Callable[[], bytes]) -> None:
+        """Answer health checks and scrapes from the running loop, so that a stuck loop shows."""
+        import asyncio
+
+        loop = asyncio.get_running_loop()
+
+        def answer() -> None:
+            if not (request := self.agent.recv(1)):
+                loop.remove_reader(self.agent.fileno())
+                return
+            text = metrics() if request == METRICS else b""
+            self.agent.sendall(ANSWER_SIZE.pack(len(text)) + text)
+
+        loop.add_reader(self.agent.fileno(), answer)

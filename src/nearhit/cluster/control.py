@@ -1,0 +1,83 @@
+"""The messages of an agent's control port, and the calls that send them."""
+
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import TypeVar
+
+import msgspec
+
+from nearhit.cluster.member import Member, Pids
+from nearhit.wire import Address, WireError
+from nearhit.wire.connection import Connection
+
+_FAN_OUT = 64
+T = TypeVar("T")
+
+
+class Ping(msgspec.Struct, tag=True):
+    """From a node that watches this one. Answered with the agent's pid."""
+
+
+class Wake(msgspec.Struct, tag=True):
+    """Read the roster now. Answered with True."""
+
+
+class Check(msgspec.Struct, tag=True):
+    """Can you reach this control port? Answered with a bool."""
+
+    address: Address
+
+
+class Probe(msgspec.Struct, tag=True):
+    """Answered with `Health`."""
+
+
+Request = Ping | Wake | Check | Probe
+
+
+class WorkerHealth(msgspec.Struct, frozen=True):
+    pid: int | None  # None between a death and the restart
+    crashes: int  # in a row, each soon after its start
+    last_exit: int | None  # negative for a signal
+    log: str  # a path on the node's machine
+
+
+class Health(msgspec.Struct, frozen=True):
+    name: str
+    pids: Pids
+    workers: dict[str, WorkerHealth]  # by job
+    counters: dict[str, int]
+
+
+def ask(address: Address, secret: bytes, request: Request, answer: type[T], timeout: float) -> T:
+    with Connection.open(address, secret, timeout) as connection:
+        connection.send(request)
+        reply: T = connection.receive(answer)[0]
+        return reply
+
+
+def probe(member: Member, secret: bytes, timeout: float = 2.0) -> Health | None:
+    """What the node's agent says right now, or None if it does not answer."""
+    with suppress(WireError):
+        health = ask(member.control, secret, Probe(), Health, timeout)
+        if health.name == member.name:  # another node may have taken a dead one's port
+            return health
+    return None
+
+
+def wake(members: Sequence[Member], secret: bytes, timeout: float = 0.5) -> None:
+    """Spare these nodes the wait for their next look at the roster. Failures are harmless."""
+
+    def wake_one(member: Member) -> None:
+        with suppress(WireError):
+            ask(member.control, secret, Wake(), bool, timeout)
+
+    for_each(members, wake_one)
+
+
+def for_each(members: Sequence[Member], call: Callable[[Member], T]) -> list[T]:
+    """Call for many nodes at once, so that silent ones do not add up their timeouts."""
+    from concurrent.futures import ThreadPoolExecutor
+
+    with ThreadPoolExecutor(_FAN_OUT) as pool:
+        return list(pool.map(call, members))

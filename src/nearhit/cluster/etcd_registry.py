@@ -1,0 +1,191 @@
+"""The registry in etcd, through its JSON gateway, for machines that share no file system."""
+
+import http.client
+import random
+import time
+from base64 import b64decode, b64encode
+from collections.abc import Mapping
+from typing import Any
+from urllib.parse import urlsplit
+
+import msgspec
+
+from nearhit.cluster.registry import Record, RegistryUnavailable, seal, unseal
+from nearhit.errors import NearhitError
+from nearhit.wire import Address
+
+_ATTEMPT_TIMEOUT = 2.0  # seconds for one member to answer before the next is asked
+_MAX_OPERATIONS = 100  # etcd allows 128 in a transaction
+_REFUSED = 400  # the request itself is wrong, so no other member would take it
+
+Json = dict[str, Any]
+
+
+class EtcdRegistry:
+    """Implements `Registry` at `etcd://HOST:PORT,HOST:PORT[/NAME]`.
+
+    Every request is one transaction. It goes to one member after another until `timeout`.
+    """
+
+    def __init__(self, url: str, secret: bytes, timeout: float = 10.0) -> None:
+        self.operations = 0
+        self._url = url
+        self._members, name = _parse(url)
+        random.shuffle(self._members)  # spreads the nodes over the members
+        self._current = 0
+        self._secret = secret
+        self._timeout = timeout
+        self._idle: list[tuple[int, http.client.HTTPConnection]] = []
+        self._records, self._posts, self._roster, self._head = (
+            f"/nearhit/{name}/{part}" for part in ("records/", "posts/", "roster/", "head")
+        )
+
+    def get(self, key: str) -> Record | None:
+        return self._read(self._records, key)
+
+    def swap(self, key: str, version: int, value: bytes) -> bool:
+        path = self._records + key
+        write = _put(path, seal(self._secret, key, value))
+        answer, in_doubt = self._transact(
+            compare=[{"key": _text(path), "target": "VERSION", "version": version}],
+            success=[write],
+            failure=[{"request_range": {"key": _text(path)}}],
+        )
+        if answer.get("succeeded") or not in_doubt:
+            return bool(answer.get("succeeded"))
+        # An attempt that got no answer may be the very write that this one lost to.
+        for found in _found(answer):
+            if int(found["version"]) == version + 1:
+                return bool(found["value"] == write["request_put"]["value"])
+        raise RegistryUnavailable(f"etcd at {self._url} did not say whether {key!r} was written")
+
+    def post(self, key: str, value: bytes) -> None:
+        self._transact(success=[_put(self._posts + key, seal(self._secret, key, value))])
+
+    def peek(self, key: str) -> bytes | None:
+        record = self._read(self._posts, key)
+        return None if record is None else record.value
+
+    def keys(self, prefix: str) -> list[str]:
+        answer, _ = self._transact(
+            success=[
+                {"request_range": _span(part + prefix) | {"keys_only": True}}
+                for part in (self._records, self._posts)
+            ]
+        )
+        swapped = {_name(found, self._records) for found in _found(answer, 0)}
+        return sorted(swapped | {_name(found, self._posts) for found in _found(answer, 1)})
+
+    def delete(self, prefix: str) -> None:
+        spans = (_span(part + prefix) for part in (self._records, self._posts))
+        self._transact(success=[{"request_delete_range": span} for span in spans])
+
+    def publish(self, rows: Mapping[str, bytes]) -> None:
+        puts = [_put(self._roster + row, seal(self._secret, row, rows[row])) for row in rows]
+        for start in range(0, len(puts), _MAX_OPERATIONS):
+            self._transact(success=[*puts[start : start + _MAX_OPERATIONS], _put(self._head, b"")])
+
+    def changes(self, cursor: int) -> tuple[int, dict[str, bytes]]:
+        # The head key spares etcd a scan of the roster when nothing has changed.
+        moved = {"target": "MOD", "result": "GREATER", "mod_revision": cursor}
+        answer, _ = self._transact(
+            compare=[{"key": _text(self._head)} | moved],
+            success=[{"request_range": _span(self._roster) | {"min_mod_revision": cursor + 1}}],
+        )
+        if not answer.get("succeeded"):
+            return cursor, {}
+        sealed = {_name(found, self._roster): found for found in _found(answer)}
+        cursor = max((int(found["mod_revision"]) for found in sealed.values()), default=cursor)
+        return cursor, {row: self._value(row, found) for row, found in sealed.items()}
+
+    def _read(self, part: str, key: str) -> Record | None:
+        answer, _ = self._transact(success=[{"request_range": {"key": _text(part + key)}}])
+        for found in _found(answer):
+            return Record(int(found["version"]), self._value(key, found))
+        return None
+
+    def _value(self, key: str, found: Json) -> bytes:
+        return unseal(self._secret, key, b64decode(found.get("value", "")))
+
+    def _transact(self, **transaction: list[Json]) -> tuple[Json, bool]:
+        """The answer, and whether an earlier attempt went unanswered and may have taken effect."""
+        self.operations += 1
+        body = msgspec.json.encode(transaction)
+        deadline = time.monotonic() + self._timeout
+        in_doubt = False
+        while True:
+            member, connection = self._connection()
+            try:
+                if connection.sock is None:
+                    connection.connect()
+                was_in_doubt, in_doubt = in_doubt, True
+                answer = self._request(connection, body)
+                self._idle.append((member, connection))
+                return answer, was_in_doubt
+            except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
+                connection.close()
+                self._current = (member + 1) % len(self._members)
+                if time.monotonic() > deadline:
+                    raise RegistryUnavailable(
+                        f"etcd at {self._url} gave no answer in {self._timeout:g} s: {error}"
+                    ) from None
+                time.sleep(random.uniform(0.02, 0.1))
+
+    def _request(self, connection: http.client.HTTPConnection, body: bytes) -> Json:
+        connection.request("POST", "/v3/kv/txn", body, {"Content-Type": "application/json"})
+        response = connection.getresponse()
+        content = response.read()
+        if response.status == http.HTTPStatus.OK:
+            return msgspec.json.decode(content, type=Json)
+        reason = content[:200].decode(errors="replace").strip()
+        if response.status == _REFUSED:
+            connection.close()
+            raise NearhitError(f"etcd at {self._url} refused a request: {reason}")
+        raise http.client.HTTPException(f"status {response.status}: {reason}")
+
+    def _connection(self) -> tuple[int, http.client.HTTPConnection]:
+        while True:
+            current = self._current
+            try:
+                member, connection = self._idle.pop()
+            except IndexError:
+                host, port = self._members[current]
+                return current, http.client.HTTPConnection(host, port, timeout=_ATTEMPT_TIMEOUT)
+            if member == current:
+                return member, connection
+            connection.close()
+
+
+def _parse(url: str) -> tuple[list[Address], str]:
+    places, _, name = url.removeprefix("etcd://").partition("/")
+    members = []
+    for place in places.split(","):
+        try:
+            parts = urlsplit(f"//{place}")
+            host, port = parts.hostname, parts.port
+        except ValueError:
+            host = port = None
+        if not host or not port or "/" in name.strip("/"):
+            raise NearhitError(f"{url!r} is not of the form etcd://HOST:PORT,HOST:PORT[/NAME]")
+        members.append((host, port))
+    return members, name.strip("/") or "default"
+
+
+def _text(data: str | bytes) -> str:
+    return b64encode(data.encode() if isinstance(data, str) else data).decode()
+
+
+def _put(key: str, value: bytes) -> Json:
+    return {"request_put": {"key": _text(key), "value": _text(value)}}
+
+
+def _span(prefix: str) -> Json:
+    return {"key": _text(prefix), "range_end": _text(prefix.encode() + b"\xff")}  # never in UTF-8
+
+
+def _found(answer: Json, index: int = 0) -> list[Json]:
+    return list(answer["responses"][index]["response_range"].get("kvs", ()))
+
+
+def _name(found: Json, part: str) -> str:
+    return b64decode(found["key"]).decode().removeprefix(part)

@@ -1,0 +1,100 @@
+"""A process's way into a cluster: its registry, its secret and its members."""
+
+import os
+from pathlib import Path
+from typing import Self
+
+from nearhit.cluster.files import create_once, make_folder
+from nearhit.cluster.folder_registry import FolderRegistry
+from nearhit.cluster.member import Member
+from nearhit.cluster.registry import Registry
+from nearhit.cluster.resources import machine_identity
+from nearhit.cluster.roster import Roster
+from nearhit.errors import NearhitError
+
+__all__ = ["Cluster", "Member"]
+
+SECRET_VARIABLE = "NEARHIT_SECRET"
+SECRET_FILE_VARIABLE = "NEARHIT_SECRET_FILE"
+NODE_VARIABLE = "NEARHIT_NODE"
+_SHORTEST_SECRET = 16
+_LONGEST_SECRET = 4096
+
+
+class Cluster:
+    """Thread-safe, and holds nothing that needs closing."""
+
+    def __init__(self, spec: str, registry: Registry, secret: bytes, folder: Path | None) -> None:
+        self.spec = spec
+        self.registry = registry
+        self.secret = secret
+        self.folder = folder
+        self.roster = Roster(registry)
+
+    @classmethod
+    def open(cls, place: str | os.PathLike[str], *, create: bool = False) -> Self:
+        """Open a folder or an etcd URL. With `create`, a folder need not hold a cluster yet."""
+        spec = os.fspath(place)
+        if spec.startswith("etcd://"):
+            from nearhit.cluster.etcd_registry import EtcdRegistry
+
+            secret = _given_secret()
+            return cls(spec, EtcdRegistry(spec, secret), secret, None)
+        if "://" in spec or spec.startswith("etcd:"):
+            raise NearhitError(f"{spec!r} is neither a folder nor an etcd://HOST:PORT URL")
+        folder = Path(spec).resolve()
+        try:
+            if create:
+                make_folder(folder)
+                create_once(folder / "secret", os.urandom(32).hex().encode(), mode=0o600)
+            elif not (folder / "secret").exists():
+                raise NearhitError(
+                    f"{folder} holds no cluster; start one with `nearhit cluster up {folder}`"
+                )
+        except OSError as error:
+            raise NearhitError(f"cannot keep a cluster in {folder}: {error.strerror}") from None
+        secret = _secret_from(folder / "secret")
+        return cls(str(folder), FolderRegistry(folder / "registry", secret), secret, folder)
+
+    def members(self, max_age: float = 0.0) -> list[Member]:
+        """Every node that has joined, up or not, in order of name. At most one registry call."""
+        return list(self.roster.refresh(max_age).members.values())
+
+    @property
+    def poll_interval(self) -> float:
+        """Seconds between calls to `members` for something that runs on every node."""
+        return self.roster.view.poll_interval
+
+    def local_member(self) -> Member | None:
+        """A live node on this machine: the one that started this process, if any did."""
+        here = machine_identity()
+        local = [member for member in self.members() if member.up and member.host == here]
+        parent = os.environ.get(NODE_VARIABLE)
+        return min(local, key=lambda m: (m.name != parent, m.cache is None), default=None)
+
+
+def _given_secret() -> bytes:
+    if path := os.environ.get(SECRET_FILE_VARIABLE):
+        return _secret_from(Path(path))
+    if text := os.environ.get(SECRET_VARIABLE):
+        return _checked_secret(os.fsencode(text), SECRET_VARIABLE)
+    raise NearhitError(
+        f"a cluster in etcd needs its secret: set {SECRET_FILE_VARIABLE} to a file that holds it, "
+        f"or {SECRET_VARIABLE} to the secret itself (`openssl rand -hex 32` makes one)"
+    )
+
+
+def _secret_from(path: Path) -> bytes:
+    try:
+        with open(path, "rb") as file:
+            return _checked_secret(file.read(_LONGEST_SECRET + 1), str(path))
+    except OSError as error:
+        raise NearhitError(f"cannot read the cluster secret {path}: {error.strerror}") from None
+
+
+def _checked_secret(secret: bytes, source: str) -> bytes:
+    if len(secret) > _LONGEST_SECRET or len(secret.strip()) < _SHORTEST_SECRET:
+        raise NearhitError(
+            f"the secret in {source} must have {_SHORTEST_SECRET} to {_LONGEST_SECRET} characters"
+        )
+    return secret.strip()

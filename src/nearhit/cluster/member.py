@@ -1,0 +1,29 @@
+"""What a node tells the cluster about itself."""
+
+import msgspec
+
+from nearhit.wire import Address
+
+
+class Pids(msgspec.Struct, frozen=True):
+    agent: int = 0
+    cache: int | None = None
+    workers: tuple[int, ...] = ()  # known only to the agent: see `control.probe`
+
+
+class Member(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    host: str = ""  # the same for nodes that share a machine, and so its disks and memory
+    up: bool = True
+    cache_only: bool = False
+    agent: Address = ("", 0)  # serves this node's saved state
+    control: Address = ("", 0)  # answers pings and wake-ups
+    cache: Address | None = None  # None while the cache process does not answer
+    metrics: Address | None = None  # Prometheus, over HTTP
+    data_dir: str = ""
+    disk: str = ""  # made with the data folder, so a wiped disk has a new one
+    cores: int = 1  # this node's share of its machine
+    memory: int | None = None  # the limit for the node's processes together
+    cache_memory: int = 0
+    pids: Pids = Pids()
+    life: str = ""  # new whenever the node starts or returns; a verdict names the life it ends

@@ -1,0 +1,82 @@
+"""The small store that a cluster agrees through, and the format of what it holds."""
+
+import hmac
+import os
+from collections.abc import Mapping
+from typing import NamedTuple, Protocol
+
+from nearhit.errors import NearhitError
+
+FORMAT = 1
+
+_MAGIC = b"nhr"
+_NONCE_SIZE = 12
+_DIGEST_SIZE = 32
+
+
+class RegistryUnavailable(NearhitError):
+    """The registry did not answer. A write may or may not have happened."""
+
+
+class Record(NamedTuple):
+    version: int
+    value: bytes
+
+
+class Registry(Protocol):
+    """Thread-safe. Any call may raise `RegistryUnavailable`."""
+
+    operations: int  # how many calls have been made
+
+    def get(self, key: str) -> Record | None:
+        """The latest durable value."""
+
+    def swap(self, key: str, version: int, value: bytes) -> bool:
+        """Durably write `version + 1` if the key is at `version`; an absent key is at 0."""
+
+    def post(self, key: str, value: bytes) -> None:
+        """Write something that may be lost, such as progress. The last writer wins."""
+
+    def peek(self, key: str) -> bytes | None:
+        """What was last posted."""
+
+    def keys(self, prefix: str) -> list[str]:
+        """The swapped and posted keys that start with `prefix`, sorted."""
+
+    def delete(self, prefix: str) -> None:
+        """Remove the swapped and posted keys that start with `prefix`."""
+
+    def publish(self, rows: Mapping[str, bytes]) -> None:
+        """Durably set rows of the roster, the one table that every node follows."""
+
+    def changes(self, cursor: int) -> tuple[int, dict[str, bytes]]:
+        """The next cursor, and the roster's rows that were set since `cursor` (at first 0)."""
+
+
+def seal(secret: bytes, key: str, value: bytes) -> bytes:
+    """Add the format, a nonce that tells this write from any other, and a keyed checksum."""
+    body = _MAGIC + bytes([FORMAT]) + os.urandom(_NONCE_SIZE) + value
+    return body + _digest(secret, key, body)
+
+
+def unseal(secret: bytes, key: str, sealed: bytes) -> bytes:
+    body, digest = sealed[:-_DIGEST_SIZE], sealed[-_DIGEST_SIZE:]
+    if body.startswith(_MAGIC) and len(body) > len(_MAGIC):
+        check_format(body[len(_MAGIC)], FORMAT, f"the registry's record {key!r}")
+    if not hmac.compare_digest(digest, _digest(secret, key, body)):
+        raise NearhitError(
+            f"the registry's record {key!r} is damaged or was written with another cluster secret"
+        )
+    return body[len(_MAGIC) + 1 + _NONCE_SIZE :]
+
+
+def check_format(found: int, expected: int, what: str) -> None:
+    if found != expected:
+        raise NearhitError(
+            f"{what} has format {found}, and this nearhit reads format {expected}; "
+            "use the version of nearhit that wrote it"
+        )
+
+
+def _digest(secret: bytes, key: str, body: bytes) -> bytes:
+    return hmac.digest(secret, b"registry\0" + key.encode() + b"\0" + body, "sha256")

@@ -1,0 +1,69 @@
+"""What this machine has, and how its nodes share it."""
+
+import hashlib
+import os
+import re
+import socket
+from contextlib import suppress
+from pathlib import Path
+
+from nearhit.errors import NearhitError
+
+MACHINE_VARIABLE = "NEARHIT_MACHINE"
+_CACHE_SHARE = 0.25
+_SIZE = re.compile(r"\s*(\d+\.?\d*|\.\d+)\s*(?:([kmgt])i?)?b?\s*", re.IGNORECASE | re.ASCII)
+
+
+def parse_size(text: str) -> int:
+    """Bytes in a size such as 512M, 1.5G or 2GiB. Units are powers of 1024, as in Slurm."""
+    match = _SIZE.fullmatch(text) if len(text) < 32 else None
+    if match is None:
+        raise NearhitError(f"{text!r} is not a size; write it like 512M or 16G")
+    return int(float(match[1]) * 1024 ** " kmgt".index((match[2] or " ").lower()))
+
+
+def machine_identity() -> str:
+    """Equal for processes that share a kernel and a host name, even among cloned machines."""
+    if given := os.environ.get(MACHINE_VARIABLE):
+        return given
+    boot = Path("/proc/sys/kernel/random/boot_id").read_bytes()
+    return f"{socket.gethostname()}-{hashlib.sha256(boot).hexdigest()[:8]}"
+
+
+def machine_cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def machine_memory() -> int:
+    """Physical memory, or less if a control group (a container, a Slurm job) limits it."""
+    limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
+    groups: list[str] = []
+    with suppress(OSError):
+        groups = Path("/proc/self/cgroup").read_text().splitlines()
+    for line in groups:
+        _, controller, group = line.split(":", 2)
+        if file := {"": "memory.max", "memory": "memory.limit_in_bytes"}.get(controller):
+            for level in (Path(group), *Path(group).parents):
+                with suppress(OSError, ValueError):
+                    limits.append(
+                        int(Path(f"/sys/fs/cgroup/{controller}/{level}/{file}").read_text())
+                    )
+    return min(limits)
+
+
+def share_cores(cores: int, nodes: int) -> list[int]:
+    """Whole cores for each node, as evenly as possible and at least one."""
+    return [max(1, (cores + nodes - 1 - index) // nodes) for index in range(nodes)]
+
+
+def choose_cache_memory(cache_memory: int | None, memory: int | None, nodes_here: int) -> int:
+    """By default a quarter of the node's limit, or of its share of the machine."""
+    if memory is not None and memory <= 0:
+        raise NearhitError("--memory must be more than zero")
+    if cache_memory is None:
+        return int(_CACHE_SHARE * (memory or machine_memory() / nodes_here))
+    if cache_memory < 0:
+        raise NearhitError("--cache-memory cannot be negative")
+    if memory is not None and cache_memory >= memory:
+        raise NearhitError("--cache-memory is part of --memory, so it must be the smaller")
+    return cache_memory

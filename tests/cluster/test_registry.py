@@ -1,0 +1,170 @@
+import os
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from nearhit.cluster.etcd_registry import EtcdRegistry
+from nearhit.cluster.folder_registry import FolderRegistry
+from nearhit.cluster.registry import Record, RegistryUnavailable
+from nearhit.errors import NearhitError
+from tests.cluster.etcd import running_etcd
+
+SECRET = b"s" * 32
+
+
+@pytest.fixture(scope="module")
+def etcd(tmp_path_factory):
+    with running_etcd(tmp_path_factory.mktemp("etcd")) as etcd:
+        yield etcd
+
+
+@pytest.fixture(params=["folder", "etcd"])
+def connect(request, tmp_path):
+    """Opens the same registry anew, as another process would."""
+    if request.param == "folder":
+        return lambda secret=SECRET: FolderRegistry(tmp_path, secret)
+    url = f"{request.getfixturevalue('etcd').url}/{tmp_path.name}"
+    return lambda secret=SECRET: EtcdRegistry(url, secret)
+
+
+def test_a_swap_needs_the_current_version(connect):
+    registry = connect()
+    assert registry.get("k") is None
+    assert not registry.swap("k", 1, b"absent")
+    assert registry.swap("k", 0, b"")
+    assert registry.get("k") == Record(1, b"")
+    for version in range(1, 20):
+        assert registry.swap("k", version, b"%d" % version)
+        assert connect().get("k") == Record(version + 1, b"%d" % version)
+    assert not any(registry.swap("k", stale, b"late") for stale in (0, 1, 19, 21))
+    assert registry.get("k") == Record(20, b"19")
+
+
+def test_racing_writers_lose_no_update(connect):
+    def add(writer):
+        registry = connect()
+        for _ in range(10):
+            while True:
+                version, value = registry.get("k") or (0, b"")
+                if registry.swap("k", version, value + bytes([writer])):
+                    break
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(add, range(4)))
+    assert sorted(connect().get("k").value) == sorted(list(range(4)) * 10)
+
+
+def test_keys_are_text_and_are_listed_and_deleted_by_prefix(connect):
+    registry = connect()
+    keys = ["..", "a", "a/../b", "a/b", "a/é %2F", "ab"]
+    for key in keys:
+        assert registry.swap(key, 0, key.encode())
+    registry.post("a/posted", b"1")
+    assert [registry.get(key).value.decode() for key in keys] == keys
+    assert registry.keys("a/") == ["a/../b", "a/b", "a/posted", "a/é %2F"]
+    registry.delete("a/")
+    assert registry.keys("") == ["..", "a", "ab"]
+    assert registry.get("a/b") is None
+    assert registry.peek("a/posted") is None
+    assert not registry.swap("a/b", 1, b"from before the deletion")
+    assert registry.swap("a/b", 0, b"anew")
+
+
+def test_the_last_post_wins(connect):
+    assert connect().peek("p") is None
+    connect().post("p", b"1")
+    connect().post("p", b"2")
+    assert connect().peek("p") == b"2"
+
+
+def test_changes_give_each_row_once(connect):
+    registry = connect()
+    assert registry.changes(0) == (0, {})
+    many = {f"row/{number}": b"%d" % number for number in range(300)}
+    registry.publish(many)
+    cursor, rows = connect().changes(0)
+    assert rows == many
+    assert registry.changes(cursor) == (cursor, {})
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda number: connect().publish({f"row/{number}": b""}), range(16)))
+    assert registry.changes(cursor)[1] == {f"row/{number}": b"" for number in range(16)}
+
+
+def test_another_secret_is_an_error(connect):
+    connect().swap("k", 0, b"v")
+    with pytest.raises(NearhitError, match="another cluster secret"):
+        connect(b"other").get("k")
+
+
+@pytest.mark.parametrize(("position", "message"), [(3, "has format 3"), (17, "damaged")])
+def test_a_changed_record_is_refused_rather_than_an_older_one_returned(tmp_path, position, message):
+    registry = FolderRegistry(tmp_path)
+    registry.swap("k", 0, b"old")
+    registry.swap("k", 1, b"new")
+    (path,) = tmp_path.glob("records/*/2")
+    content = bytearray(path.read_bytes())
+    content[position] ^= 2
+    path.write_bytes(content)
+    with pytest.raises(NearhitError, match=message):
+        registry.get("k")
+
+
+def test_a_swap_syncs_the_file_before_naming_it_and_the_folder_after(tmp_path, monkeypatch):
+    registry = FolderRegistry(tmp_path)
+    registry.swap("k", 0, b"")
+    steps = []
+    link = os.link
+    monkeypatch.setattr(os, "fsync", lambda fd: steps.append(os.path.isdir(fd)))
+    monkeypatch.setattr(os, "link", lambda *paths: (steps.append("link"), link(*paths)))
+    registry.swap("k", 1, b"")
+    assert steps == [False, "link", True]
+
+
+def test_a_vanished_folder_is_not_an_absent_key(tmp_path):
+    registry = FolderRegistry(tmp_path / "registry")
+    shutil.rmtree(tmp_path / "registry")
+    with pytest.raises(RegistryUnavailable):
+        registry.get("k")
+
+
+def test_a_swap_whose_answer_is_lost_is_recognised(etcd, monkeypatch):
+    registry = EtcdRegistry(f"{etcd.url}/lost-answer", SECRET)
+    request = registry._request
+
+    def lose_the_answer(*arguments):
+        monkeypatch.undo()
+        request(*arguments)
+        raise ConnectionResetError
+
+    for succeeds in (True, False):
+        monkeypatch.setattr(registry, "_request", lose_the_answer)
+        assert registry.swap("k", 0, b"same") is succeeds
+
+
+def test_etcd_survives_the_loss_of_any_member_but_not_of_two(tmp_path):
+    with running_etcd(tmp_path) as etcd:
+        registry = EtcdRegistry(etcd.url, SECRET, timeout=60)
+
+        def in_use():
+            return etcd.processes[etcd.ports.index(registry._members[registry._current][1])]
+
+        assert registry.swap("k", 0, b"before")
+        (paused := in_use()).send_signal(signal.SIGSTOP)
+        assert registry.swap("k", 1, b"one paused")
+        paused.send_signal(signal.SIGCONT)
+        in_use().kill()
+        assert registry.swap("k", 2, b"one killed")
+        assert registry.get("k") == Record(3, b"one killed")
+        in_use().kill()
+        with pytest.raises(RegistryUnavailable, match="no answer"):
+            EtcdRegistry(etcd.url, SECRET, timeout=0.5).swap("k", 3, b"no quorum")
+
+
+@pytest.mark.parametrize(
+    "url", ["etcd://", "etcd://host", "etcd://host:x", "etcd://h:1,", "etcd://h:1/a/b"]
+)
+def test_a_malformed_url_says_what_is_expected(url):
+    with pytest.raises(NearhitError, match="HOST:PORT"):
+        EtcdRegistry(url, SECRET)
