@@ -1,0 +1,136 @@
+"""`nearhit.connect`: one job's client of the cache."""
+
+import math
+import os
+import threading
+from typing import Any, Self
+
+from nearhit.cache.context import Context
+from nearhit.cache.gates import Gates
+from nearhit.cache.key import FOLDS, Sketch
+from nearhit.cache.operator import Operator
+from nearhit.cache.scope import digest
+from nearhit.cache.split import Group, SplitOperator
+from nearhit.cache.store import Store
+from nearhit.cache.tally import Tally
+from nearhit.cluster.handle import Cluster
+from nearhit.errors import NearhitError
+
+
+def connect(
+    cluster: Cluster | str | os.PathLike[str] | None,
+    *,
+    job: str,
+    geometry: object,
+    tolerance: float,
+    node: str | None = None,
+    memory: int | None = None,
+    gates: Gates | None = None,
+    cost_rule: bool = True,
+    key_folds: int = FOLDS,
+) -> "Cache":
+    """Open the cache for one job.
+
+    Args:
+        cluster: a cluster's folder, an etcd URL, or None for this process alone.
+        job, geometry: results are shared only between clients that give equal ones. The geometry
+            is plain data (numbers, text, arrays, lists, dicts): all that the operators depend on.
+        tolerance: a stored result is used only if `‖x − stored‖ ≤ tolerance × scale`.
+        node: the node that holds this client's results; by default one on this machine.
+        memory: bytes of results that this client may hold.
+        gates, cost_rule, key_folds: for studies of the reuse rule. Without the cost rule, hits
+            don't depend on timing. Fewer folds than the default weaken the key's guarantee.
+    """
+    if not isinstance(job, str) or not job:
+        raise NearhitError(f"job must be a name, not {job!r}")
+    if not 0 <= tolerance < math.inf:
+        raise NearhitError(f"tolerance must be finite and not negative, not {tolerance}")
+    identity = digest(job, geometry, key_folds)
+    seed = int.from_bytes(identity[:8], "little")
+    if isinstance(cluster, str | os.PathLike):
+        cluster = Cluster.open(os.fspath(cluster))
+    return Cache(
+        Context(
+            store=Store(cluster, job, node, memory),
+            identity=identity,
+            tolerance=float(tolerance),
+            sketch=Sketch(seed, key_folds),
+            gauge=Sketch(seed, 1),
+            gates=gates or Gates(),
+            cost_rule=cost_rule,
+        )
+    )
+
+
+class Cache:
+    """Made by `connect`. Threads may share one."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._operators: dict[str, Operator | SplitOperator] = {}
+        self._lock = threading.Lock()
+
+    def operator(self, name: str, linear: bool = False, per_location: bool = True) -> Operator:
+        """The operator of this name. One name stands for one function, on every node.
+
+        Results of a `linear` operator may be blended. With `per_location=False` the operator is
+        the same everywhere, so a result from one location may serve another.
+        """
+        with self._lock:
+            operator = self._operators.setdefault(
+                name, Operator(self._context, name, linear, per_location)
+            )
+        if not (
+            isinstance(operator, Operator)
+            and (operator.linear, operator.per_location) == (linear, per_location)
+        ):
+            raise NearhitError(f"the operator {name!r} has already been declared differently")
+        return operator
+
+    def split_operator(
+        self,
+        name: str,
+        group: Group,
+        *,
+        locations: int,
+        rows: tuple[int, int],
+        shape: tuple[int, ...],
+        norm: float,
+        streams: int = 1,
+    ) -> SplitOperator:
+        """A linear operator on float32 arrays of `shape`, of which this node holds `rows`.
+
+        `norm` bounds how much it amplifies any input. `streams` solves run in lockstep through it
+        and share its entries. All nodes of the group call this together.
+        """
+        if name in self._operators:
+            raise NearhitError(f"the operator {name!r} has already been declared")
+        operator = SplitOperator(self._context, name, group, locations, rows, shape, norm, streams)
+        with self._lock:
+            self._operators[name] = operator
+        return operator
+
+    def next_iteration(self) -> None:
+        """Say that the solver has finished an iteration."""
+        for operator in list(self._operators.values()):
+            operator.next_iteration()
+        self._context.store.next_iteration()
+
+    def flush(self, timeout: float = 2.0) -> bool:
+        """Wait until other nodes can see what was put. False if that took too long."""
+        return self._context.store.flush(timeout)
+
+    def stats(self) -> dict[str, Any]:
+        """Totals of this client's calls, and each operator's own figures under `operators`."""
+        each = {name: operator.stats() for name, operator in list(self._operators.items())}
+        totals = {field: sum(one[field] for one in each.values()) for field in Tally().as_dict()}
+        return totals | {"late": self._context.store.late, "operators": each}
+
+    def close(self) -> None:
+        self._context.store.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *error: object) -> None:
+        self.close()

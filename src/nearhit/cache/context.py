@@ -1,0 +1,18 @@
+"""What the operators of one client share."""
+
+from dataclasses import dataclass
+
+from nearhit.cache.gates import Gates
+from nearhit.cache.key import Sketch
+from nearhit.cache.store import Store
+
+
+@dataclass(frozen=True)
+class Context:
+    store: Store
+    identity: bytes  # of the job and the geometry
+    tolerance: float
+    sketch: Sketch  # of inputs
+    gauge: Sketch  # of results; smaller, since it only measures errors
+    gates: Gates
+    cost_rule: bool
