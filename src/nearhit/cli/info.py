@@ -1,0 +1,23 @@
+"""`nearhit info`: what was found in a scan's files."""
+
+import json
+from typing import Annotated
+
+import typer
+
+from nearhit.cli.scan_options import with_scan_options
+from nearhit.scans.source import ScanSource
+
+
+@with_scan_options
+def info(
+    source: ScanSource,
+    as_json: Annotated[bool, typer.Option("--json", help="Print JSON, with every angle.")] = False,
+) -> None:
+    """Show what a scan holds, as `recon` would read it with the same options."""
+    from nearhit.scans import open_scan
+    from nearhit.scans.summary import describe, summarise
+
+    with open_scan(source) as scan:
+        summary = summarise(scan)
+    print(json.dumps(summary) if as_json else describe(summary))

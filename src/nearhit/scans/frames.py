@@ -1,0 +1,107 @@
+"""Stacks of frames, whatever holds them, and selections from them."""
+
+import os
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import TypeVar
+
+import numpy as np
+import xxhash
+
+from nearhit.errors import NearhitError
+
+BATCH_BYTES = 4 << 20
+_MOST_THREADS = 16
+
+T = TypeVar("T")
+
+
+class Stack(ABC):
+    """Frames `[index, row, col]` that several threads may read at once."""
+
+    name: str
+    shape: tuple[int, int, int]
+    dtype: np.dtype
+
+    @abstractmethod
+    def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
+        """Fill the contiguous `out` with consecutive frames, from `first_row` on."""
+
+    def stored_digest(self) -> bytes | None:
+        """A digest of all content, if the stack can make one faster than by reading frames."""
+        return None
+
+
+@dataclass(frozen=True)
+class Frames:
+    """Chosen frames and rows of a stack."""
+
+    stack: Stack
+    indices: np.ndarray
+    rows: range
+
+    @classmethod
+    def of(cls, stack: Stack, indices: np.ndarray | None = None) -> "Frames":
+        everything = np.arange(stack.shape[0])
+        return cls(stack, everything if indices is None else indices, range(stack.shape[1]))
+
+    def __len__(self) -> int:
+        return len(self.indices)
+
+    @property
+    def frame_shape(self) -> tuple[int, int]:
+        return len(self.rows), self.stack.shape[2]
+
+    def read(self, start: int, stop: int) -> np.ndarray:
+        indices = self.indices[start:stop]
+        out = np.empty((len(indices), *self.frame_shape), self.stack.dtype)
+        if len(indices):
+            edges = [0, *(np.flatnonzero(np.diff(indices) != 1) + 1).tolist(), len(indices)]
+            for begin, end in zip(edges, edges[1:], strict=False):
+                self.stack.read_into(out[begin:end], int(indices[begin]), self.rows.start)
+        return out
+
+    def batches(self) -> list[tuple[int, int]]:
+        """Ranges of frames that are small enough to stay in a processor's cache."""
+        rows, columns = self.frame_shape
+        step = max(1, BATCH_BYTES // (rows * columns * self.stack.dtype.itemsize))
+        return [(start, min(start + step, len(self))) for start in range(0, len(self), step)]
+
+    def digest(self) -> bytes:
+        digest = xxhash.xxh3_128(f"{self.stack.dtype.str} {self.frame_shape}".encode())
+        if stored := self.stack.stored_digest():
+            digest.update(stored + self.indices.tobytes() + str(self.rows).encode())
+        else:
+            for part in in_threads(
+                lambda batch: xxhash.xxh3_128_digest(self.read(*batch).data), self.batches()
+            ):
+                digest.update(part)
+        return digest.digest()
+
+
+def thread_count() -> int:
+    return min(_MOST_THREADS, len(os.sched_getaffinity(0)))
+
+
+def in_threads(work: Callable[..., T], items: list) -> Iterator[T]:
+    """`map` on this process's cores. The first error cancels what has not started."""
+    pool = ThreadPoolExecutor(thread_count())
+    try:
+        yield from pool.map(work, items)
+    finally:
+        pool.shutdown(cancel_futures=True)
+
+
+def read_at(descriptor: int, out: np.ndarray, offset: int, name: str) -> None:
+    """Fill a contiguous array from a file, without moving the file's position."""
+    view = out.reshape(-1).view(np.uint8).data
+    while view:
+        try:
+            count = os.preadv(descriptor, [view], offset)
+        except OSError as error:
+            raise NearhitError(f"cannot read {name}: {error.strerror}") from None
+        if count == 0:
+            raise NearhitError(f"{name} is cut short: it ends at byte {offset}")
+        view, offset = view[count:], offset + count

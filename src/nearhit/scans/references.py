@@ -1,0 +1,61 @@
+"""The mean flat and dark, in a form that can be sent to nodes that don't see the files."""
+
+import msgspec
+import numpy as np
+
+from nearhit.errors import NearhitError
+from nearhit.scans.frames import Frames, in_threads, thread_count
+
+
+class References(msgspec.Struct, frozen=True):
+    """Unbinned float32 frames: the mean dark, and the mean flat less that dark.
+
+    Both are empty for normalised data. `noise` is that of one flat, relative to its signal.
+    """
+
+    dark: bytes = b""
+    response: bytes = b""
+    shape: tuple[int, int] = (0, 0)
+    noise: float = 0.0
+
+    def frame(self, stored: bytes) -> np.ndarray:
+        return np.frombuffer(stored, "<f4").reshape(self.shape)
+
+
+def measure_references(flats: Frames | None, darks: Frames | None) -> References:
+    if flats is None:
+        return References()
+    dark = np.zeros(flats.frame_shape, "<f4") if darks is None else _mean(darks)
+    with np.errstate(invalid="ignore"):
+        response = _mean(flats) - dark
+    if np.count_nonzero(response > 0) * 4 < response.size * 3:
+        raise NearhitError(
+            f"the flats in {flats.stack.name} are no brighter than the darks over much of the "
+            "frame; check that they are not swapped, or choose the lit rows with --start-row "
+            "and --end-row"
+        )
+    return References(dark.tobytes(), response.tobytes(), dark.shape, _noise(flats, response))
+
+
+def _mean(frames: Frames) -> np.ndarray:
+    """Summed in one order on any number of cores, so that the bits are always the same."""
+    total = np.zeros(frames.frame_shape, np.float64)
+    batches, step = frames.batches(), thread_count()
+    with np.errstate(invalid="ignore"):
+        for start in range(0, len(batches), step):
+            for batch in in_threads(lambda edges: frames.read(*edges), batches[start:][:step]):
+                for frame in batch:
+                    total += frame
+    return (total / len(frames)).astype("<f4")
+
+
+def _noise(flats: Frames, response: np.ndarray) -> float:
+    """From the difference of two flats or, if there is only one, of neighbouring columns."""
+    sample = np.s_[:: max(1, len(response) // 64)]
+    frames = flats.read(0, 2)[:, sample].astype(np.float32)
+    other = frames[1] if len(frames) > 1 else np.roll(frames[0], 1, axis=1)
+    with np.errstate(all="ignore"):
+        ratio = np.abs(frames[0] - other) / response[sample]
+    ratio = ratio[np.isfinite(ratio) & (response[sample] > 0)]
+    # Nine tenths of the differences between two normal values lie within 2.33 deviations.
+    return float(np.quantile(ratio, 0.9)) / 2.33 if len(ratio) else 0.0

@@ -1,0 +1,81 @@
+"""Where a scan is and how to read it. Light to import, and small enough to send to every node."""
+
+import os
+from typing import Literal
+
+import msgspec
+
+from nearhit.errors import NearhitError
+
+AngleUnits = Literal["degrees", "radians"]
+Normalised = Literal["transmission", "attenuation"]
+StripeMethod = Literal["none", "fw", "ti", "vo-all"]
+
+_FILE_FIELDS = ("path", "flat_file_name", "dark_file_name", "angles_file")
+
+
+class ScanSource(msgspec.Struct, frozen=True):
+    """A scan's path with every reading and preparation option, named as on the command line."""
+
+    path: str
+    flat_file_name: str | None = None
+    dark_file_name: str | None = None
+    data_path: str | None = None
+    flat_path: str | None = None
+    dark_path: str | None = None
+    angles_path: str | None = None
+    image_key_path: str | None = None
+    angles_file: str | None = None
+    angles_column: int | None = None
+    angle_units: AngleUnits | None = None
+    angle_step: float | None = None
+    skip_angles: int | None = None
+    normalised: Normalised | None = None
+    pixel_size: float | None = None
+    binning: int = 0
+    start_row: int = 0
+    end_row: int = -1
+    start_proj: int = 0
+    end_proj: int = -1
+    remove_stripe_method: StripeMethod = "none"
+
+    @property
+    def bin_factor(self) -> int:
+        return 1 << self.binning
+
+    @property
+    def files(self) -> list[str]:
+        """The files and folders that the user named."""
+        return [path for field in _FILE_FIELDS if (path := getattr(self, field))]
+
+    def checked(self) -> "ScanSource":
+        """The same source with absolute paths, once its options are known to make sense."""
+        fields = msgspec.structs.asdict(self)
+        for field in _FILE_FIELDS:
+            if fields[field] is not None:
+                fields[field] = os.path.abspath(os.path.expanduser(fields[field]))
+        try:
+            source = msgspec.convert(fields, ScanSource)
+        except msgspec.ValidationError as error:
+            raise NearhitError(f"bad scan option: {error}") from None
+        if not 0 <= source.binning <= 8:
+            raise NearhitError(
+                f"--binning is an exponent from 0 to 8 (2 means 4×), not {source.binning}"
+            )
+        if source.pixel_size is not None and not 0 < source.pixel_size < float("inf"):
+            raise NearhitError(f"--pixel-size must be positive, not {source.pixel_size}")
+        origins = (source.angles_file, source.angles_path, source.angle_step)
+        if sum(origin is not None for origin in origins) > 1:
+            raise NearhitError("pass only one of --angles-file, --angles-path and --angle-step")
+        return source
+
+
+def selected_range(start: int, end: int, count: int, option: str, things: str) -> range:
+    """The range that `--start-OPTION` and `--end-OPTION` choose. An end of -1 means all."""
+    stop = count if end == -1 else end
+    if not 0 <= start < stop <= count:
+        raise NearhitError(
+            f"{option.format('start')} {start} and {option.format('end')} {end} "
+            f"don't choose a range within the {count} {things}"
+        )
+    return range(start, stop)

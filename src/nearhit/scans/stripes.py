@@ -1,0 +1,54 @@
+"""Removing the stripes in sinograms that become rings in slices, through algotom."""
+
+import importlib.util
+
+import numpy as np
+
+from nearhit.errors import NearhitError
+from nearhit.scans.source import StripeMethod
+
+_FEWEST_ANGLES = 16
+_FEWEST_COLUMNS = 32
+
+
+def check_usable(method: StripeMethod, angles: int, width: int) -> None:
+    if method == "none":
+        return
+    if importlib.util.find_spec("algotom") is None:
+        raise NearhitError(f"--remove-stripe-method {method} needs `pip install algotom`")
+    if angles < _FEWEST_ANGLES or width < _FEWEST_COLUMNS:
+        raise NearhitError(
+            f"--remove-stripe-method needs at least {_FEWEST_ANGLES} projections of "
+            f"{_FEWEST_COLUMNS} columns, not {angles} of {width}"
+        )
+
+
+def remove_stripes(
+    method: StripeMethod, block: np.ndarray, angles: np.ndarray | None = None
+) -> None:
+    """Clean attenuation `[every angle, rows, col]` in place, each row by itself.
+
+    The filters take neighbouring projections to be alike, so pass `angles` if they may be unsorted.
+    """
+    if method == "none":
+        return
+    check_usable(method, len(block), block.shape[2])
+    order = np.arange(len(block)) if angles is None else np.argsort(angles, kind="stable")
+    for row in range(block.shape[1]):
+        sinogram = block[order, row]
+        if np.ptp(sinogram) > 0:
+            block[order, row] = _clean(method, sinogram)
+
+
+def _clean(method: StripeMethod, sinogram: np.ndarray) -> np.ndarray:
+    from algotom.prep import removal
+
+    width = sinogram.shape[1]
+    if method == "fw":
+        return removal.remove_stripe_based_wavelet_fft(sinogram, level=4, size=1)
+    if method == "ti":
+        return removal.remove_stripe_based_regularization(sinogram, apply_log=False, sort=False)
+    # Window sizes are algotom's on a full-size detector, and shrink with narrower frames.
+    large, small = (min(size, max(5, width // part | 1)) for size, part in ((51, 16), (21, 48)))
+    transmission = removal.remove_all_stripe(np.exp(-sinogram), 3.0, large, small)
+    return -np.log(np.maximum(transmission, np.exp(-sinogram.max())))

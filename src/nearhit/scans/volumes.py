@@ -1,0 +1,212 @@
+"""Writing a volume from many processes, and publishing it atomically.
+
+A volume is built in a hidden folder beside its path, whose name carries a digest of the spec, so
+a resumed job finds its own and two jobs never share one. `finish` renames it into place.
+"""
+
+import math
+import os
+import shutil
+import tempfile
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import xxhash
+
+from nearhit.errors import NearhitError
+from nearhit.scans.frames import in_threads
+from nearhit.scans.volume_formats import PARAMETERS_FILE, create_empty, slice_file
+from nearhit.scans.volume_reader import Volume, open_volume
+from nearhit.scans.volume_spec import VolumeSpec, format_for
+
+__all__ = [
+    "Volume",
+    "VolumeSpec",
+    "abandon",
+    "check",
+    "create",
+    "finish",
+    "format_for",
+    "is_staged",
+    "open_volume",
+    "write_rows",
+]
+
+_SPARE_BYTES = 1 << 20
+_FILES_AT_ONCE = 32
+
+
+class _Stage:
+    """The hidden folder. `offset` is written last, so it also says that the rest is ready."""
+
+    def __init__(self, spec: VolumeSpec) -> None:
+        self.target = Path(spec.path)
+        identity = (self.target.name, spec.format, spec.shape, spec.pixel_size, spec.parameters)
+        digest = xxhash.xxh3_64_hexdigest(msgspec.json.encode(identity, order="sorted"))
+        self.folder = self.target.with_name(f".{self.target.name[:40]}.{digest}.partial")
+        self.volume = self.folder / "volume"
+        self.offset = self.folder / "offset"
+        self.written = self.folder / "written"
+
+
+@contextmanager
+def _explained(spec: VolumeSpec) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise NearhitError(f"cannot write {spec.path}: {error.strerror or error}") from None
+
+
+def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
+    """Refuse now whatever would stop the volume from being written. `inputs` are never replaced."""
+    target = Path(spec.path)
+    with _explained(spec):
+        if not target.name or not target.parent.is_dir():
+            raise NearhitError(f"cannot write {target}: the folder {target.parent} does not exist")
+        for name in inputs:
+            if Path(name).resolve().is_relative_to(target.resolve()):
+                raise NearhitError(f"the output {target} would replace the input {name}")
+        _check_replaceable(spec)
+        with tempfile.TemporaryFile(dir=target.parent) as probe:
+            probe.write(b"probe")
+        needed = 4 * math.prod(spec.shape) + _SPARE_BYTES
+        held = sum(file.stat().st_blocks * 512 for file in _Stage(spec).folder.rglob("*"))
+        free = shutil.disk_usage(target.parent).free
+    if needed - held > free:
+        raise NearhitError(
+            f"{target} needs {needed / 1e9:.3g} GB, but its disk has {free / 1e9:.3g} GB free"
+        )
+
+
+def _check_replaceable(spec: VolumeSpec) -> None:
+    target = Path(spec.path)
+    if not os.path.lexists(target):
+        return
+    if target.is_dir():
+        names = {entry.name for entry in target.iterdir()}
+        if not names and spec.format != "h5":
+            return
+        others = {name for name in names if not name.startswith((".", "recon_"))}
+        marker, own = (".zgroup", "0") if spec.format == "zarr" else (PARAMETERS_FILE,) * 2
+        if spec.format == "h5" or marker not in names or others != {own}:
+            raise NearhitError(
+                f"{target} is a folder that holds something other than a {spec.format} volume; "
+                "choose another --out"
+            )
+    elif not target.is_file():
+        raise NearhitError(f"{target} is not a plain file; choose another --out")
+    if not spec.overwrite:
+        raise NearhitError(f"{target} already exists; pass --overwrite to replace it")
+
+
+def is_staged(spec: VolumeSpec) -> bool:
+    """Whether this process can see the unfinished volume, and so can write rows to it."""
+    stage = _Stage(spec)
+    return stage.offset.exists() and stage.volume.exists()
+
+
+def create(spec: VolumeSpec) -> None:
+    """Make the unfinished volume, or keep the one that an interrupted run made."""
+    if is_staged(spec):
+        return
+    stage = _Stage(spec)
+    abandon(spec)
+    with _explained(spec):
+        stage.written.mkdir(parents=True)
+        offset = create_empty(spec, stage.volume)
+        draft = stage.offset.with_suffix(".new")
+        draft.write_text(str(offset))
+        list(in_threads(_sync, list(stage.folder.rglob("*"))))
+        draft.rename(stage.offset)
+
+
+def write_rows(spec: VolumeSpec, y0: int, rows: np.ndarray) -> None:
+    """Write `rows[y, z, x]` from row `y0` on. They are on disk when this returns."""
+    depth, height, width = spec.shape
+    if rows.shape[1:] != (depth, width) or not 0 <= y0 <= height - len(rows):
+        raise ValueError(f"rows {rows.shape} at y = {y0} don't fit a volume of {spec.shape}")
+    if not len(rows):
+        return
+    stage = _Stage(spec)
+    with _explained(spec):
+        start = int(stage.offset.read_text()) + 4 * y0 * width
+        if spec.format == "h5":
+            with _open_for_writing([stage.volume]) as [file]:
+                for z in range(depth):
+                    _write_at(file, rows[:, z], start + 4 * z * height * width)
+        else:
+            for first in range(0, depth, _FILES_AT_ONCE):
+                group = range(first, min(first + _FILES_AT_ONCE, depth))
+                paths = [slice_file(stage.volume, spec.format, z) for z in group]
+                with _open_for_writing(paths) as files:
+                    for z, file in zip(group, files, strict=True):
+                        _write_at(file, rows[:, z], start)
+        (stage.written / f"{y0}-{y0 + len(rows)}").touch()
+
+
+@contextmanager
+def _open_for_writing(paths: list[Path]) -> Iterator[list[int]]:
+    """Write-only, because a network file system may send back whole pages that it has read."""
+    files: list[int] = []
+    try:
+        files.extend(os.open(path, os.O_WRONLY) for path in paths)
+        yield files
+        for file in files:
+            os.fdatasync(file)
+    finally:
+        for file in files:
+            os.close(file)
+
+
+def _write_at(file: int, block: np.ndarray, offset: int) -> None:
+    view = np.ascontiguousarray(block, "<f4").data.cast("B")
+    while view:
+        count = os.pwrite(file, view, offset)
+        view, offset = view[count:], offset + count
+
+
+def _sync(path: Path) -> None:
+    file = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(file)
+    finally:
+        os.close(file)
+
+
+def finish(spec: VolumeSpec) -> None:
+    """Give the volume its name, once every row is written. Harmless if that has been done."""
+    stage = _Stage(spec)
+    with _explained(spec):
+        if is_staged(spec):
+            _check_complete(spec, stage)
+            try:
+                _check_replaceable(spec)
+            except NearhitError as error:
+                raise NearhitError(f"{error} (the new volume is kept at {stage.volume})") from None
+            if stage.volume.is_dir() and os.path.lexists(stage.target):
+                stage.target.rename(stage.folder / "replaced")
+            stage.volume.rename(stage.target)
+            _sync(stage.target.parent)
+        elif not stage.target.exists():
+            raise NearhitError(f"the unfinished volume {stage.folder} has been removed")
+    abandon(spec)
+
+
+def _check_complete(spec: VolumeSpec, stage: _Stage) -> None:
+    written = np.zeros(spec.shape[1], bool)
+    for marker in stage.written.iterdir():
+        start, stop = map(int, marker.name.split("-"))
+        written[start:stop] = True
+    if not written.all():
+        raise NearhitError(
+            f"{np.count_nonzero(~written)} rows of {spec.path} were never written, "
+            f"from y = {written.argmin()} on"
+        )
+
+
+def abandon(spec: VolumeSpec) -> None:
+    """Remove the unfinished volume. A finished one is not touched."""
+    shutil.rmtree(_Stage(spec).folder, ignore_errors=True)
