@@ -15,9 +15,9 @@ def info(
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON, with every angle.")] = False,
 ) -> None:
     """Show what a scan holds, as `recon` would read it with the same options."""
-    from nearhit.scans import open_scan
+    from nearhit.recon.synthetic import open_any
     from nearhit.scans.summary import describe, summarise
 
-    with open_scan(source) as scan:
+    with open_any(source) as scan:
         summary = summarise(scan)
     print(json.dumps(summary) if as_json else describe(summary))

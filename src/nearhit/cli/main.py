@@ -4,6 +4,7 @@ import sys
 
 import typer
 
+from nearhit.cli.info import info
 from nearhit.cli.simulate import simulate
 from nearhit.errors import NearhitError
 
@@ -16,6 +17,7 @@ def _root() -> None:
 
 
 app.command()(simulate)
+app.command()(info)
 
 
 def main() -> None:

@@ -47,9 +47,11 @@ def _parameters() -> list[inspect.Parameter]:
         for name, (metavar, text) in options.items():
             flag = "--" + name.replace("_", "-")
             option = typer.Option(flag, metavar=metavar, help=text, rich_help_panel=panel)
-            annotation = Annotated[fields[name].type, option]  # type: ignore[name-defined]
+            annotation: Any = Annotated[fields[name].type, option]
             parameters.append(
-                inspect.Parameter(name, keyword, default=fields[name].default, annotation=annotation)
+                inspect.Parameter(
+                    name, keyword, default=fields[name].default, annotation=annotation
+                )
             )
     return parameters
 

@@ -5,6 +5,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from itertools import pairwise
 from typing import TypeVar
 
 import numpy as np
@@ -59,7 +60,7 @@ class Frames:
         out = np.empty((len(indices), *self.frame_shape), self.stack.dtype)
         if len(indices):
             edges = [0, *(np.flatnonzero(np.diff(indices) != 1) + 1).tolist(), len(indices)]
-            for begin, end in zip(edges, edges[1:], strict=False):
+            for begin, end in pairwise(edges):
                 self.stack.read_into(out[begin:end], int(indices[begin]), self.rows.start)
         return out
 

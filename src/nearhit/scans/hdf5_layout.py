@@ -95,6 +95,10 @@ def _locate(file: h5py.File, data_path: str | None, key_path: str | None) -> tup
                 f"pass --image-key-path with one of {', '.join(loose)}"
             )
         return data_path, matches[0] if matches else None
+    present = {path: key for path, key in keyed.items() if _holds_frames(file, path)}
+    if keyed and not present:
+        raise NearhitError("; ".join(_why_no_frames(file, path) for path in keyed))
+    keyed = present
     if len(keyed) == 1:
         [(found, found_key)] = keyed.items()
         return found, key_path or found_key
@@ -107,6 +111,19 @@ def _locate(file: h5py.File, data_path: str | None, key_path: str | None) -> tup
         f"{file.filename} has neither {_EXCHANGE_DATA} nor an NXtomo stack; "
         "name the frames with --data-path" + _suggest(file, dimensions=3)
     )
+
+
+def _holds_frames(file: h5py.File, path: str) -> bool:
+    dataset = file.get(path)
+    return isinstance(dataset, h5py.Dataset) and dataset.ndim == 3
+
+
+def _why_no_frames(file: h5py.File, path: str) -> str:
+    try:
+        hdf5.find(file, path)
+    except NearhitError as error:
+        return str(error)
+    return f"{file.filename}:{path} is not a stack of frames"
 
 
 def _paths(file: h5py.File) -> list[str]:
@@ -172,7 +189,9 @@ def _image_keys(file: h5py.File, path: str, stack: Hdf5Stack) -> np.ndarray:
             "name another with --image-key-path"
         )
     if len(unknown := np.setdiff1d(keys, list(_IMAGE_KEYS.values()))):
-        raise NearhitError(f"{path} holds the image key {unknown[0]:g}, which NXtomo doesn't define")
+        raise NearhitError(
+            f"{path} holds the image key {unknown[0]:g}, which NXtomo doesn't define"
+        )
     return keys
 
 

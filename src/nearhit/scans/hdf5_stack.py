@@ -24,7 +24,7 @@ class Hdf5Stack(Stack):
                 f"its shape is {dataset.shape} and its type {dataset.dtype}"
             )
         hdf5.check_readable(dataset)
-        self.shape = dataset.shape if dataset.ndim == 3 else (1, *dataset.shape)
+        self.shape = (math.prod(dataset.shape[:-2]), dataset.shape[-2], dataset.shape[-1])
         self.dtype = dataset.dtype.newbyteorder("=")
         self._dataset = dataset
         self._file = dataset.file

@@ -28,8 +28,10 @@ class Volume:
     def __exit__(self, *_: object) -> None:
         self._files.close()
 
-    def read(self, start: int = 0, stop: int | None = None, rows: range | None = None) -> np.ndarray:
-        """Slices `start` to `stop` as float32 `[z, y, x]`: all of their rows, or those in `rows`."""
+    def read(
+        self, start: int = 0, stop: int | None = None, rows: range | None = None
+    ) -> np.ndarray:
+        """Slices `start` to `stop` as float32 `[z, y, x]`: every row, or those in `rows`."""
         slices = np.arange(self.shape[0])[start:stop]
         frames = Frames(self._stack, slices, range(self.shape[1]) if rows is None else rows)
         return frames.read(0, len(slices)).astype(np.float32, copy=False)
