@@ -1,1 +1,1 @@
-"""Tiles, offloading, replication and commit. It knows no laminography."""
+"""Saved and offloaded solver state: tiles on two disks, commits and recovery."""

@@ -1,0 +1,15 @@
+"""The ways in which saving and resuming can fail."""
+
+from nearhit.errors import NearhitError
+
+
+class Fenced(NearhitError):
+    """The job has moved on to a later epoch, or has ended. The caller must stop acting for it."""
+
+
+class SaveDelayed(NearhitError):
+    """This save did not reach two disks. The last save stands, and a later one may succeed."""
+
+
+class StateLost(NearhitError):
+    """No intact copy of something in the last save can be reached."""

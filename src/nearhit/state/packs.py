@@ -1,0 +1,186 @@
+"""Pack files: the tiles that one node staged at one time, in one file that is written once.
+
+A pack is a page with a magic string and a format number, then tiles that start on page boundaries.
+It moves in blocks of a few megabytes, past the page cache where the file system allows it. That
+takes a fortieth of the CPU time of a buffered write, and leaves nothing in memory.
+"""
+
+import errno
+import mmap
+import os
+import struct
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple, Self
+
+import xxhash
+
+from nearhit.cluster.files import sync_folder
+from nearhit.state.steps import reached
+
+PAGE = 4096
+EXTENT_SIZE = 2 << 20
+BLOCK_SIZE = 4 << 20
+FORMAT = 1
+_HEADER = struct.pack("<12sI", b"nearhit pack", FORMAT)
+
+
+class Extent(NamedTuple):
+    """The unit that is checksummed: a tile, or `EXTENT_SIZE` bytes of a larger one."""
+
+    offset: int
+    size: int
+    checksum: int = 0
+
+
+class Block(NamedTuple):
+    """Neighbouring extents that are read, sent or written together."""
+
+    extents: list[Extent]
+
+    @property
+    def offset(self) -> int:
+        return self.extents[0].offset
+
+    @property
+    def size(self) -> int:
+        last = self.extents[-1]
+        return whole_pages(last.offset + last.size) - self.offset
+
+    def part(self, data: memoryview, extent: Extent) -> memoryview:
+        """The bytes of `extent` within the block's `data`."""
+        return data[extent.offset - self.offset :][: extent.size]
+
+    def damaged(self, data: memoryview) -> list[Extent]:
+        return [e for e in self.extents if checksum(self.part(data, e)) != e.checksum]
+
+
+def blocks(extents: Iterable[Extent]) -> Iterator[Block]:
+    """Group extents, given in rising order, into blocks of at most `BLOCK_SIZE`."""
+    group: list[Extent] = []
+    for extent in extents:
+        if group and extent.offset + extent.size - group[0].offset > BLOCK_SIZE:
+            yield Block(group)
+            group = []
+        group.append(extent)
+    if group:
+        yield Block(group)
+
+
+def checksum(data: memoryview) -> int:
+    digest = xxhash.xxh3_64()
+    digest.update(data)
+    return digest.intdigest()
+
+
+def whole_pages(size: int) -> int:
+    return -(-size // PAGE) * PAGE
+
+
+def aligned_buffer(size: int = BLOCK_SIZE) -> memoryview:
+    """Memory that direct I/O accepts, in huge pages where they are to be had."""
+    memory = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
+    with suppress(OSError):
+        memory.madvise(mmap.MADV_HUGEPAGE)
+    return memoryview(memory)
+
+
+def _open_direct(path: Path, flags: int) -> int:
+    try:
+        return os.open(path, flags | os.O_DIRECT, 0o600)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        return os.open(path, flags, 0o600)
+
+
+class PackReader:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._file = _open_direct(path, os.O_RDONLY)
+        try:
+            page = aligned_buffer(PAGE)
+            self.read(0, page)
+            if page[: len(_HEADER)] != _HEADER:
+                raise OSError(f"{path} is not a pack of format {FORMAT}")
+        except OSError:
+            self.close()
+            raise
+
+    def read(self, offset: int, into: memoryview) -> None:
+        """Fill an aligned buffer of whole pages."""
+        if os.preadv(self._file, [into], offset) != len(into):
+            raise OSError(f"{self._path} is cut short")
+
+    def close(self) -> None:
+        os.close(self._file)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class PackWriter:
+    """Writes `partial`, which becomes `path` only once it is whole and on the disk.
+
+    Threads may write different blocks at once. Closing before `finish` leaves nothing behind.
+    """
+
+    def __init__(self, path: Path, partial: Path, size: int) -> None:
+        self.partial = partial
+        self._path = path
+        self._details = {"folder": str(path.parent), "pack": path.name}
+        self._file: int | None = _open_direct(partial, os.O_WRONLY | os.O_CREAT)
+        try:
+            reached("pack.opened", **self._details)
+            self._reserve(size)
+            page = aligned_buffer(PAGE)
+            page[: len(_HEADER)] = _HEADER
+            self.write(0, page)
+        except BaseException:
+            self.close()
+            raise
+
+    def write(self, offset: int, data: memoryview) -> None:
+        """Write an aligned buffer of whole pages."""
+        reached("pack.writing", **self._details)
+        while data:
+            written = os.pwrite(self._descriptor(), data, offset)
+            data, offset = data[written:], offset + written
+
+    def finish(self) -> None:
+        reached("pack.written", **self._details)
+        os.fsync(self._descriptor())
+        reached("pack.synced", **self._details)
+        os.replace(self.partial, self._path)
+        reached("pack.renamed", **self._details)
+        sync_folder(self._path.parent)
+        reached("pack.durable", **self._details)
+
+    def close(self) -> None:
+        file, self._file = self._file, None
+        if file is not None:
+            os.close(file)
+            self.partial.unlink(missing_ok=True)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _descriptor(self) -> int:
+        if self._file is None:
+            raise OSError(f"the writing of {self._path} was abandoned")
+        return self._file
+
+    def _reserve(self, size: int) -> None:
+        """A full disk shows now, before anything is sent to it."""
+        try:
+            os.posix_fallocate(self._descriptor(), 0, size)
+        except OSError as error:
+            if error.errno not in (errno.EINVAL, errno.EOPNOTSUPP):
+                raise

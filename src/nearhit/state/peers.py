@@ -1,0 +1,143 @@
+"""Calls to other nodes' state services. Each is bounded, and all can be cancelled at once."""
+
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from typing import TypeVar
+
+from nearhit.state import protocol
+from nearhit.state.errors import Fenced, SaveDelayed
+from nearhit.state.packs import Block
+from nearhit.state.protocol import Collect, Disk, Done, List, Operation, Refused, Sweep, Working
+from nearhit.wire.connection import Connection
+
+CONNECT_SECONDS = 2.0
+STALL_SECONDS = 10.0  # without a block moving
+FAN_OUT = 16
+_SLOWEST_SYNC = 10e6  # bytes a second
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+
+def in_parallel(call: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
+    """For calls that mostly wait, and so must not take the solver's threads."""
+    if len(items) < 2:
+        return [call(item) for item in items]
+    with ThreadPoolExecutor(min(len(items), FAN_OUT), thread_name_prefix="state") as threads:
+        return list(threads.map(call, items))
+
+
+def cause(error: Exception) -> str:
+    return getattr(error, "strerror", None) or str(error)
+
+
+class Session:
+    """One connection to one disk. A failure or a refusal is an `OSError`."""
+
+    def __init__(self, connection: Connection, disk: Disk, run: str, epoch: int | None) -> None:
+        self._connection = connection
+        self._heading = (disk.id, run, epoch)
+
+    def call(self, operation: Operation, seconds: float) -> Done:
+        self._request(operation, seconds)
+        return self._done()
+
+    def read(self, pack: str, offset: int, into: memoryview) -> None:
+        self.call(protocol.Read(pack, offset, len(into)), STALL_SECONDS)
+        self._connection.receive_into(into)
+
+    def put(self, pack: str, size: int, contents: Iterable[tuple[Block, memoryview]]) -> None:
+        """Returns once the pack has been verified and is on that disk."""
+        self._request(protocol.Put(pack, size), STALL_SECONDS)
+        self._reply()
+        for block, data in contents:
+            protocol.send(self._connection, protocol.Data(block.extents), data)
+        protocol.send(self._connection, protocol.Data([]))
+        self._connection.settimeout(sync_seconds(size))
+        self._done()
+
+    def _request(self, operation: Operation, seconds: float) -> None:
+        self._connection.settimeout(seconds)
+        protocol.send(self._connection, protocol.Request(*self._heading, operation))
+
+    def _reply(self) -> Working | Done:
+        reply = protocol.receive(self._connection, protocol.Reply)
+        if isinstance(reply, Refused):
+            raise Fenced(reply.reason) if reply.fenced else OSError(reply.reason)
+        return reply
+
+    def _done(self) -> Done:
+        while isinstance(reply := self._reply(), Working):
+            pass
+        return reply
+
+
+def sync_seconds(size: int) -> float:
+    return STALL_SECONDS + size / _SLOWEST_SYNC
+
+
+class Peers:
+    """Speaks for one epoch of one run. With `epoch` None it is never fenced, and cannot write."""
+
+    def __init__(self, secret: bytes, run: str, epoch: int | None) -> None:
+        self.run = run
+        self.epoch = epoch
+        self._secret = secret
+        self._lock = threading.Lock()
+        self._open: set[Connection] = set()
+        self._closed = False
+
+    def check_open(self) -> None:
+        if self._closed:
+            raise SaveDelayed("the save was cancelled")
+
+    @contextmanager
+    def session(self, disk: Disk) -> Iterator[Session]:
+        self.check_open()
+        with Connection.open(disk.address, self._secret, CONNECT_SECONDS) as connection:
+            with self._lock:
+                self._open.add(connection)
+            try:
+                self.check_open()
+                yield Session(connection, disk, self.run, self.epoch)
+            finally:
+                with self._lock:
+                    self._open.discard(connection)
+
+    def call(self, disk: Disk, operation: Operation, seconds: float) -> Done:
+        with self.session(disk) as session:
+            return session.call(operation, seconds)
+
+    def broadcast(
+        self, operation: List | Collect | Sweep, disks: Sequence[Disk]
+    ) -> dict[str, list[str]]:
+        """Tell every disk, down a tree, so that no node calls more than `FAN_OUT` that answer.
+
+        Returns the packs that each disk then holds, by disk id. Silent disks are left out.
+        """
+
+        def tell(branch: Sequence[Disk]) -> dict[str, list[str]]:
+            for index, disk in enumerate(branch):
+                onward = list(branch[index + 1 :])
+                seconds = STALL_SECONDS * (1 + _depth(len(onward)))
+                try:
+                    return self.call(disk, protocol.Relay(operation, onward), seconds).packs
+                except OSError:
+                    continue
+            return {}
+
+        branches = [disks[first::FAN_OUT] for first in range(min(FAN_OUT, len(disks)))]
+        return {id_: packs for held in in_parallel(tell, branches) for id_, packs in held.items()}
+
+    def close(self) -> None:
+        with self._lock:
+            self._closed = True
+            connections = list(self._open)
+        for connection in connections:
+            connection.close()
+
+
+def _depth(disks: int) -> int:
+    return 1 + _depth((disks - 1) // FAN_OUT) if disks else 0

@@ -1,0 +1,118 @@
+"""What is written down about a save: tiles, the manifest that lists them, and the job's record."""
+
+from collections.abc import Iterable
+from typing import Literal, NamedTuple, TypeVar
+
+import msgspec
+
+from nearhit.cluster.registry import check_format
+from nearhit.errors import NearhitError
+from nearhit.state.packs import EXTENT_SIZE, Extent
+
+FORMAT = 1
+
+Status = Literal["running", "done", "failed", "cancelled"]
+
+
+class Tile(msgspec.Struct, frozen=True, array_like=True):
+    """Named bytes inside a pack, with a checksum for each `EXTENT_SIZE` of them.
+
+    `holders` are the nodes that the pack was first written to. They are asked first, but only a
+    node's own answer says whether it holds a copy now.
+    """
+
+    name: str
+    size: int
+    pack: str
+    offset: int
+    checksums: tuple[int, ...]
+    holders: tuple[str, ...] = ()
+
+    def extents(self) -> list[Extent]:
+        starts = range(0, self.size, EXTENT_SIZE)
+        return [
+            Extent(self.offset + start, min(EXTENT_SIZE, self.size - start), checksum)
+            for start, checksum in zip(starts, self.checksums, strict=True)
+        ]
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """Everything that a job needs in order to go on from `iteration`."""
+
+    iteration: int
+    epoch: int
+    tiles: list[Tile]
+    meta: bytes
+    format: int = FORMAT
+
+
+class Saved(msgspec.Struct, frozen=True):
+    """The last committed generation. Its manifest is stored as a tile of its own."""
+
+    iteration: int
+    epoch: int
+    manifest: Tile
+
+
+class JobRecord(msgspec.Struct, frozen=True):
+    """A job's entry in the registry.
+
+    `run` names the job's folder on each disk. It changes when a finished job is started afresh, so
+    that nothing left over from the earlier run can be taken for, or delete, the new one's state.
+    """
+
+    run: str
+    epoch: int = 0
+    team: bytes = b""
+    saved: Saved | None = None
+    saves: list[int] = []
+    status: Status = "running"
+    message: str = ""
+    discarded: bool = False
+    raised_by: str = ""
+    version: int = 0
+    format: int = FORMAT
+
+    @property
+    def needs_state(self) -> bool:
+        return self.status != "done" and not self.discarded
+
+
+class PackContents(NamedTuple):
+    """The tiles of one pack that a manifest needs, in the order in which they lie."""
+
+    pack: str
+    tiles: list[Tile]
+
+    def extents(self) -> list[Extent]:
+        return [extent for tile in self.tiles for extent in tile.extents()]
+
+    def describe(self) -> str:
+        first, last = self.tiles[0], self.tiles[-1]
+        what = f"tile {first.name}"
+        if last is not first:
+            what = f"{len(self.tiles)} tiles from {first.name} to {last.name}"
+        return f"{what} (saved on {' and '.join(first.holders)})"
+
+
+def by_pack(tiles: Iterable[Tile]) -> list[PackContents]:
+    packs: dict[str, list[Tile]] = {}
+    for tile in sorted(tiles, key=lambda tile: tile.offset):
+        packs.setdefault(tile.pack, []).append(tile)
+    return [PackContents(*item) for item in packs.items()]
+
+
+class _Versioned(msgspec.Struct):
+    format: int
+
+
+Document = TypeVar("Document", Manifest, JobRecord)
+
+
+def decode(data: bytes | bytearray, kind: type[Document], what: str) -> Document:
+    """Parse a stored JSON document, refusing one in a format that this version doesn't know."""
+    try:
+        check_format(msgspec.json.decode(data, type=_Versioned).format, FORMAT, what)
+        return msgspec.json.decode(data, type=kind)
+    except msgspec.DecodeError as error:
+        raise NearhitError(f"{what} is damaged: {error}") from None

@@ -1,0 +1,313 @@
+"""Saving a generation on two disks, committing it, and reading it back.
+
+    every node   staged = saver.stage(iteration, tiles, pool)     the solver waits for this alone
+    every node   tiles = saver.secure(staged)                     in the background
+    the leader   saver.commit(iteration, all_tiles, meta)         now the iteration is saved
+
+A generation's tiles may be staged in several packs, and a commit may carry tiles over from the
+previous one. What a commit doesn't list, and is older than it, is deleted.
+"""
+
+import os
+import threading
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from concurrent.futures import Executor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from nearhit.cluster.handle import Cluster, Member
+from nearhit.cluster.registry import RegistryUnavailable
+from nearhit.errors import NearhitError
+from nearhit.state import protocol
+from nearhit.state.copies import Copies, lost
+from nearhit.state.errors import Fenced, SaveDelayed, StateLost
+from nearhit.state.ledger import Ledger
+from nearhit.state.offload import Pager
+from nearhit.state.packs import Block, aligned_buffer, blocks
+from nearhit.state.peers import Peers, cause, in_parallel
+from nearhit.state.placement import Placement, disk_of, live_disks
+from nearhit.state.protocol import Disk
+from nearhit.state.records import JobRecord, Manifest, PackContents, Saved, Tile, by_pack
+from nearhit.state.staging import Arrays, Buffer, Snapshots, Staged, as_array, run_all
+from nearhit.state.steps import Step, reached
+from nearhit.state.store import Store, handoff_store, new_pack_name, shared_stores
+
+_BLOCKS_A_READER = 8
+_SNAPSHOT_SHARE = 0.15  # of a host's memory, for all its nodes together
+
+
+class Saver:
+    """One node's part in the saves of one epoch."""
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        job: str,
+        epoch: int,
+        me: Member,
+        team: list[Member],
+        pager: Pager | None = None,
+    ) -> None:
+        self._cluster = cluster
+        self._ledger = Ledger(cluster.registry, job)
+        record = self._ledger.read()
+        if record is None or record.epoch != epoch:
+            raise Fenced(f"Job {job} is not in epoch {epoch}")
+        self._run = record.run
+        self._epoch = epoch
+        self._saved = record.saved
+        self._me = disk_of(me)
+        self._team = [disk_of(member) for member in team]
+        self._store = Store(Path(me.data_dir), record.run)
+        self._peers = Peers(cluster.secret, record.run, epoch)
+        self._pager = pager
+        self._snapshots = Snapshots(_snapshot_limit(me, team))
+        self._placement = Placement([*self._team, self._me])
+        self._failures: Counter[str] = Counter()
+        self._waits: list[str] = []
+        self._committing = threading.Lock()  # keeps collection away from a running repair
+        self._refresh_placement()
+
+    @property
+    def can_save(self) -> bool:
+        return len(self._placement.disks) > 1
+
+    @property
+    def waiting_for(self) -> str | None:
+        """What the save in flight is waiting for, in words for the user."""
+        return next(iter(self._waits[:1]), None)
+
+    def stage(self, iteration: int, tiles: Mapping[str, Buffer], pool: Executor | None) -> Staged:
+        """Copy the tiles, after which the caller may change them."""
+        staged = Staged(self._store, new_pack_name(self._epoch, iteration), self._epoch, iteration)
+        try:
+            staged.fill(tiles, self._snapshots, pool, self._pager)
+        except BaseException as error:
+            staged.release()
+            if isinstance(error, OSError):
+                raise SaveDelayed(f"{self._me.node}: {cause(error)}") from None
+            raise
+        self._reached("save.staged", iteration)
+        return staged
+
+    def secure(self, staged: Staged) -> list[Tile]:
+        """Return once two independent disks hold the tiles, and release them.
+
+        After `SaveDelayed`, call again or call `staged.release()`.
+        """
+        holders: list[Disk] = []
+        problems: dict[str, str] = {}
+        self._place(staged, holders, problems)
+        if not self._placement.enough(holders):
+            self._refresh_placement()
+            self._place(staged, holders, problems)
+        self._peers.check_open()
+        if not self._placement.enough(holders):
+            raise SaveDelayed(self._placement.shortfall(problems))
+        staged.release()
+        nodes = tuple(disk.node for disk in holders)
+        self._reached("save.secured", staged.iteration, pack=staged.pack, holders=nodes)
+        return [replace(tile, holders=nodes) for tile in staged.tiles]
+
+    def commit(self, iteration: int, tiles: list[Tile], meta: bytes) -> Manifest:
+        """Make `tiles` and `meta` the job's last save, and delete what it replaces."""
+        if repeated := [name for name, n in Counter(t.name for t in tiles).items() if n > 1]:
+            raise ValueError(f"A save can't have two tiles named {repeated[0]}")
+        manifest = Manifest(iteration, self._epoch, list(tiles), meta)
+        with self._committing:
+            self._reached("commit.started", iteration)
+            saved = Saved(iteration, self._epoch, self._store_manifest(manifest))
+            self._reached("commit.manifest_stored", iteration)
+            packs = by_pack([*tiles, saved.manifest])
+            with self._waiting("second copies"):
+                self._copies(refresh=True).ensure_two(packs, verify=False)
+            self._reached("commit.copies_checked", iteration)
+            self._peers.check_open()
+            try:
+                with self._waiting("the registry"):
+                    self._ledger.commit(self._run, saved)
+            except RegistryUnavailable as error:
+                raise SaveDelayed(f"the registry doesn't answer: {error}") from None
+            self._saved = saved
+            self._reached("commit.swapped", iteration)
+            self._collect(iteration, frozenset(contents.pack for contents in packs))
+            self._reached("commit.collected", iteration)
+        return manifest
+
+    def open_saved(self, record: JobRecord) -> Manifest:
+        if record.saved is None:
+            raise ValueError("The job has no save")
+        manifest = self._copies().manifest(record.saved)
+        self._reached("recover.manifest_read", manifest.iteration)
+        return manifest
+
+    def load(self, manifest: Manifest, into: Mapping[str, Buffer], pool: Executor | None) -> None:
+        """Fill the buffers with the verified tiles of those names."""
+        tiles = {tile.name: tile for tile in manifest.tiles}
+        targets = {name: as_array(buffer) for name, buffer in into.items()}
+        for name, array in targets.items():
+            if name not in tiles or tiles[name].size != array.nbytes:
+                raise NearhitError(
+                    f"The save of iteration {manifest.iteration} has no tile {name} of "
+                    f"{array.nbytes} bytes"
+                )
+        copies = self._copies()
+
+        def read(task: tuple[PackContents, list[Block]]) -> str | None:
+            contents, parts = task
+            placed = {tile.offset: targets[tile.name] for tile in contents.tiles if tile.size}
+            arrays, buffer = Arrays(placed, self._pager), aligned_buffer()
+            try:
+                with copies.gatherer(contents) as gatherer:
+                    for block in parts:
+                        arrays.copy(block, gatherer.read(block, buffer), to_arrays=True)
+            except StateLost as error:
+                return f"{contents.describe()}: {error}"
+            return None
+
+        tasks = [
+            (contents, parts[first : first + _BLOCKS_A_READER])
+            for contents in by_pack(tiles[name] for name in targets)
+            for parts in [list(blocks(contents.extents()))]
+            for first in range(0, len(parts), _BLOCKS_A_READER)
+        ]
+        if missing := [*dict.fromkeys(filter(None, run_all(pool, read, tasks)))]:
+            raise lost(manifest.iteration, missing)
+        self._reached("recover.loaded", manifest.iteration)
+
+    def repair(self, manifest: Manifest) -> None:
+        """Verify every copy of the last save and restore those that are missing or damaged.
+
+        Commits wait meanwhile. If one got in first, only the tiles that it kept are looked at.
+        """
+        with self._committing, self._waiting("second copies of the last save"):
+            self._reached("repair.started", manifest.iteration)
+            self._copies(refresh=True).ensure_two(self._packs_of(manifest), verify=True)
+            self._reached("repair.finished", manifest.iteration)
+
+    def hand_off(self, manifest: Manifest) -> None:
+        """Copy the last save into the cluster's folder, for nodes that can't reach these disks."""
+        folder = self._cluster.folder
+        if folder is None:
+            return
+        with self._committing, self._waiting(str(folder)):
+            present = {p for store in shared_stores(folder, self._run) for p in store.packs()}
+            self._copies().hand_off(self._packs_of(manifest), present)
+
+    def close(self) -> None:
+        """Cancel whatever is in flight, which then raises `SaveDelayed`."""
+        self._peers.close()
+
+    def _place(self, staged: Staged, holders: list[Disk], problems: dict[str, str]) -> None:
+        """Write here and to a partner at once, then to other disks in place of any that fails."""
+
+        def write(disk: Disk) -> None:
+            try:
+                with self._waiting(f"the disk of {disk.node}"):
+                    if disk.id == self._me.id:
+                        staged.keep_here(self._peers.check_open)
+                    else:
+                        with self._peers.session(disk) as session:
+                            contents = staged.contents(self._peers.check_open)
+                            session.put(staged.pack, staged.size, contents)
+            except OSError as error:
+                problems[disk.node] = cause(error)
+                self._failures[disk.node] += 1
+            else:
+                holders.append(disk)
+
+        placement = self._placement
+        ring = placement.ring_from(self._me)
+        ring[1:] = sorted(ring[1:], key=lambda disk: self._failures[disk.node])
+        while not placement.enough(holders):
+            chosen: list[Disk] = []
+            for disk in ring:
+                planned = holders + chosen
+                if placement.enough(planned):
+                    break
+                if disk.node not in problems and placement.helps(disk, planned):
+                    chosen.append(disk)
+            if not placement.enough(holders + chosen):
+                break
+            in_parallel(write, chosen)
+        holders.sort(key=lambda disk: disk.id != self._me.id)
+
+    def _store_manifest(self, manifest: Manifest) -> Tile:
+        encoded = msgspec.json.encode(manifest)
+        iteration = manifest.iteration
+        staged = Staged(self._store, new_pack_name(self._epoch, iteration), self._epoch, iteration)
+        staged.fill({"manifest": encoded}, Snapshots(limit=1 << 40), None, None)
+        return self.secure(staged)[0]
+
+    def _collect(self, iteration: int, keep: frozenset[str]) -> None:
+        """The save stands whatever happens here. What is left goes after the next one."""
+        with suppress(OSError, Fenced, SaveDelayed):
+            self._peers.broadcast(protocol.Collect(iteration, keep), self._placement.disks)
+            if self._cluster.folder:
+                handoff_store(self._cluster.folder, self._run).collect(self._epoch, iteration, keep)
+
+    def _packs_of(self, manifest: Manifest) -> list[PackContents]:
+        saved = self._saved
+        if saved is None:
+            raise ValueError("The job has no save")
+        if (saved.epoch, saved.iteration) != (manifest.epoch, manifest.iteration):
+            manifest = self._copies().manifest(saved)
+        return by_pack([*manifest.tiles, saved.manifest])
+
+    def _copies(self, refresh: bool = False) -> Copies:
+        if refresh:
+            self._refresh_placement()
+        return Copies(self._peers, self._placement, self._cluster.folder, self._store)
+
+    def _refresh_placement(self) -> None:
+        """Not part of an ordinary `secure`, so a save's load on the registry is the leader's."""
+        with suppress(RegistryUnavailable):
+            live = live_disks(self._cluster.members())
+            nodes = {disk.node for disk in live}
+            team = [disk for disk in self._team if disk.node not in nodes]
+            self._placement = Placement([*team, *live, self._me])
+
+    @contextmanager
+    def _waiting(self, what: str) -> Iterator[None]:
+        self._waits.append(what)
+        try:
+            yield
+        finally:
+            self._waits.remove(what)
+
+    def _reached(self, step: Step, iteration: int, **details: object) -> None:
+        reached(step, run=self._run, epoch=self._epoch, iteration=iteration, **details)
+
+
+def available(cluster: Cluster, job: str, record: JobRecord, reachable: list[Member]) -> list[str]:
+    """What the last save needs that neither `reachable` nor a shared folder holds."""
+    if record.saved is None:
+        return []
+    peers = Peers(cluster.secret, record.run, None)
+    disks = [disk_of(member) for member in reachable if not member.cache_only]
+    copies = Copies(peers, Placement(disks), cluster.folder)
+    try:
+        return copies.missing(by_pack(copies.manifest(record.saved).tiles))
+    except StateLost:
+        return [PackContents(record.saved.manifest.pack, [record.saved.manifest]).describe()]
+
+
+def discard(cluster: Cluster, job: str) -> None:
+    """Delete a job's state, ending the job if it is unfinished. Nodes that are down do so later."""
+    record = Ledger(cluster.registry, job).mark_discarded()
+    peers = Peers(cluster.secret, record.run, None)
+    peers.broadcast(protocol.Sweep(), live_disks(cluster.members()))
+    for store in shared_stores(cluster.folder, record.run):
+        store.discard()
+
+
+def _snapshot_limit(me: Member, team: list[Member]) -> int:
+    """A node with a memory limit has none to spare, and stages straight to its disk."""
+    if me.memory is not None:
+        return 0
+    memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return int(memory * _SNAPSHOT_SHARE / max(1, sum(m.host == me.host for m in team)))

@@ -1,0 +1,200 @@
+import shutil
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from nearhit.errors import NearhitError
+from nearhit.state.errors import SaveDelayed
+from nearhit.state.offload import Pager
+from nearhit.state.peers import FAN_OUT, Peers
+from nearhit.state.saves import available, discard
+from nearhit.state.service import StateService
+from nearhit.state.store import runs_in
+from tests.state.rig import JOB, rows_at
+
+
+def awkward_tiles():
+    random = np.random.default_rng(0)
+    volume = random.random((7, 300, 701), np.float32)
+    return {
+        "several extents": volume,
+        "strided": volume[:, 1:, ::2],
+        "transposed": volume.T,
+        "reversed": volume.reshape(-1)[::-1],
+        "odd": random.integers(0, 99, 4097, np.int16),
+        "empty": np.zeros((0, 5), np.float32),
+        "scalar": np.array(3.5),
+    }
+
+
+@pytest.mark.parametrize("limited", [False, True])
+def test_tiles_of_any_layout_come_back_on_a_node_without_a_copy(rig, tmp_path, limited):
+    if limited:
+        rig.nodes = {name: replace(node, memory=1 << 30) for name, node in rig.nodes.items()}
+    tiles = awkward_tiles()
+    with Pager(tmp_path / "pages", 0 if limited else None) as pager, ThreadPoolExecutor(3) as pool:
+        first, _, third = rig.new_epoch(pager)
+        staged = first.stage(5, {**tiles, "bytes": b"abc"}, pool)
+        tiles["several extents"][:] = -1
+        manifest = first.commit(5, first.secure(staged), b"")
+        assert manifest.tiles[0].holders == ("n0", "n1")
+
+        into = {
+            name: pager.array(name, (*t.shape, 2), t.dtype)[..., 0] for name, t in tiles.items()
+        }
+        text = bytearray(3)
+        third.load(third.open_saved(rig.ledger.read()), {**into, "bytes": text}, pool)
+        assert text == b"abc"
+        for name, expected in awkward_tiles().items():
+            np.testing.assert_array_equal(into[name], expected)
+
+
+def test_loading_a_tile_that_was_not_saved_is_refused(rig):
+    savers = rig.new_epoch()
+    manifest = rig.save(savers, 1)
+    with pytest.raises(NearhitError, match="no tile x/0 of 4 bytes"):
+        savers[0].load(manifest, {"x/0": bytearray(4)}, None)
+
+
+def test_a_commit_deletes_what_it_replaces_and_keeps_the_rest(rig):
+    savers = rig.new_epoch()
+    data = rig.secure(savers, 0, "data")
+    old = rig.save(savers, 10, data)
+    running = rig.secure(savers, 30)
+    new = rig.save(savers, 20, data)
+
+    kept = {tile.pack for tile in [*new.tiles, *running, rig.ledger.read().saved.manifest]}
+    on_disk = Counter(pack for node in rig.nodes for pack in rig.store(node).packs())
+    assert on_disk == dict.fromkeys(kept, 2)
+    assert old.tiles[0].pack not in on_disk
+    assert rig.ledger.read().saves == [10, 20]
+
+
+@pytest.mark.parametrize("hosts", ["aabb", "aaab", "abc", "aabbcc"])
+def test_copies_are_on_different_hosts(make_rig, hosts):
+    rig = make_rig(hosts)
+    manifest = rig.save(rig.new_epoch(), 1)
+    for tile in [*manifest.tiles, rig.ledger.read().saved.manifest]:
+        assert len({rig.nodes[node].host for node in rig.holders(tile.pack)}) == 2
+
+
+def test_second_copies_are_spread_evenly(make_rig):
+    rig = make_rig("aaabbb")
+    tiles = rig.secure(rig.new_epoch(), 1)
+    assert Counter(tile.holders[1] for tile in tiles) == dict.fromkeys(rig.nodes, 1)
+
+
+def test_one_disk_saves_nothing(make_rig):
+    rig = make_rig("a")
+    (saver,) = rig.new_epoch()
+    assert not saver.can_save
+    with pytest.raises(SaveDelayed, match="no second node"):
+        rig.save([saver], 1)
+    assert rig.ledger.read().saved is None
+
+
+def test_registry_load_and_fan_out_do_not_grow_with_the_cluster(make_rig, monkeypatch):
+    calls = Counter()
+    call = Peers.call
+
+    def counted(self, *arguments):
+        calls[self] += 1
+        return call(self, *arguments)
+
+    monkeypatch.setattr(Peers, "call", counted)
+    operations = []
+    for nodes in (3, 40):
+        rig = make_rig("a" * nodes)
+        savers = rig.new_epoch()
+        rig.save(savers, 1)
+        calls.clear()
+        before = rig.registry.operations
+        rig.save(savers, 2)
+        operations.append(rig.registry.operations - before)
+        assert not [
+            p for node in rig.nodes for p in rig.store(node).packs() if p.startswith("1-1-")
+        ]
+    assert operations[0] == operations[1]
+    assert max(calls.values()) == 2 * FAN_OUT  # one listing and one collection
+
+
+def test_a_job_resumes_on_other_machines_from_the_hand_off_folder(make_rig):
+    rig = make_rig("abcd")
+    rig.stop("n2"), rig.stop("n3")
+    savers = rig.new_epoch()
+    manifest = rig.save(savers, 7, rig.secure(savers, 0, "data"))
+    rig.start("n2"), rig.start("n3")
+    newcomers = [rig.nodes["n2"], rig.nodes["n3"]]
+    assert available(rig, JOB, rig.ledger.read(), newcomers) == [
+        "tile manifest (saved on n0 and n1)"
+    ]
+
+    savers[0].hand_off(manifest)
+    rig.wipe("n0"), rig.wipe("n1")
+    assert available(rig, JOB, rig.ledger.read(), newcomers) == []
+    _, resumed = rig.resume()
+    assert resumed == manifest
+    assert all(rig.holders(tile.pack) == ["n2", "n3"] for tile in manifest.tiles)
+
+
+def test_fewer_nodes_resume_from_folders_inside_the_cluster_folder(make_rig):
+    rig = make_rig("aaaaaa")
+    rig.save(rig.new_epoch(), 3)
+    for name in ("n2", "n3", "n4", "n5"):
+        rig.stop(name)
+        shutil.move(rig.nodes[name].data_dir, rig.folder / "nodes" / name)
+    _, manifest = rig.resume()
+    assert all(rig.holders(tile.pack) == ["n0", "n1"] for tile in manifest.tiles)
+    discard(rig, JOB)
+    assert not list(rig.folder.rglob("*.pack"))
+
+
+def test_a_finished_job_is_cleaned_up_even_on_a_node_that_was_down(rig):
+    rig.save(rig.new_epoch(), 1)
+    rig.stop("n2")
+    rig.ledger.set_status(1, "done")
+    discard(rig, JOB)
+    folders = {name: rig.store(name).folder for name in rig.nodes}
+    assert [name for name, folder in folders.items() if folder.exists()] == ["n2"]
+    assert rig.ledger.read().saves == [1]
+
+    rig.ledger.create(b"the same job again")
+    rig.save(rig.new_epoch(), 1)
+    rig.start("n2")
+    deadline = time.monotonic() + 30
+    while folders["n2"].exists():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+    rig.resume()
+
+
+@pytest.mark.parametrize("status", ["running", "failed", "cancelled"])
+def test_an_unfinished_job_keeps_its_state_until_it_is_discarded(rig, status):
+    rig.save(rig.new_epoch(), 1)
+    run = rig.ledger.set_status(None, status).run
+    for node in rig.nodes.values():
+        service = StateService(rig, node.data_dir, node.disk)
+        service.sweep(run)
+        service.close()
+    rig.ledger.create(b"spec")
+    assert rig.resume()[1].iteration == 1
+
+    discard(rig, JOB)
+    assert [runs_in(Path(node.data_dir)) for node in rig.nodes.values()] == [[], [], []]
+    assert rig.ledger.create(b"spec").saved is None
+
+
+def test_state_that_the_registry_does_not_know_is_left_alone(rig):
+    (saver, *_) = rig.new_epoch()
+    saver.secure(saver.stage(1, rows_at(1), None))
+    store = rig.store("n0")
+    rig.registry.delete("ledger/")
+    service = StateService(rig, store.data_dir, "disk0")
+    service.sweep(store.folder.name)
+    service.close()
+    assert len(store.packs()) == 1
