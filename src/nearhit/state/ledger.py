@@ -65,7 +65,7 @@ class Ledger:
         def start(record: JobRecord) -> JobRecord:
             if record.needs_state:
                 return replace(record, status="running", message="")
-            return JobRecord(run, epoch=record.epoch)
+            return JobRecord(run, epoch=record.epoch + 1)  # fences the earlier run's workers
 
         run = f"{self._job}.{os.urandom(6).hex()}"
         self._persist(store_spec)
