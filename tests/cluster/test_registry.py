@@ -14,12 +14,6 @@ from tests.cluster.etcd import running_etcd
 SECRET = b"s" * 32
 
 
-@pytest.fixture(scope="module")
-def etcd(tmp_path_factory):
-    with running_etcd(tmp_path_factory.mktemp("etcd")) as etcd:
-        yield etcd
-
-
 @pytest.fixture(params=["folder", "etcd"])
 def connect(request, tmp_path):
     """Opens the same registry anew, as another process would."""

@@ -4,7 +4,9 @@ import sys
 
 import typer
 
+from nearhit.cli.cluster import cluster_app
 from nearhit.cli.info import info
+from nearhit.cli.node import node
 from nearhit.cli.simulate import simulate
 from nearhit.errors import NearhitError
 
@@ -18,6 +20,8 @@ def _root() -> None:
 
 app.command()(simulate)
 app.command()(info)
+app.command()(node)
+app.add_typer(cluster_app, name="cluster")
 
 
 def main() -> None:

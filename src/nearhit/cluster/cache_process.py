@@ -1,9 +1,13 @@
 """What an agent hands its cache process, and the private line between the two."""
 
+import pkgutil
 import socket
 import struct
+import sys
 from collections.abc import Callable
 from dataclasses import dataclass
+
+import msgspec
 
 PING = b"p"
 METRICS = b"m"
@@ -34,3 +38,23 @@ class CacheSetup:
             self.agent.sendall(ANSWER_SIZE.pack(len(text)) + text)
 
         loop.add_reader(self.agent.fileno(), answer)
+
+
+class Settings(msgspec.Struct):
+    """What a cache process needs besides its two sockets."""
+
+    program: str
+    name: str
+    cluster: str
+    secret: bytes
+    memory: int
+    data_dir: str
+
+    def serve(self, listener: socket.socket, agent: socket.socket) -> None:
+        program, *fields = msgspec.structs.astuple(self)
+        pkgutil.resolve_name(program)(CacheSetup(*fields, listener, agent))  # type: ignore[call-arg]
+
+
+if __name__ == "__main__":  # a restart: settings on standard input, then the two sockets
+    _settings = msgspec.json.decode(sys.stdin.buffer.read(), type=Settings)
+    _settings.serve(socket.socket(fileno=3), socket.socket(fileno=4))

@@ -15,7 +15,7 @@ T = TypeVar("T")
 
 
 class Ping(msgspec.Struct, tag=True):
-    """From a node that watches this one. Answered with the agent's pid."""
+    """From a node that watches this one. Answered with the node's name."""
 
 
 class Wake(msgspec.Struct, tag=True):
@@ -23,9 +23,9 @@ class Wake(msgspec.Struct, tag=True):
 
 
 class Check(msgspec.Struct, tag=True):
-    """Can you reach this control port? Answered with a bool."""
+    """Can you reach this node? Answered with a bool."""
 
-    address: Address
+    member: Member
 
 
 class Probe(msgspec.Struct, tag=True):

@@ -1,5 +1,6 @@
 """A process's way into a cluster: its registry, its secret and its members."""
 
+import hmac
 import os
 from pathlib import Path
 from typing import Self
@@ -55,6 +56,12 @@ class Cluster:
             raise NearhitError(f"cannot keep a cluster in {folder}: {error.strerror}") from None
         secret = _secret_from(folder / "secret")
         return cls(str(folder), FolderRegistry(folder / "registry", secret), secret, folder)
+
+    @property
+    def identity(self) -> str:
+        """Tells clusters apart, wherever the folder is mounted and however etcd is reached."""
+        name = "" if self.folder else self.spec.removeprefix("etcd://").partition("/")[2].strip("/")
+        return hmac.digest(self.secret, f"identity {name}".encode(), "sha256").hex()[:12]
 
     def members(self, max_age: float = 0.0) -> list[Member]:
         """Every node that has joined, up or not, in order of name. At most one registry call."""

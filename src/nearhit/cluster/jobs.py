@@ -22,7 +22,7 @@ def activate(cluster: Cluster, job: str) -> None:
 
 
 def deactivate(cluster: Cluster, job: str) -> None:
-    """End the job's workers: SIGTERM, then SIGKILL. Its saved state stays."""
+    """Kill the job's workers. Its saved state stays."""
     _announce(cluster, job, active=False)
 
 

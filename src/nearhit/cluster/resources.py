@@ -27,7 +27,13 @@ def machine_identity() -> str:
     if given := os.environ.get(MACHINE_VARIABLE):
         return given
     boot = Path("/proc/sys/kernel/random/boot_id").read_bytes()
-    return f"{socket.gethostname()}-{hashlib.sha256(boot).hexdigest()[:8]}"
+    return f"{socket.gethostname()}/{hashlib.sha256(boot).hexdigest()[:8]}"
+
+
+def may_share_loopback(one: str, other: str) -> bool:
+    """False only for identities that are known to name different machines."""
+    (name, _, boot), (other_name, _, other_boot) = one.partition("/"), other.partition("/")
+    return name == other_name or not boot or not other_boot
 
 
 def machine_cores() -> int:

@@ -1,5 +1,5 @@
 """Frames, authentication and connections."""
 
-from nearhit.wire.frames import Address, Buffer, Unauthenticated, WireError, WireTimeout
+from nearhit.wire.frames import Address, Buffer, Refused, Unauthenticated, WireError, WireTimeout
 
-__all__ = ["Address", "Buffer", "Unauthenticated", "WireError", "WireTimeout"]
+__all__ = ["Address", "Buffer", "Refused", "Unauthenticated", "WireError", "WireTimeout"]

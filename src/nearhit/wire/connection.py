@@ -10,11 +10,12 @@ from contextlib import suppress
 from typing import IO, Any, Self
 
 from nearhit.wire import frames
-from nearhit.wire.frames import Address, Buffer, WireError, WireTimeout
+from nearhit.wire.frames import Address, Buffer, Refused, WireError, WireTimeout
 from nearhit.wire.handshake import Handshake
 
 _MAX_VECTORS = 1024  # IOV_MAX
 _MAX_SENDFILE = 1 << 30
+_CONNECT_ERRORS = {TimeoutError: WireTimeout, ConnectionRefusedError: Refused}
 
 
 class Connection:
@@ -42,7 +43,7 @@ class Connection:
         try:
             connection = cls(socket.create_connection((host, port), timeout), (host, port))
         except OSError as error:
-            kind = WireTimeout if isinstance(error, TimeoutError) else WireError
+            kind = _CONNECT_ERRORS.get(type(error), WireError)
             raise kind(f"cannot connect to {host}:{port}: {error}") from None
         connection.authenticate(Handshake(secret, client=True), timeout)
         connection.settimeout(timeout)

@@ -27,13 +27,17 @@ class WireTimeout(WireError):
     """The peer made no progress within the timeout."""
 
 
+class Refused(WireError):
+    """The peer's machine answered that nothing listens on the port."""
+
+
 class Unauthenticated(WireError):
     """The peer speaks another protocol or does not have the cluster's secret."""
 
 
 def byte_views(buffers: Iterable[Buffer]) -> list[memoryview]:
     """Flat views of the buffers that are not empty."""
-    return [view.cast("B") for view in map(memoryview, buffers) if view.nbytes]
+    return [view.cast("B") for buffer in buffers if (view := memoryview(buffer)).nbytes]
 
 
 def encode_head(header: Any, payload_size: int) -> bytes:

@@ -1,0 +1,81 @@
+"""A node's data folder: who may use it, and the identity of what it holds."""
+
+import fcntl
+import os
+import time
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+
+from nearhit.cluster.files import create_once, make_folder
+from nearhit.cluster.registry import check_format
+from nearhit.errors import NearhitError
+
+FORMAT = 1
+
+
+class ClusterBusy(NearhitError):
+    """Another process is using the folder."""
+
+
+class _Label(msgspec.Struct):
+    format: int
+    cluster: str = ""
+    disk: str = ""
+
+
+def lock(path: Path, busy: str, *, shared: bool = False, patience: float = 0.0) -> BinaryIO:
+    """Held until the file is closed or every process that inherited it has died."""
+    file = open(path, "a+b")  # noqa: SIM115
+    deadline = time.monotonic() + patience
+    while True:
+        try:
+            fcntl.flock(file, (fcntl.LOCK_SH if shared else fcntl.LOCK_EX) | fcntl.LOCK_NB)
+            return file
+        except BlockingIOError:
+            if time.monotonic() >= deadline:
+                file.close()
+                raise ClusterBusy(busy) from None
+            time.sleep(0.02)
+
+
+def in_use(path: Path) -> bool:
+    """Whether a running node has this data folder."""
+    try:
+        lock(path / "lock", "").close()
+    except FileNotFoundError:
+        return False
+    except ClusterBusy:
+        return True
+    return False
+
+
+class DataFolder:
+    """Makes the folder if need be, and keeps other nodes out of it."""
+
+    def __init__(self, path: Path, cluster: str) -> None:
+        self.path = path
+        self._label = path / "disk.json"
+        busy = f"a running node uses {path}; give this one its own --name or --data-dir"
+        try:
+            make_folder(path)
+            (path / "logs").mkdir(exist_ok=True)
+            self._lock = lock(path / "lock", busy, patience=2.0)
+            fresh = msgspec.json.encode(_Label(FORMAT, cluster, os.urandom(8).hex()))
+            label = msgspec.json.decode(create_once(self._label, fresh), type=_Label)
+        except (OSError, msgspec.DecodeError) as error:
+            raise NearhitError(f"cannot use the data folder {path}: {error}") from None
+        check_format(label.format, FORMAT, f"the data folder {path}")
+        if label.cluster != cluster:
+            raise NearhitError(
+                f"{path} belongs to another cluster; remove it or use another folder"
+            )
+        self.disk = label.disk
+
+    @property
+    def wiped(self) -> bool:
+        return not os.path.exists(self._label)
+
+    def close(self) -> None:
+        self._lock.close()

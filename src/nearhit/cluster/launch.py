@@ -1,0 +1,214 @@
+"""Starting and stopping a cluster on this machine."""
+
+import os
+import select
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+
+from nearhit.cluster import children, control, data_folder, resources, roster
+from nearhit.cluster.data_folder import ClusterBusy
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.member import Member
+from nearhit.cluster.options import NodeOptions, Plan, Programs
+from nearhit.errors import NearhitError
+
+__all__ = ["ClusterBusy", "down", "private", "up"]
+
+MOST_NODES = 4096
+_START_TIMEOUT = 600.0  # the launcher gives up long before, unless it is stuck itself
+_STOP_TIMEOUT = 60.0
+_POLITE = 5.0  # seconds that `down` gives a node before it is killed
+
+Place = str | os.PathLike[str]
+
+
+def up(
+    folder: Place,
+    nodes: int,
+    cache_nodes: int = 0,
+    memory: int | None = None,
+    cache_memory: int | None = None,
+    programs: Programs | None = None,
+) -> Cluster:
+    """Start those of node0, node1, ... and cache0, cache1, ... that are not running already."""
+    wanted = _local_nodes(folder, nodes, cache_nodes, memory, cache_memory, programs)
+    cluster, home = open_folder(folder)
+    busy = f"a running command has a private cluster in {home}"
+    starting = f"another `nearhit cluster up` is starting nodes in {home}"
+    with (
+        data_folder.lock(home / "lock", busy, shared=True, patience=2.0) as lock,
+        data_folder.lock(home / "starting", starting, patience=_STOP_TIMEOUT),
+    ):
+        if missing := [node for node in wanted if not data_folder.in_use(Path(node.data_dir))]:
+            launcher = _launch(Plan(cluster.spec, missing, None), lock)
+            threading.Thread(target=launcher.communicate, daemon=True).start()  # reaps it
+    return cluster
+
+
+@contextmanager
+def private(
+    folder: Place,
+    nodes: int,
+    memory: int | None = None,
+    cache_memory: int | None = None,
+    *,
+    cache_nodes: int = 0,
+    programs: Programs | None = None,
+) -> Iterator[Cluster]:
+    """A cluster that ends with the block or with this process, however that ends.
+
+    Ctrl-C and SIGTERM do not stop its nodes, so the caller can save first. Data folders stay.
+    """
+    wanted = _local_nodes(folder, nodes, cache_nodes, memory, cache_memory, programs)
+    cluster, home = open_folder(folder)
+    with take_over(cluster, home) as lock, tied_nodes(cluster, wanted, lock):
+        yield cluster
+
+
+def down(place: Place) -> int:
+    """Stop every node, on any machine, and return how many were up. Saved state stays."""
+    cluster = Cluster.open(place)
+    members = cluster.members()
+    here = resources.machine_identity()
+    agents = _running([m for m in members if m.host == here and os.path.isdir(m.data_dir)])
+    if members:
+        cluster.registry.publish(roster.stopped(members))
+    control.wake([member for member in members if member.up], cluster.secret, timeout=2.0)
+    for patience in (_POLITE, _STOP_TIMEOUT):
+        deadline = time.monotonic() + patience
+        while (agents := _running(agents)) and time.monotonic() < deadline:
+            time.sleep(0.01)
+        for member in agents:  # paused or stuck
+            with suppress(ProcessLookupError):
+                os.kill(member.pids.agent, signal.SIGKILL)
+    if agents:
+        raise NearhitError(f"{agents[0].name} (pid {agents[0].pids.agent}) does not end")
+    return sum(member.up for member in members)
+
+
+def open_folder(folder: Place) -> tuple[Cluster, Path]:
+    if os.fspath(folder).startswith("etcd:"):
+        raise NearhitError("a cluster in etcd is started with `nearhit node` on each machine")
+    cluster = Cluster.open(folder, create=True)
+    return cluster, Path(cluster.spec)
+
+
+@contextmanager
+def take_over(cluster: Cluster, home: Path) -> Iterator[BinaryIO]:
+    """Lock a folder for one command, and strike out the nodes and jobs that the last one left."""
+    busy = f"another nearhit command or a running cluster is using {home}"
+    with data_folder.lock(home / "lock", busy, patience=3.0) as lock:
+        view = cluster.roster.refresh()
+        rows = roster.stopped(m for m in view.members.values() if m.life not in view.stopped)
+        for job in view.jobs:
+            rows |= roster.job_state(job, active=False)
+        if rows:
+            cluster.registry.publish(rows)
+        yield lock
+
+
+@contextmanager
+def tied_nodes(cluster: Cluster, nodes: list[NodeOptions], lock: BinaryIO | None) -> Iterator[None]:
+    """Run nodes for as long as the block and this process last."""
+    launcher = _launch(Plan(cluster.spec, nodes, os.getpid()), lock)
+    try:
+        yield
+    finally:
+        _dismiss(launcher)
+
+
+def _local_nodes(
+    folder: Place,
+    nodes: int,
+    cache_nodes: int,
+    memory: int | None,
+    cache_memory: int | None,
+    programs: Programs | None,
+) -> list[NodeOptions]:
+    if min(nodes, cache_nodes) < 0 or not 0 < nodes + cache_nodes <= MOST_NODES:
+        raise NearhitError(f"one machine runs from 1 to {MOST_NODES} nodes")
+    cache_memory = resources.choose_cache_memory(cache_memory, memory, nodes + cache_nodes)
+    shares = resources.share_cores(resources.machine_cores(), nodes)
+    kinds = [(f"node{index}", cores, False) for index, cores in enumerate(shares)]
+    kinds += [(f"cache{index}", 1, True) for index in range(cache_nodes)]
+    home = Path(folder).resolve() / "nodes"
+    return [
+        NodeOptions(
+            name=name,
+            data_dir=str(home / name),
+            cores=cores,
+            memory=memory,
+            cache_memory=cache_memory,
+            cache_only=cache_only,
+            programs=programs or Programs(),
+        )
+        for name, cores, cache_only in kinds
+    ]
+
+
+def _launch(plan: Plan, lock: BinaryIO | None) -> subprocess.Popen:
+    """Returns once the nodes are ready. The launcher and its nodes inherit the lock."""
+    log = Path(plan.cluster, "cluster.log")
+    with open(log, "ab") as output:
+        launcher = subprocess.Popen(
+            children.python("nearhit.cluster.launcher"),
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=output,
+            env=os.environ | children.ONE_BLAS_THREAD,
+            pass_fds=[lock.fileno()] if lock else [],
+            start_new_session=True,
+        )
+    assert launcher.stdout
+    try:
+        _tell(launcher, msgspec.json.encode(plan))
+        answered = select.poll()
+        answered.register(launcher.stdout, select.POLLIN)
+        if not answered.poll(_START_TIMEOUT * 1000) or not (line := launcher.stdout.readline()):
+            raise NearhitError(f"the nodes' launcher failed; see {log}")
+        if error := msgspec.json.decode(line, type=str | None):
+            raise NearhitError(f"{error} (the nodes' log is {log})")
+    except BaseException:
+        _dismiss(launcher)
+        raise
+    return launcher
+
+
+def _tell(launcher: subprocess.Popen, line: bytes) -> None:
+    assert launcher.stdin
+    with suppress(BrokenPipeError):
+        launcher.stdin.write(line + b"\n")
+        launcher.stdin.flush()
+
+
+def _dismiss(launcher: subprocess.Popen) -> None:
+    """Have the launcher end its nodes, and wait until they are gone."""
+    _tell(launcher, b"")  # closing its input is not enough if a fork of this process holds that
+    try:
+        launcher.communicate(timeout=_STOP_TIMEOUT)
+    except subprocess.TimeoutExpired:
+        with suppress(ProcessLookupError):
+            os.killpg(launcher.pid, signal.SIGKILL)
+
+
+def _running(members: list[Member]) -> list[Member]:
+    """Those whose agent's pid still has their data folder's lock open, and so is still theirs."""
+
+    def holds_lock(member: Member) -> bool:
+        lock = os.path.join(member.data_dir, "lock")
+        with suppress(OSError), os.scandir(f"/proc/{member.pids.agent}/fd") as descriptors:
+            for descriptor in descriptors:
+                with suppress(OSError):
+                    if os.readlink(descriptor) == lock:
+                        return True
+        return False
+
+    return [member for member in members if holds_lock(member)]

@@ -1,0 +1,48 @@
+"""How a node is to be run."""
+
+import re
+
+import msgspec
+
+from nearhit.errors import NearhitError
+
+LOOPBACK = "127.0.0.1"
+_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+
+
+class Programs(msgspec.Struct, frozen=True):
+    """What an agent runs. They are given by name because they live in the layers above."""
+
+    cache: str = "nearhit.cache.server:serve"  # called with a `CacheSetup`
+    state: str = "nearhit.state.service:StateService"  # made with cluster, data folder, disk
+    worker: str = "nearhit.recon.worker"  # a module, which reads an `Assignment` from stdin
+
+
+class NodeOptions(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    data_dir: str
+    cores: int
+    cache_memory: int
+    memory: int | None = None
+    cache_only: bool = False
+    listen: str = LOOPBACK
+    advertise: str = LOOPBACK
+    port: int = 0  # the first of four in a row; 0 takes any free ones
+    programs: Programs = Programs()
+
+    def __post_init__(self) -> None:
+        if not _NAME.fullmatch(self.name):
+            raise NearhitError(
+                f"{self.name!r} cannot name a node: use up to 64 letters, digits, '.', '_' and '-'"
+            )
+
+    def port_of(self, service: str) -> int:
+        return self.port and self.port + ("control", "state", "cache", "metrics").index(service)
+
+
+class Plan(msgspec.Struct):
+    """The nodes that a launcher is to start."""
+
+    cluster: str
+    nodes: list[NodeOptions]
+    parent: int | None  # the process that the nodes must not outlive

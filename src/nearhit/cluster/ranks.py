@@ -1,0 +1,195 @@
+"""One cluster from the same command on every rank of `srun` or `mpirun`.
+
+The ranks meet in the registry of a shared folder. Rank 0 posts a call, every rank answers it, and
+rank 0 posts the plan. Call and answers carry nonces, so nothing that an earlier run left in the
+folder can be taken for this one's.
+"""
+
+import os
+import signal
+import socket
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from nearhit.cluster import launch, resources
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.options import LOOPBACK, NodeOptions, Programs
+from nearhit.cluster.registry import RegistryUnavailable
+from nearhit.errors import NearhitError
+
+DATA_VARIABLE = "NEARHIT_DATA_DIR"
+_VARIABLES = (  # mpirun first: inside a Slurm job its ranks see Slurm's variables too
+    ("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"),
+    ("PMI_RANK", "PMI_SIZE"),
+    ("SLURM_PROCID", "SLURM_STEP_NUM_TASKS"),  # a batch script itself has no step
+)
+_ORPHANED = 10.0  # seconds that ranks stay on with neither rank 0's node nor a job
+T = TypeVar("T")
+
+
+class Ranks(NamedTuple):
+    rank: int
+    size: int
+
+
+class _Answer(msgspec.Struct):
+    call: bytes
+    nonce: bytes
+    machine: str
+    cores: list[int]
+
+
+def detect(environment: Mapping[str, str] = os.environ) -> Ranks | None:
+    """This process's place, if it is one of several that a launcher started."""
+    for rank, size in _VARIABLES:
+        with suppress(KeyError, ValueError):
+            found = Ranks(int(environment[rank]), int(environment[size]))
+            return found if found.size > 1 else None
+    return None
+
+
+@contextmanager
+def cluster_of_ranks(
+    folder: launch.Place,
+    ranks: Ranks,
+    memory: int | None = None,
+    cache_memory: int | None = None,
+    *,
+    timeout: float = 120.0,
+    programs: Programs | None = None,
+) -> Iterator[tuple[Cluster, int]]:
+    """Make this rank a node, and yield the cluster and the rank once every node is up.
+
+    Rank 0 drives the job inside the block. The others leave it at once, and then keep their nodes
+    up, through SIGTERM too, until rank 0 has left it. Call it from the main thread.
+    """
+    cluster, home = launch.open_folder(folder)
+    with ExitStack() as stack:
+        lock = stack.enter_context(launch.take_over(cluster, home)) if ranks.rank == 0 else None
+        meeting = _Meeting(cluster, ranks, timeout)
+        answers = meeting.convene() if ranks.rank == 0 else meeting.attend()
+        node = _node(home, answers, ranks.rank, memory, cache_memory, programs or Programs())
+        stack.enter_context(launch.tied_nodes(cluster, [node], lock))
+        if ranks.rank == 0:
+            stack.callback(cluster.registry.post, "ranks/end", answers[0].call)
+        meeting.await_nodes(answers[0].call)
+        if ranks.rank:
+            for number in (signal.SIGTERM, signal.SIGINT):
+                stack.callback(signal.signal, number, signal.signal(number, signal.SIG_IGN))
+        yield cluster, ranks.rank
+        if ranks.rank:
+            meeting.await_end(answers[0].call)
+
+
+class _Meeting:
+    def __init__(self, cluster: Cluster, ranks: Ranks, timeout: float) -> None:
+        self._cluster = cluster
+        self._registry = cluster.registry
+        self._ranks = ranks
+        self._timeout = timeout
+        self._nonce = os.urandom(16)
+
+    def convene(self) -> list[_Answer]:
+        self._registry.post("ranks/call", self._nonce)
+        answers = [self._answer(self._nonce)]
+
+        def answer_of(rank: int) -> _Answer | None:
+            posted = self._registry.peek(f"ranks/answer/{rank}")
+            answer = msgspec.msgpack.decode(posted, type=_Answer) if posted else None
+            return answer if answer and answer.call == self._nonce else None
+
+        for rank in range(1, self._ranks.size):
+            answers.append(self._wait(lambda: answer_of(len(answers)), f"rank {rank}"))
+        self._registry.post("ranks/plan", msgspec.msgpack.encode(answers))
+        return answers
+
+    def attend(self) -> list[_Answer]:
+        answered: set[bytes] = set()
+
+        def plan() -> list[_Answer] | None:
+            if (call := self._registry.peek("ranks/call")) and call not in answered:
+                answered.add(call)
+                encoded = msgspec.msgpack.encode(self._answer(call))
+                self._registry.post(f"ranks/answer/{self._ranks.rank}", encoded)
+            posted = self._registry.peek("ranks/plan")
+            answers = msgspec.msgpack.decode(posted, type=list[_Answer]) if posted else []
+            return answers if any(answer.nonce == self._nonce for answer in answers) else None
+
+        return self._wait(plan, "rank 0")
+
+    def await_nodes(self, call: bytes) -> None:
+        def all_up() -> bool | None:
+            up = {member.name for member in self._cluster.members() if member.up}
+            ready = all(_name(rank) in up for rank in range(self._ranks.size))
+            return ready or self._registry.peek("ranks/ready") == call or None
+
+        self._wait(all_up, "the other ranks' nodes")
+        if self._ranks.rank == 0:
+            self._registry.post("ranks/ready", call)
+
+    def await_end(self, call: bytes) -> None:
+        """If rank 0 dies, the others stay for as long as its job runs."""
+        needed = time.monotonic()
+        while time.monotonic() - needed < _ORPHANED:
+            with suppress(RegistryUnavailable):
+                if self._registry.peek("ranks/end") == call:
+                    return
+                view = self._cluster.roster.refresh(max_age=self._cluster.poll_interval)
+                if view.members[_name(self._ranks.rank)].life in view.stopped:
+                    return
+            view = self._cluster.roster.view
+            if view.jobs or view.members[_name(0)].up:
+                needed = time.monotonic()
+            time.sleep(0.1 * self._cluster.poll_interval)
+
+    def _answer(self, call: bytes) -> _Answer:
+        cores = sorted(os.sched_getaffinity(0))
+        return _Answer(call, self._nonce, resources.machine_identity(), cores)
+
+    def _wait(self, attempt: Callable[[], T | None], what: str) -> T:
+        started = time.monotonic()
+        while (result := attempt()) is None:
+            if (waited := time.monotonic() - started) > self._timeout:
+                raise NearhitError(
+                    f"rank {self._ranks.rank} of {self._ranks.size} waited {self._timeout:g} s for "
+                    f"{what} in {self._cluster.spec}; every rank must run the same command and "
+                    "see the same folder"
+                )
+            time.sleep(min(0.5, 0.01 + waited / 10))
+        return result
+
+
+def _name(rank: int) -> str:
+    return f"node{rank}"
+
+
+def _node(
+    home: Path,
+    answers: list[_Answer],
+    rank: int,
+    memory: int | None,
+    cache_memory: int | None,
+    programs: Programs,
+) -> NodeOptions:
+    me = answers[rank]
+    here = [answer for answer in answers if answer.machine == me.machine]
+    users = Counter(core for answer in here for core in answer.cores)
+    alone = len(here) == len(answers)
+    scratch = os.environ.get(DATA_VARIABLE)
+    data = Path(scratch).resolve() / Cluster.open(home).identity if scratch else home / "nodes"
+    return NodeOptions(
+        name=_name(rank),
+        data_dir=str(data / _name(rank)),
+        cores=max(1, round(sum(1 / users[core] for core in me.cores))),
+        memory=memory,
+        cache_memory=resources.choose_cache_memory(cache_memory, memory, len(here)),
+        listen=LOOPBACK if alone else "0.0.0.0",
+        advertise=LOOPBACK if alone else socket.gethostname(),
+        programs=programs,
+    )
