@@ -1,0 +1,154 @@
+"""The shared memory that holds one client's payloads.
+
+It is a nameless file, so the kernel frees it when the last process that has it open ends, however
+that happens. Only its client writes to it and nobody locks it: readers rely on the checksum.
+"""
+
+import contextlib
+import mmap
+import os
+import secrets
+import threading
+from bisect import bisect_left, insort
+
+from nearhit.cache import _arena
+from nearhit.cache._arena import HUGE_PAGE
+from nearhit.cache.entry import EXTENT, Holder
+
+GRANULE = 64
+_MOST_EXTENTS = 64
+
+
+def footprint(size: int) -> int:
+    return max(size + -size % GRANULE, GRANULE)
+
+
+def open_arena(holder: Holder) -> int | None:
+    """A read-only descriptor of an arena whose client is running on this machine."""
+    path = f"/proc/{holder.pid}/fd/{holder.file}"
+    name = f"/memfd:nearhit-{holder.arena:x} (deleted)"
+    with contextlib.suppress(OSError):
+        if os.readlink(path) == name:
+            return os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+    return None
+
+
+class Space:
+    """Hands out byte ranges below `limit`, preferring those that were used before.
+
+    A payload that fits no single gap is scattered over several, so the space freed by evicting any
+    entry is of use to any other.
+    """
+
+    def __init__(self, limit: int) -> None:
+        self.limit = limit
+        self.top = 0
+        self._gaps: list[tuple[int, int]] = []  # (size, start), sorted
+        self._size_from: dict[int, int] = {}
+        self._start_before: dict[int, int] = {}
+
+    def take(self, size: int) -> bytes | None:
+        place = bisect_left(self._gaps, (size, 0))
+        if place < len(self._gaps):
+            return self._cut(self._gaps[place][1], size)
+        fresh = max(self.limit - self.top, 0) // GRANULE * GRANULE
+        extents = b""
+        if fresh < size:
+            largest = self._gaps[: -_MOST_EXTENTS - 1 : -1]
+            if fresh + sum(gap for gap, _ in largest) < size:
+                return None
+            for gap, start in largest:
+                if size > fresh:
+                    extents += self._cut(start, min(gap, size))
+                    size -= min(gap, size)
+        if size:
+            extents += EXTENT.pack(self.top, size)
+            self.top += size
+        return extents
+
+    def give_back(self, extents: bytes) -> None:
+        for start, size in EXTENT.iter_unpack(extents):
+            if start + size in self._size_from:
+                size += self._remove(start + size)
+            if start in self._start_before:
+                start = self._start_before[start]
+                size += self._remove(start)
+            if start + size == self.top:
+                self.top = start
+            else:
+                self._insert(start, size)
+
+    def _cut(self, start: int, size: int) -> bytes:
+        if rest := self._remove(start) - size:
+            self._insert(start + size, rest)
+        return EXTENT.pack(start, size)
+
+    def _insert(self, start: int, size: int) -> None:
+        insort(self._gaps, (size, start))
+        self._size_from[start] = size
+        self._start_before[start + size] = start
+
+    def _remove(self, start: int) -> int:
+        size = self._size_from.pop(start)
+        del self._start_before[start + size], self._gaps[bisect_left(self._gaps, (size, start))]
+        return size
+
+
+class Arena:
+    """`size` bytes of address space, of which only what is about to be used is made resident."""
+
+    def __init__(self, node: str, size: int) -> None:
+        size = max(size + -size % mmap.PAGESIZE, mmap.PAGESIZE)
+        identity = secrets.randbits(63)
+        self._file = open(os.memfd_create(f"nearhit-{identity:x}"), "rb", 0)  # noqa: SIM115
+        self.holder = Holder(node, identity, os.getpid(), self._file.fileno())
+        # Mapping the file itself reserves the addresses without counting as committed memory.
+        os.ftruncate(self.holder.file, size + HUGE_PAGE)
+        self._mapping = mmap.mmap(self.holder.file, size + HUGE_PAGE)
+        self._start = _arena.map_aligned(self._mapping, self.holder.file)
+        self.memory = memoryview(self._mapping)[self._start : self._start + size]
+        self.resident = bytearray(-(-size // HUGE_PAGE))
+        self._wanted = 0
+        self._lock = threading.Lock()
+        self._toucher: threading.Thread | None = None
+
+    def reserve(self, size: int) -> None:
+        """Make the first `size` bytes resident, in the background."""
+        if size <= self._wanted:
+            return
+        with self._lock:
+            self._wanted = max(self._wanted, size)
+            if self._toucher is None and self._next_page() >= 0:
+                self._toucher = threading.Thread(target=self._touch, name="arena", daemon=True)
+                self._toucher.start()
+
+    def release_from(self, offset: int) -> None:
+        """Return the memory from `offset` on to the system."""
+        offset += -offset % HUGE_PAGE
+        with self._lock:
+            self._wanted = min(self._wanted, offset)
+            page = offset // HUGE_PAGE
+            if self.resident.find(1, page) >= 0:
+                self.resident[page:] = bytes(len(self.resident) - page)
+                length = len(self.memory) - offset
+                self._mapping.madvise(mmap.MADV_REMOVE, self._start + offset, length)
+
+    def close(self) -> None:
+        """Let go of the memory. It is unmapped once reads that are under way have ended."""
+        with self._lock:
+            self._wanted = 0
+            self.memory, self.resident = memoryview(bytearray()), bytearray()
+            self._mapping = mmap.mmap(-1, 1)
+            self._file.close()
+
+    def _next_page(self) -> int:
+        return self.resident.find(0, 0, self._wanted // HUGE_PAGE)
+
+    def _touch(self) -> None:
+        while True:
+            with self._lock:
+                memory, resident, page = self.memory, self.resident, self._next_page()
+                if page < 0:
+                    self._toucher = None
+                    return
+            _arena.prefault(memory, resident, page * HUGE_PAGE, (page + 1) * HUGE_PAGE)

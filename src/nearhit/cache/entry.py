@@ -1,0 +1,100 @@
+"""What is known about a stored result, and about the operator that it belongs to."""
+
+from __future__ import annotations
+
+import struct
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING
+
+import msgspec
+
+from nearhit.cache._arena import PIECE
+
+if TYPE_CHECKING:
+    import numpy as np
+
+DEADLINE = 0.005
+"""Seconds that a lookup may take. Each piece of a large entry after the first gets as much again."""
+
+EXTENT = struct.Struct("=QQ")
+_BOOKKEEPING = 700  # bytes of Python objects and index records for each entry
+
+
+class Holder(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """An arena, the node that serves it, and how processes on its machine can open it."""
+
+    node: str
+    arena: int
+    pid: int
+    file: int
+
+
+class Entry(msgspec.Struct, array_like=True, gc=False, eq=False):
+    """One stored result. `sums` covers its scope, key, note, size and payload together."""
+
+    id: int
+    scope: bytes
+    key_bytes: bytes
+    note: bytes
+    size: int
+    holder: Holder
+    bucket: int
+    """The part of the scope that it is indexed under."""
+    partitioned: bool = False
+    cost: float = 0.0
+    extents: bytes = b""
+    sums: bytes = b""
+    payload: bytes | None = None
+    """Set where the payload travels with the key: small results, and prefetched ones."""
+    local: bool = False
+    """Whether it is on the node that found it."""
+
+    # The rest has meaning only to the store that holds the entry.
+    stored: bool = False
+    published: bool = False
+    used: int = 0
+    slot: int = 0
+
+    @property
+    def key(self) -> np.ndarray:
+        import numpy as np  # the cache process handles entries without loading NumPy
+
+        return np.frombuffer(self.key_bytes, np.float32)
+
+    @property
+    def node(self) -> str:
+        return self.holder.node
+
+    @property
+    def overhead(self) -> int:
+        """Bytes that it takes outside the arena."""
+        return _BOOKKEEPING + len(self.key_bytes) + len(self.note) + len(self.payload or b"")
+
+    @property
+    def grace(self) -> float:
+        """Seconds past a lookup's deadline that its further pieces may take."""
+        seconds = DEADLINE * ((self.size - 1) // PIECE) if self.size else 0.0
+        return min(seconds, max(self.cost - DEADLINE, 0.0)) if self.cost else seconds
+
+
+def spans(extents: bytes, size: int) -> Iterator[tuple[int, int]]:
+    """The offset and length of each stretch of a payload in its arena."""
+    for offset, length in EXTENT.iter_unpack(extents):
+        yield offset, min(length, size)
+        size -= min(length, size)
+
+
+@dataclass(eq=False)
+class Traits:
+    """How one operator uses the store. Pass the same object with all its calls."""
+
+    spread: float | None = None
+    """Accepted key distance over key norm, if the scope is large and to be partitioned by key."""
+    cost: float = 0.0
+    """Measured seconds to recompute one result; 0 if unknown."""
+    publish: bool = True
+    """Whether other clients can find its entries."""
+    search_gain: float = field(default=0.0, init=False)
+    """Seconds that recent searches of the index saved, less what they took."""
+    searches_skipped: int = field(default=0, init=False)

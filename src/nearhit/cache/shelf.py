@@ -1,0 +1,113 @@
+"""The entries that one client holds itself: their keys, their space and their eviction."""
+
+import itertools
+import threading
+from collections.abc import Callable, Sequence
+
+from nearhit.cache._index import Index
+from nearhit.cache.arena import Arena, Space, footprint
+from nearhit.cache.entry import EXTENT, Entry
+from nearhit.cache.eviction import CyclePolicy
+
+_AHEAD = 64 << 20  # the most memory made resident ahead of need
+
+
+class Shelf:
+    """Payloads, keys and bookkeeping together stay within `capacity` bytes."""
+
+    def __init__(self, node: str, capacity: int, dropped: Callable[[Entry], None]) -> None:
+        self.arena = Arena(node, capacity)
+        self.index = Index()
+        self.policy = CyclePolicy()
+        self.capacity = capacity
+        self.used = self.evicted = self.refused = 0
+        self.ids = itertools.count(self.arena.holder.arena)
+        self._space = Space(capacity)
+        self._dropped = dropped
+        self._lock = threading.Lock()
+
+    def admit(self, entries: Sequence[Entry]) -> list[bool]:
+        """Give extents to the entries worth keeping. Follow with `shelve` or `abandon`."""
+        with self._lock:
+            admitted = [self._admit(entry) for entry in entries]
+            top = self._space.top
+        self.refused += admitted.count(False)
+        self.arena.reserve(top + min(top // 8, _AHEAD, self.capacity - self.used))
+        return admitted
+
+    def shelve(self, entries: Sequence[Entry]) -> None:
+        with self._lock:
+            for entry in entries:
+                entry.stored = entry.local = True
+                self.index.add(entry.id, entry.bucket, entry.key_bytes, entry)
+                self.policy.add(entry)
+
+    def abandon(self, entries: Sequence[Entry]) -> None:
+        with self._lock:
+            for entry in entries:
+                self._free(entry)
+
+    def drop(self, entry: Entry) -> None:
+        with self._lock:
+            if entry.stored and entry.holder is self.arena.holder:
+                self._drop(entry)
+
+    def note_hits(self, sets: Sequence[list[Entry]]) -> None:
+        with self._lock:
+            for entries in sets:
+                self.policy.hit(entries)
+
+    def resize(self, capacity: int) -> None:
+        """Change the capacity, up to what it was at first, and return any excess to the system."""
+        capacity = min(capacity, len(self.arena.memory))
+        self.capacity = self._space.limit = capacity
+        if self._space.top > capacity or self.used > capacity:
+            for entry in self.policy.entries[::-1]:
+                if any(
+                    start + size > capacity for start, size in EXTENT.iter_unpack(entry.extents)
+                ):
+                    self.drop(entry)
+            for entry in self.policy.entries[::-1]:
+                if self.used > capacity:
+                    self.drop(entry)
+        self.arena.release_from(max(capacity, self._space.top))
+
+    def close(self) -> None:
+        with self._lock:
+            self.capacity = self.used = 0
+            self.arena.close()
+            for entry in self.policy.entries:
+                entry.stored = False
+            self.index, self.policy.entries = Index(), []
+
+    def _admit(self, entry: Entry) -> bool:
+        siblings = self.index.items(entry.bucket, 8)
+        self.policy.offer(entry, bool(siblings))
+        size = footprint(entry.size)
+        charge = size + entry.overhead
+        while charge <= self.capacity:
+            excess = self.used + charge - self.capacity
+            if excess <= 0 and (extents := self._space.take(size)):
+                entry.extents = extents
+                self.used += charge
+                return True
+            siblings = [each for each in siblings if each.stored]
+            victims = self.policy.victims(entry, siblings, excess if excess > 0 else size)
+            if not victims:
+                break
+            for victim in victims:
+                self._drop(victim)
+            self.evicted += len(victims)
+        return False
+
+    def _drop(self, entry: Entry) -> None:
+        entry.stored = False
+        self.index.pop(entry.id)
+        self.policy.remove(entry)
+        self._free(entry)
+        if entry.published:
+            self._dropped(entry)
+
+    def _free(self, entry: Entry) -> None:
+        self._space.give_back(entry.extents)
+        self.used -= footprint(entry.size) + entry.overhead
