@@ -25,6 +25,7 @@ def connect(
     tolerance: float,
     node: str | None = None,
     memory: int | None = None,
+    iterations: int | range | None = None,
     gates: Gates | None = None,
     cost_rule: bool = True,
     key_folds: int = FOLDS,
@@ -38,6 +39,8 @@ def connect(
         tolerance: a stored result is used only if `‖x − stored‖ ≤ tolerance × scale`.
         node: the node that holds this client's results; by default one on this machine.
         memory: bytes of results that this client may hold.
+        iterations: how many the solver will run, or their range if it resumes. Early errors fade,
+            so knowing this allows more reuse. Without it any iteration may be the last.
         gates, cost_rule, key_folds: for studies of the reuse rule. Without the cost rule, hits
             don't depend on timing. Fewer folds than the default weaken the key's guarantee.
     """
@@ -57,6 +60,7 @@ def connect(
             sketch=Sketch(seed, key_folds),
             gauge=Sketch(seed, 1),
             gates=gates or Gates(),
+            iterations=range(iterations) if isinstance(iterations, int) else iterations,
             cost_rule=cost_rule,
         )
     )

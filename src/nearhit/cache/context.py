@@ -15,4 +15,5 @@ class Context:
     sketch: Sketch  # of inputs
     gauge: Sketch  # of results; smaller, since it only measures errors
     gates: Gates
+    iterations: range | None
     cost_rule: bool

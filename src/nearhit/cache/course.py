@@ -1,44 +1,100 @@
-"""The closed loop that keeps a solve on course."""
+"""The closed loop that keeps a solve on course.
+
+Fixed gates have a cliff: stale results make a solver with momentum oscillate, the oscillation
+lengthens its steps, and longer steps open the gates further. So the gates are not given the step
+itself but an *allowance*, which three measurements cut down:
+
+- **Straightness.** Progress is the part of the step that continues the recent heading. An exact
+  solve goes nearly straight, so oscillation closes the gates instead of opening them.
+- **Stride.** Drift is about as large as the last allowances, so they are capped at a share of the
+  input's size. The cap is higher while there are iterations left in which errors fade.
+- **Audits.** The riskiest hits are now and then computed anyway. An error well beyond what the
+  gates predicted halves the allowance, which recovers only through clean audits.
+"""
 
 import math
+from collections import deque
+from typing import Any
 
 import numpy as np
 
 from nearhit.cache.gates import Fit, Gates
 
 AUDIT_SHARE = 0.01
+_AUDIT_ALARM = 2.0  # times the error that the gain gate allows
+_MEMORY = 0.75  # of the heading, from one iteration to the next
+_FADING = 1.5  # with Nesterov's momentum, an oscillation fades as this power of the iteration
+_AUDITS_KEPT = 4096
+
+
+def follow(change: np.ndarray, heading: np.ndarray | None) -> tuple[np.ndarray, float, float]:
+    """Take in each location's `change` of key.
+
+    Returns the new headings, and the sums over locations of the squared step and progress.
+    """
+    steps = np.einsum("pk,pk->p", change, change)
+    direction = change / (np.sqrt(steps)[:, None] + 1e-30)
+    heading = direction if heading is None else direction + _MEMORY * (heading - direction)
+    return heading, float(steps.sum()), float(steps @ np.einsum("pk,pk->p", heading, heading))
 
 
 class Course:
     """Watches one solve through one operator, and says which blends it can afford."""
 
-    def __init__(self, gates: Gates) -> None:
-        self.gates = gates
-        self.step = 0.0
-        self.slack = 1.0
-        self.audits: list[float] = []
+    def __init__(self, gates: Gates, iterations: range | None) -> None:
+        self._gates = gates
+        self._iterations = iterations or range(0)
+        self._iteration = self._iterations.start
+        self._allowance = 0.0
+        self._trust = 1.0
         self._audit_credit = 0.0
+        self._audits: deque[tuple[int, object, float]] = deque(maxlen=_AUDITS_KEPT)
+        self._audit_count = self._alarms = 0
+        self._worst = 0.0
+        self._least_straight = 1.0
 
-    def advance(self, step: float, size: float) -> None:
-        """Start an iteration, given the RMS over locations of the input's change and its norm."""
-        if math.isfinite(step):
-            self.step = step
+    def advance(self, done: int, step: float, progress: float, size: float) -> None:
+        """Start the iteration that follows `done` others. The rest are RMS over locations."""
+        self._iteration = self._iterations.start + done
+        if not 0 < step < math.inf:
+            self._allowance = 0.0
+            return
+        straightness = min(progress / step, 1.0)
+        self._least_straight = min(self._least_straight, straightness)
+        fading = max(self._iterations.stop / (self._iteration + 1), 1.0) ** _FADING
+        stride = min(step, self._gates.stride * size * fading)
+        self._allowance = stride * straightness**self._gates.wobble
 
     def admit(self, fit: Fit, gain: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """The locations that pass the gates, and those among them to compute anyway, as audits."""
-        load = self.gates.load(fit, gain, self.step * self.slack)
+        load = self._gates.load(fit, gain, self._allowance * self._trust)
         passed = load <= 1
         audited = np.zeros_like(passed)
-        self._audit_credit += AUDIT_SHARE * passed.sum()
+        self._audit_credit += AUDIT_SHARE / self._trust * np.count_nonzero(passed)
         if self._audit_credit >= 1:
             count = int(self._audit_credit)
             self._audit_credit -= count
             audited[np.argsort(np.where(passed, -load, 1), kind="stable")[:count]] = True
         return passed, audited & passed
 
-    def audited(self, errors: np.ndarray, relative: np.ndarray) -> None:
-        """Take in audited errors: divided by the operator's norm, and by the results' size."""
-        self.audits.extend(relative.tolist())
+    def audited(self, location: object, error: float, size: float, norm: float) -> None:
+        """Take in a blend's true `error`, the exact result's `size` and the operator's `norm`."""
+        relative = error / size if size else float(error > 0)
+        self._audit_count += 1
+        self._audits.append((self._iteration, location, relative))
+        self._worst = max(self._worst, relative)
+        if relative > 1e-4 and error > _AUDIT_ALARM * self._gates.gain * self._allowance * norm:
+            self._alarms += 1
+            self._trust = max(self._trust / 2, AUDIT_SHARE)
+        else:
+            self._trust = min(self._trust * 1.1, 1.0)
 
-    def report(self) -> dict[str, float]:
-        return {"audits": len(self.audits), "audit_error_max": max(self.audits, default=0.0)}
+    def report(self) -> dict[str, Any]:
+        """`audits` lists the latest as (iteration, location, error relative to the result)."""
+        return {
+            "audit_count": self._audit_count,
+            "audit_alarms": self._alarms,
+            "audit_error_max": self._worst,
+            "audits": list(self._audits),
+            "least_straightness": float(self._least_straight),
+        }

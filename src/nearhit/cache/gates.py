@@ -36,9 +36,11 @@ class Fit(NamedTuple):
 class Gates:
     """The constants of the rule. `docs/tolerance.md` says how the defaults were measured."""
 
-    depth: int = 2
-    step: float = 2.0
-    gain: float = 0.1
+    depth: int = 2  # entries in a blend
+    step: float = 3.0  # the step gate, in steps
+    gain: float = 1.0  # the gain gate, in steps
+    wobble: float = 3.0  # how sharply both close when the solver's path stops being straight
+    stride: float = 0.004  # no step counts for more than this share of the input, at the end
 
     def load(self, fit: Fit, gain: np.ndarray, step: float) -> np.ndarray:
         """How much of its allowance each blend would use. The gates admit loads up to 1."""

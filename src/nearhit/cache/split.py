@@ -17,7 +17,7 @@ import numpy as np
 
 from nearhit.cache.context import Context
 from nearhit.cache.costs import CostRule
-from nearhit.cache.course import Course
+from nearhit.cache.course import Course, follow
 from nearhit.cache.entry import Entry
 from nearhit.cache.gates import Fit, fit_blends, squared_errors
 from nearhit.cache.key import RESOLUTION, ROUNDING, accepted_distance
@@ -79,9 +79,9 @@ class SplitOperator:
         self._index = np.full((locations, slots), -1, np.int64)
         self._next_slot = np.zeros(locations, np.int64)
         self._gain = np.ones((streams, locations))
-        self._last = np.zeros((streams, locations, size), np.float32)
-        self._last_call = [-2] * streams
-        self._courses = [Course(context.gates) for _ in range(streams)]
+        self._last: list[np.ndarray | None] = [None] * streams
+        self._headings: list[np.ndarray | None] = [None] * streams
+        self._courses = [Course(context.gates, context.iterations) for _ in range(streams)]
         self._costs = CostRule(_GRACE if context.cost_rule else math.inf)
         self._hits: list[list[np.ndarray]] = [[] for _ in range(streams)]
         self._key_seconds = 0.0
@@ -126,6 +126,7 @@ class SplitOperator:
         if keys is None or not self.wants_keys or not np.isfinite(keys).all():
             compute(np.arange(count))
             self.tally.bypassed += count
+            self._last[stream] = self._headings[stream] = None
             self._hits[stream].append(np.zeros(count, bool))
             if math.isfinite(self._full_seconds):
                 self._costs.record(self._full_seconds, None)
@@ -185,14 +186,14 @@ class SplitOperator:
 
     def _follow(self, keys: np.ndarray, stream: int) -> float:
         """Tell the stream's course of this step, and return the RMS norm of the inputs."""
-        call, change = len(self._hits[stream]), self._last[stream]
-        size = float(np.linalg.norm(keys)) / math.sqrt(len(keys))
-        change -= keys
-        if self._last_call[stream] == call - 1:
-            self._courses[stream].advance(
-                float(np.linalg.norm(change)) / math.sqrt(len(keys)), size
-            )
-        self._last[stream], self._last_call[stream] = keys, call
+        size = math.sqrt(np.einsum("pk,pk->p", keys, keys).mean(dtype=float))
+        # A sample of each key is enough for a mean over locations.
+        sample, last = 2 * keys[:, ::4], self._last[stream]
+        if last is not None:
+            self._headings[stream], *squares = follow(sample - last, self._headings[stream])
+            step, progress = np.sqrt(np.array(squares) / len(keys))
+            self._courses[stream].advance(len(self._hits[stream]), step, progress, size)
+        self._last[stream] = sample
         return size
 
     def _blend(
@@ -261,10 +262,8 @@ class SplitOperator:
         residual = fit.residual[stored]
         telling = stored[np.isfinite(residual) & (residual > ROUNDING * fit.norm[stored])]
         self._gain[stream, telling] = errors[telling] / (fit.residual[telling] * self._norm)
-        if (audited := audited & (sizes > 0)).any():
-            self._courses[stream].audited(
-                errors[audited] / self._norm, errors[audited] / sizes[audited]
-            )
+        for p in np.flatnonzero(audited).tolist():
+            self._courses[stream].audited(p, float(errors[p]), float(sizes[p]), self._norm)
 
     def _count_costs(self, missed_share: float, computing: float, spent: float) -> None:
         """Feed the cost rule with the group's mean times, so that all nodes step aside together."""

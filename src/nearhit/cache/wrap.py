@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 import numpy as np
 
 from nearhit.cache.costs import STINT, CostRule
-from nearhit.cache.course import Course
+from nearhit.cache.course import Course, follow
 from nearhit.cache.entry import Entry
 from nearhit.cache.gates import Fit, fit_blends, squared_errors
 from nearhit.cache.key import ROUNDING, Encoded
@@ -38,13 +38,15 @@ _BLENDABLE = frozenset(np.dtype(code).str for code in "fdFD")
 class _Trail:
     """What this client has seen at one location."""
 
-    __slots__ = ("entries", "gain", "history", "keys", "lot", "seconds", "seen")
+    __slots__ = ("entries", "gain", "heading", "history", "keys", "location", "lot", "seconds", "seen")
 
     def __init__(self, location: Hashable, depth: int) -> None:
+        self.location = location
         placed = location is not None
         self.lot = int.from_bytes(digest(location)[:4], "little") / 2**32 if placed else 0.0
         self.history = depth if placed else _UNPLACED_HISTORY
         self.keys: deque[np.ndarray] = deque(maxlen=self.history)
+        self.heading: np.ndarray | None = None
         self.entries: deque[Entry] = deque()
         self.gain: float | None = None
         self.seconds = 0.0  # of its last computation
@@ -66,7 +68,7 @@ class Reuser:
         self._operator = operator
         self._context = context = operator.context
         self._lock = operator.lock
-        self._course = Course(context.gates)
+        self._course = Course(context.gates, context.iterations)
         self._costs = CostRule(_GRACE if context.cost_rule else math.inf)
         self._trails: OrderedDict[Hashable, _Trail] = OrderedDict()
         self._norm = 0.0  # the most that the operator has been seen to amplify anything
@@ -75,8 +77,7 @@ class Reuser:
         self._said_why = False
         self._calls = 0  # in this round, like the sums below
         self._steps = 0
-        self._step_squares = 0.0
-        self._size_squares = 0.0
+        self._squares = np.zeros(3)  # of the step, the progress and the input
 
     def wrap(self, function: Callable[..., np.ndarray]) -> Callable[..., np.ndarray]:
         compute = _with_location(function)
@@ -163,12 +164,9 @@ class Reuser:
 
     def _next_round(self) -> None:
         if self._steps:
-            self._course.advance(
-                math.sqrt(self._step_squares / self._steps),
-                math.sqrt(self._size_squares / self._steps),
-            )
+            self._course.advance(self._costs.rounds + 1, *np.sqrt(self._squares / self._steps))
         self._calls = self._steps = 0
-        self._step_squares = self._size_squares = 0.0
+        self._squares[:] = 0
         self._costs.next_round()
         if not self._said_why and self._costs.rounds > 3 * STINT and (why := self._why_aside()):
             self._said_why = True
@@ -187,9 +185,10 @@ class Reuser:
         key = x.key[:gauge] * math.sqrt(len(x.key) / gauge)
         rounds = self._costs.rounds - trail.seen
         if trail.keys:
-            changes = np.array(trail.keys, float) - key
-            self._step_squares += float((changes * changes).sum(1).min()) / max(rounds, 1) ** 2
-            self._size_squares += x.norm**2
+            changes = (key - np.array(trail.keys, float)) / max(rounds, 1)
+            change = changes[(changes * changes).sum(1).argmin(), None]
+            trail.heading, step, progress = follow(change, trail.heading if rounds < 2 else None)
+            self._squares += (step, progress, x.norm**2)
             self._steps += 1
         trail.keys.append(key)
         trail.seen = self._costs.rounds
@@ -249,8 +248,8 @@ class Reuser:
                 self._norm = max(self._norm, size / x.norm)
             if offer and error is not None:
                 self._learn(trail, offer.fit, error)
-                if audited and self._norm and size:
-                    self._course.audited(np.array([error / self._norm]), np.array([error / size]))
+                if audited:
+                    self._course.audited(trail.location, error, size, self._norm)
             oldest = trail.entries.popleft() if len(trail.entries) >= trail.history else None
         if oldest:
             self._context.store.supersede(oldest)
