@@ -51,7 +51,7 @@ def test_a_crash_at_any_step_of_a_save_and_another_after_recovery(make_rig, hook
         data = rig.secure(savers[:1], 0, "data")
         rig.save(savers[:2], 10, data)
         passed = crash_at(rig, hooks, position, victim)
-        with suppress(Crash, SaveDelayed):
+        with suppress(Crash, SaveDelayed, StateLost):
             rig.save(savers[:2], 20, data)
         hooks.clear()
         seen.update(passed)
@@ -76,7 +76,7 @@ def test_a_crash_at_any_step_of_recovery(make_rig, hooks):
         rig.save(rig.new_epoch()[:1], 10)
         rig.wipe("n1")
         passed = crash_at(rig, hooks, position, "n2")
-        with suppress(Crash, SaveDelayed):
+        with suppress(Crash, SaveDelayed, StateLost):
             rig.resume()
         hooks.clear()
         seen.update(passed)
@@ -204,6 +204,16 @@ def test_losing_both_holders_is_refused_until_one_returns(rig):
     assert what in str(refusal.value)
     rig.start("n2")
     assert rig.resume()[1].iteration == 1
+
+
+def test_a_save_is_not_committed_if_a_tile_that_it_carries_over_is_gone(make_rig):
+    rig = make_rig("aaaa")
+    savers = rig.new_epoch()
+    data = rig.secure(savers[2:3], 0, "data")
+    rig.wipe("n2"), rig.wipe("n3")
+    with pytest.raises(StateLost, match="no disk holds 6 tiles from data/0"):
+        rig.save(savers[:1], 1, data)
+    assert rig.ledger.read().saved is None
 
 
 def test_a_tile_damaged_on_the_wire_is_not_acknowledged(make_rig, monkeypatch):

@@ -89,13 +89,17 @@ def test_second_copies_are_spread_evenly(make_rig):
     assert Counter(tile.holders[1] for tile in tiles) == dict.fromkeys(rig.nodes, 1)
 
 
-def test_one_disk_saves_nothing(make_rig):
-    rig = make_rig("a")
+def test_one_disk_saves_nothing_until_another_comes_up(make_rig):
+    rig = make_rig("aa")
+    rig.stop("n1")
     (saver,) = rig.new_epoch()
     assert not saver.can_save
     with pytest.raises(SaveDelayed, match="no second node"):
         rig.save([saver], 1)
     assert rig.ledger.read().saved is None
+    rig.start("n1")
+    assert saver.can_save
+    assert rig.save([saver], 2).tiles[0].holders == ("n0", "n1")
 
 
 def test_registry_load_and_fan_out_do_not_grow_with_the_cluster(make_rig, monkeypatch):

@@ -9,6 +9,7 @@ from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
+from nearhit.errors import NearhitError
 from nearhit.state import protocol
 from nearhit.state.errors import SaveDelayed, StateLost
 from nearhit.state.gather import Gatherer, Source
@@ -80,14 +81,16 @@ class Copies:
     def ensure_two(self, packs: list[PackContents], *, verify: bool) -> None:
         """Give each pack two independent copies, or raise `SaveDelayed` after doing what can be.
 
-        With `verify`, a copy counts only once its holder has read it through.
+        With `verify`, a copy counts only once its holder has read it through. The error is
+        `StateLost` if some pack has no copy left at all.
         """
         self._listing()
         if not verify:
             packs = [c for c in packs if not self._placement.enough(self.holders(c.pack))]
         problems = in_parallel(lambda contents: self._ensure_two(contents, verify), packs)
-        if problem := next(filter(None, problems), None):
-            raise SaveDelayed(problem)
+        for kind in (StateLost, SaveDelayed):
+            if error := next((p for p in problems if isinstance(p, kind)), None):
+                raise error
 
     def hand_off(self, packs: list[PackContents], present: set[str]) -> None:
         """Have holders copy into the hand-off folder the packs that are not `present` there."""
@@ -115,7 +118,7 @@ class Copies:
                 holders.setdefault(pack, []).append(disk)
         return set(held), holders
 
-    def _ensure_two(self, contents: PackContents, verify: bool) -> str | None:
+    def _ensure_two(self, contents: PackContents, verify: bool) -> NearhitError | None:
         placement = self._placement
         listed = self.holders(contents.pack)
         good = [disk for disk in listed if not verify or self._intact(contents, disk)]
@@ -139,7 +142,10 @@ class Copies:
             reached("repair.copied", run=self._peers.run, pack=contents.pack, node=disk.node)
         if placement.enough(good):
             return None
-        return f"no two disks hold {contents.describe()}: {placement.shortfall(problems)}"
+        kind, holders = (SaveDelayed, "only one disk") if good else (StateLost, "no disk")
+        if len(good) > 1:
+            holders = "only one host"
+        return kind(f"{holders} holds {contents.describe()}: {placement.shortfall(problems)}")
 
     def _intact(self, contents: PackContents, disk: Disk) -> bool:
         with suppress(OSError):

@@ -37,6 +37,7 @@ from nearhit.state.steps import Step, reached
 from nearhit.state.store import Store, handoff_store, new_pack_name, shared_stores
 
 _BLOCKS_A_READER = 8
+_LOOK_SECONDS = 5.0
 _SNAPSHOT_SHARE = 0.15  # of a host's memory, for all its nodes together
 
 
@@ -74,6 +75,9 @@ class Saver:
 
     @property
     def can_save(self) -> bool:
+        """Whether there are two disks. While there is one, it looks for another now and then."""
+        if len(self._placement.disks) < 2:
+            self._refresh_placement(max_age=_LOOK_SECONDS)
         return len(self._placement.disks) > 1
 
     @property
@@ -263,10 +267,10 @@ class Saver:
             self._refresh_placement()
         return Copies(self._peers, self._placement, self._cluster.folder, self._store)
 
-    def _refresh_placement(self) -> None:
+    def _refresh_placement(self, max_age: float = 0.0) -> None:
         """Not part of an ordinary `secure`, so a save's load on the registry is the leader's."""
         with suppress(RegistryUnavailable):
-            live = live_disks(self._cluster.members())
+            live = live_disks(self._cluster.members(max_age))
             nodes = {disk.node for disk in live}
             team = [disk for disk in self._team if disk.node not in nodes]
             self._placement = Placement([*team, *live, self._me])

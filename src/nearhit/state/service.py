@@ -2,7 +2,6 @@
 
 import logging
 import threading
-from collections.abc import Callable
 from pathlib import Path
 
 from nearhit.cluster.handle import Cluster
@@ -22,11 +21,6 @@ SWEEP_SECONDS = 60.0
 _IDLE_SECONDS = 120.0
 
 _log = logging.getLogger(__name__)
-
-
-def make_handler(cluster: Cluster, data_dir: Path, disk: str) -> Callable[[Connection], None]:
-    """A service that lasts as long as the process."""
-    return StateService(cluster, data_dir, disk).handle
 
 
 class StateService:

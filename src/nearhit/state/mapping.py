@@ -1,0 +1,93 @@
+"""Memory whose first part is ordinary and whose rest is a file, and the calls that page it."""
+
+import ctypes
+import mmap
+import os
+import tempfile
+import weakref
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+
+HUGE_PAGE = 2 << 20
+_READ_AHEAD = 128 << 10  # the kernel may ignore whatever one request asks for beyond this
+_MAP_FIXED = 0x10
+_MAP_NORESERVE = 0x4000
+_MADV_POPULATE_READ = 22
+_WRITE_AND_WAIT = 7
+
+
+def _bind(name: str, result: type, *arguments: type) -> Callable[..., int]:
+    """The `mmap` module lacks some of these, and holds the GIL during the others."""
+    return ctypes.CFUNCTYPE(result, *arguments, use_errno=True)((name, ctypes.CDLL(None)))
+
+
+_int, _long = ctypes.c_int, ctypes.c_ssize_t
+_mmap = _bind("mmap", _long, _long, _long, _int, _int, _int, _long)
+_madvise = _bind("madvise", _int, _long, _long, _int)
+_sync_file_range = _bind("sync_file_range", _int, _int, _long, _long, _int)
+
+
+def _check(result: int) -> None:
+    if result == -1:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+
+
+class Mapping:
+    """`size` zeroed bytes, of which those after the first `resident` are in a nameless file.
+
+    Offsets count from the start of the file. A mapping is paged in huge pages, which takes a fifth
+    of the CPU time, unless it is `scattered`: used in many pieces that are smaller than those.
+    For each huge page, `pins` counts its present users and `wanted` says that one is coming.
+    """
+
+    def __init__(self, folder: Path, size: int, resident: int, scattered: bool) -> None:
+        self.scattered = scattered
+        self.size = size - resident
+        self.pins = np.zeros(-(-self.size // HUGE_PAGE), np.int32)
+        self.wanted = np.zeros(len(self.pins), bool)
+        self._memory = mmap.mmap(-1, size + HUGE_PAGE, mmap.MAP_PRIVATE | _MAP_NORESERVE)
+        base = np.frombuffer(self._memory, np.uint8).ctypes.data
+        self._lead = -base % HUGE_PAGE
+        self._length = size
+        start = base + self._lead
+        self.address = start + resident
+
+        folder.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryFile(dir=folder) as file:
+            self._file = os.dup(file.fileno())
+        weakref.finalize(self, os.close, self._file)
+        os.posix_fallocate(self._file, 0, self.size)
+        access = mmap.PROT_READ | mmap.PROT_WRITE
+        _madvise(start, resident, mmap.MADV_HUGEPAGE)
+        _check(_mmap(self.address, self.size, access, mmap.MAP_SHARED | _MAP_FIXED, self._file, 0))
+        _madvise(self.address, self.size, mmap.MADV_RANDOM)  # no reading ahead but ours
+        _madvise(self.address, self.size, mmap.MADV_NOHUGEPAGE if scattered else mmap.MADV_HUGEPAGE)
+
+    def as_bytes(self) -> np.ndarray:
+        """The whole mapping. Every view of it keeps this array, and the memory, alive."""
+        return np.frombuffer(self._memory, np.uint8, self._length, self._lead)
+
+    def request(self, start: int, stop: int) -> None:
+        """Start reading small pages."""
+        for offset in range(start - start % mmap.PAGESIZE, stop, _READ_AHEAD):
+            size = min(_READ_AHEAD, stop - offset)
+            os.posix_fadvise(self._file, offset, size, os.POSIX_FADV_WILLNEED)
+
+    def read(self, start: int, stop: int) -> None:
+        """Bring pages in, unless their use is already over."""
+        pages = slice(start // HUGE_PAGE, stop // HUGE_PAGE)
+        if not (self.pins[pages].any() or self.wanted[pages].any()):
+            return
+        if _madvise(self.address + start, min(stop, self.size) - start, _MADV_POPULATE_READ):
+            self.request(start, stop)  # before Linux 5.14
+
+    def evict(self, start: int, stop: int) -> None:
+        """Write pages out and drop them from this process and from the page cache.
+
+        It is safe while they are in use, and they then come back.
+        """
+        _check(_madvise(self.address + start, min(stop, self.size) - start, mmap.MADV_DONTNEED))
+        _check(_sync_file_range(self._file, start, stop - start, _WRITE_AND_WAIT))
+        os.posix_fadvise(self._file, start, stop - start, os.POSIX_FADV_DONTNEED)
