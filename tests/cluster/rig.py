@@ -9,7 +9,7 @@ import psutil
 from nearhit.cluster.options import Programs
 
 ROOT = Path(__file__).parents[2]
-STAND_INS = Programs(cache="tests.cluster.stand_ins:serve", worker="tests.cluster.stand_ins")
+STAND_INS = Programs(cache="tests.cluster.stand_ins:serve", worker="tests.cluster.stand_ins:work")
 
 
 def eventually(condition, timeout=60):

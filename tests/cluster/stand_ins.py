@@ -6,6 +6,11 @@ import sys
 import time
 from pathlib import Path
 
+import msgspec
+
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.jobs import Assignment
+
 
 def serve(setup):
     async def main():
@@ -15,12 +20,7 @@ def serve(setup):
     asyncio.run(main())
 
 
-if __name__ == "__main__":
-    import msgspec
-
-    from nearhit.cluster.handle import Cluster
-    from nearhit.cluster.jobs import Assignment
-
+def work():
     assignment = msgspec.json.decode(sys.stdin.readline(), type=Assignment)
     if assignment.job == "crashing":
         sys.exit("this worker always fails")

@@ -111,3 +111,13 @@ def test_one_scrape_has_the_agents_and_the_caches_metrics(cluster):
     samples = eventually(lambda: (found := scrape()).get("nearhit_agent_pings_total") and found)
     assert samples["nearhit_agent_members_up"] == 4
     assert samples["stand_in_cache_memory"] == 12345
+
+
+def test_a_forked_worker_is_like_a_spawned_one(tmp_path):
+    with launch.private(tmp_path, 1, programs=STAND_INS) as cluster:
+        jobs.activate(cluster, "job")
+        forked = eventually(lambda: seen(cluster, "job", "node0"))
+        assert "nearhit.cluster.launcher" in psutil.Process(forked["pid"]).cmdline()
+        os.kill(forked["pid"], signal.SIGKILL)
+        spawned = eventually(lambda: (now := seen(cluster, "job", "node0")) != forked and now)
+        assert spawned | {"pid": 0} == forked | {"pid": 0}

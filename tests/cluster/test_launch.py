@@ -86,6 +86,7 @@ def test_a_signal_to_every_process_leaves_a_private_cluster_to_its_owner(tmp_pat
 
 
 def test_a_node_that_cannot_start_is_named_and_leaves_nothing(tmp_path):
+    Cluster.open(tmp_path, create=True)
     (tmp_path / "nodes" / "node1").mkdir(parents=True)
     (tmp_path / "nodes" / "node1" / "disk.json").write_text('{"format": 99}')
     with pytest.raises(NearhitError, match="node1 has format 99"):
@@ -121,3 +122,29 @@ def test_impossible_clusters_are_refused_before_anything_is_made(tmp_path, argum
     with pytest.raises(NearhitError, match=message):
         launch.up(tmp_path / "cluster", *arguments)
     assert not (tmp_path / "cluster").exists()
+
+
+def test_leaving_before_the_nodes_are_ready_leaves_nothing(tmp_path):
+    with launch.starting(tmp_path, 4, programs=STAND_INS):
+        pass
+    with launch.starting(tmp_path, 1, programs=STAND_INS) as ready:  # so no lock is still held
+        assert up_names(ready()) == up_names(ready()) == {"node0"}
+
+
+def test_remove_deletes_a_stopped_cluster_and_nothing_else(tmp_path):
+    for folder in ("shared", "own"):
+        with launch.private(tmp_path / folder, 1, programs=STAND_INS):
+            (tmp_path / "shared" / "scan.h5").touch()
+    with launch.private(tmp_path / "own", 1, programs=STAND_INS), pytest.raises(launch.ClusterBusy):
+        launch.remove(tmp_path / "own")
+    launch.remove(tmp_path / "own")
+    launch.remove(tmp_path / "shared")
+    assert sorted(tmp_path.rglob("*")) == [tmp_path / "shared", tmp_path / "shared" / "scan.h5"]
+
+
+def test_a_folder_with_the_users_own_files_under_our_names_is_left_alone(tmp_path):
+    (tmp_path / "nodes").mkdir()
+    with pytest.raises(NearhitError, match="its own 'nodes'"):
+        launch.up(tmp_path, 1, programs=STAND_INS)
+    launch.remove(tmp_path)
+    assert list(tmp_path.iterdir()) == [tmp_path / "nodes"]

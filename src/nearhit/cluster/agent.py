@@ -13,7 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from nearhit.cluster import cache_process, control, roster, watch
+from nearhit.cluster import cache_process, children, control, roster, watch
 from nearhit.cluster.cache_keeper import CacheKeeper
 from nearhit.cluster.data_folder import DataFolder
 from nearhit.cluster.handle import Cluster
@@ -40,9 +40,13 @@ def log_to_stderr(name: str) -> None:
 
 
 class Agent:
-    """Make it on the main thread of a process with no other threads, then `run` it."""
+    """Make it on the main thread of a process with no other threads, then `run` it.
 
-    def __init__(self, cluster: Cluster, options: NodeOptions) -> None:
+    `preloaded` says that this process has imported the worker, so the first can be a fork.
+    """
+
+    def __init__(self, cluster: Cluster, options: NodeOptions, *, preloaded: bool = False) -> None:
+        children.name_process("agent")
         self._cluster = cluster
         self._options = options
         self._host = machine_identity()
@@ -53,7 +57,8 @@ class Agent:
         self._bell.setblocking(False)
         self._presence = Presence(cluster, options.name, self._describe, self._ring)
         self._workers = Workers(options, self._assignment)
-        self._tend_workers(frozenset())  # first, because a worker's imports take longest
+        if not options.cache_only:  # first, because a worker's imports take longest
+            self._workers.stand_by(fork=preloaded)
         try:
             cache_listener = listen(options.listen, options.port_of("cache"))
             self._cache = CacheKeeper(self._settings(), cache_listener, self._presence.refresh_soon)
@@ -120,8 +125,8 @@ class Agent:
 
     def _tend_disk(self) -> None:
         """A folder that was wiped under the node is a new disk, and holds nobody's copy."""
-        home = self._cluster.folder
-        if self._folder.wiped and (home is None or (home / "secret").exists()):
+        shared = self._cluster.folder
+        if self._folder.wiped and (shared is None or (shared / "registry").exists()):
             _log.warning("%s was wiped; going on with an empty disk", self._folder.path)
             if self._state:
                 self._state.close()

@@ -78,7 +78,7 @@ class CacheKeeper:
             with open(write_end, "wb") as pipe:
                 pipe.write(msgspec.json.encode(self._settings))
             descriptors = (stdin.fileno(), 1, 2, self._listener.fileno(), theirs.fileno())
-            self.child = children.spawn(cache_process.__name__, descriptors, 0, {})
+            self.child = children.spawn(f"{cache_process.__name__}:restart", descriptors, {})
         self._follow(self.child, ours, theirs)
 
     def _follow(self, child: children.Child, ours: socket.socket, theirs: socket.socket) -> None:

@@ -9,6 +9,8 @@ from dataclasses import dataclass
 
 import msgspec
 
+from nearhit.cluster import children
+
 PING = b"p"
 METRICS = b"m"
 ANSWER_SIZE = struct.Struct("<I")
@@ -51,10 +53,14 @@ class Settings(msgspec.Struct):
     data_dir: str
 
     def serve(self, listener: socket.socket, agent: socket.socket) -> None:
-        program, *fields = msgspec.structs.astuple(self)
-        pkgutil.resolve_name(program)(CacheSetup(*fields, listener, agent))  # type: ignore[call-arg]
+        children.name_process("cache")
+        setup = CacheSetup(
+            self.name, self.cluster, self.secret, self.memory, self.data_dir, listener, agent
+        )
+        pkgutil.resolve_name(self.program)(setup)
 
 
-if __name__ == "__main__":  # a restart: settings on standard input, then the two sockets
-    _settings = msgspec.json.decode(sys.stdin.buffer.read(), type=Settings)
-    _settings.serve(socket.socket(fileno=3), socket.socket(fileno=4))
+def restart() -> None:
+    """Serve from a new interpreter: settings on standard input, then the two sockets."""
+    settings = msgspec.json.decode(sys.stdin.buffer.read(), type=Settings)
+    settings.serve(socket.socket(fileno=3), socket.socket(fileno=4))

@@ -1,18 +1,21 @@
 """Child processes that die with their parent.
 
 The kernel ties a child to the thread that started it, so start them from the main thread.
-`python -m nearhit.cluster.children PARENT NICENESS MODULE` runs a module as such a child.
+`python -m nearhit.cluster.children PARENT MODULE:FUNCTION` runs a function as such a child.
 """
 
 import ctypes
+import fcntl
 import os
+import pkgutil
 import signal
 import sys
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 _PR_SET_PDEATHSIG = 1
+_PR_SET_NAME = 15
 _PR_SET_CHILD_SUBREAPER = 36
 _STABLE = 10.0  # seconds after which a death no longer counts as a crash loop
 _LONGEST_DELAY = 5.0
@@ -37,6 +40,11 @@ def leave_signals_to_parent() -> None:
     """A terminal or a batch system signals every process, but a job must first be able to save."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
+
+
+def name_process(role: str) -> None:
+    """What `top` and `ps` show, which tells forks of one command apart."""
+    _prctl(_PR_SET_NAME, f"nearhit-{role}".encode(), 0, 0, 0)
 
 
 def adopt_orphans() -> None:
@@ -71,6 +79,7 @@ class Child:
 def fork(run: Callable[[], object], *, tied: bool = True) -> Child:
     """Run a function in a copy of this process, which must have no other threads."""
     parent = os.getpid()
+    sys.stdout.flush()
     if pid := os.fork():
         return Child(pid)
     code = 1
@@ -79,28 +88,31 @@ def fork(run: Callable[[], object], *, tied: bool = True) -> Child:
             die_with(parent)
         run()
         code = 0
+    except SystemExit as request:
+        code = request.code or 0 if isinstance(request.code, int | None) else 1
+        if isinstance(request.code, str):
+            print(request.code, file=sys.stderr)
     except BaseException:
         sys.excepthook(*sys.exc_info())
     finally:
         with suppress(OSError):
+            sys.stdout.flush()
             sys.stderr.flush()
         os._exit(code)
 
 
-def spawn(
-    module: str, descriptors: Sequence[int], niceness: int, environment: Mapping[str, str]
-) -> Child:
-    """Run a module in a new interpreter, whose descriptors 0, 1, ... are the given ones."""
-    command = [*python(__name__), str(os.getpid()), str(niceness), module]
-    spare = max(*descriptors, len(descriptors)) + 1  # a detour, so that no copy overwrites a source
-    places = range(len(descriptors))
-    actions: list[tuple[int, ...]] = [
-        *((os.POSIX_SPAWN_DUP2, descriptors[place], spare + place) for place in places),
-        *((os.POSIX_SPAWN_DUP2, spare + place, place) for place in places),
-        *((os.POSIX_SPAWN_CLOSE, spare + place) for place in places),
-    ]
-    merged = {**os.environ, **ONE_BLAS_THREAD, **environment}
-    return Child(os.posix_spawn(command[0], command, merged, file_actions=actions))
+def spawn(program: str, descriptors: Sequence[int], environment: dict[str, str]) -> Child:
+    """Call MODULE:FUNCTION in a new interpreter, whose descriptors 0, 1, ... are the given ones."""
+    command = [*python(__name__), str(os.getpid()), program]
+    # Copies that lie above every place, so that filling one place overwrites no other's source.
+    copies = [fcntl.fcntl(fd, fcntl.F_DUPFD_CLOEXEC, len(descriptors)) for fd in descriptors]
+    actions = [(os.POSIX_SPAWN_DUP2, copy, place) for place, copy in enumerate(copies)]
+    environment = os.environ | ONE_BLAS_THREAD | environment
+    try:
+        return Child(os.posix_spawn(command[0], command, environment, file_actions=actions))
+    finally:
+        for copy in copies:
+            os.close(copy)
 
 
 class Backoff:
@@ -116,16 +128,7 @@ class Backoff:
         self.due = now + min(_LONGEST_DELAY, 0.25 * (2 ** min(self.crashes - 1, 8) - 1))
 
 
-def _main() -> None:
-    import runpy
-
-    _, parent, niceness, module = sys.argv
-    del sys.argv[1:]
-    die_with(int(parent))
-    os.nice(int(niceness))
-    leave_signals_to_parent()
-    runpy.run_module(module, run_name="__main__", alter_sys=True)
-
-
 if __name__ == "__main__":
-    _main()
+    die_with(int(sys.argv[1]))
+    leave_signals_to_parent()
+    pkgutil.resolve_name(sys.argv[2])()

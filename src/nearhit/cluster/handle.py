@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 from typing import Self
 
-from nearhit.cluster.files import create_once, make_folder
+from nearhit.cluster import home
 from nearhit.cluster.folder_registry import FolderRegistry
 from nearhit.cluster.member import Member
 from nearhit.cluster.registry import Registry
@@ -44,16 +44,7 @@ class Cluster:
         if "://" in spec or spec.startswith("etcd:"):
             raise NearhitError(f"{spec!r} is neither a folder nor an etcd://HOST:PORT URL")
         folder = Path(spec).resolve()
-        try:
-            if create:
-                make_folder(folder)
-                create_once(folder / "secret", os.urandom(32).hex().encode(), mode=0o600)
-            elif not (folder / "secret").exists():
-                raise NearhitError(
-                    f"{folder} holds no cluster; start one with `nearhit cluster up {folder}`"
-                )
-        except OSError as error:
-            raise NearhitError(f"cannot keep a cluster in {folder}: {error.strerror}") from None
+        home.prepare(folder, create=create)
         secret = _secret_from(folder / "secret")
         return cls(str(folder), FolderRegistry(folder / "registry", secret), secret, folder)
 

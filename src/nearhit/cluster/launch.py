@@ -1,29 +1,24 @@
 """Starting and stopping a cluster on this machine."""
 
 import os
-import select
 import signal
-import subprocess
-import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
-import msgspec
-
-from nearhit.cluster import children, control, data_folder, resources, roster
+from nearhit.cluster import control, data_folder, home, resources, roster
 from nearhit.cluster.data_folder import ClusterBusy
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launching import Launch
 from nearhit.cluster.member import Member
 from nearhit.cluster.options import NodeOptions, Plan, Programs
 from nearhit.errors import NearhitError
 
-__all__ = ["ClusterBusy", "down", "private", "up"]
+__all__ = ["ClusterBusy", "down", "private", "remove", "starting", "up"]
 
 MOST_NODES = 4096
-_START_TIMEOUT = 600.0  # the launcher gives up long before, unless it is stuck itself
 _STOP_TIMEOUT = 60.0
 _POLITE = 5.0  # seconds that `down` gives a node before it is killed
 
@@ -40,16 +35,17 @@ def up(
 ) -> Cluster:
     """Start those of node0, node1, ... and cache0, cache1, ... that are not running already."""
     wanted = _local_nodes(folder, nodes, cache_nodes, memory, cache_memory, programs)
-    cluster, home = open_folder(folder)
-    busy = f"a running command has a private cluster in {home}"
-    starting = f"another `nearhit cluster up` is starting nodes in {home}"
+    cluster, path = open_folder(folder)
+    busy = f"a running command has a private cluster in {path}"
+    rival = f"another `nearhit cluster up` is starting nodes in {path}"
     with (
-        data_folder.lock(home / "lock", busy, shared=True, patience=2.0) as lock,
-        data_folder.lock(home / "starting", starting, patience=_STOP_TIMEOUT),
+        data_folder.lock(path / "lock", busy, shared=True, patience=2.0) as lock,
+        data_folder.lock(path / "starting", rival, patience=_STOP_TIMEOUT),
     ):
         if missing := [node for node in wanted if not data_folder.in_use(Path(node.data_dir))]:
-            launcher = _launch(Plan(cluster.spec, missing, None), lock)
-            threading.Thread(target=launcher.communicate, daemon=True).start()  # reaps it
+            launcher = Launch(Plan(cluster.spec, missing, None), lock)
+            launcher.wait_until_ready()
+            launcher.detach()
     return cluster
 
 
@@ -67,10 +63,42 @@ def private(
 
     Ctrl-C and SIGTERM do not stop its nodes, so the caller can save first. Data folders stay.
     """
+    with starting(
+        folder, nodes, memory, cache_memory, cache_nodes=cache_nodes, programs=programs
+    ) as ready:
+        yield ready()
+
+
+@contextmanager
+def starting(
+    folder: Place,
+    nodes: int,
+    memory: int | None = None,
+    cache_memory: int | None = None,
+    *,
+    cache_nodes: int = 0,
+    programs: Programs | None = None,
+) -> Iterator[Callable[[], Cluster]]:
+    """Like `private`, but enters at once, with a function that waits until the nodes are ready."""
     wanted = _local_nodes(folder, nodes, cache_nodes, memory, cache_memory, programs)
-    cluster, home = open_folder(folder)
-    with take_over(cluster, home) as lock, tied_nodes(cluster, wanted, lock):
-        yield cluster
+    cluster, path = open_folder(folder)
+
+    def ready() -> Cluster:
+        launcher.wait_until_ready()
+        return cluster
+
+    with take_over(cluster, path) as lock, tied_nodes(cluster, wanted, lock) as launcher:
+        yield ready
+
+
+def remove(folder: Place) -> None:
+    """Delete a stopped cluster with its saved state, and nothing else that is in the folder."""
+    path = Path(folder).resolve()
+    if home.holds_cluster(path):
+        with _exclusive(path):
+            if any(map(data_folder.in_use, path.glob("nodes/*"))):
+                raise ClusterBusy(f"a node is still running in {path}")
+            home.clear(path)
 
 
 def down(place: Place) -> int:
@@ -102,10 +130,9 @@ def open_folder(folder: Place) -> tuple[Cluster, Path]:
 
 
 @contextmanager
-def take_over(cluster: Cluster, home: Path) -> Iterator[BinaryIO]:
+def take_over(cluster: Cluster, path: Path) -> Iterator[BinaryIO]:
     """Lock a folder for one command, and strike out the nodes and jobs that the last one left."""
-    busy = f"another nearhit command or a running cluster is using {home}"
-    with data_folder.lock(home / "lock", busy, patience=3.0) as lock:
+    with _exclusive(path) as lock:
         view = cluster.roster.refresh()
         rows = roster.stopped(m for m in view.members.values() if m.life not in view.stopped)
         for job in view.jobs:
@@ -116,13 +143,22 @@ def take_over(cluster: Cluster, home: Path) -> Iterator[BinaryIO]:
 
 
 @contextmanager
-def tied_nodes(cluster: Cluster, nodes: list[NodeOptions], lock: BinaryIO | None) -> Iterator[None]:
-    """Run nodes for as long as the block and this process last."""
-    launcher = _launch(Plan(cluster.spec, nodes, os.getpid()), lock)
+def tied_nodes(
+    cluster: Cluster, nodes: list[NodeOptions], lock: BinaryIO | None
+) -> Iterator[Launch]:
+    """Start nodes that run for as long as the block and this process last."""
+    # Under a memory limit the agent and the cache process stay as small as they can be.
+    preload = all(node.memory is None and not node.cache_only for node in nodes)
+    launcher = Launch(Plan(cluster.spec, nodes, os.getpid(), preload), lock)
     try:
-        yield
+        yield launcher
     finally:
-        _dismiss(launcher)
+        launcher.dismiss()
+
+
+def _exclusive(path: Path) -> BinaryIO:
+    busy = f"another nearhit command or a running cluster is using {path}"
+    return data_folder.lock(path / "lock", busy, patience=3.0)
 
 
 def _local_nodes(
@@ -139,11 +175,11 @@ def _local_nodes(
     shares = resources.share_cores(resources.machine_cores(), nodes)
     kinds = [(f"node{index}", cores, False) for index, cores in enumerate(shares)]
     kinds += [(f"cache{index}", 1, True) for index in range(cache_nodes)]
-    home = Path(folder).resolve() / "nodes"
+    data = Path(folder).resolve() / "nodes"
     return [
         NodeOptions(
             name=name,
-            data_dir=str(home / name),
+            data_dir=str(data / name),
             cores=cores,
             memory=memory,
             cache_memory=cache_memory,
@@ -152,51 +188,6 @@ def _local_nodes(
         )
         for name, cores, cache_only in kinds
     ]
-
-
-def _launch(plan: Plan, lock: BinaryIO | None) -> subprocess.Popen:
-    """Returns once the nodes are ready. The launcher and its nodes inherit the lock."""
-    log = Path(plan.cluster, "cluster.log")
-    with open(log, "ab") as output:
-        launcher = subprocess.Popen(
-            children.python("nearhit.cluster.launcher"),
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            stderr=output,
-            env=os.environ | children.ONE_BLAS_THREAD,
-            pass_fds=[lock.fileno()] if lock else [],
-            start_new_session=True,
-        )
-    assert launcher.stdout
-    try:
-        _tell(launcher, msgspec.json.encode(plan))
-        answered = select.poll()
-        answered.register(launcher.stdout, select.POLLIN)
-        if not answered.poll(_START_TIMEOUT * 1000) or not (line := launcher.stdout.readline()):
-            raise NearhitError(f"the nodes' launcher failed; see {log}")
-        if error := msgspec.json.decode(line, type=str | None):
-            raise NearhitError(f"{error} (the nodes' log is {log})")
-    except BaseException:
-        _dismiss(launcher)
-        raise
-    return launcher
-
-
-def _tell(launcher: subprocess.Popen, line: bytes) -> None:
-    assert launcher.stdin
-    with suppress(BrokenPipeError):
-        launcher.stdin.write(line + b"\n")
-        launcher.stdin.flush()
-
-
-def _dismiss(launcher: subprocess.Popen) -> None:
-    """Have the launcher end its nodes, and wait until they are gone."""
-    _tell(launcher, b"")  # closing its input is not enough if a fork of this process holds that
-    try:
-        launcher.communicate(timeout=_STOP_TIMEOUT)
-    except subprocess.TimeoutExpired:
-        with suppress(ProcessLookupError):
-            os.killpg(launcher.pid, signal.SIGKILL)
 
 
 def _running(members: list[Member]) -> list[Member]:

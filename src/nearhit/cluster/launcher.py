@@ -43,10 +43,12 @@ class _Launcher:
         self._gate, self._gate_keeper = os.pipe()  # closed once the nodes are in the roster
 
     def start(self) -> None:
-        for programs in {node.programs for node in self._plan.nodes}:
-            for name in (programs.cache, programs.state):
-                with suppress(ImportError):  # whichever node needs it will say so
-                    pkgutil.resolve_name(name)
+        programs = self._plan.nodes[0].programs
+        with suppress(ImportError):  # whichever process needs the module will say so
+            pkgutil.resolve_name(programs.state)
+            pkgutil.resolve_name(programs.cache)
+            if self._plan.preload:
+                pkgutil.resolve_name(programs.worker)
         gc.freeze()  # or each copy's collector would touch, and so copy, every shared page
         for node in self._plan.nodes:
             child = children.fork(partial(self._be_agent, node), tied=self._plan.parent is not None)
@@ -84,7 +86,7 @@ class _Launcher:
         os.close(self._answer)
         log_to_stderr(node.name)
         try:
-            agent = Agent(self._cluster, node)
+            agent = Agent(self._cluster, node, preloaded=self._plan.preload)
         except NearhitError as error:
             self._report.send(msgspec.msgpack.encode(str(error)))
             raise
@@ -134,6 +136,7 @@ def main() -> None:
     answer = os.dup(1)
     os.dup2(2, 1)
     children.adopt_orphans()
+    children.name_process("launch")
     if plan.parent is not None:
         children.leave_signals_to_parent()
     launcher = _Launcher(plan, answer)

@@ -15,7 +15,7 @@ class Programs(msgspec.Struct, frozen=True):
 
     cache: str = "nearhit.cache.server:serve"  # called with a `CacheSetup`
     state: str = "nearhit.state.service:StateService"  # made with cluster, data folder, disk
-    worker: str = "nearhit.recon.worker"  # a module, which reads an `Assignment` from stdin
+    worker: str = "nearhit.recon.worker:main"  # reads an `Assignment` from stdin
 
 
 class NodeOptions(msgspec.Struct, frozen=True, kw_only=True):
@@ -46,3 +46,4 @@ class Plan(msgspec.Struct):
     cluster: str
     nodes: list[NodeOptions]
     parent: int | None  # the process that the nodes must not outlive
+    preload: bool = False  # import the worker once and fork it, at the price of larger agents

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from nearhit.cluster import control, roster, watch
+from nearhit.cluster import control, home, roster, watch
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.member import Member
 from nearhit.cluster.registry import RegistryUnavailable
@@ -67,7 +67,7 @@ class Presence:
                     reachable = True
                 except RegistryUnavailable as error:
                     folder = self._cluster.folder
-                    if folder and not os.path.lexists(folder / "secret"):
+                    if folder and not home.holds_cluster(folder):
                         raise NearhitError(f"the cluster's folder {folder} is gone") from None
                     if reachable:
                         _log.warning("%s", error)

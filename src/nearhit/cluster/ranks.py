@@ -75,9 +75,10 @@ def cluster_of_ranks(
         meeting = _Meeting(cluster, ranks, timeout)
         answers = meeting.convene() if ranks.rank == 0 else meeting.attend()
         node = _node(home, answers, ranks.rank, memory, cache_memory, programs or Programs())
-        stack.enter_context(launch.tied_nodes(cluster, [node], lock))
+        launcher = stack.enter_context(launch.tied_nodes(cluster, [node], lock))
         if ranks.rank == 0:
             stack.callback(cluster.registry.post, "ranks/end", answers[0].call)
+        launcher.wait_until_ready()
         meeting.await_nodes(answers[0].call)
         if ranks.rank:
             for number in (signal.SIGTERM, signal.SIGINT):

@@ -3,6 +3,7 @@
 import hashlib
 import logging
 import os
+import pkgutil
 import re
 import signal
 import time
@@ -21,6 +22,7 @@ from nearhit.cluster.jobs import Assignment
 from nearhit.cluster.options import NodeOptions
 
 NICENESS = 10  # below agents and cache processes, whose answers have deadlines
+_PROGRAM = "NEARHIT_WORKER_PROGRAM"
 _log = logging.getLogger(__name__)
 
 
@@ -54,6 +56,10 @@ class Workers:
         self._ending: list[children.Child] = []
         self._standby: _Worker | None = None
 
+    def stand_by(self, *, fork: bool = False) -> None:
+        """`fork` is for a process that has the worker's modules loaded, and no threads."""
+        self._standby = self._start(fork=fork)
+
     def tend(self, active: Set[str]) -> float:
         """Start, reap and end workers. Returns when it next needs to be called."""
         for name in self._jobs.keys() - active:
@@ -64,7 +70,7 @@ class Workers:
         for name in sorted(active):
             self._tend_job(name, self._jobs.setdefault(name, _Job()))
         if not active and self._standby is None:
-            self._standby = self._start()
+            self.stand_by()
         elif self._standby:
             self._standby.child.poll()
         dues = [job.backoff.due for job in self._jobs.values() if job.worker is None]
@@ -100,24 +106,39 @@ class Workers:
             with suppress(BrokenPipeError), worker.stdin:  # a death shows at the next call
                 worker.stdin.write(msgspec.json.encode(self._assignment(name)) + b"\n")
 
-    def _start(self) -> _Worker:
+    def _start(self, *, fork: bool = False) -> _Worker:
         log = Path(self._options.data_dir, "logs", "standby.log")
         try:
             output = os.open(log, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o666)
         except OSError:  # a full disk must not stop the solve
             output = os.dup(2)
         read_end, write_end = os.pipe()
+        descriptors = (read_end, output, output)
+        environment = {NODE_VARIABLE: self._options.name, _PROGRAM: self._options.programs.worker}
+
+        def become_worker() -> None:
+            children.leave_signals_to_parent()
+            for place, descriptor in enumerate(descriptors):
+                os.dup2(descriptor, place)
+            os.environ.update(environment)
+            work()
+
         try:
-            child = children.spawn(
-                self._options.programs.worker,
-                (read_end, output, output),
-                NICENESS,
-                {NODE_VARIABLE: self._options.name},
-            )
+            if fork:
+                child = children.fork(become_worker)
+            else:
+                child = children.spawn(f"{__name__}:work", descriptors, environment)
         finally:
             os.close(read_end)
             os.close(output)
         return _Worker(child, open(write_end, "wb"), log)
+
+
+def work() -> None:
+    """The start of a worker process."""
+    os.nice(NICENESS)
+    children.name_process("worker")
+    pkgutil.resolve_name(os.environ.pop(_PROGRAM))()
 
 
 def _name_log(log: Path, job: str) -> Path:
