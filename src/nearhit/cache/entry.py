@@ -5,9 +5,10 @@ from __future__ import annotations
 import struct
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
+import xxhash
 
 from nearhit.cache._arena import PIECE
 
@@ -15,7 +16,7 @@ if TYPE_CHECKING:
     import numpy as np
 
 DEADLINE = 0.005
-"""Seconds that a lookup may take. Each piece of a large entry after the first gets as much again."""
+"""Seconds that a lookup may take. Each further piece of a large entry gets as much again."""
 
 EXTENT = struct.Struct("=QQ")
 _BOOKKEEPING = 700  # bytes of Python objects and index records for each entry
@@ -39,12 +40,14 @@ class Entry(msgspec.Struct, array_like=True, gc=False, eq=False):
     note: bytes
     size: int
     holder: Holder
-    bucket: int
+    bucket: Annotated[int, msgspec.Meta(ge=0)]
     """The part of the scope that it is indexed under."""
     partitioned: bool = False
     cost: float = 0.0
     extents: bytes = b""
     sums: bytes = b""
+    seal: int = 0
+    """The `description_sum` when it was published: lets the note be trusted before the fetch."""
     payload: bytes | None = None
     """Set where the payload travels with the key: small results, and prefetched ones."""
     local: bool = False
@@ -65,6 +68,14 @@ class Entry(msgspec.Struct, array_like=True, gc=False, eq=False):
     @property
     def node(self) -> str:
         return self.holder.node
+
+    def description_sum(self) -> int:
+        return xxhash.xxh3_64_intdigest(self.scope + self.key_bytes + self.note, self.size)
+
+    @property
+    def table(self) -> bytes:
+        """The table of its shard that it belongs in."""
+        return self.scope if self.partitioned else b""
 
     @property
     def overhead(self) -> int:
@@ -95,6 +106,5 @@ class Traits:
     """Measured seconds to recompute one result; 0 if unknown."""
     publish: bool = True
     """Whether other clients can find its entries."""
-    search_gain: float = field(default=0.0, init=False)
-    """Seconds that recent searches of the index saved, less what they took."""
-    searches_skipped: int = field(default=0, init=False)
+    credit: float = field(default=2 * DEADLINE, init=False)
+    """Seconds that may still be spent on other nodes' entries without a hit to pay for it."""

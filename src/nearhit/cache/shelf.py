@@ -15,7 +15,7 @@ _AHEAD = 64 << 20  # the most memory made resident ahead of need
 class Shelf:
     """Payloads, keys and bookkeeping together stay within `capacity` bytes."""
 
-    def __init__(self, node: str, capacity: int, dropped: Callable[[Entry], None]) -> None:
+    def __init__(self, node: str, capacity: int) -> None:
         self.arena = Arena(node, capacity)
         self.index = Index()
         self.policy = CyclePolicy()
@@ -23,7 +23,7 @@ class Shelf:
         self.used = self.evicted = self.refused = 0
         self.ids = itertools.count(self.arena.holder.arena)
         self._space = Space(capacity)
-        self._dropped = dropped
+        self.dropped: Callable[[Entry], None] = lambda _: None  # told of published entries
         self._lock = threading.Lock()
 
     def admit(self, entries: Sequence[Entry]) -> list[bool]:
@@ -106,7 +106,7 @@ class Shelf:
         self.policy.remove(entry)
         self._free(entry)
         if entry.published:
-            self._dropped(entry)
+            self.dropped(entry)
 
     def _free(self, entry: Entry) -> None:
         self._space.give_back(entry.extents)

@@ -4,24 +4,27 @@ Whatever proposes an entry, it is returned only after this process has checked i
 distance, and its payload counts only if the bytes handed over match the checksum in time.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from concurrent.futures import Executor
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal
 
+import msgspec
 import numpy as np
 
 from nearhit.cache import _arena, cells
+from nearhit.cache._index import distance
 from nearhit.cache.entry import DEADLINE, Entry, Traits
+from nearhit.cache.reading import Reader, in_tasks
+from nearhit.cache.remote import Remote
+from nearhit.cache.search import Lookups
 from nearhit.cache.shelf import Shelf
-from nearhit.cluster.handle import Cluster
+from nearhit.cluster.handle import Cluster, Member
+from nearhit.errors import NearhitError
 
 __all__ = ["DEADLINE", "Entry", "Store", "Traits"]
 
 DEFAULT_MEMORY = 1 << 30
 Reach = Literal["local", "near", "paying", "all"]
-_TASK = 4 << 20  # bytes of output for each task given to a pool
-_UNCACHED = 16 << 20  # a batch this large would only flush the CPU caches
-_Result = TypeVar("_Result")
 
 
 class Store:
@@ -30,10 +33,26 @@ class Store:
     def __init__(
         self, cluster: Cluster | None, job: str, node: str | None = None, memory: int | None = None
     ) -> None:
-        self.node = node or "local"
-        self.late = self.corrupt = 0
+        """`memory` is the most that it may use; its node may allow less."""
+        if memory is not None and memory < 0:
+            raise NearhitError("the cache's memory cannot be negative")
+        home = None if cluster is None else _home(cluster, node)
+        limits = [memory, home.cache_memory if home else None]
+        capacity = min((limit for limit in limits if limit is not None), default=DEFAULT_MEMORY)
+        self.node = home.name if home else ""
         self._plain = Traits()
-        self._shelf = Shelf(self.node, DEFAULT_MEMORY if memory is None else memory, lambda _: None)
+        self._shelf = Shelf(self.node, capacity)
+        self._reader = Reader(self._shelf, self._adopt)
+        self._remote = None
+        if cluster is not None:
+            self._remote = Remote(cluster, job, self._shelf, self._counters)
+            self._reader.remote = self._remote
+            self._shelf.dropped = self._remote.publisher.remove
+
+    @property
+    def late(self) -> int:
+        """Searches and reads that got no answer in time."""
+        return self._reader.counts["late"]
 
     @property
     def capacity(self) -> int:
@@ -128,11 +147,22 @@ class Store:
         for i, entries in enumerate(found):
             if entries:
                 found[i] = [entry for entry in entries if entry.scope == scopes[i]]
+        if self._remote is None or reach == "local":
+            return found
+        rows = [i for i, entries in enumerate(found) if not entries or reach == "all"]
+        if rows:
+            lookups = Lookups(list(scopes), keys, probes, bounds, traits.spread is not None)
+            others = self._remote.find(
+                lookups.select(rows), limit, deadline, traits, frugal=reach != "near"
+            )
+            for i, entries in zip(rows, others, strict=True):
+                found[i] = _merged(found[i], entries or [], keys[i], limit) if found[i] else entries
+            self._reader.counts["late"] += found.count(None)
         return found
 
     def read(self, entry: Entry, out: Any, deadline: float, traits: Traits | None = None) -> bool:
         """Copy the payload to `out`. If this is false, `out` holds nothing of use."""
-        return self._read([[entry]], [None], [out], None, deadline, traits)[0]
+        return self.read_many([entry], [out], deadline, traits)[0]
 
     def read_many(
         self,
@@ -142,7 +172,7 @@ class Store:
         traits: Traits | None = None,
     ) -> list[bool]:
         sets = [[entry] for entry in entries]
-        return self._read(sets, [None] * len(sets), list(outs), None, deadline, traits)
+        return self._reader.read(sets, [None] * len(sets), list(outs), None, deadline, traits)
 
     def blend(
         self,
@@ -154,7 +184,7 @@ class Store:
     ) -> bool:
         """Set `out` to the weighted sum of the payloads, which are of its type."""
         row = _listed(weights, len(entries))
-        return self._read([list(entries)], [row], [out], None, deadline, traits)[0]
+        return self._reader.read([list(entries)], [row], [out], None, deadline, traits)[0]
 
     def blend_many(
         self,
@@ -168,33 +198,53 @@ class Store:
         """Without a `deadline`, each piece of each entry has 5 ms from when its turn comes."""
         rows = weights.tolist() if isinstance(weights, np.ndarray) else list(map(list, weights))
         sets = list(map(list, entry_sets))
-        return np.array(self._read(sets, rows, list(outs), pool, deadline, traits), bool)
+        return np.array(self._reader.read(sets, rows, list(outs), pool, deadline, traits), bool)
 
     def supersede(self, entry: Entry) -> None:
         """Free the entry, if it is this client's. The next put reuses its memory."""
         self._shelf.drop(entry)
 
     def next_iteration(self) -> None:
-        pass
+        """Publish what is pending, and start prefetching what the last iteration lacked."""
+        if self._remote is not None:
+            self._remote.next_iteration()
 
     def flush(self, timeout: float = 2.0) -> bool:
         """Wait until other nodes can find what was put. False if `timeout` passed first."""
-        return True
+        return self._remote is None or self._remote.flush(timeout)
 
     def stats(self) -> dict[str, int]:
-        shelf = self._shelf
+        shelf, remote = self._shelf, self._remote
+        peers = list(remote.placement.peers.values()) if remote else []
         return {
-            "late": self.late,
-            "corrupt": self.corrupt,
+            **self._counters(),
             "entries": len(shelf.index),
             "bytes": shelf.used,
             "capacity": shelf.capacity,
-            "evicted": shelf.evicted,
-            "refused": shelf.refused,
+            "mirrored": remote.search.mirrored if remote else 0,
+            "prefetched": remote.prefetcher.hits if remote else 0,
+            "requests": sum(peer.requests for peer in peers),
+            "connections": sum(peer.connections for peer in peers),
         }
 
     def close(self) -> None:
+        if self._remote is not None:
+            self._remote.close()
         self._shelf.close()
+
+    def _counters(self) -> dict[str, int]:
+        shelf = self._shelf
+        return {**self._reader.counts, "evicted": shelf.evicted, "refused": shelf.refused}
+
+    def _adopt(self, entry: Entry, payload: Any, traits: Traits) -> None:
+        """Keep a payload that came over the network: it need not come again, and may be served."""
+        shelf = self._shelf
+        if any(e.key_bytes == entry.key_bytes for e in shelf.index.items(entry.bucket, 8)):
+            return
+        copy = msgspec.structs.replace(
+            entry, id=next(shelf.ids), holder=shelf.arena.holder, payload=None, published=False
+        )
+        self._keep([copy], [payload], traits, None)
 
     def _keep(
         self, offered: list[Entry], payloads: Sequence[Any], traits: Traits, pool: Executor | None
@@ -207,7 +257,7 @@ class Store:
         if not entries:
             return
         try:
-            sums = _in_tasks(
+            sums = in_tasks(
                 lambda part: _arena.write(memory, resident, entries[part], payloads[part]),
                 len(entries),
                 entries[0].size,
@@ -219,48 +269,26 @@ class Store:
         for entry, checksums in zip(entries, sums, strict=True):
             entry.sums = checksums
         shelf.shelve(entries)
+        if self._remote is not None and traits.publish:
+            self._remote.publisher.add(entries)
 
-    def _read(
-        self,
-        sets: list[list[Entry]],
-        weights: list[Any],
-        outs: list[Any],
-        pool: Executor | None,
-        deadline: float | None,
-        traits: Traits | None,
-    ) -> list[bool]:
-        if not sets:
-            return []
-        memory, size = self._shelf.arena.memory, sets[0][0].size
-        bypass = size * len(sets) >= _UNCACHED
-        outcomes = _in_tasks(
-            lambda part: _arena.read(
-                memory, sets[part], weights[part], outs[part], deadline or 0.0, DEADLINE, bypass
-            ),
-            len(sets),
-            size,
-            pool,
-        )
-        self.late += outcomes.count(_arena.LATE)
-        good = [outcome == _arena.GOOD for outcome in outcomes]
-        self._shelf.note_hits([entries for entries, hit in zip(sets, good, strict=True) if hit])
-        return good
+
+def _home(cluster: Cluster, node: str | None) -> Member | None:
+    if node is None:
+        return cluster.local_member()
+    members = {member.name: member for member in cluster.members()}
+    if node not in members:
+        known = ", ".join(list(members)[:8]) + (", ..." if len(members) > 8 else "")
+        raise NearhitError(f"the cluster has no node {node!r}; it has {known or 'none'}")
+    return members[node]
+
+
+def _merged(own: list[Entry], others: list[Entry], key: np.ndarray, limit: int) -> list[Entry]:
+    held = {entry.key_bytes for entry in own}
+    entries = own + [entry for entry in others if entry.key_bytes not in held]
+    return sorted(entries, key=lambda entry: distance(key, entry.key_bytes))[:limit]
 
 
 def _listed(values: float | Sequence[float] | np.ndarray, count: int) -> list[float]:
     values = values.tolist() if isinstance(values, np.ndarray) else values
     return list(values) if isinstance(values, Sequence) else [float(values)] * count
-
-
-def _in_tasks(
-    work: Callable[[slice], Sequence[_Result]], count: int, size: int, pool: Executor | None
-) -> Sequence[_Result]:
-    """Do `work` on `count` items of about `size` bytes, in the pool if there is enough of it."""
-    tasks = min(count, count * size // _TASK)
-    if pool is None or tasks < 2:
-        return work(slice(None))
-    parts = [slice(count * i // tasks, count * (i + 1) // tasks) for i in range(tasks)]
-    futures = [pool.submit(work, part) for part in parts]
-    for future in futures:
-        future.exception()  # none may still be writing when an error is raised
-    return [result for future in futures for result in future.result()]

@@ -1,0 +1,213 @@
+"""Requests to cache processes, each behind a circuit breaker.
+
+A process that lets a request run past its deadline gets no other until it has answered that one,
+so a paused or vanished process costs each client one deadline in all. One that answers, but late
+again and again, is left alone for longer each time.
+"""
+
+import ipaddress
+import socket
+import threading
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+
+from nearhit.cache import link as links
+from nearhit.cache import protocol
+from nearhit.cache._arena import PIECE
+from nearhit.cache.entry import DEADLINE
+from nearhit.cache.link import Link, Sinks
+from nearhit.wire import Address, Buffer
+
+_FORGIVEN = 3  # late answers in a row before a pause
+_FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 4.0
+_RETRY = 3.0  # seconds after which an unanswered link is replaced
+_IDLE = 60.0
+_SPARE_LINKS = 4
+
+
+class Peer:
+    """One life of a node's cache process. Thread-safe; connects when first used."""
+
+    def __init__(self, name: str, address: Address, secret: bytes) -> None:
+        self.name = name
+        self.silent_since: float | None = None
+        self.used_at = 0.0
+        self.requests = self.connections = 0
+        self._address = address
+        self._secret = secret
+        self._lock = threading.Lock()
+        self._idle: list[Link] = []
+        self._overdue: Link | None = None
+        self._retry_at = self._paused_until = 0.0
+        self._late_in_a_row = 0
+        self._resolver: threading.Thread | None = None
+        self._closed = False
+
+    def ready(self, patient: bool = False) -> bool:
+        """Whether a request is worth sending. A patient one can bear a slow answer."""
+        if self.silent_since is not None:
+            self.tend()
+        return self.silent_since is None and (patient or time.monotonic() >= self._paused_until)
+
+    def connect(self, deadline: float) -> Link:
+        host, port = self._address
+        if not _is_numeric(host):
+            with self._lock:
+                if self._resolver is None or not self._resolver.is_alive():
+                    self._resolver = threading.Thread(target=self._resolve, daemon=True)
+                    self._resolver.start()
+            self._resolver.join(max(deadline - time.monotonic(), 0))
+            if not _is_numeric(host := self._address[0]):
+                raise TimeoutError(f"{host} has no address yet")
+        self.connections += 1
+        return Link((host, port), self._secret)
+
+    def borrow(self, deadline: float) -> Link:
+        self.used_at = time.monotonic()
+        self.requests += 1
+        try:
+            return self._idle.pop()
+        except IndexError:
+            return self.connect(deadline)
+
+    def answered(self, link: Link, patient: bool) -> None:
+        if not patient:
+            self._late_in_a_row = 0
+        self._keep(link)
+
+    def failed(self, link: Link | None) -> None:
+        """A request ran out of time on `link`, or broke it."""
+        now = time.monotonic()
+        with self._lock:
+            self.silent_since = self.silent_since or now
+            self._late_in_a_row += 1
+            if (excess := self._late_in_a_row - _FORGIVEN) >= 0:
+                self._paused_until = now + min(_FIRST_PAUSE * 2 ** min(excess, 16), _LONGEST_PAUSE)
+            if link is not None and self._overdue is None and not self._closed:
+                link.abandon()
+                self._overdue, self._retry_at = link, now + _RETRY
+            elif link is not None:
+                link.close()
+
+    def tend(self) -> None:
+        """Look, without waiting, for the sign of life that closes the breaker."""
+        if not self._lock.acquire(blocking=False):
+            return
+        now = time.monotonic()
+        try:
+            if self._overdue is not None and self._overdue.advance(now + 0.0002) is not None:
+                self._keep(self._overdue)
+                self._overdue = self.silent_since = None
+                self._retry_at = 0.0
+            elif self.silent_since and now >= self._retry_at and _is_numeric(self._address[0]):
+                self._drop_links()
+                self._retry_at = now + _RETRY
+                self._overdue = self.connect(now)
+                self._overdue.send(protocol.Ping())
+            elif self.silent_since and not _is_numeric(self._address[0]):
+                self.silent_since = None  # the next request tries the name again
+            elif not self.silent_since and now - self.used_at > _IDLE:
+                self._drop_links()
+        except OSError:
+            self._drop_links()
+            self._retry_at = now + _RETRY / 10
+        finally:
+            self._lock.release()
+
+    def hang_up(self) -> None:
+        """Close the links that are idle."""
+        with suppress(IndexError):
+            while True:
+                self._idle.pop().close()
+
+    def close(self) -> None:
+        with self._lock:
+            self._closed = True
+            self._retry_at = float("inf")
+            self._drop_links()
+
+    def _keep(self, link: Link) -> None:
+        self._idle.append(link)
+        if self._closed or len(self._idle) > _SPARE_LINKS:
+            with suppress(IndexError):
+                self._idle.pop().close()
+
+    def _drop_links(self) -> None:
+        self.hang_up()
+        if self._overdue is not None:
+            self._overdue.close()
+            self._overdue = None
+
+    def _resolve(self) -> None:
+        with suppress(OSError):
+            host, port = self._address
+            self._address = str(socket.getaddrinfo(host, port, socket.AF_INET)[0][4][0]), port
+
+
+def _is_numeric(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True
+
+
+@dataclass(slots=True)
+class Call:
+    peer: Peer
+    request: protocol.Request
+    payload: Buffer = b""
+    sinks: Sinks | None = None
+    reply: protocol.Reply | None = None
+    """Set once its header has arrived; `received` bytes of its payload have."""
+    received: int = 0
+    seconds: float = 0.0
+    """How long it took, not counting a call that had to connect first."""
+
+
+def exchange(
+    calls: Sequence[Call], deadline: float, *, patient: bool = False, grace: float = 0.0
+) -> None:
+    """Make all calls at once, and return when they have been answered or at the deadline.
+
+    Each piece of payload that arrives earns another deadline, up to `grace` seconds in all.
+    """
+    started = time.monotonic()
+    waiting: dict[int, tuple[Call, Link, bool]] = {}
+    for call in calls:
+        if time.monotonic() < deadline and call.peer.ready(patient):
+            link = None
+            try:
+                link = call.peer.borrow(deadline)
+                link.send(call.request, call.payload, call.sinks)
+                waiting[link.socket.fileno()] = call, link, link.fresh
+            except OSError:
+                _broke(call, link)
+    until = deadline
+    try:
+        while waiting and (ready := links.wait((each[1] for each in waiting.values()), until)):
+            for file in ready:
+                call, link, was_fresh = waiting[file]
+                try:
+                    reply = link.advance(until)
+                except OSError:
+                    _broke(call, waiting.pop(file)[1])
+                    continue
+                call.reply, call.received = reply or link.header, link.received
+                until = max(until, deadline + min(grace, link.received // PIECE * DEADLINE))
+                if reply is not None:
+                    call.seconds = 0.0 if was_fresh else time.monotonic() - started
+                    del waiting[file]
+                    call.peer.answered(link, patient)
+    finally:
+        for call, link, was_fresh in waiting.values():
+            call.seconds = 0.0 if was_fresh else time.monotonic() - started
+            call.peer.failed(link)
+
+
+def _broke(call: Call, link: Link | None) -> None:
+    if link is not None:
+        link.close()
+    call.peer.failed(None)

@@ -1,0 +1,168 @@
+"""Fetches, ahead of time, what the cycle says will be looked up next.
+
+A solver asks for the same locations in the same order in every iteration, with inputs that change
+slowly. So the lookups that this client could not answer itself are repeated in the background when
+the next iteration starts, and what they find is staged until its turn comes. Nobody waits for that,
+so it also works over a network too slow for the deadline.
+"""
+
+import threading
+import time
+from collections.abc import Callable
+
+import msgspec
+import numpy as np
+
+from nearhit.cache._index import Index
+from nearhit.cache.entry import Entry
+from nearhit.cache.fetch import Fetcher
+from nearhit.cache.search import Lookups, Search
+
+_MOST = 2048  # lookups remembered from one iteration
+_WIDENING = 1.5  # the next key will be near the last, not equal to it
+_BATCH = 32
+_BATCH_BYTES = 1 << 20
+_PATIENCE = 0.5
+_USEFUL = 0.2  # the share of staged entries, or a tenth of that of lookups, that must give hits
+_LONGEST_REST = 16  # iterations
+
+_Wish = tuple[bytes, bytes, float]  # scope, key, radius
+
+
+class Prefetcher:
+    """`room` gives the bytes that may be staged; `wanted` filters what the index proposes."""
+
+    def __init__(
+        self,
+        search: Search,
+        fetcher: Fetcher,
+        room: Callable[[], int],
+        wanted: Callable[[Entry], bool],
+    ) -> None:
+        self.hits = 0
+        self.used = False
+        self._search = search
+        self._fetcher = fetcher
+        self._room = room
+        self._wanted = wanted
+        self._wishes: dict[int, _Wish] = {}
+        self._round = _Round({})
+        self._rest = self._next_rest = 0
+
+    def take(self, lookups: Lookups, limit: int) -> list[list[Entry]] | None:
+        """The staged candidates for these lookups, which are remembered for the next iteration."""
+        buckets = [probes[0] for probes in lookups.probes]
+        if not self._rest and len(self._wishes) < _MOST:
+            for i, bucket in enumerate(buckets):
+                if bucket not in self._wishes:
+                    key = lookups.keys[i].tobytes()
+                    self._wishes[bucket] = lookups.scopes[i], key, lookups.radii[i]
+        current = self._round
+        if not current.wishes:
+            return None
+        found = current.staged.find(lookups.probes, lookups.keys, lookups.radii, limit)
+        hits = len(found) - found.count([])
+        current.hits += hits
+        self.hits += hits
+        current.passed(buckets)
+        return found
+
+    def next_iteration(self) -> None:
+        last, wishes, self._wishes = self._round, self._wishes, {}
+        last.end()
+        if last.wishes:
+            paid = last.hits >= _USEFUL * max(last.fetched, len(last.wishes) / 10)
+            self._next_rest = 0 if paid else min(2 * self._next_rest + 1, _LONGEST_REST)
+            self._rest = self._next_rest
+        elif self._rest:
+            self._rest -= 1
+        self._round = _Round({} if self._rest else wishes)
+        if self._round.wishes:
+            threading.Thread(target=self._stage, args=(self._round,), daemon=True).start()
+
+    def close(self) -> None:
+        self._round.end()
+
+    def _stage(self, current: "_Round") -> None:
+        order = list(current.wishes)
+        for start in range(0, len(order), _BATCH):
+            buckets = [each for each in order[start : start + _BATCH] if each not in current.done]
+            entries = self._candidates(current, buckets) if buckets and not current.ended else []
+            while entries and current.wait_for_room(entries[0].size, self._room()):
+                count = max(min(_BATCH_BYTES, self._room()) // (entries[0].size + 1), 1)
+                self._fetch(current, [e for e in entries[:count] if e.bucket not in current.done])
+                del entries[:count]
+
+    def _candidates(self, current: "_Round", buckets: list[int]) -> list[Entry]:
+        width = len(current.wishes[buckets[0]][1])
+        buckets = [bucket for bucket in buckets if len(current.wishes[bucket][1]) == width]
+        scopes, keys, radii = zip(*(current.wishes[bucket] for bucket in buckets), strict=True)
+        lookups = Lookups(
+            list(scopes),
+            np.frombuffer(b"".join(keys), np.float32).reshape(len(keys), -1),
+            [[bucket] for bucket in buckets],
+            [_WIDENING * radius for radius in radii],
+            partitioned=False,
+        )
+        proposed, _ = self._search.propose(lookups, 4, time.monotonic() + _PATIENCE, patient=True)
+        best = (next(filter(self._wanted, entries), None) for entries in proposed)
+        return [entry for entry in best if entry is not None and 0 <= entry.size <= self._room()]
+
+    def _fetch(self, current: "_Round", entries: list[Entry]) -> None:
+        distant = []
+        for entry in entries:
+            if self._fetcher.is_direct(entry):
+                current.stage(entry)  # only the search is worth saving
+            else:
+                distant.append(entry)
+        buffers = [np.empty(entry.size, np.uint8).data for entry in distant]
+        filled = self._fetcher.fetch(distant, buffers, time.monotonic() + _PATIENCE, patient=True)
+        for entry, buffer, good in zip(distant, buffers, filled, strict=True):
+            if good:
+                self.used = True
+                current.fetched += 1
+                current.stage(msgspec.structs.replace(entry, payload=buffer))
+
+
+class _Round:
+    """One iteration's prefetching."""
+
+    def __init__(self, wishes: dict[int, _Wish]) -> None:
+        self.wishes = wishes
+        self.staged = Index()
+        self.done: set[int] = set()
+        self.hits = self.fetched = 0
+        self.ended = False
+        self._places = {bucket: place for place, bucket in enumerate(wishes)}
+        self._size = 0
+        self._changed = threading.Condition()
+
+    def stage(self, entry: Entry) -> None:
+        with self._changed:
+            if self.staged.add(entry.id, entry.bucket, entry.key_bytes, entry):
+                self._size += entry.overhead
+
+    def passed(self, buckets: list[int]) -> None:
+        """Free what was staged for these buckets, and for any that the cycle has skipped."""
+        with self._changed:
+            known = [bucket for bucket in buckets if bucket in self._places]
+            self.done.update(known)
+            reached = max((self._places[bucket] for bucket in known), default=0)
+            spent = [entry for bucket in known for entry in self.staged.items(bucket, 4)]
+            for entry in self.staged.items(None, 2):
+                if self._places.get(entry.bucket, 0) < reached - _BATCH:
+                    spent.append(entry)
+            for entry in spent:
+                if self.staged.pop(entry.id) is not None:
+                    self._size -= entry.overhead
+                    self._changed.notify()
+
+    def wait_for_room(self, size: int, room: int) -> bool:
+        with self._changed:
+            fits = self._changed.wait_for(lambda: self.ended or self._size + size <= room, 60)
+            return fits and not self.ended
+
+    def end(self) -> None:
+        with self._changed:
+            self.ended = True
+            self._changed.notify()

@@ -1,0 +1,168 @@
+"""A client's dealings with the rest of the cluster, none of which it needs in order to go on."""
+
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from nearhit.cache import protocol
+from nearhit.cache._index import MAX_LIMIT, distance
+from nearhit.cache.entry import DEADLINE, Entry, Traits
+from nearhit.cache.fetch import Fetcher
+from nearhit.cache.mirrors import Mirrors
+from nearhit.cache.peers import Call, exchange
+from nearhit.cache.placement import Placement
+from nearhit.cache.prefetch import Prefetcher
+from nearhit.cache.publisher import Publisher
+from nearhit.cache.search import Lookups, Search
+from nearhit.cache.shelf import Shelf
+from nearhit.cluster.handle import Cluster
+from nearhit.errors import NearhitError
+
+_TICK = 0.25
+_SPARE_CANDIDATES = 2  # the index may propose entries that are this client's own, or out of reach
+_MOST_ASIDE = 64 << 20  # for mirrors, and again for prefetched payloads
+_PROBING = 0.01  # the share of the recompute time that may go on searches that find nothing
+_MOST_CREDIT = 20  # recomputes
+
+
+class Remote:
+    def __init__(
+        self, cluster: Cluster, job: str, shelf: Shelf, counters: Callable[[], dict[str, int]]
+    ) -> None:
+        self._cluster = cluster
+        self._job = job
+        self._shelf = shelf
+        self._counters = counters
+        self._holder = shelf.arena.holder
+        self._wanted = self._quota = shelf.capacity
+        self._members = cluster.members(max_age=_TICK)
+        self.placement = Placement(self._members, cluster.secret)
+        self.publisher = Publisher(job, self.placement, shelf)
+        self.fetcher = Fetcher(job, self._holder.node, self.placement)
+        self._mirrors = Mirrors(job, self._aside)
+        self.search = Search(job, self.placement, self._mirrors)
+        self.prefetcher = Prefetcher(self.search, self.fetcher, self._aside, self._worth_staging)
+        self._attached_to: object = None
+        self._closed = threading.Event()
+        threading.Thread(target=self._watch, name="cache watcher", daemon=True).start()
+
+    def find(
+        self, lookups: Lookups, limit: int, deadline: float, traits: Traits, frugal: bool
+    ) -> list[list[Entry] | None]:
+        """Checked entries of other clients. If `frugal`, spend time only where it is won back.
+
+        Each operator has an account. Searches and fetches are charged to it, a hit pays in the
+        time that it saved, and every lookup adds a small allowance. While the account is empty
+        nothing is asked, so useless or slow searches cost at most that allowance.
+        """
+        started, count = time.monotonic(), len(lookups.scopes)
+        budget = traits.cost if frugal and traits.cost else float("inf")
+        asked_for = min(limit + _SPARE_CANDIDATES, MAX_LIMIT)
+        proposed = None if lookups.partitioned else self.prefetcher.take(lookups, asked_for)
+        proposed = proposed or [[] for _ in range(count)]
+        late = set[int]()
+        self.earn(traits, _PROBING * traits.cost * count)
+        rows = [row for row, entries in enumerate(proposed) if not entries]
+        if rows and (traits.credit > 0 or budget == float("inf")):
+            found, unanswered = self.search.propose(lookups.select(rows), asked_for, deadline)
+            late = {rows[i] for i in unanswered}
+            for row, entries in zip(rows, found, strict=True):
+                proposed[row] = entries
+            self.earn(traits, started - time.monotonic())
+        result: list[list[Entry] | None] = []
+        for row, entries in enumerate(proposed):
+            usable = self._check(entries, lookups, row, limit, budget) if entries else entries
+            result.append(None if not usable and row in late else usable)
+        return result
+
+    @staticmethod
+    def earn(traits: Traits, seconds: float) -> None:
+        if traits.cost:
+            most = max(_MOST_CREDIT * traits.cost, 2 * DEADLINE)
+            traits.credit = max(min(traits.credit + seconds, most), -most)
+
+    def next_iteration(self) -> None:
+        self.publisher.hurry()
+        self.prefetcher.next_iteration()
+
+    def flush(self, timeout: float) -> bool:
+        deadline = time.monotonic() + timeout
+        published = self.publisher.flush(timeout)
+        if self._attached_to is not self.placement.peers.get(self._holder.node):
+            self._report(deadline)
+        return published
+
+    def close(self) -> None:
+        """Leave the arena to this node's cache process, which serves it while it has room."""
+        if not self._closed.is_set():
+            self._closed.set()
+            self.publisher.flush(_TICK)
+            self._report(time.monotonic() + (_TICK if self.publisher.published else DEADLINE))
+            for part in (self.publisher, self.prefetcher, self._mirrors, self.fetcher):
+                part.close()
+            self.placement.close()
+
+    def _check(
+        self, entries: list[Entry], lookups: Lookups, row: int, limit: int, budget: float
+    ) -> list[Entry]:
+        """The index only proposes: scope and distance are checked here."""
+        scope, key, radius = lookups.scopes[row], lookups.keys[row], lookups.radii[row]
+        near: list[tuple[float, int, Entry]] = []
+        for entry in entries:
+            apart = distance(key, entry.key_bytes)
+            if not (apart <= radius and entry.scope == scope):
+                continue
+            if entry.seal == entry.description_sum() and self._affordable(entry, budget):
+                entry.local = entry.holder.node == self._holder.node
+                near.append((apart, len(near), entry))
+        return [entry for _, _, entry in sorted(near)[:limit]]
+
+    def _affordable(self, entry: Entry, budget: float) -> bool:
+        if entry.holder.arena == self._holder.arena:
+            return False
+        if entry.payload is not None:
+            return True
+        return self.fetcher.can_reach(entry) and (
+            budget == float("inf")
+            or self.fetcher.costs.within(entry, min(budget, DEADLINE + entry.grace))
+        )
+
+    def _worth_staging(self, entry: Entry) -> bool:
+        return entry.holder.arena != self._holder.arena and self.fetcher.can_reach(entry, True)
+
+    def _aside(self) -> int:
+        return min(self._quota // 4, _MOST_ASIDE)
+
+    def _watch(self) -> None:
+        """Follow the membership, and this client's share of its node's memory."""
+        while not self._closed.is_set():
+            self._report(time.monotonic() + 2 * _TICK)
+            aside = self._aside() * (self._mirrors.used + self.prefetcher.used)
+            self._shelf.resize(self._quota - aside)
+            if self._closed.wait(_TICK):
+                break
+            self.fetcher.forget_departed()
+            troubled = self.placement.tend()
+            with suppress(NearhitError, OSError):  # the registry is not on the lookup path
+                members = self._cluster.members(self._cluster.poll_interval / (1 + 3 * troubled))
+                if members != self._members and not self._closed.is_set():
+                    self.placement.follow(members)
+                    self._members = members
+
+    def _report(self, deadline: float) -> None:
+        if (home := self.placement.peers.get(self._holder.node)) is None:
+            return
+        report = protocol.Report(
+            self._job,
+            self._holder,
+            self._wanted,
+            self._shelf.used,
+            self.publisher.published,
+            self._closed.is_set(),
+            self._counters(),
+        )
+        call = Call(home, report)
+        exchange([call], deadline, patient=True)
+        if isinstance(call.reply, protocol.Quota):
+            self._quota, self._attached_to = max(call.reply.size, 0), home
