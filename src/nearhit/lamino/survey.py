@@ -1,27 +1,32 @@
 """What a few projections tell about a scan: whether the sample fits, and the scale of its noise."""
 
 import math
-from typing import Protocol
 
 import msgspec
 import numpy as np
+
+from nearhit.lamino.geometry import Geometry, fast_length
+from nearhit.lamino.spectra import misfit_weights
 
 DEFAULT_WEIGHTING = 0.5
 DEFAULT_TV_WEIGHT = 1.0
 SURVEY_FRAMES = 16
 
-_AIR = 0.04  # the detector's rim sees only air if it is below this share of the peak
+_AIR = 0.04  # of the peak: the detector's rim sees only air if it stays below this
+_RIM_PARTS = 8
+_LINES = 64  # detector rows of each frame from which the noise and the peak are estimated
+_WIDER = 1.25  # the grid of a wide sample, in detector widths
+_LEAST_NOISE = 0.005  # of the peak: what voxels cannot model counts as noise
+_TV_PER_NOISE = 0.25
 
 
 class Survey(msgspec.Struct, frozen=True):
-    grid: int | None  # the width to solve on if the detector cuts the sample's shadow
-    noise: float  # standard deviation of one pixel's attenuation
-    density: float  # typical attenuation per pixel
-
-
-class _Geometry(Protocol):
-    @property
-    def nz(self) -> int: ...
+    grid: int | None
+    """The width to solve on if the detector cuts the sample's shadow."""
+    noise: float
+    """The standard deviation of one pixel's attenuation."""
+    peak: float
+    """The attenuation through the thickest parts of the sample."""
 
 
 def survey(
@@ -33,20 +38,23 @@ def survey(
 ) -> Survey:
     """Look at about SURVEY_FRAMES projections spread over the scan. `tilt` is in degrees."""
     _, height, width = projections.shape
-    radians = math.radians(tilt)
-    peak = float(np.quantile(np.abs(projections[:, ::2, ::2]), 0.99))
-    noise = 1.4826 * float(np.median(np.abs(np.diff(projections[:, ::2], 2)))) / math.sqrt(6)
-    rims = [projections[..., :2], projections[..., -2:]]
-    if tilt:
-        rims += [projections[:, :1], projections[:, -1:]]
+    lines = projections[:, :: max(height // _LINES, 1)]
+    peak = float(np.quantile(np.abs(lines), 0.99))
+    bends = np.abs(np.diff(lines, 2))
+    noise = 1.4826 * float(np.median(bends)) / math.sqrt(6) if bends.size else 0.0
+    rims = [projections[..., 0], projections[..., -1]]
+    if tilt:  # untilted, what is above or below the rows casts no shadow on them
+        rims += [projections[:, 0], projections[:, -1]]
     cut = any(
-        np.abs(rim.mean(axis=(1, 2))).max() > _AIR * peak + 4 * noise / math.sqrt(rim[0].size)
+        np.abs(part.mean(axis=1)).max() > _AIR * peak + 4.5 * noise / math.sqrt(part.shape[1])
         for rim in rims
+        for part in np.array_split(rim, min(_RIM_PARTS, rim.shape[1]), axis=1)
     )
-    path = 1 / max(math.cos(radians) / width, abs(math.sin(radians)) / (slices or height))
-    return Survey(2 * (width - width % 2) if cut else None, noise, peak / path)
+    return Survey(16 * fast_length(math.ceil(_WIDER * width / 16)) if cut else None, noise, peak)
 
 
-def tv_threshold(geometry: _Geometry, survey: Survey, lipschitz: float, tv_weight: float) -> float:
-    """The weight of the TV proximal step."""
-    return tv_weight * 0.002 * survey.density
+def tv_threshold(geometry: Geometry, survey: Survey, lipschitz: float, tv_weight: float) -> float:
+    """The weight of the TV proximal step, in proportion to the noise in the data term."""
+    noise = math.hypot(survey.noise, _LEAST_NOISE * survey.peak)
+    gain = math.sqrt(len(geometry.angles) * np.mean(misfit_weights(geometry) ** 2))
+    return tv_weight * _TV_PER_NOISE * noise * gain / lipschitz
