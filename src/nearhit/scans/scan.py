@@ -5,6 +5,7 @@ from contextlib import ExitStack
 from dataclasses import replace
 from typing import Self
 
+import msgspec
 import numpy as np
 import xxhash
 
@@ -83,6 +84,14 @@ class Scan:
                 f"--rotation-axis {column:g} is outside the detector's {self.raw_width} columns"
             )
         return (column + 0.5) / self.source.bin_factor - 0.5
+
+    def band(self, rows: range) -> "Scan":
+        """The same scan with only these prepared rows. It is open for as long as this one."""
+        start, factor = self._rows.start, self.source.bin_factor
+        narrowed = msgspec.structs.replace(
+            self.source, start_row=start + rows.start * factor, end_row=start + rows.stop * factor
+        )
+        return Scan(narrowed, self.layout)
 
     def read_raw(self, start: int, stop: int) -> np.ndarray:
         """The chosen projections `start` to `stop`, as stored but for the choice of rows."""

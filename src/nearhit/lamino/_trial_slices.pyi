@@ -1,0 +1,3 @@
+import numpy as np
+
+def add(frames: np.ndarray, maps: np.ndarray, rows: np.ndarray, y0: int, /) -> None: ...

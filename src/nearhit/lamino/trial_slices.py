@@ -1,0 +1,150 @@
+"""One slice of a filtered backprojection for each of many candidate axes or tilts.
+
+    slice(X, Y) = cos a  Σ_t  w_t  g_t(row, col)
+
+where `row` and `col` are as in `geometry`, `g` is the projection after the ramp filter along its
+rows, and the weights `w` sum to π.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Sequence
+from concurrent.futures import Executor
+from typing import NamedTuple
+
+import numpy as np
+import scipy.fft
+
+from nearhit.lamino import _trial_slices
+
+LANES = 16
+_FEWEST_LANES = 4  # fewer axes than this are quicker one by one
+_ROWS_A_TASK = 32
+_FRAMES_A_CALL = 8
+
+
+class Candidate(NamedTuple):
+    axis: float
+    tilt: float
+    """In radians."""
+
+
+def rows_needed(candidates: Sequence[Candidate], z: float, height: int, width: int) -> range:
+    """The detector rows that the slice at `z` reaches under any candidate."""
+    ends = [
+        height // 2 + z * math.cos(tilt) + side * math.sin(tilt) * (width / math.sqrt(2) + 1)
+        for _, tilt in candidates
+        for side in (-1, 1)
+    ]
+    return range(max(0, math.floor(min(ends))), min(height, math.ceil(max(ends)) + 1))
+
+
+def angle_weights(angles: np.ndarray) -> np.ndarray:
+    """Each projection's share of π: the arc around it, less any gap in the scan."""
+    order = np.argsort(angles % (2 * np.pi), kind="stable")
+    ordered = angles[order] % (2 * np.pi)
+    gaps = np.diff(ordered, append=ordered[0] + 2 * np.pi)
+    usual = np.quantile(gaps, 0.9, method="lower")
+    gaps[gaps > 4 * usual] = usual or np.inf
+    gaps = np.minimum(gaps, np.pi)
+    weights = np.empty(len(angles))
+    weights[order] = gaps + np.roll(gaps, 1)
+    return weights * (np.pi / weights.sum())
+
+
+class TrialSlices:
+    """Sums projections, in any order, into a slice for each candidate.
+
+    Frames hold only the detector's `rows`; `height` and `width` are those of the whole detector.
+    """
+
+    def __init__(
+        self, candidates: Sequence[Candidate], z: float, height: int, width: int, rows: range
+    ) -> None:
+        self._candidates, self._z, self._width = candidates, z, width
+        self._n = width - width % 2
+        self._centre_row = height // 2 - rows.start + 1  # filtered frames gain a row of zeros
+        reach = self._n / math.sqrt(2) + 2
+        self._first_column = min(0, math.floor(min(c.axis for c in candidates) - reach))
+        stop = max(width, math.ceil(max(c.axis for c in candidates) + reach)) + LANES + 1
+        self.filtered_shape = (len(rows) + 3, stop - self._first_column)
+        self._length = scipy.fft.next_fast_len(max(self.filtered_shape[1], 2 * width), real=True)
+        self._ramp = _ramp(self._length)
+        self._runs, self._places = _group(candidates)
+        self._sums = [np.zeros((self._n, self._n, depth), np.float32) for _, depth in self._runs]
+
+    @staticmethod
+    def bytes_needed(candidates: Sequence[Candidate], width: int) -> int:
+        return 4 * width**2 * sum(depth for _, depth in _group(candidates)[0])
+
+    def filter(self, frame: np.ndarray, weight: float, out: np.ndarray) -> None:
+        """Ramp-filter one frame into `out`, of `filtered_shape`. Thread-safe.
+
+        Edge values are carried outwards, which spares a wide sample the bright rim.
+        """
+        before = (self._length - self._width) // 2
+        padded = np.pad(frame, ((0, 0), (before, self._length - self._width - before)), "edge")
+        spectrum = scipy.fft.rfft(padded)
+        spectrum *= self._ramp * np.float32(weight)
+        columns = np.arange(out.shape[1]) + (before + self._first_column)
+        out[0] = out[-2:] = 0
+        scipy.fft.irfft(spectrum, self._length).take(columns, axis=1, out=out[1:-2], mode="wrap")
+
+    def add(self, filtered: np.ndarray, angles: np.ndarray, pool: Executor) -> None:
+        def add_rows(run: int, maps: np.ndarray, y0: int) -> None:
+            rows = self._sums[run][y0 : y0 + _ROWS_A_TASK]
+            for first in range(0, len(maps), _FRAMES_A_CALL):
+                some = slice(first, first + _FRAMES_A_CALL)
+                _trial_slices.add(filtered[some], maps[some], rows, y0)
+
+        maps = [self._maps(candidate, angles) for candidate, _ in self._runs]
+        tasks = [
+            pool.submit(add_rows, run, maps[run], y0)
+            for y0 in range(0, self._n, _ROWS_A_TASK)
+            for run in range(len(maps))
+        ]
+        for task in tasks:
+            task.result()
+
+    def slice(self, index: int) -> np.ndarray:
+        """Attenuation per pixel `[y, x]` under a candidate."""
+        run, lane = self._places[index]
+        return self._sums[run][:, :, lane] * np.float32(math.cos(self._candidates[index].tilt))
+
+    def _maps(self, candidate: Candidate, angles: np.ndarray) -> np.ndarray:
+        cos, sin, lean = np.cos(angles), np.sin(angles), math.sin(candidate.tilt)
+        x, y = -(self._n // 2), self._n - 1 - self._n // 2  # X and Y of the first pixel
+        column = candidate.axis - self._first_column + x * cos + y * sin
+        row = self._centre_row + (y * cos - x * sin) * lean + self._z * math.cos(candidate.tilt)
+        return np.stack([column, -sin, cos, row, -cos * lean, -sin * lean], 1).astype(np.float32)
+
+
+def _ramp(length: int) -> np.ndarray:
+    """The sampled ramp's spectrum, which keeps the mean right, under a cosine window."""
+    distance = np.minimum(np.arange(length), length - np.arange(length))
+    kernel = np.where(distance % 2, -1 / (np.pi * np.maximum(distance, 1)) ** 2, 0)
+    kernel[0] = 0.25
+    window = np.cos(np.pi * scipy.fft.rfftfreq(length))
+    return (scipy.fft.rfft(kernel).real * window).astype(np.float32)
+
+
+def _group(
+    candidates: Sequence[Candidate],
+) -> tuple[list[tuple[Candidate, int]], dict[int, tuple[int, int]]]:
+    """Runs of axes a whole pixel apart, as (first, depth), and each candidate's run and lane."""
+    families = defaultdict(list)
+    for index in sorted(range(len(candidates)), key=lambda index: candidates[index]):
+        axis, tilt = candidates[index]
+        families[round(axis % 1, 6) % 1, tilt].append(index)
+    runs: list[tuple[Candidate, int]] = []
+    places = {}
+    for family in families.values():
+        while family:
+            first = candidates[family[0]]
+            lanes = [round(candidates[index].axis - first.axis) for index in family[:LANES]]
+            lanes = [lane for lane in lanes if lane < LANES]
+            lanes = lanes if len(lanes) >= _FEWEST_LANES else [0]
+            places |= {index: (len(runs), lane) for index, lane in zip(family, lanes, strict=False)}
+            runs.append((first, LANES if len(lanes) > 1 else 1))
+            family = family[len(lanes) :]
+    return runs, places

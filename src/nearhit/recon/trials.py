@@ -1,0 +1,166 @@
+"""Finding the rotation axis or the tilt: one slice for each candidate, made in this process."""
+
+import math
+import os
+from collections.abc import Callable, Iterator
+from concurrent.futures import Executor, ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import psutil
+
+from nearhit.errors import NearhitError
+from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.sharpness import sharpness, stands_out
+from nearhit.lamino.trial_slices import Candidate, TrialSlices, angle_weights, rows_needed
+from nearhit.recon.synthetic import open_any
+from nearhit.recon.trial_folder import Trial, TrialFolder, Trials
+from nearhit.recon.trial_options import TrialOptions
+from nearhit.scans.prepare import Preparer
+from nearhit.scans.scan import Scan
+from nearhit.scans.slab import choose_slab
+from nearhit.scans.source import ScanSource
+from nearhit.scans.stripes import remove_stripes
+
+_BATCH_BYTES = 128 << 20
+_SCORED_FIELD = 0.95  # of the radius that the detector sees from every angle
+
+Progress = Callable[[float], None]
+
+
+def run_trials(
+    source: ScanSource,
+    options: TrialOptions,
+    folder: str | Path,
+    progress: Progress = lambda _: None,
+    memory: int | None = None,
+) -> Trials:
+    """Write a slice for each candidate into `folder`, with a contact sheet, and score them.
+
+    `progress` hears the fraction done. Candidates that don't fit in `memory` (by default half of
+    what is free) take further passes over the scan.
+    """
+    memory = memory or psutil.virtual_memory().available // 2
+    with open_any(source) as scan, ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        axis = scan.axis(options.rotation_axis)
+        z = _slice_position(scan, options)
+        values = options.values(scan.raw_width, source.bin_factor)
+        candidates = [
+            Candidate(scan.axis(value), math.radians(options.lamino_angle))
+            if options.varies_axis
+            else Candidate(axis, math.radians(value))
+            for value in values
+        ]
+        rows = rows_needed(candidates, z, scan.height, scan.width)
+        if not rows:
+            raise NearhitError("the detector doesn't see the trial slice; change --nsino")
+        output = TrialFolder(Path(folder), options, len(values) * 4 * scan.width**2)
+        projections = _Projections(scan.band(rows), pool, memory)
+        radius = _SCORED_FIELD * max(min(axis, scan.width - axis), scan.width / 4)
+
+        def keep(slices: TrialSlices, index: int, value: float) -> Trial:
+            image = slices.slice(index)
+            return Trial(value, sharpness(image, radius), output.write(value, image))
+
+        trials: list[Trial] = []
+        for some in _passes(candidates, scan.width, memory):
+            slices = TrialSlices(candidates[some], z, scan.height, scan.width, rows)
+            count = len(values[some])
+            for done in projections.add_to(slices):
+                progress((len(trials) + done * count) / len(values))
+            output.clear_once()
+            trials += pool.map(keep, [slices] * count, range(count), values[some])
+            del slices
+    scores = np.array([trial.sharpness for trial in trials])
+    best = int(scores.argmax())
+    result = Trials(
+        option="--rotation-axis" if options.varies_axis else "--lamino-angle",
+        suggestion=values[best],
+        doubt=_doubt(scores),
+        folder=str(output.path),
+        z=z,
+        trials=trials,
+        parameters=msgspec.to_builtins(source) | msgspec.to_builtins(options),
+    )
+    output.finish(result)
+    return result
+
+
+def _slice_position(scan: Scan, options: TrialOptions) -> int:
+    """The slice's Z: `nsino` of the way through the slab that a full run would solve."""
+    if not 0 <= options.nsino <= 1:
+        raise NearhitError(f"--nsino must be from 0 to 1, not {options.nsino:g}")
+    whole = make_geometry(scan.angles, options.lamino_angle, scan.height, scan.width).nz
+    nz, z_offset = choose_slab(
+        whole,
+        scan.source.bin_factor,
+        options.slices,
+        options.lamino_start_row,
+        options.lamino_end_row,
+    )
+    return min(int(options.nsino * nz), nz - 1) - nz // 2 + z_offset
+
+
+def _passes(candidates: list[Candidate], width: int, memory: int) -> Iterator[slice]:
+    start = 0
+    while start < len(candidates):
+        count = len(candidates) - start
+        while count > 1 and TrialSlices.bytes_needed(candidates[start:][:count], width) > memory:
+            count = count * 3 // 4
+        yield slice(start, start + count)
+        start += count
+
+
+def _doubt(scores: np.ndarray) -> str | None:
+    if len(scores) < 3:
+        return "there are too few candidates to compare"
+    if not stands_out(scores):
+        return "no candidate is clearly sharper; try --binning, or another slice with --nsino"
+    if scores.argmax() in (0, len(scores) - 1):
+        return "it is at the end of the range; search again around it"
+    return None
+
+
+class _Projections:
+    """Prepared frames, streamed from the scan, or held if their stripes must be removed."""
+
+    def __init__(self, scan: Scan, pool: Executor, memory: int) -> None:
+        self._scan, self._pool = scan, pool
+        self._preparer = Preparer(scan.source, scan.references())
+        self._held: np.ndarray | None = None
+        if (method := scan.source.remove_stripe_method) == "none":
+            return
+        shape = (len(scan.angles), scan.height, scan.width)
+        if 4 * math.prod(shape) > memory:
+            raise NearhitError(
+                f"removing stripes for a trial needs {4e-9 * math.prod(shape):.3g} GB of memory; "
+                "pass --binning, or leave out --remove-stripe-method"
+            )
+        held = np.empty(shape, np.float32)
+        list(pool.map(lambda index: np.copyto(held[index], self._frame(index)), range(len(held))))
+        rows = [held[:, row : row + 1] for row in range(scan.height)]
+        list(pool.map(lambda row: remove_stripes(method, row, scan.angles), rows))
+        self._held = held
+
+    def _frame(self, index: int) -> np.ndarray:
+        if self._held is not None:
+            return self._held[index]
+        return self._preparer.prepare(self._scan.read_raw(index, index + 1), index)[0][0]
+
+    def add_to(self, slices: TrialSlices) -> Iterator[float]:
+        """Backproject every frame, yielding the fraction done after each batch."""
+        angles = self._scan.angles
+        weights = angle_weights(angles)
+        threads = len(os.sched_getaffinity(0))
+        step = min(len(angles), max(threads, _BATCH_BYTES // (4 * math.prod(slices.filtered_shape))))
+        filtered = np.empty((step, *slices.filtered_shape), np.float32)
+
+        def load(index: int) -> None:
+            slices.filter(self._frame(index), weights[index], filtered[index % step])
+
+        for start in range(0, len(angles), step):
+            stop = min(start + step, len(angles))
+            list(self._pool.map(load, range(start, stop)))
+            slices.add(filtered[: stop - start], angles[start:stop], self._pool)
+            yield stop / len(angles)
