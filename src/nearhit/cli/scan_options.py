@@ -10,6 +10,9 @@ import typer
 
 from nearhit.scans.source import ScanSource
 
+Command = Callable[..., None]
+
+_KEYWORD = inspect.Parameter.KEYWORD_ONLY
 _HELP: dict[str, dict[str, tuple[str | None, str]]] = {
     "Reading the scan": {
         "flat_file_name": ("PATH", "Take flats from this HDF5 file, TIFF file or TIFF folder."),
@@ -38,38 +41,47 @@ _HELP: dict[str, dict[str, tuple[str | None, str]]] = {
 }
 
 
-def _parameters() -> list[inspect.Parameter]:
-    fields = {field.name: field for field in msgspec.structs.fields(ScanSource)}
-    keyword = inspect.Parameter.KEYWORD_ONLY
-    scan = typer.Argument(metavar="SCAN", help="A Data Exchange or NXtomo file, or a TIFF folder.")
-    parameters = [inspect.Parameter("path", keyword, annotation=Annotated[str, scan])]
-    for panel, options in _HELP.items():
-        for name, (metavar, text) in options.items():
-            flag = "--" + name.replace("_", "-")
-            option = typer.Option(flag, metavar=metavar, help=text, rich_help_panel=panel)
-            annotation: Any = Annotated[fields[name].type, option]
-            parameters.append(
-                inspect.Parameter(
-                    name, keyword, default=fields[name].default, annotation=annotation
-                )
-            )
+def options_from(
+    struct: type[msgspec.Struct], panel: str, helps: dict[str, tuple[str | None, str]]
+) -> list[inspect.Parameter]:
+    """Options for some of a struct's fields, with its types and defaults."""
+    fields = {field.name: field for field in msgspec.structs.fields(struct)}
+    parameters = []
+    for name, (metavar, text) in helps.items():
+        flag = "--" + name.replace("_", "-")
+        option = typer.Option(flag, metavar=metavar, help=text, rich_help_panel=panel)
+        parameters.append(parameter(name, fields[name].type, option, fields[name].default))
     return parameters
 
 
-def with_scan_options(command: Callable[..., None]) -> Callable[..., None]:
-    """Turn a command's `source: ScanSource` parameter into the SCAN argument and its options."""
-    added = _parameters()
-    own = [
-        parameter.replace(kind=inspect.Parameter.KEYWORD_ONLY)
-        for parameter in inspect.signature(command, eval_str=True).parameters.values()
-        if parameter.name != "source"
-    ]
+def parameter(
+    name: str, kind: Any, info: Any, default: Any = inspect.Parameter.empty
+) -> inspect.Parameter:
+    annotation: Any = Annotated[kind, info]
+    return inspect.Parameter(name, _KEYWORD, default=default, annotation=annotation)
 
-    @functools.wraps(command)
+
+def extend(
+    command: Command, run: Command, added: list[inspect.Parameter], hidden: str = ""
+) -> Command:
+    """Present `run` to Typer as `command`, with the `added` parameters and without `hidden`."""
+    own = inspect.signature(command, eval_str=True).parameters.values()
+    parameters = [each.replace(kind=_KEYWORD) for each in own if each.name != hidden] + added
+    functools.update_wrapper(run, command)
+    run.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
+    run.__annotations__ = {each.name: each.annotation for each in parameters}
+    return run
+
+
+def with_scan_options(command: Command) -> Command:
+    """Turn a command's `source: ScanSource` parameter into the SCAN argument and its options."""
+    scan = typer.Argument(metavar="SCAN", help="A Data Exchange or NXtomo file, or a TIFF folder.")
+    added = [parameter("path", str, scan)]
+    for panel, helps in _HELP.items():
+        added += options_from(ScanSource, panel, helps)
+
     def run(**given: Any) -> None:
-        source = ScanSource(**{parameter.name: given.pop(parameter.name) for parameter in added})
+        source = ScanSource(**{each.name: given.pop(each.name) for each in added})
         command(source=source.checked(), **given)
 
-    run.__signature__ = inspect.Signature(own + added)  # type: ignore[attr-defined]
-    run.__annotations__ = {parameter.name: parameter.annotation for parameter in own + added}
-    return run
+    return extend(command, run, added, hidden="source")

@@ -28,13 +28,16 @@ class Volume:
     def __exit__(self, *_: object) -> None:
         self._files.close()
 
-    def read(
-        self, start: int = 0, stop: int | None = None, rows: range | None = None
-    ) -> np.ndarray:
-        """Slices `start` to `stop` as float32 `[z, y, x]`: every row, or those in `rows`."""
-        slices = np.arange(self.shape[0])[start:stop]
-        frames = Frames(self._stack, slices, range(self.shape[1]) if rows is None else rows)
-        return frames.read(0, len(slices)).astype(np.float32, copy=False)
+    def read(self, start: int = 0, stop: int | None = None) -> np.ndarray:
+        """Slices `start` to `stop` as float32 `[z, y, x]`."""
+        return self[start:stop]
+
+    def __getitem__(self, box: slice | tuple[slice, ...]) -> np.ndarray:
+        """A box, as of an array. Only its slices and rows are read."""
+        z, y, x = (*(box if isinstance(box, tuple) else (box,)), slice(None), slice(None))[:3]
+        first, stop, _ = y.indices(self.shape[1])
+        frames = Frames(self._stack, np.arange(self.shape[0])[z], range(first, max(first, stop)))
+        return frames.read(0, len(frames))[:, :: y.step, x].astype(np.float32, copy=False)
 
 
 def open_volume(path: str | Path) -> Volume:

@@ -1,0 +1,59 @@
+"""`nearhit recon --reconstruction-type try|try_lamino`."""
+
+import sys
+from typing import Any, Literal
+
+import typer
+
+from nearhit.cli.scan_options import Command, extend, options_from, parameter
+from nearhit.recon.trial_options import TrialOptions
+from nearhit.scans.source import ScanSource
+
+_PANEL = "Finding the geometry"
+_TYPE_HELP = "try: a slice for each rotation axis. try_lamino: for each tilt. full: the volume."
+_HELP: dict[str, tuple[str | None, str]] = {
+    "center_search_width": (
+        "COLS",
+        "Try axes this far either side of --rotation-axis. Default: 50, or a quarter of the width.",
+    ),
+    "center_search_step": ("COLS", "Binned columns between the axes tried."),
+    "lamino_search_width": ("DEG", "Try tilts this far either side of --lamino-angle."),
+    "lamino_search_step": ("DEG", "Degrees between the tilts tried."),
+    "nsino": ("FRACTION", "Which slice to try: 0 is the slab's first, and 1 its last."),
+}
+
+
+def with_trials(command: Command) -> Command:
+    """Give `recon` the options of trials, and run a trial in its place when they ask for one."""
+    kind = typer.Option("--reconstruction-type", help=_TYPE_HELP, rich_help_panel=_PANEL)
+    added = [parameter("reconstruction_type", Literal["full", "try", "try_lamino"], kind, "full")]
+    added += options_from(TrialOptions, _PANEL, _HELP)
+
+    def run(**given: Any) -> None:
+        if given["reconstruction_type"] == "full":
+            own = {each.name for each in added}
+            command(**{name: value for name, value in given.items() if name not in own})
+        else:
+            options = TrialOptions(**{name: given[name] for name in TrialOptions.__struct_fields__})
+            _try(given["source"], options, given["out"])
+
+    return extend(command, run, added)
+
+
+def _try(source: ScanSource, options: TrialOptions, out: str) -> None:
+    from rich.console import Console
+    from rich.progress import Progress
+
+    from nearhit.recon.trial_folder import SHEET, folder_beside
+    from nearhit.recon.trials import run_trials
+
+    console = Console(stderr=True)
+    with Progress(console=console, transient=True, disable=not sys.stderr.isatty()) as bar:
+        task = bar.add_task("Backprojecting", total=1)
+        folder = folder_beside(out, options)
+        result = run_trials(source, options, folder, lambda done: bar.update(task, completed=done))
+    first, last = result.trials[0].value, result.trials[-1].value
+    print(f"{len(result.trials)} slices for {result.option} {first:.2f} to {last:.2f} in {folder}")
+    print(f"Contact sheet: {folder / SHEET}")
+    doubt = f", but {result.doubt}" if result.doubt else ""
+    print(f"Sharpest: {result.option} {result.suggestion:.2f}{doubt}")
