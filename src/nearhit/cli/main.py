@@ -5,8 +5,10 @@ import sys
 import typer
 
 from nearhit.cli.cluster import cluster_app
+from nearhit.cli.compare import compare
 from nearhit.cli.info import info
 from nearhit.cli.node import node
+from nearhit.cli.report import report
 from nearhit.cli.simulate import simulate
 from nearhit.errors import NearhitError
 
@@ -20,6 +22,8 @@ def _root() -> None:
 
 app.command()(simulate)
 app.command()(info)
+app.command()(compare)
+app.command()(report)
 app.command()(node)
 app.add_typer(cluster_app, name="cluster")
 

@@ -95,7 +95,9 @@ def _cards(run: RunReport) -> _Html:
             (f"{abs(run.seconds_saved):.1f} s", f"{outcome} by the cache, by its own estimate"),
         ]
     cards += [(str(len(run.saved)), "saves"), (str(len(run.resumed_from)), "resumes")]
-    return _tag("div", *(_tag("p", _tag("b", big), text) for big, text in cards), class_="row cards")
+    return _tag(
+        "div", *(_tag("p", _tag("b", big), text) for big, text in cards), class_="row cards"
+    )
 
 
 def _volume(path: Path, folder: Path) -> _Html:
@@ -155,7 +157,9 @@ def _reuse(run: RunReport) -> _Html:
 def _saves(run: RunReport) -> _Html:
     rows = [("Saved iterations", _listed(run.saved)), ("Resumed from", _listed(run.resumed_from))]
     if run.save_seconds:
-        rows.append(("A save took, in the background", f"{statistics.mean(run.save_seconds):.2g} s"))
+        rows.append(
+            ("A save took, in the background", f"{statistics.mean(run.save_seconds):.2g} s")
+        )
     rows += [(f"Recovery from iteration {each.iteration}", each.reason) for each in run.recoveries]
     parts = [_table(rows)]
     if run.iteration_seconds:

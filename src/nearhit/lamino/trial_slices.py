@@ -137,7 +137,7 @@ def _group(
         axis, tilt = candidates[index]
         families[round(axis % 1, 6) % 1, tilt].append(index)
     runs: list[tuple[Candidate, int]] = []
-    places = {}
+    places: dict[int, tuple[int, int]] = {}
     for family in families.values():
         while family:
             first = candidates[family[0]]

@@ -153,7 +153,9 @@ class _Projections:
         angles = self._scan.angles
         weights = angle_weights(angles)
         threads = len(os.sched_getaffinity(0))
-        step = min(len(angles), max(threads, _BATCH_BYTES // (4 * math.prod(slices.filtered_shape))))
+        step = min(
+            len(angles), max(threads, _BATCH_BYTES // (4 * math.prod(slices.filtered_shape)))
+        )
         filtered = np.empty((step, *slices.filtered_shape), np.float32)
 
         def load(index: int) -> None:

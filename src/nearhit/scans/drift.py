@@ -53,7 +53,7 @@ def measure_drift(volume: Slices, reference: Slices) -> Drift:
         return [
             *(_sum(values * values) for values in (error, exact, error * inside, centred)),
             _sum(centred),
-            np.count_nonzero(inside),
+            float(np.count_nonzero(inside)),
             np.abs(error).max(),
             size.max(),
         ]
