@@ -14,12 +14,16 @@ _GOLDEN = 0.6180339887498949
 class CostRule:
     """The time that the cache has saved and spent on one operator."""
 
-    def __init__(self, grace: float) -> None:
-        """`grace` is a loss in seconds too small to step aside for; infinite turns the rule off."""
+    def __init__(self, grace: float, iterations: range | None = None) -> None:
+        """`grace` is a loss in seconds too small to step aside for; infinite turns the rule off.
+
+        A solve that says how many `iterations` it has may spend its whole budget at the start.
+        """
+        self._expected_rounds = len(iterations or ())
         self.rounds = 0
         self.saved = 0.0
         self.spent = 0.0
-        self._grace = grace
+        self._least_grace = self._grace = grace
         self._work = 0.0  # what every call so far would have cost without the cache
         self._work_tried = 0.0  # the same, of the calls that used the cache
         self._net = [0.0, 0.0]  # of the last round and this one
@@ -37,18 +41,21 @@ class CostRule:
 
     def next_round(self) -> None:
         self.rounds += 1
-        in_debt = self.spent - self.saved > self._grace + 1.25 * PROBE_BUDGET * self._work
+        budget = 1.25 * PROBE_BUDGET * self._work
+        self._grace = max(self._least_grace, budget * self._expected_rounds / self.rounds)
+        in_debt = self.spent - self.saved > max(self._grace, budget)
         if self._net[1] > 0 and sum(self._net) > 0:
             # Long enough for locations that were not being probed to warm up.
             self._paying_until = self.rounds + (1 if in_debt else STINT)
-        if self.rounds % STINT == 0:
+        if self.rounds % STINT == 0 or self._expected_rounds:
             self._in_debt = in_debt
         self._net = [self._net[1], 0.0]
 
     @property
     def share(self) -> float:
         """The share of locations that use the cache now."""
-        if self.rounds < self._paying_until or self.spent <= self._grace:
+        starting = self.spent <= self._grace or (self._expected_rounds and not self.rounds)
+        if starting or self.rounds < self._paying_until:
             return 1.0
         if self._in_debt:
             return 0.0

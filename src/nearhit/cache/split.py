@@ -26,6 +26,7 @@ from nearhit.cache.store import Traits
 from nearhit.cache.tally import Tally
 
 _GRACE = 0.05
+_ENTRY_OVERHEAD = 6 << 10  # bookkeeping, and rounding up to a page
 
 
 class Group(Protocol):
@@ -82,11 +83,11 @@ class SplitOperator:
         self._last: list[np.ndarray | None] = [None] * streams
         self._headings: list[np.ndarray | None] = [None] * streams
         self._courses = [Course(context.gates, context.iterations) for _ in range(streams)]
-        self._costs = CostRule(_GRACE if context.cost_rule else math.inf)
+        self._costs = CostRule(_GRACE if context.cost_rule else math.inf, context.iterations)
         self._hits: list[list[np.ndarray]] = [[] for _ in range(streams)]
         self._key_seconds = 0.0
         self._full_seconds = math.inf  # of computing every location
-        self._kept = self._share_that_fits(4 * (rows[1] - rows[0]) * math.prod(shape[1:]) * slots)
+        self._kept = self._share_that_fits(4 * (rows[1] - rows[0]) * math.prod(shape[1:]))
 
     def sketch_rows(self, rows: np.ndarray, y0: int, pool: Executor | None = None) -> np.ndarray:
         """Keys `[m, K]` of this node's `rows[r, m, n]`. They add up over blocks of rows."""
@@ -152,7 +153,7 @@ class SplitOperator:
             compute(missed)
         computing = time.perf_counter() - before
         sums = np.zeros((2, count))
-        stored = missed[self._kept[missed]]
+        stored = missed[self._kept[missed] & (size > 0)]
         sums[:, stored] = self._keep(stored, keys, fit, out, pool)
         spent = time.perf_counter() - started - computing + self._key_seconds
         totals = self._group.allreduce(np.append(sums, (computing, spent)))
@@ -176,11 +177,12 @@ class SplitOperator:
             ],
         }
 
-    def _share_that_fits(self, bytes_each: int) -> np.ndarray:
+    def _share_that_fits(self, piece: int) -> np.ndarray:
         """The locations that every node has room for. They never change, so none is evicted."""
         count, store = len(self._scopes), self._context.store
-        room = min(count, int(0.97 * store.capacity) // max(bytes_each, 1))
-        store.reserve(room * bytes_each)
+        slots, key_size = self._keys.shape[1:]
+        room = min(count, store.capacity // (slots * (piece + 8 * key_size + _ENTRY_OVERHEAD)))
+        store.reserve(room * slots * piece)
         fits = self._group.allreduce((np.arange(count) < room).astype(np.float64))
         return np.arange(count)[::-1] < (fits == self._group.size).sum()
 

@@ -38,13 +38,22 @@ _BLENDABLE = frozenset(np.dtype(code).str for code in "fdFD")
 class _Trail:
     """What this client has seen at one location."""
 
-    __slots__ = ("entries", "gain", "heading", "history", "keys", "location", "lot", "seconds", "seen")
+    __slots__ = (
+        "entries",
+        "gain",
+        "heading",
+        "history",
+        "keys",
+        "location",
+        "lot",
+        "seconds",
+        "seen",
+    )
 
     def __init__(self, location: Hashable, depth: int) -> None:
         self.location = location
-        placed = location is not None
-        self.lot = int.from_bytes(digest(location)[:4], "little") / 2**32 if placed else 0.0
-        self.history = depth if placed else _UNPLACED_HISTORY
+        self.lot = int.from_bytes(digest(location)[:4], "little") / 2**32
+        self.history = _UNPLACED_HISTORY if location is None else depth
         self.keys: deque[np.ndarray] = deque(maxlen=self.history)
         self.heading: np.ndarray | None = None
         self.entries: deque[Entry] = deque()
@@ -69,7 +78,7 @@ class Reuser:
         self._context = context = operator.context
         self._lock = operator.lock
         self._course = Course(context.gates, context.iterations)
-        self._costs = CostRule(_GRACE if context.cost_rule else math.inf)
+        self._costs = CostRule(_GRACE if context.cost_rule else math.inf, context.iterations)
         self._trails: OrderedDict[Hashable, _Trail] = OrderedDict()
         self._norm = 0.0  # the most that the operator has been seen to amplify anything
         self._typical_gain: float | None = None
@@ -158,7 +167,9 @@ class Reuser:
         trail = self._trails.get(location)
         if trail is None:
             trail = self._trails[location] = _Trail(location, self._context.gates.depth)
-            if len(self._trails) > _MAX_LOCATIONS:
+            if len(self._trails) == 1:
+                trail.lot = 0.0  # a solve with one location must not wait for its first probe
+            elif len(self._trails) > _MAX_LOCATIONS:
                 self._trails.popitem(last=False)
         return trail
 

@@ -1,0 +1,43 @@
+"""The cost rule, on a simulated clock where a computation takes one second."""
+
+import numpy as np
+import pytest
+
+from nearhit.cache.costs import CostRule
+
+
+def run(locations, overhead, hit_chance, rounds=400, told=False):
+    """Time with the cache over time without. A location hits only after two rounds in use."""
+    rng = np.random.default_rng(0)
+    rule, warmth, total = CostRule(0.0, range(rounds * told)), np.zeros(locations), 0.0
+    lots = [0.0, *rng.random(locations - 1)]
+    for i in range(rounds):
+        for p, lot in enumerate(lots):
+            used = rule.allows(lot)
+            hit = used and warmth[p] >= 2 and rng.random() < hit_chance(i)
+            warmth[p] = warmth[p] + 1 if used else 0
+            rule.record(1.0, overhead if used else None, float(hit))
+            total += used * overhead + (not hit)
+        rule.next_round()
+    return total / (rounds * locations)
+
+
+@pytest.mark.parametrize("locations", [1, 8, 200])
+@pytest.mark.parametrize("overhead", [0.01, 0.2, 0.6, 2.0])
+@pytest.mark.parametrize("share_of_break_even", [0, 0.5, 0.9])
+def test_reuse_that_does_not_pay_costs_at_most_five_percent(
+    locations, overhead, share_of_break_even
+):
+    assert run(locations, overhead, lambda i: overhead * share_of_break_even) <= 1.05
+
+
+@pytest.mark.parametrize("locations", [1, 8, 200])
+def test_reuse_is_found_when_it_starts_to_pay_and_dropped_when_it_stops(locations):
+    assert run(locations, 0.2, lambda i: 0.8 * (i >= 100)) < 0.7
+    assert run(locations, 0.2, lambda i: 0.8 * (i < 100)) < 0.92
+
+
+@pytest.mark.parametrize("overhead", [0.1, 0.2])
+def test_a_solve_of_known_length_may_wait_for_its_first_hits(overhead):
+    assert run(1, overhead, lambda i: float(i >= 8), rounds=80, told=True) < 0.35
+    assert run(1, overhead, lambda i: 0, rounds=80, told=True) <= 1.05

@@ -1,0 +1,153 @@
+"""Promises 1 and 2 through `put` and `lookup`, in one process."""
+
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit import NearhitError
+from nearhit.cache.scope import digest
+
+TOLERANCE = 0.01
+RESULT = np.arange(6.0).reshape(2, 3)
+
+
+@pytest.fixture
+def cache(monkeypatch):
+    monkeypatch.setattr("nearhit.cache.operator.DEADLINE", 10.0)
+    with nearhit.connect(None, job="j", geometry={}, tolerance=TOLERANCE, memory=1 << 26) as made:
+        yield made
+
+
+@pytest.fixture
+def op(cache):
+    return cache.operator("f")
+
+
+@pytest.fixture
+def x():
+    parts = np.random.default_rng(0).standard_normal((2, 64, 96))
+    return (parts[0] + 1j * parts[1]).astype(np.complex64)
+
+
+def _shifted(x, direction, share):
+    return x + (direction * (share * np.linalg.norm(x) / np.linalg.norm(direction))).astype(x.dtype)
+
+
+def _directions(x):
+    voxel = np.zeros_like(x)
+    voxel[3, 4] = 1
+    wave = np.exp(2j * np.pi * np.arange(96) / 8) * np.ones((64, 1))
+    return [x, 1j * x, voxel, wave, np.roll(x, 1, axis=0) - x]
+
+
+def test_inputs_well_inside_the_tolerance_hit_and_just_outside_miss(op, x):
+    op.put(x, RESULT, location=1)
+    for direction in _directions(x):
+        inside = op.lookup(_shifted(x, direction, 0.5 * TOLERANCE), location=1)
+        np.testing.assert_array_equal(inside, RESULT)
+        assert op.lookup(_shifted(x, direction, 1.02 * TOLERANCE), location=1) is None
+
+
+def test_scale_sign_phase_and_moved_rows_miss(op, x):
+    op.put(x, RESULT)
+    swapped = x.copy()
+    swapped[[2, 6]] = x[[6, 2]]
+    others = [2 * x, -x, 1j * x, x.conj(), swapped, 0 * x, x.reshape(96, 64), x.astype(complex)]
+    assert op.lookup_many(others) == [None] * len(others)
+
+
+def test_the_callers_scale_replaces_the_inputs_norm(op, x):
+    op.put(x, RESULT)
+    norm = float(np.linalg.norm(x))
+    assert op.lookup(1.05 * x, scale=10 * norm) is not None
+    assert op.lookup(1.002 * x, scale=0.1 * norm) is None
+
+
+@pytest.mark.parametrize("bad", [np.nan, np.inf])
+def test_non_finite_inputs_are_not_stored_and_never_hit(op, x, bad):
+    op.put(x, RESULT)
+    x[0, 0] = bad
+    assert not op.put(x, RESULT)
+    assert op.lookup(x) is None
+
+
+@pytest.mark.parametrize(
+    ("dtype", "size"),
+    [("f4", 0), ("f4", 1e-42), ("f4", 1e-25), ("f4", 1e37), ("f8", 1e-200), ("f8", 1e300)],
+)
+def test_inputs_beyond_the_keys_range_hit_only_themselves(op, dtype, size):
+    x = (size * np.random.default_rng(1).uniform(1, 2, 1000)).astype(dtype)
+    op.put(x, RESULT)
+    assert op.lookup(x.copy()) is not None
+    for other in (x[::-1], -x, x / 2) if size else (x + 1e-44, x + 1):
+        assert op.lookup(other) is None
+    assert op.lookup(np.ones_like(x), scale=1e3) is None
+
+
+@pytest.mark.parametrize("tolerance", [0, 1e-12, 1e-6])
+def test_a_tolerance_finer_than_the_key_needs_an_exact_match(cache, tolerance):
+    x = np.random.default_rng(2).random(5000)
+    with nearhit.connect(None, job="j", geometry={}, tolerance=tolerance, memory=1 << 22) as fine:
+        op = fine.operator("f")
+        op.put(x, RESULT)
+        assert op.lookup(x) is not None
+        x[17] += 1e-9
+        assert op.lookup(x) is None
+
+
+def test_locations_and_operators_are_kept_apart_unless_declared_alike(cache, op, x):
+    everywhere = cache.operator("g", per_location=False)
+    op.put(x, RESULT, location=7)
+    assert op.lookup(x, location=np.int64(7)) is not None
+    assert op.lookup_many([x] * 3, [8, "7", None]) == [None] * 3
+    assert everywhere.lookup(x, location=7) is None
+    everywhere.put(x, RESULT, location=1)
+    assert everywhere.lookup(x, location=2) is not None
+
+
+def test_a_result_is_a_private_copy_both_ways(op, x):
+    y = np.asfortranarray(RESULT.copy())
+    op.put(x, y)
+    y[:] = -1
+    op.lookup(x)[:] = -2
+    kept = op.lookup(x)
+    for i in range(50):
+        op.put(x + i + 1, y)
+    np.testing.assert_array_equal(kept, RESULT)
+
+
+@pytest.mark.parametrize(
+    "y", [np.float32(3), np.zeros((0, 2)), np.ones(3, bool), np.ones(3, ">i2")]
+)
+def test_results_keep_their_shape_and_type(op, x, y):
+    op.put(x, y)
+    np.testing.assert_array_equal(op.lookup(x), y, strict=True)
+
+
+def test_geometries_are_compared_by_content():
+    angles = np.linspace(0, 1, 5000)
+    moved = angles.copy()
+    moved[2500] += 1e-12
+    assert digest({"a": angles, "b": 1}) == digest({"b": 1, "a": angles.copy()})
+    assert digest({"a": angles}) != digest({"a": moved})
+
+
+@pytest.mark.parametrize(
+    "wrong", [{"tolerance": -1}, {"tolerance": np.nan}, {"job": ""}, {"geometry": object()}]
+)
+def test_bad_arguments_of_connect_are_named(wrong):
+    with pytest.raises(NearhitError, match=next(iter(wrong))):
+        nearhit.connect(None, **{"job": "j", "geometry": {}, "tolerance": 0.1} | wrong)
+
+
+def test_misuse_is_named(cache, op, x):
+    with pytest.raises(NearhitError, match="declared differently"):
+        cache.operator("f", linear=True)
+    with pytest.raises(NearhitError, match="numbers"):
+        op.put(np.array(["a"]), RESULT)
+    with pytest.raises(NearhitError, match="numbers"):
+        op.put(x, None)
+    with pytest.raises(NearhitError, match="scale"):
+        op.lookup(x, scale=-1.0)
+    with pytest.raises(NearhitError, match="2 inputs"):
+        op.lookup_many([x, x], [1])

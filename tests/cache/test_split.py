@@ -1,0 +1,136 @@
+"""The split operator, with threads as the nodes of a group."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit.cache.gates import Gates
+
+PLANES, NY, NX = 12, 20, 48
+SPECTRA = 1 / (1 + np.arange(NY * NX) / 4).reshape(NY, 1, NX) / (1 + np.arange(PLANES))[:, None]
+MATRIX = np.linalg.qr(np.random.default_rng(0).standard_normal((PLANES, PLANES)))[0].astype("f4")
+
+
+class Threads:
+    def __init__(self, rank, board, barrier):
+        self.rank, self.size, self._board, self._barrier = rank, len(board), board, barrier
+
+    def allreduce(self, values):
+        self._board[self.rank] = values
+        self._barrier.wait()
+        total = sum(self._board)
+        self._barrier.wait()
+        return total
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    monkeypatch.setattr("nearhit.cache.store.DEADLINE", 10.0)
+
+
+def solve(cuts=(0, NY), options=lambda rank: {}, meddle=lambda *_: None, shrinks=(0.0,)):
+    """FISTA for each shrinkage. Returns the volumes, each node's misses, and node 0's figures."""
+    nodes = len(cuts) - 1
+    board, barrier = [None] * nodes, threading.Barrier(nodes, timeout=30)
+    truth = np.random.default_rng(1).random((NY, PLANES, NX), np.float32)
+
+    def node(rank):
+        rows = slice(*cuts[rank : rank + 2])
+        data = MATRIX.T @ (SPECTRA[rows] * (MATRIX @ truth[rows]))
+        x, v = np.zeros((2, len(shrinks), *data.shape), np.float32)
+        out, misses = np.empty((PLANES, len(data), 1, NX), np.float32), []
+
+        def compute(missed):
+            misses.append(missed.tolist())
+            out[missed, :, 0] = (SPECTRA[rows] * (MATRIX @ v[stream])).swapaxes(0, 1)[missed]
+
+        settings = {"tolerance": 0.1, "iterations": 80, "cost_rule": False, "memory": 1 << 24}
+        settings |= options(rank)
+        with nearhit.connect(None, job="j", geometry={}, **settings) as cache:
+            op = cache.split_operator(
+                "planes",
+                Threads(rank, board, barrier),
+                locations=PLANES,
+                rows=(rows.start, rows.stop),
+                shape=(NY, 1, NX),
+                norm=1.0,
+                streams=len(shrinks),
+            )
+            for i in range(80):
+                meddle(rank, i, cache)
+                for stream, shrink in enumerate(shrinks):
+                    out[:] = np.nan
+                    op.apply(op.keys(v[stream], MATRIX[:, None]), out, compute, stream=stream)
+                    gradient = MATRIX.T @ out[:, :, 0].swapaxes(0, 1) - data
+                    new = np.maximum(v[stream] - gradient - shrink, 0)
+                    x[stream], v[stream] = new, new + i / (i + 3) * (new - x[stream])
+                cache.next_iteration()
+            return x, misses, op.stats()
+
+    with ThreadPoolExecutor(nodes) as pool:
+        volumes, misses, stats = zip(*pool.map(node, range(nodes)), strict=True)
+    assert all(each == misses[0] for each in misses), "nodes disagreed on what to compute"
+    return np.concatenate(volumes, axis=1), stats[0]
+
+
+def drift(x, **options):
+    exact, stats = solve(options=lambda rank: {"tolerance": 0}, **options)
+    assert stats["bypassed"] == 80 * PLANES * len(x)
+    return max(np.linalg.norm(a - b) / np.linalg.norm(b) for a, b in zip(x, exact, strict=True))
+
+
+@pytest.mark.parametrize("cuts", [(0, NY), (0, 7, 7, 8, NY)])
+def test_many_planes_hit_and_the_solve_stays_on_course(cuts):
+    x, stats = solve(cuts)
+    assert drift(x) < 0.01
+    assert stats["hits_local"] > 0.4 * stats["lookups"]
+    assert np.sum(stats["streams"][0]["hits"]) == stats["hits_local"]
+    assert 0 < stats["streams"][0]["audit_error_max"] < 0.2
+
+
+def test_nodes_that_would_decide_differently_still_agree():
+    def options(rank):
+        return {"tolerance": 0.1 - 0.03 * rank, "gates": Gates(step=3 - rank)}
+
+    x, stats = solve((0, 5, 12, NY), options)
+    assert drift(x) < 0.01
+    assert stats["hits_local"] > 0
+
+
+def test_a_piece_that_one_node_has_damaged_is_a_miss_for_all():
+    def meddle(rank, iteration, cache):
+        if (rank, iteration) == (1, 40):
+            np.frombuffer(cache._context.store._shelf.arena.memory, np.uint8)[::500] ^= 1
+
+    x, stats = solve((0, 9, NY), meddle=meddle)
+    hits = np.sum(stats["streams"][0]["hits"], axis=1)
+    assert hits[40] == 0
+    assert hits[44:].mean() > PLANES / 2
+    assert drift(x) < 0.01
+
+
+def test_a_node_short_of_memory_keeps_a_stable_subset():
+    x, stats = solve((0, 9, NY), lambda rank: {"memory": 1 << 24 if rank else 150_000})
+    rates = np.mean(stats["streams"][0]["hits"], axis=0)
+    kept = stats["locations_kept"]
+    assert 0 < kept < PLANES
+    assert (rates > 0.3).sum() == (rates > 0).sum() == kept
+    assert drift(x) < 0.01
+
+
+def test_nodes_step_aside_together_when_reuse_costs_more_than_it_saves(monkeypatch):
+    monkeypatch.setattr("nearhit.cache.split._GRACE", 0.0)
+    x, stats = solve((0, 9, NY), lambda rank: {"cost_rule": True})
+    assert stats["bypassed"] > stats["lookups"]
+    assert stats["stepped_aside"]
+    assert drift(x) < 0.01
+
+
+def test_each_stream_of_a_sweep_stays_on_its_own_course():
+    shrinks = (1e-4, 1.5e-4, 2e-4)
+    x, stats = solve((0, 9, NY), shrinks=shrinks)
+    assert drift(x, shrinks=shrinks) < 0.01
+    assert all(np.mean(stream["hits"]) > 0.4 for stream in stats["streams"])
