@@ -1,78 +1,92 @@
 """The norm of the normal operator, which sets the solver's step, in milliseconds at any size.
 
-The norm is reached either by a smooth volume, which every projection sees, or by a ripple along one
-beam direction, when angles are few or bunched or high frequencies weigh most. The first is found by
-power iteration on a coarse grid; the second is bounded by counting angles.
+The norm is reached by a smooth volume, which every projection sees; by waves about as long as a
+beam's path through a thin slab; or by a ripple along one beam direction, when angles are few or
+bunched or high frequencies weigh most. The first two are found by power iteration on a coarse grid,
+the last by counting angles. FISTA is stable for any estimate above 3/4 of the norm.
 """
 
 import math
 
+import msgspec
 import numpy as np
 
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.spectra import column_frequencies, misfit_weights, row_frequencies
 from nearhit.lamino.ztransform import z_matrix
 
-_COARSE_SIZE = 16
-_COARSE_CYCLES = 5  # the highest frequency on the coarse grid, in cycles across the volume
-_COARSE_PLANES = 8
-_COARSE_ANGLES = 48
+_SIZE = 16  # of the coarse grid
+_CYCLES = 5  # its highest frequency, in cycles across it
+_PLANES = 12
+_ANGLES = 48
 _POWER_STEPS = 12
+_CROSSING_BEAMS = 4  # under a tilt, distant angles also share frequencies; measured
 _SAFETY = 1.03
 
 
 def lipschitz(geometry: Geometry) -> float:
     """A close upper estimate, rounded so that different processors agree on it."""
-    return float(f"{_SAFETY * max(_smooth_norm(geometry), _ripple_norm(geometry)):.3g}")
+    sin, cos = abs(math.sin(geometry.tilt)), math.cos(geometry.tilt)
+    path = geometry.nz / max(sin, 1e-9)
+    smooth = _smooth_norm(geometry)
+    window = max(_SIZE, 2 * math.ceil(1.5 * path * cos))
+    if geometry.weighting and window < geometry.n:
+        height = math.ceil(window * sin + geometry.nz * cos) | 1
+        part = msgspec.structs.replace(
+            geometry, n=window, padded_height=height, padded_width=window + 1
+        )
+        smooth = max(smooth, _smooth_norm(part))
+    if geometry.tilt:  # the steepest weightings lift frequencies that no coarse grid holds
+        smooth *= 1 + max(0, geometry.weighting - 0.5)
+    ripple = _ripple_norm(geometry, min(path, geometry.n * math.sqrt(2) / cos))
+    # The two kinds of volume overlap a little, so they add up when their norms are close.
+    return float(f"{_SAFETY * (smooth**3 + ripple**3) ** (1 / 3):.3g}")
 
 
 def _smooth_norm(geometry: Geometry) -> float:
-    limit = 2 * np.pi * _COARSE_CYCLES / geometry.n
-    offsets = row_frequencies(geometry)[:_COARSE_PLANES] * math.sin(geometry.tilt)
+    size = min(geometry.n, _SIZE)
+    pixel, limit = geometry.n / size, 2 * np.pi * _CYCLES / geometry.n
+    offsets = row_frequencies(geometry)[:_PLANES] * math.sin(geometry.tilt)
     offsets = offsets[np.abs(offsets) <= limit, None, None]
     low = np.abs(column_frequencies(geometry)) <= limit
     ku = column_frequencies(geometry)[low]
     turn = np.sort(np.mod(geometry.angles, 2 * np.pi))
-    count = min(len(turn), _COARSE_ANGLES)
+    count = min(len(turn), _ANGLES)
     angles = turn[((np.arange(count) + 0.5) * len(turn) / count).astype(int), None]
-    size = min(geometry.n, _COARSE_SIZE)
-    pixel = geometry.n / size
-    weights = np.tile(misfit_weights(geometry)[low], count)
+    weights = np.tile(misfit_weights(geometry)[low], count).astype(np.float32)
     weights *= len(turn) / count * pixel**2 / geometry.padded_width
 
     def waves(frequencies: np.ndarray) -> np.ndarray:
-        phases = frequencies.reshape(len(offsets), -1, 1) * pixel * (np.arange(size) - size / 2)
-        phases = phases.astype(np.float32)
-        return np.cos(phases) - 1j * np.sin(phases)
+        lags = np.fft.fftfreq(2 * size, 1 / (2 * size * pixel)).astype(np.float32)
+        phases = frequencies.reshape(len(offsets), -1, 1).astype(np.float32) * lags
+        return np.cos(phases) + 1j * np.sin(phases)
 
     along_y = waves(ku * np.sin(angles) + offsets * np.cos(angles))
     along_x = waves(ku * np.cos(angles) - offsets * np.sin(angles))
-    back_y = (along_y.conj() * weights[:, None].astype(np.float32)).swapaxes(1, 2)
-    back_x = along_x.conj()
+    kernels = np.fft.fft2(along_y.swapaxes(1, 2) @ (along_x * weights[:, None]))
     matrix = z_matrix(geometry, len(offsets))
     along_z = matrix[:, 0] + 1j * matrix[:, 1]
-
-    volume = np.ones((geometry.nz, size * size), np.float32)
-    volume /= np.linalg.norm(volume)
-    norm = 0.0
+    volume = np.full((geometry.nz, size * size), 1 / size / math.sqrt(geometry.nz), np.float32)
+    volume[:, 0] *= 2  # lest symmetry hide the leading eigenvector
     for _ in range(_POWER_STEPS):
-        planes = (along_z @ volume).reshape(-1, size, size)
-        samples = np.einsum("psx,psx->ps", along_y @ planes, along_x)
-        planes = back_y @ (samples[..., None] * back_x)
+        planes = np.fft.fft2((along_z @ volume).reshape(-1, size, size), (2 * size, 2 * size))
+        planes = np.fft.ifft2(planes * kernels)[:, :size, :size]
         volume = (along_z.conj().T @ planes.reshape(-1, size * size)).real
         norm = float(np.linalg.norm(volume))
         volume = volume / norm
     return norm
 
 
-def _ripple_norm(geometry: Geometry) -> float:
-    # A ripple of m cycles across the volume is seen by the beams within 1 / m radians of it, and
-    # each of those adds up the longest chord, the diagonal, at most.
+def _ripple_norm(geometry: Geometry, path: float) -> float:
+    # A ripple of m cycles along the longest path is seen by the beams within 1 / m radians of it.
     half_turn = np.sort(np.mod(geometry.angles, np.pi))
     twice = np.concatenate([half_turn, half_turn + np.pi])
+    reach = min(geometry.n, path * math.cos(geometry.tilt))
+    crossing = _CROSSING_BEAMS if geometry.tilt else 0
     norm = 0.0
-    for cycles in np.geomspace(min(_COARSE_CYCLES, geometry.n / 2), geometry.n / 2, 12):
-        ends = np.searchsorted(twice, half_turn + 1 / cycles)
+    for cycles in np.geomspace(min(_CYCLES, reach / 2), reach / 2, 12):
+        ends = np.searchsorted(twice, half_turn + min(1 / cycles, np.pi))
         beams = int((ends - np.arange(len(half_turn))).max())
-        norm = max(norm, beams * (2 * cycles / geometry.n) ** geometry.weighting)
-    return norm * geometry.n * math.sqrt(2) / math.cos(geometry.tilt)
+        beams = min(beams + crossing, len(half_turn))
+        norm = max(norm, beams * (2 * cycles / reach) ** geometry.weighting)
+    return norm * path

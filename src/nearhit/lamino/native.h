@@ -1,4 +1,5 @@
 /* What the native modules of this package share: CPU dispatch and checked array arguments. */
+#pragma once
 #include <Python.h>
 #include <math.h>
 #include <stdint.h>
@@ -17,7 +18,7 @@ typedef Py_ssize_t idx;
 
 /* The arrays of one call. After a failure `take` does nothing, so one check covers them all. */
 typedef struct {
-    Py_buffer views[12];
+    Py_buffer views[16];
     int count, failed;
 } Arrays;
 
@@ -55,6 +56,15 @@ static inline Py_buffer *take(Arrays *arrays, PyObject *object, const char *name
 #define TAKE(arrays, object, access, format, dense, ...)                                        \
     take(arrays, object, #object, access, format, dense, sizeof((idx[]){__VA_ARGS__}) / sizeof(idx), \
          (idx[]){__VA_ARGS__})
+
+/* Borrows `count` integers, each from 0 up to `limit`. */
+static inline Py_buffer *take_indices(Arrays *arrays, PyObject *indices, idx count, idx limit) {
+    Py_buffer *view = TAKE(arrays, indices, READ, "i", 1, count);
+    int inside = 1;
+    for (idx i = 0; i < view->shape[0]; i++) inside &= ((uint32_t *)view->buf)[i] < limit;
+    require(arrays, inside, "an index is out of range");
+    return view;
+}
 
 /* The address of `view[i, j]`. */
 INLINE void *at(const Py_buffer *view, idx i, idx j) {

@@ -1,15 +1,34 @@
-"""The 2-D operator of each plane, and its normal operator as one convolution."""
+"""The 2-D operator of each plane, and its normal operator as one convolution.
+
+Plane `p` has the detector-row frequency `kv`. At angle `t` and column frequency `ku`, its spectrum
+is the plane's Fourier transform at
+
+    kX = ku cos t - kv sin(tilt) sin t        kY = ku sin t + kv sin(tilt) cos t
+
+so each angle samples one straight line. `backproject(project(.))` depends only on the difference
+`d` between two pixels' positions: it is a convolution with
+
+    T(d) = sum over t and ku of weight(ku) exp(i k.d) / Wp
+
+Since T(-d) is the conjugate of T(d), two quadrants of `d` give all of T, and its spectrum is real.
+If the angles are symmetric in both axes, as an even number of equal steps from 0 are, T is real and
+even in both: one quadrant and half the angles make it, and a quarter of its spectrum is stored.
+"""
 
 import math
 from functools import cached_property
 
-import finufft
 import numpy as np
-import scipy.fft
 
-from nearhit.lamino.geometry import Geometry, fast_length
+from nearhit.lamino import native
+from nearhit.lamino.fft import Fft
+from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.gridding import Gridding, plane_tables, plane_work
 from nearhit.lamino.lipschitz import lipschitz
+from nearhit.lamino.scratch import release, scratch
 from nearhit.lamino.spectra import column_frequencies, misfit_weights, row_frequencies
+
+_SYMMETRY_PIXELS = 2e-3  # how far a point n pixels from the axis may be from its mirror image
 
 
 class Planes:
@@ -17,11 +36,29 @@ class Planes:
 
     def __init__(self, geometry: Geometry) -> None:
         self.geometry = geometry
-        self._size = fast_length(2 * geometry.n)
-        self.kernel_shape = (self._size, self._size)
-        self._weights = misfit_weights(geometry)
-        self._real = np.float32 if geometry.n <= 512 else np.float64
-        self._complex = np.result_type(self._real, np.complex64)
+        self._native = native.operators()
+        n, width = geometry.n, geometry.padded_width
+        self._fft = fft = Fft.cheapest(n, dimensions=2)
+        self._gridding = Gridding(n, width, fft)
+        self._angles = np.array(geometry.angles)
+        self._offsets = row_frequencies(geometry) * math.sin(geometry.tilt)
+        self._weights = (misfit_weights(geometry) / math.sqrt(width)).astype(np.float32)
+        self._half_turn = _symmetric_half(self._angles, _SYMMETRY_PIXELS / n)
+        self._convolution = plane_tables(fft, np.ones(n), origin=0)
+        # Each quadrant has half of the axes. The factor 2 adds the opposite quadrant.
+        shares = np.r_[0.5, np.ones(n - 1)] * math.sqrt(2) / (2 * fft.length)
+        self._quadrant = plane_tables(fft, shares, origin=0)
+
+        size, lanes = 2 * fft.length, self._native.lanes()
+        positions = self._convolution[2]
+        self._opposite = np.empty(size, np.int32)  # the position of each position's negative
+        self._opposite[positions] = positions[-np.arange(size)]
+        self._columns = np.arange(size, dtype=np.int32)
+        self.kernel_shape = (size // lanes, size, lanes)
+        if self._half_turn is not None:
+            first = np.minimum(self._columns, self._opposite)
+            self._columns = (np.cumsum(first == self._columns, dtype=np.int32) - 1)[first]
+            self.kernel_shape = (fft.length // lanes + 1, fft.length + 1, lanes)
 
     @cached_property
     def lipschitz(self) -> float:
@@ -34,50 +71,66 @@ class Planes:
         return self.lipschitz * math.cos(self.geometry.tilt)
 
     def kernel(self, p: int, out: np.ndarray) -> None:
-        """Write the spectrum of plane `p`'s convolution kernel to `out`."""
-        ky, kx = self._points(p)
-        weights = np.tile(self._weights / len(self._weights), len(self.geometry.angles))
-        spread = finufft.nufft2d1(
-            ky,
-            kx,
-            weights.astype(self._complex),
-            self.kernel_shape,
-            eps=1e-4,
-            nthreads=1,
-            modeord=1,
-        )
-        out[:] = scipy.fft.fft2(spread, overwrite_x=True).real
+        """Write what `apply` needs for plane `p` to `out`, a float32 array of `kernel_shape`.
+
+        The layout suits this processor's vectors, so a kernel must not move between machines.
+        """
+        n = self.geometry.n
+        quadrant, work = scratch("quadrant", (n, 2, n)), plane_work(n, self._fft)
+        out[:] = 0
+        for angles, phases, columns in self._quadrants:
+            # Sampled so, the plane's pixel [i, j] is T at dY = i and dX = j.
+            shifts = np.exp(0.5j * n * self._offsets[p] * (np.cos(angles) - np.sin(angles)))
+            self._gridding.from_lines(
+                angles, self._offsets[p], phases, self._weights, quadrant, shifts
+            )
+            if self._half_turn is not None:
+                quadrant[:, 1] = 0
+            self._native.add_to_kernel(self._quadrant, quadrant, work, out, columns)
+        if self._half_turn is not None:
+            out[:, self._columns[self._opposite == np.arange(len(self._opposite))]] *= 2
 
     def apply(self, kernel: np.ndarray, plane: np.ndarray) -> None:
         """Replace `plane` by `backproject(project(plane))`."""
-        n, size = self.geometry.n, self._size
-        work = scipy.fft.fft(plane[:, 0] + 1j * plane[:, 1], size, axis=0)
-        work = scipy.fft.fft(work, size, axis=1)
-        work *= kernel
-        work = scipy.fft.ifft(work, axis=1, overwrite_x=True)[:, :n]
-        work = scipy.fft.ifft(work, axis=0, overwrite_x=True)[:n]
-        plane[:, 0], plane[:, 1] = work.real, work.imag
+        release("grid", "quadrant")  # set-up is over, and they are five times a plane's size
+        work = plane_work(self.geometry.n, self._fft)
+        self._native.convolve(self._convolution, plane[::-1], work, kernel, self._columns)
 
     def backproject(self, p: int, spectrum: np.ndarray, out: np.ndarray) -> None:
         """Weight plane `p`'s `[angle, column]` spectrum and apply the adjoint of `project`."""
-        ky, kx = self._points(p)
-        values = (spectrum * (self._weights / math.sqrt(len(self._weights)))).ravel()
-        values = (values * np.exp(1j * ky)).astype(self._complex)
-        plane = finufft.nufft2d1(ky, kx, values, (self.geometry.n,) * 2, eps=1e-4, nthreads=1)
-        out[:, 0], out[:, 1] = plane.real, plane.imag
+        self._gridding.from_lines(
+            self._angles, self._offsets[p], spectrum, self._weights, out[::-1]
+        )
 
     def project(self, p: int, plane: np.ndarray) -> np.ndarray:
         """Plane `p`'s `[angle, column]` spectrum, unweighted."""
-        ky, kx = self._points(p)
-        modes = (plane[:, 0] + 1j * plane[:, 1]).astype(self._complex)
-        values = finufft.nufft2d2(ky, kx, modes, eps=1e-4, nthreads=1) * np.exp(-1j * ky)
-        width = len(self._weights)
-        return (values / math.sqrt(width)).astype(np.complex64).reshape(-1, width)
+        weights = np.full_like(self._weights, 1 / math.sqrt(len(self._weights)))
+        return self._gridding.to_lines(self._angles, self._offsets[p], weights, plane[::-1])
 
-    def _points(self, p: int) -> tuple[np.ndarray, np.ndarray]:
-        angles = np.array(self.geometry.angles)[:, None]
-        ku = column_frequencies(self.geometry)
-        offset = row_frequencies(self.geometry)[p] * math.sin(self.geometry.tilt)
-        ky = -(ku * np.sin(angles) + offset * np.cos(angles))
-        kx = ku * np.cos(angles) - offset * np.sin(angles)
-        return ky.astype(self._real).ravel(), kx.astype(self._real).ravel()
+    @cached_property
+    def _quadrants(self) -> list[tuple[np.ndarray, np.ndarray, np.ndarray]]:
+        """For each quadrant: angles, the samples that bring it into view, and kernel columns."""
+
+        def phases(angles: np.ndarray, scale: float) -> np.ndarray:
+            reach = self.geometry.n / 2 * (np.cos(angles) + np.sin(angles))
+            turns = np.outer(reach, column_frequencies(self.geometry) / (2 * np.pi))
+            radians = (2 * np.pi * (turns - np.rint(turns))).astype(np.float32)
+            waves = np.stack([np.cos(radians), np.sin(radians)], axis=-1).view(np.complex64)
+            return waves[..., 0] * (scale / math.sqrt(self.geometry.padded_width))
+
+        if self._half_turn is not None:
+            return [(self._half_turn, phases(self._half_turn, 2), self._columns)]
+        # Reversing the rotation mirrors T in X.
+        both = (self._angles, self._columns), (-self._angles, self._opposite)
+        return [(angles, phases(angles, 1), columns) for angles, columns in both]
+
+
+def _symmetric_half(angles: np.ndarray, tolerance: float) -> np.ndarray | None:
+    """One of each opposite pair of angles, if `-t` and `t + pi` are angles whenever `t` is."""
+
+    def arranged(some: np.ndarray) -> np.ndarray:
+        return np.sort(np.mod(some + 2 * tolerance, 2 * np.pi)) - 2 * tolerance
+
+    turn = arranged(angles)
+    error = max(np.abs(arranged(image) - turn).max() for image in (-angles, angles + np.pi))
+    return turn[: len(turn) // 2] if error <= tolerance else None

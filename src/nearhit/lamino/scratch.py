@@ -19,3 +19,9 @@ def scratch(name: str, shape: tuple[int, ...], dtype: DTypeLike = np.float32) ->
         memory = memory[-memory.ctypes.data % _ALIGNMENT :]
         setattr(_held, name, memory)
     return memory[:size].view(dtype).reshape(shape)
+
+
+def release(*names: str) -> None:
+    """Give back whatever this thread holds under these names."""
+    for name in names:
+        vars(_held).pop(name, None)

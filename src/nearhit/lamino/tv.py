@@ -53,7 +53,7 @@ def prox_step(
         return 0.0, 0.0
     nothing = v[:0], dual[:0]
     state = (v, x, dual, *(before or nothing), *(after or nothing))
-    boxes = _boxes(*v.shape, threads=getattr(pool, "_max_workers", 1))
+    boxes = _boxes(v.shape, getattr(pool, "_max_workers", 1))
     rim_size, work_size = _tv.sizes(
         max(y1 - y0 for y0, y1, _, _ in boxes), max(z1 - z0 for _, _, z0, z1 in boxes), v.shape[2]
     )
@@ -69,8 +69,9 @@ def prox_step(
     return sum(change), sum(size)
 
 
-def _boxes(rows: int, nz: int, n: int, threads: int) -> list[tuple[int, int, int, int]]:
+def _boxes(shape: tuple[int, ...], threads: int) -> list[tuple[int, int, int, int]]:
     """Tiles as (y0, y1, z0, z1): cut in z for the cache, and in y only to occupy the threads."""
+    rows, nz, n = shape
     along_z = math.ceil(nz / max(2 * _LEAST_SIDE, _TILE_AREA // n))
     along_z = min(math.ceil(along_z / threads) * threads, max(1, nz // _LEAST_SIDE))
     along_y = min(math.ceil(threads / along_z), max(1, rows // _LEAST_SIDE))

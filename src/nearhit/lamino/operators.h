@@ -1,0 +1,22 @@
+/* The module that `_lanes*.c` each build for one vector width. */
+#include "fft.h"
+#include "planes.h"
+#include "gridding.h"
+#include "ztransform.h"
+
+static PyObject *py_lanes(PyObject *self, PyObject *args) { return PyLong_FromLong(LANES); }
+
+/* The widest of the modules that this processor can run. */
+static PyObject *py_most_lanes(PyObject *self, PyObject *args) {
+#if defined(__x86_64__) && !defined(__clang__)
+    if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl") &&
+        __builtin_cpu_supports("avx512dq"))
+        return PyLong_FromLong(16);
+    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) return PyLong_FromLong(8);
+#endif
+    return PyLong_FromLong(4);
+}
+
+#define VECTOR_MODULE(name)                                                                    \
+    MODULE(name, METHOD(lanes), METHOD(most_lanes), METHOD(convolve), METHOD(add_to_kernel),   \
+           METHOD(to_lines), METHOD(from_lines), METHOD(z_forward), METHOD(z_adjoint))

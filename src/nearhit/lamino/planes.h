@@ -1,0 +1,165 @@
+/* The 2-D transform between an n x n plane and a twice finer grid of frequencies, and its users:
+ * convolution, the making of its kernel, and gridding.
+ *
+ * Padded with zeros to 2m, a transform is two of length m: the even and the odd frequencies. The
+ * work array holds one panel of 2m frequencies in y for each strip of LANES columns. The x
+ * transform takes a block of LANES such frequencies at a time, transposed into one more panel.
+ */
+enum { STRIP_GROUP = 64 / LANES, PANEL_GAP = 3, ROWS_AHEAD = 8 };
+
+typedef struct {
+    Fft fft;
+    const int32_t *order; /* the position of each frequency in a panel */
+    const float *factors; /* for each sample: the real one for even frequencies, the complex for odd */
+    idx n, m, origin, strips, pitch;
+    Py_buffer *plane;
+    cvec *work, *panel;
+} Plane;
+
+INLINE idx position(const Plane *p, idx sample) {
+    return sample < p->origin ? sample - p->origin + p->m : sample - p->origin;
+}
+
+INLINE void put_sample(const Plane *p, cvec *panel, idx sample, cvec value) {
+    panel += position(p, sample);
+    panel[0] = scaled(value, p->factors[3 * sample]);
+    panel[p->m] = times(value, p->factors + 3 * sample + 1);
+}
+
+INLINE cvec get_sample(const Plane *p, const cvec *panel, idx sample) {
+    panel += position(p, sample);
+    return add(scaled(panel[0], p->factors[3 * sample]),
+               times_conjugate(panel[p->m], p->factors + 3 * sample + 1));
+}
+
+static void transform_panel(const Plane *p, Task task, cvec *panel) {
+    for (idx half = 0; half < 2 * p->m; half += p->m) {
+        if (task.mode != INVERSE) memset(panel + half + p->n - p->origin, 0, (p->m - p->n) * sizeof(cvec));
+        transform(&p->fft, task, panel, half);
+    }
+}
+
+static void along_y(const Plane *plane, const Mode mode) {
+    const Plane copy = *plane, *p = &copy; /* which the stores below cannot alias */
+    for (idx first = 0; first < p->strips; first += STRIP_GROUP) {
+        idx last = MIN(first + STRIP_GROUP, p->strips);
+        for (idx s = first; s < last && mode == INVERSE; s++)
+            transform_panel(p, (Task){INVERSE}, p->work + s * p->pitch);
+        for (idx y = 0; y < p->n; y++) {
+            float *re = at(p->plane, y, 0), *im = at(p->plane, y, 1);
+            for (int part = 0; part < 2; part++)
+                prefetch((float *)at(p->plane, MIN(y + ROWS_AHEAD, p->n - 1), part) + first * LANES,
+                         STRIP_GROUP * LANES);
+            for (idx s = first, x = s * LANES; s < last; s++, x += LANES)
+                if (mode == FORWARD) {
+                    cvec value = {load_clipped(re, x, p->n), load_clipped(im, x, p->n)};
+                    put_sample(p, p->work + s * p->pitch, y, value);
+                } else {
+                    cvec value = get_sample(p, p->work + s * p->pitch, y);
+                    store_clipped(re, x, p->n, value.re), store_clipped(im, x, p->n, value.im);
+                }
+        }
+        for (idx s = first; s < last && mode == FORWARD; s++)
+            transform_panel(p, (Task){FORWARD}, p->work + s * p->pitch);
+    }
+}
+
+/* The y frequency in one lane of a block. Block -b holds the negatives of block b's. */
+INLINE idx frequency(const Plane *p, idx block, int lane) {
+    idx size = 2 * p->m, positive = (block < 0 ? -block : block) + lane * (size / LANES);
+    return block < 0 ? size - positive : positive;
+}
+
+/* Moves a block between the work array and the panel: in for FORWARD, out for INVERSE. */
+INLINE void move_block(const Plane *plane, idx block, const Mode mode) {
+    const Plane copy = *plane, *p = &copy;
+    idx rows[LANES];
+    for (int lane = 0; lane < LANES; lane++) rows[lane] = p->order[frequency(p, block, lane)];
+    for (idx s = 0; s < p->strips; s++) {
+        cvec *strip = p->work + s * p->pitch;
+        idx count = MIN(LANES, p->n - s * LANES);
+        vec re[LANES], im[LANES];
+        if (mode == FORWARD) {
+            UNROLLED for (int i = 0; i < LANES; i++) {
+                prefetch((float *)(strip + 2 * p->pitch + rows[i]), 2 * LANES);
+                re[i] = strip[rows[i]].re;
+            }
+            transpose(re);
+            UNROLLED for (int i = 0; i < LANES; i++) im[i] = strip[rows[i]].im;
+            transpose(im);
+            for (int i = 0; i < count; i++) put_sample(p, p->panel, s * LANES + i, (cvec){re[i], im[i]});
+        } else {
+            for (int i = 0; i < LANES; i++) {
+                cvec value = i < count ? get_sample(p, p->panel, s * LANES + i) : (cvec){{0}, {0}};
+                re[i] = value.re, im[i] = value.im;
+            }
+            transpose(re);
+            UNROLLED for (int i = 0; i < LANES; i++) strip[rows[i]].re = re[i];
+            transpose(im);
+            UNROLLED for (int i = 0; i < LANES; i++) strip[rows[i]].im = im[i];
+        }
+    }
+}
+
+static void load_block(const Plane *p, idx block) { move_block(p, block, FORWARD); }
+static void store_block(const Plane *p, idx block) { move_block(p, block, INVERSE); }
+
+/* Reads (radices, roots, order, factors, origin), the plane and the work array. */
+static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *work) {
+    PyObject *radices, *roots, *order, *factors;
+    Plane p = {0};
+    if (!PyArg_ParseTuple(tables, "OOOOn", &radices, &roots, &order, &factors, &p.origin)) {
+        a->failed = 1;
+        return p;
+    }
+    p.fft = take_fft(a, radices, roots);
+    p.m = p.fft.length, p.pitch = 2 * p.m + PANEL_GAP;
+    p.order = take_indices(a, order, 2 * p.m, 2 * p.m)->buf;
+    Py_buffer *view = TAKE(a, factors, READ, "f", 2, ANY, 3);
+    p.factors = view->buf, p.n = view->shape[0], p.strips = (p.n + LANES - 1) / LANES;
+    require(a, p.m % 16 == 0 && p.n <= p.m && 0 <= p.origin && p.origin <= p.n, "tables");
+    p.plane = TAKE(a, plane, WRITE, "f", 1, p.n, 2, p.n);
+    p.work = take_work(a, work, (p.strips + 1) * p.pitch);
+    p.panel = p.work + p.strips * p.pitch;
+    return p;
+}
+
+/* A kernel is [block, column, lane]. One that is even in y holds only the first half of the blocks. */
+static PyObject *with_kernel(PyObject *args, int making) {
+    PyObject *tables, *plane, *work, *kernel, *columns;
+    if (!PyArg_ParseTuple(args, "O!OOOO", &PyTuple_Type, &tables, &plane, &work, &kernel, &columns))
+        return NULL;
+    Arrays a = {0};
+    Plane p = take_plane(&a, tables, plane, work);
+    Py_buffer *gains = TAKE(&a, kernel, making ? WRITE : READ, "f", 2, ANY, ANY, LANES);
+    const int32_t *column = take_indices(&a, columns, 2 * p.m, gains->shape[1])->buf;
+    idx blocks = 2 * p.m / LANES, stored = gains->shape[0];
+    require(&a, stored == blocks || stored == blocks / 2 + 1, "kernel");
+    if (a.failed) return finish(&a);
+
+    PyThreadState *thread = PyEval_SaveThread();
+    along_y(&p, FORWARD);
+    for (idx b = 0; b < stored; b++) {
+        float *block = at(gains, b, 0);
+        if (making) {
+            load_block(&p, b);
+            transform_panel(&p, (Task){FORWARD}, p.panel);
+            for (idx j = 0; j < 2 * p.m; j++) {
+                float *gain = block + (idx)column[j] * LANES;
+                store(gain, load(gain) + p.panel[j].re);
+            }
+            continue;
+        }
+        for (int sign = 1; sign == 1 || (sign == -1 && b && blocks - b >= stored); sign -= 2) {
+            load_block(&p, sign * b);
+            transform_panel(&p, (Task){FILTER_LANES, block, column}, p.panel);
+            store_block(&p, sign * b);
+        }
+    }
+    if (!making) along_y(&p, INVERSE);
+    PyEval_RestoreThread(thread);
+    return finish(&a);
+}
+
+static PyObject *py_convolve(PyObject *self, PyObject *args) { return with_kernel(args, 0); }
+static PyObject *py_add_to_kernel(PyObject *self, PyObject *args) { return with_kernel(args, 1); }

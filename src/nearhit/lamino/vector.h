@@ -1,0 +1,58 @@
+/* Vectors of LANES floats, in the compiler's portable extension. */
+#pragma once
+#include "native.h"
+
+#define UNROLLED _Pragma("GCC unroll 16")
+
+typedef float vec __attribute__((vector_size(4 * LANES), may_alias));
+typedef int32_t ivec __attribute__((vector_size(4 * LANES), may_alias));
+typedef float unaligned __attribute__((vector_size(4 * LANES), may_alias, aligned(4)));
+
+INLINE vec load(const float *from) { return *(const unaligned *)from; }
+INLINE void store(float *to, vec value) { *(unaligned *)to = value; }
+
+/* The part of `line[start : start + LANES]` that lies before `n`, with zeros after it. */
+INLINE vec load_clipped(const float *line, idx start, idx n) {
+    if (__builtin_expect(start + LANES <= n, 1)) return load(line + start);
+    float part[LANES] = {0};
+    for (idx i = start; i < n; i++) part[i - start] = line[i];
+    return load(part);
+}
+
+INLINE void store_clipped(float *line, idx start, idx n, vec value) {
+    if (__builtin_expect(start + LANES <= n, 1)) return store(line + start, value);
+    float part[LANES];
+    store(part, value);
+    for (idx i = start; i < n; i++) line[i] = part[i - start];
+}
+
+/* Asks for `floats` values ahead of their use, where the processor cannot guess the stride. */
+INLINE void prefetch(const float *from, idx floats) {
+    for (idx i = 0; i < floats; i += 16) __builtin_prefetch(from + i, 0, 2);
+}
+
+#if LANES == 16
+#define EACH_PAIR(f, o) f(0, o), f(1, o), f(2, o), f(3, o), f(4, o), f(5, o), f(6, o), f(7, o)
+#elif LANES == 8
+#define EACH_PAIR(f, o) f(0, o), f(1, o), f(2, o), f(3, o)
+#else
+#define EACH_PAIR(f, o) f(0, o), f(1, o)
+#endif
+#ifdef __clang__
+#define SHUFFLE(a, b, ...) __builtin_shufflevector(a, b, __VA_ARGS__)
+#else
+#define SHUFFLE(a, b, ...) __builtin_shuffle(a, b, (ivec){__VA_ARGS__})
+#endif
+#define INTERLEAVED(i, offset) i + offset, LANES + i + offset
+
+INLINE void transpose(vec rows[LANES]) {
+    UNROLLED for (int round = 1; round < LANES; round *= 2) {
+        vec mixed[LANES];
+        UNROLLED for (int i = 0; i < LANES / 2; i++) {
+            vec a = rows[i], b = rows[i + LANES / 2];
+            mixed[2 * i] = SHUFFLE(a, b, EACH_PAIR(INTERLEAVED, 0));
+            mixed[2 * i + 1] = SHUFFLE(a, b, EACH_PAIR(INTERLEAVED, LANES / 2));
+        }
+        UNROLLED for (int i = 0; i < LANES; i++) rows[i] = mixed[i];
+    }
+}

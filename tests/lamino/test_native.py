@@ -1,0 +1,98 @@
+"""Every vector width that this processor runs, against the defining sums."""
+
+import numpy as np
+import pytest
+
+from nearhit.lamino import native, spectra
+from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.planes import Planes
+from nearhit.lamino.ztransform import ZTransform
+
+
+@pytest.fixture(params=native.widths(), autouse=True)
+def each_width(request, monkeypatch):
+    monkeypatch.setattr(native, "operators", lambda: native.build(request.param))
+
+
+def assert_close(found, expected, tolerance):
+    assert np.linalg.norm(found - expected) <= tolerance * np.linalg.norm(expected)
+
+
+@pytest.mark.parametrize("n", [2, 16, 30, 46, 64, 74, 112, 130])
+@pytest.mark.parametrize("angles", [np.arange(6) * np.pi / 3, np.array([5.0, 0.3, -2.0])])
+def test_planes(n, angles):
+    geometry = make_geometry(angles, 50, 20, n, slices=8, weighting=0.5)
+    planes, p = Planes(geometry), geometry.planes - 1
+    ku, t = spectra.column_frequencies(geometry), angles[:, None]
+    offset = spectra.row_frequencies(geometry)[p] * np.sin(geometry.tilt)
+    along_x = np.exp(-1j * np.outer(ku * np.cos(t) - offset * np.sin(t), np.arange(n) - n // 2))
+    along_y = np.exp(-1j * np.outer(ku * np.sin(t) + offset * np.cos(t), n // 2 - 1 - np.arange(n)))
+    plane = np.random.default_rng(n).standard_normal((n, 2, n), np.float32)
+
+    samples = ((along_y @ (plane[:, 0] + 1j * plane[:, 1])) * along_x).sum(1) / np.sqrt(len(ku))
+    spectrum = planes.project(p, plane)
+    assert_close(spectrum.ravel(), samples, 5e-5)
+
+    samples *= np.tile(spectra.misfit_weights(geometry), len(angles)) / np.sqrt(len(ku))
+    normal = (along_y.conj().T * samples) @ along_x.conj()
+    expected, found = np.stack([normal.real, normal.imag], 1), np.empty_like(plane)
+    planes.backproject(p, spectrum, found)
+    assert_close(found, expected, 5e-5)
+
+    kernel = np.full(planes.kernel_shape, np.nan, np.float32)
+    planes.kernel(p, kernel)
+    planes.apply(kernel, plane)
+    assert_close(plane, expected, 5e-5)
+
+
+def test_only_symmetric_angles_get_the_small_kernel():
+    def floats(degrees):
+        return np.prod(Planes(make_geometry(np.radians(degrees), 20, 90, 256)).kernel_shape)
+
+    even = np.linspace(0, 360, 250, endpoint=False, dtype=np.float32)
+    assert floats(even) == floats(even[::-1] - 180) < 1.1 * 256**2
+    assert floats(even + 0.01) == floats(even[1:]) == floats(even / 2) == 4 * 256**2
+
+
+@pytest.mark.parametrize(("tilt", "nz", "n"), [(20, 16, 48), (0, 1, 2), (0, 2, 34), (-45, 37, 150)])
+def test_z_transform(tilt, nz, n):
+    geometry = make_geometry([0.0], tilt, 20, n, slices=nz)
+    z, rng = ZTransform(geometry), np.random.default_rng(n)
+    rows, data_term = rng.standard_normal((2, 3, nz, n), np.float32)
+    whole = rng.standard_normal((geometry.planes, 5, 2, n), np.float32)
+    planes, wanted = whole[:, 1:4], np.arange(geometry.planes)[::-2]
+
+    expected = whole.copy()
+    expected[wanted, 1:4] = np.einsum("pcz,yzx->pycx", z.matrix[wanted], rows)
+    z.forward(rows, wanted, planes)
+    z.forward(rows, wanted[:0], planes)
+    assert_close(whole, expected, 2e-6)
+
+    adjoint, found = np.einsum("pcz,pycx->yzx", z.matrix, planes), np.empty_like(rows)
+    z.adjoint(planes, found)
+    assert_close(found, adjoint, 2e-6)
+
+    expected = rows - 0.3 * (adjoint - data_term)
+    z.descend(planes, data_term, rows, 0.3)
+    assert_close(rows, expected, 2e-6)
+
+
+def test_wrong_arrays_are_refused():
+    geometry = make_geometry([0.0], 20, 20, 16, slices=4)
+    z, planes = ZTransform(geometry), Planes(geometry)
+    rows, out = np.zeros((2, 4, 16), "f"), np.zeros((geometry.planes, 2, 2, 16), "f")
+    for call in (
+        lambda: z.forward(rows, np.array([geometry.planes]), out),
+        lambda: z.forward(rows, np.array([-1]), out),
+        lambda: z.forward(rows.astype(float), np.array([0]), out),
+        lambda: z.adjoint(out[1:], rows),
+        lambda: z.descend(out, rows[:1], rows, 1.0),
+        lambda: planes.apply(
+            np.zeros(planes.kernel_shape, "f"), np.zeros((16, 2, 32), "f")[..., ::2]
+        ),
+        lambda: planes.backproject(
+            0, np.zeros((2, geometry.padded_width), "F"), np.zeros((16, 2, 16), "f")
+        ),
+    ):
+        with pytest.raises(ValueError, match="wrong shape"):
+            call()
