@@ -15,3 +15,8 @@ def outside_data():
     if not folder:
         pytest.skip("NEARHIT_TEST_DATA does not name the folder of outside test data")
     return Path(folder)
+
+
+def pytest_xdist_auto_num_workers():
+    """Many tests start a cluster, so each test process gets several cores."""
+    return max(len(os.sched_getaffinity(0)) // 4, 1)

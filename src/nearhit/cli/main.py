@@ -4,10 +4,13 @@ import sys
 
 import typer
 
+from nearhit.cli import jobs
 from nearhit.cli.cluster import cluster_app
 from nearhit.cli.compare import compare
+from nearhit.cli.demo import demo
 from nearhit.cli.info import info
 from nearhit.cli.node import node
+from nearhit.cli.recon import recon
 from nearhit.cli.report import report
 from nearhit.cli.simulate import simulate
 from nearhit.errors import NearhitError
@@ -20,6 +23,9 @@ def _root() -> None:
     """Laminography reconstruction that reuses transform results across iterations."""
 
 
+app.command()(demo)
+app.command()(recon)
+app.add_typer(jobs.app, name="jobs")
 app.command()(simulate)
 app.command()(info)
 app.command()(compare)

@@ -1,0 +1,76 @@
+"""`nearhit demo`."""
+
+from pathlib import Path
+from typing import Annotated
+
+from typer import Option
+
+_TILT = 20.0
+
+
+def demo(
+    folder: Annotated[Path, Option(help="Where to put the files.")] = Path("nearhit-demo"),
+    size: Annotated[int, Option(help="Detector width in pixels.")] = 256,
+    nodes: Annotated[int | None, Option(min=1, show_default="sized to the machine")] = None,
+) -> None:
+    """Simulate a scan, solve it on a local cluster with and without the cache, and compare."""
+    from nearhit.cli.progress import progress_bar
+    from nearhit.errors import NearhitError
+    from nearhit.lamino.simulation import Simulation, Simulator
+    from nearhit.lamino.simulation_file import write_scan
+    from nearhit.recon.api import reconstruct
+    from nearhit.scans.drift import compare_volumes
+
+    simulator = Simulator(Simulation(phantom="chip", size=size, tilt=_TILT))
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise NearhitError(f"cannot make the folder {folder}: {error.strerror}") from None
+    scan, picture = folder / "demo-scan.h5", folder / "demo.png"
+    volumes = {name: folder / f"demo-{name}.h5" for name in ("exact", "cached")}
+    print(f"Simulating a {size} x {size} x {simulator.slices} chip, tilted by {_TILT:g} degrees")
+    write_scan(simulator, scan)
+
+    runs = {}
+    for name, path in volumes.items():
+        with progress_bar(f"{name}: ") as watcher:
+            runs[name] = reconstruct(
+                scan,
+                lamino_angle=_TILT,
+                slices=simulator.slices,
+                out=path,
+                no_cache=name == "exact",
+                nodes=nodes,
+                overwrite=True,
+                report=path.with_suffix(".json"),
+                progress=watcher,
+            )
+    _draw(volumes["exact"], volumes["cached"], picture)
+    exact, cached = runs["exact"], runs["cached"]
+    print(f"Without the cache  {exact.seconds:6.1f} s")
+    print(f"With the cache     {cached.seconds:6.1f} s, {cached.hit_rate:.0%} hits")
+    print(f"Drift              {compare_volumes(volumes['cached'], volumes['exact']).drift:8.2%}")
+    print(f"Picture            {picture}")
+
+
+def _draw(exact_path: Path, cached_path: Path, picture: Path) -> None:
+    from matplotlib.figure import Figure
+
+    from nearhit.scans.volumes import open_volume
+
+    def middle(path: Path):  # type: ignore[no-untyped-def]
+        with open_volume(path) as volume:
+            return volume.read(volume.shape[0] // 2, volume.shape[0] // 2 + 1)[0]
+
+    exact, cached = middle(exact_path), middle(cached_path)
+    top = float(exact.max())
+    panels = [
+        ("Without the cache", exact, "gray", 0, top),
+        ("With the cache", cached, "gray", 0, top),
+        ("Difference, on a scale 100 times finer", cached - exact, "RdBu", -top / 100, top / 100),
+    ]
+    figure = Figure(figsize=(14, 4.4), layout="constrained")
+    for axes, (title, image, colours, low, high) in zip(figure.subplots(1, 3), panels, strict=True):
+        figure.colorbar(axes.imshow(image, colours, vmin=low, vmax=high), shrink=0.85)
+        axes.set(title=title, xticks=[], yticks=[])
+    figure.savefig(picture, dpi=110)

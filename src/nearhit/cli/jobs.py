@@ -1,0 +1,41 @@
+"""`nearhit jobs list` and `nearhit jobs cancel`."""
+
+from typing import Annotated
+
+import typer
+
+app = typer.Typer(no_args_is_help=True, help="List and cancel jobs.")
+
+_Place = Annotated[
+    str, typer.Argument(metavar="DIR|URL", help="A cluster, or the work folder of a private one.")
+]
+
+
+@app.command("list")
+def list_(cluster: _Place) -> None:
+    """Show each job with its state, its last save and its output."""
+    from nearhit.cluster.handle import Cluster
+    from nearhit.recon.board import Board
+    from nearhit.recon.spec import read_spec
+    from nearhit.state.ledger import Ledger, list_jobs
+
+    handle = Cluster.open(cluster)
+    print(f"{'JOB':<17} {'STATUS':<11} {'ITERATION':<10} {'SAVED':<6} OUTPUT")
+    for job, record in list_jobs(handle.registry).items():
+        spec = read_spec(Ledger(handle.registry, job).spec())
+        progress = Board(handle.registry, job).progress.peek()
+        status = "unfinished" if record.status == "running" else record.status
+        reached = f"{progress.iteration if progress else 0}/{spec.problem.iterations}"
+        saved = record.saved.iteration if record.saved else "-"
+        outputs = ", ".join(volume.path for volume in spec.volumes)
+        print(f"{job:<17} {status:<11} {reached:<10} {saved:<6} {outputs}")
+
+
+@app.command()
+def cancel(cluster: _Place, job: Annotated[str, typer.Argument(help="The job's id.")]) -> None:
+    """End a job and delete its saved state."""
+    from nearhit.cluster.handle import Cluster
+    from nearhit.recon import driver
+
+    driver.cancel(Cluster.open(cluster), job)
+    print(f"cancelled {job}")

@@ -1,0 +1,88 @@
+"""Showing a running job, and summing up a finished one."""
+
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from nearhit.recon.board import Progress
+from nearhit.recon.run_report import RunReport
+
+_LOG_SECONDS = 10.0
+
+
+def _figures(progress: Progress) -> str:
+    saved = "none" if progress.saved_iteration is None else progress.saved_iteration
+    return f"hits {progress.hit_rate:.0%}  saved {saved}"
+
+
+@contextmanager
+def progress_bar(label: str = "") -> Iterator[Callable[[Progress], None]]:
+    """A bar on a terminal, and a line every few seconds in a log. Notices are printed once."""
+    noticed = {""}
+
+    with (_bar if sys.stderr.isatty() else _lines)(label) as show:
+
+        def watch(progress: Progress) -> None:
+            if progress.notice not in noticed:
+                noticed.add(progress.notice)
+                print(f"note: {progress.notice}", file=sys.stderr)
+            show(progress)
+
+        yield watch
+
+
+@contextmanager
+def _bar(label: str) -> Iterator[Callable[[Progress], None]]:
+    from rich import progress as rich
+    from rich.console import Console
+
+    columns = (
+        rich.TextColumn("{task.description:<9}", markup=False),
+        rich.BarColumn(),
+        rich.MofNCompleteColumn(),
+        rich.TextColumn("{task.fields[figures]}", markup=False),
+        rich.TimeRemainingColumn(),
+    )
+    with rich.Progress(*columns, console=Console(stderr=True)) as bar:
+        task = bar.add_task(f"{label}starting", total=None, figures="")
+        yield lambda progress: bar.update(
+            task,
+            description=label + progress.state,
+            total=progress.iterations,
+            completed=progress.iteration,
+            figures=_figures(progress),
+        )
+
+
+@contextmanager
+def _lines(label: str) -> Iterator[Callable[[Progress], None]]:
+    then, reached = time.monotonic(), 0
+
+    def show(progress: Progress) -> None:
+        nonlocal then, reached
+        if (gap := time.monotonic() - then) < _LOG_SECONDS:
+            return
+        line = f"{label}{progress.state} {progress.iteration}/{progress.iterations}"
+        line += f"  {_figures(progress)}"
+        if reached and progress.iteration > reached:
+            pace = gap / (progress.iteration - reached)
+            line += f"  about {pace * (progress.iterations - progress.iteration):.0f} s left"
+        print(line, file=sys.stderr, flush=True)
+        then, reached = time.monotonic(), progress.iteration
+
+    yield show
+
+
+def summary(report: RunReport) -> str:
+    nodes = f"{report.nodes} node" + "s" * (report.nodes != 1)
+    parts = [f"{report.iterations} iterations on {nodes} in {report.seconds:.1f} s"]
+    if report.cache:
+        parts.append(f"{report.hit_rate:.0%} hits")
+    parts.append(f"{len(report.saved)} saves")
+    if report.resumed_from:
+        parts.append(f"resumed from iteration {', '.join(map(str, report.resumed_from))}")
+    if report.repaired_pixels:
+        parts.append(f"{report.repaired_pixels} bad pixels repaired")
+    lines = [f"wrote {path}" for path in report.volumes]
+    return "\n".join([*lines, ", ".join(parts), *(f"note: {n}" for n in report.notices)])

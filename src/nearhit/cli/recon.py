@@ -1,0 +1,113 @@
+"""`nearhit recon`."""
+
+import time
+from typing import Annotated, Any
+
+import psutil
+from typer import Option
+
+from nearhit.cli.scan_options import with_scan_options
+from nearhit.errors import NearhitError
+from nearhit.scans.source import ScanSource
+
+
+def _option(panel: str, text: str, *flags: str, **more: Any) -> Any:
+    return Option(*flags, help=text, rich_help_panel=panel, **more)
+
+
+_VOLUME, _SOLVER, _NODES = "Geometry and output", "Solver", "Nodes and saving"
+
+
+@with_scan_options
+def recon(
+    source: ScanSource,
+    lamino_angle: Annotated[
+        float, _option(_VOLUME, "Tilt in degrees; 0 is plain tomography.", metavar="DEG")
+    ],
+    out: Annotated[str, _option(_VOLUME, "The volume to write.", metavar="VOLUME.h5")],
+    rotation_axis: Annotated[
+        float | None,
+        _option(_VOLUME, "Unbinned detector column.", metavar="COL", show_default="width / 2"),
+    ] = None,
+    slices: Annotated[
+        int | None,
+        _option(_VOLUME, "Thickness of the volume, centred.", show_default="the detector's height"),
+    ] = None,
+    lamino_start_row: Annotated[int, _option(_VOLUME, "The slab's first unbinned slice.")] = 0,
+    lamino_end_row: Annotated[int, _option(_VOLUME, "The slice after its last; -1: all.")] = -1,
+    save_format: Annotated[
+        str | None, _option(_VOLUME, "h5, tiff or zarr.", show_default="from --out")
+    ] = None,
+    overwrite: Annotated[
+        bool, _option(_VOLUME, "Replace an existing volume.", "--overwrite")
+    ] = False,
+    report: Annotated[
+        str | None, _option(_VOLUME, "Write the run's figures here.", metavar="RUN.json")
+    ] = None,
+    iterations: Annotated[int, _option(_SOLVER, "How many iterations to run.")] = 80,
+    tv_weight: Annotated[
+        str,
+        _option(_SOLVER, "Strength of TV, scaled from the data. A,B,C makes a volume for each."),
+    ] = "1",
+    weighting: Annotated[
+        float | None,
+        _option(_SOLVER, "Power of the ramp filter on the misfit; 0 is plain least squares."),
+    ] = None,
+    allow_negative: Annotated[
+        bool, _option(_SOLVER, "No non-negativity, for phase data.", "--allow-negative")
+    ] = False,
+    no_cache: Annotated[bool, _option(_SOLVER, "The exact solve.", "--no-cache")] = False,
+    tolerance: Annotated[
+        float | None, _option(_SOLVER, "Reuse a result only if its input is this close.")
+    ] = None,
+    device: Annotated[str, _option(_SOLVER, "cpu or cuda.")] = "cpu",
+    nodes: Annotated[
+        int | None,
+        _option(_NODES, "Nodes to solve on.", show_default="sized to the machine, or all"),
+    ] = None,
+    cluster: Annotated[
+        str | None, _option(_NODES, "Run on a cluster that is already up.", metavar="DIR|URL")
+    ] = None,
+    memory: Annotated[
+        str | None, _option(_NODES, "Limit for each node; the rest goes to disk.", metavar="SIZE")
+    ] = None,
+    cache_memory: Annotated[
+        str | None, _option(_NODES, "The part of it for the cache.", metavar="SIZE")
+    ] = None,
+    save_every: Annotated[
+        int | None, _option(_NODES, "Save every Nth iteration.", show_default="5% of the time")
+    ] = None,
+    work_dir: Annotated[
+        str | None, _option(_NODES, "Where a private cluster keeps state.", show_default="OUT.work")
+    ] = None,
+    restart: Annotated[
+        bool, _option(_NODES, "Delete this job's saved state and start afresh.", "--restart")
+    ] = False,
+) -> None:
+    """Reconstruct a scan. Run the same command again to resume it."""
+    given = {name: value for name, value in locals().items() if value is not None}
+    del given["source"]
+    given["tv_weight"] = _weights(tv_weight)
+    began = time.monotonic() - _age()
+
+    from nearhit.cli.progress import progress_bar, summary
+    from nearhit.recon.api import parse_options, run
+
+    options = parse_options(given)
+    with progress_bar() as watcher:
+        result = run(source, options, watcher, began)
+    if result:
+        print(summary(result))
+
+
+def _weights(text: str) -> list[float]:
+    try:
+        return [float(weight) for weight in text.split(",")]
+    except ValueError:
+        raise NearhitError(f"--tv-weight takes numbers such as 0.5,1,2, not {text!r}") from None
+
+
+def _age() -> float:
+    """Seconds since this process started, so that the report counts the imports too."""
+    started = psutil.Process().create_time() - psutil.boot_time()
+    return float(time.clock_gettime(time.CLOCK_BOOTTIME) - started)

@@ -1,0 +1,68 @@
+"""`nearhit.reconstruct`: what the `recon` command does."""
+
+import os
+import time
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from nearhit.cluster.resources import parse_size
+from nearhit.errors import NearhitError
+from nearhit.recon.board import Progress
+from nearhit.recon.options import Options
+from nearhit.recon.run_report import RunReport
+from nearhit.recon.venue import cluster_for
+from nearhit.scans.source import ScanSource
+
+
+def reconstruct(
+    scan: str | os.PathLike[str],
+    *,
+    lamino_angle: float,
+    out: str | os.PathLike[str],
+    progress: Callable[[Progress], None] | None = None,
+    **options: Any,
+) -> RunReport | None:
+    """Reconstruct a scan into `out`, and return the figures of the run.
+
+    The options are those of `nearhit recon`, with underscores: `rotation_axis=1290.5`,
+    `no_cache=True`, `tv_weight=[0.5, 1]`, `memory="16G"`. `progress` is called as the job runs.
+    Under `srun` or `mpirun`, only rank 0 gets the figures and the other ranks get None.
+    """
+    began = time.monotonic()
+    options |= {"path": scan, "lamino_angle": lamino_angle, "out": out}
+    names = options.keys() & ScanSource.__struct_fields__
+    source = ScanSource(**{name: _plain(name, options.pop(name)) for name in names})
+    return run(source.checked(), parse_options(options), progress or (lambda _: None), began)
+
+
+def run(
+    source: ScanSource, options: Options, watcher: Callable[[Progress], None], began: float
+) -> RunReport | None:
+    with cluster_for(options) as cluster:
+        if cluster is None:
+            return None
+        # Imported only now, so that the workers import NumPy at the same time.
+        from nearhit.recon.driver import drive
+
+        return drive(cluster, source, options, watcher, began)
+
+
+def parse_options(given: dict[str, Any]) -> Options:
+    try:
+        return msgspec.convert({name: _plain(name, given[name]) for name in given}, Options)
+    except msgspec.ValidationError as error:
+        raise NearhitError(f"bad option: {error}") from None
+
+
+def _plain(name: str, value: Any) -> Any:
+    if isinstance(value, os.PathLike):
+        return os.fspath(value)
+    if hasattr(value, "tolist"):
+        value = value.tolist()
+    if name == "tv_weight" and isinstance(value, int | float):
+        return (value,)
+    if name in ("memory", "cache_memory") and isinstance(value, str):
+        return parse_size(value)
+    return value

@@ -1,0 +1,73 @@
+"""What a job's workers and its `recon` command tell each other through the registry."""
+
+from typing import Generic, TypeVar
+
+import msgspec
+
+from nearhit.cluster.registry import Registry
+from nearhit.recon.run_report import RunReport
+from nearhit.wire import Address
+
+Value = TypeVar("Value")
+
+
+class Seat(msgspec.Struct, frozen=True):
+    """Where one run of a node's worker listens."""
+
+    address: Address
+    incarnation: str
+
+
+class Progress(msgspec.Struct):
+    id: str
+    iterations: int
+    state: str = "starting"
+    iteration: int = 0
+    saved_iteration: int | None = None
+    hit_rate: float = 0.0
+    nodes: int = 0
+    epoch: int = 0
+    notice: str = ""
+    beat: int = 0
+    """Rises while the leader lives."""
+
+
+class Settings(msgspec.Struct, frozen=True):
+    """How to run a job. The latest `recon` command sets them; they leave the result alone."""
+
+    save_every: int | None = None
+    nodes: int | None = None
+    device: str = "cpu"
+
+
+class Orders(msgspec.Struct):
+    settings: Settings
+    relay: Address | None = None
+    """Where the command serves the scan and takes the volume, for nodes that see neither."""
+    suspend: bool = False
+
+
+class Notice(Generic[Value]):
+    """One value that the last writer sets."""
+
+    def __init__(self, registry: Registry, key: str, kind: type[Value]) -> None:
+        self._registry, self._key, self._kind = registry, key, kind
+
+    def post(self, value: Value | None) -> None:
+        self._registry.post(self._key, msgspec.json.encode(value))
+
+    def peek(self) -> Value | None:
+        posted = self._registry.peek(self._key) or b"null"
+        value: Value | None = msgspec.json.decode(posted, type=self._kind | None)
+        return value
+
+
+class Board:
+    def __init__(self, registry: Registry, job: str) -> None:
+        self._registry, self._job = registry, job
+        self.progress = Notice(registry, f"progress/{job}", Progress)
+        self.orders = Notice(registry, f"orders/{job}", Orders)
+        self.report = Notice(registry, f"reports/{job}", RunReport)
+
+    def seat(self, node: str) -> Notice[Seat]:
+        return Notice(self._registry, f"seats/{self._job}/{node}", Seat)

@@ -1,0 +1,180 @@
+"""The `recon` command's side of a job: submit it or attach to it, watch it, collect its report."""
+
+import signal
+import socket
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from nearhit.cluster import jobs
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.member import Member
+from nearhit.cluster.registry import RegistryUnavailable
+from nearhit.errors import NearhitError
+from nearhit.recon import relay
+from nearhit.recon.board import Board, Orders, Progress, Settings
+from nearhit.recon.job import make_job
+from nearhit.recon.needs import check_nodes
+from nearhit.recon.options import Options
+from nearhit.recon.run_report import RunReport
+from nearhit.recon.spec import JobSpec
+from nearhit.recon.synthetic import open_any
+from nearhit.scans import volumes
+from nearhit.scans.source import ScanSource
+from nearhit.state.ledger import Ledger
+from nearhit.state.saves import discard
+from nearhit.wire.server import Server
+
+_POLL = 0.02
+_SILENCE = 120.0
+"""How long the command waits while no worker shows a sign of life."""
+
+Watcher = Callable[[Progress], None]
+
+
+class Suspended(NearhitError):
+    """The job was told to stop, and has saved."""
+
+
+def drive(
+    cluster: Cluster, source: ScanSource, options: Options, watcher: Watcher, began: float
+) -> RunReport:
+    if options.report:
+        _check_report(Path(options.report), [*source.files, *map(str, options.outputs)])
+    with ExitStack() as stack:
+        scan = stack.enter_context(open_any(source))
+        job, spec = make_job(source, scan, options)
+        run = _Run(cluster, job, spec, options)
+        report = run.finished_unseen()
+        if report is None:
+            nodes = [node for node in cluster.members() if node.up and not node.cache_only]
+            if not nodes:
+                raise NearhitError(f"the cluster {cluster.spec} has no node with a disk that is up")
+            for volume in spec.volumes:
+                volumes.check(volume, source.files)
+            check_nodes(spec.problem, nodes[: options.nodes])
+            server = Server(_facing(nodes), cluster.secret, partial(relay.serve, spec, scan))
+            stack.enter_context(server)
+            stopping = stack.enter_context(_on_sigterm(catch=not options.cluster))
+            run.submit(Settings(options.save_every, options.nodes, options.device), server)
+            report = run.watch(watcher, stopping)
+        report.seconds = time.monotonic() - began
+        if options.report:
+            Path(options.report).write_bytes(msgspec.json.format(msgspec.json.encode(report)))
+        run.clean_up()
+    return report
+
+
+class _Run:
+    def __init__(self, cluster: Cluster, job: str, spec: JobSpec, options: Options) -> None:
+        self._cluster, self._job, self._spec, self._options = cluster, job, spec, options
+        self._ledger = Ledger(cluster.registry, job)
+        self._board = Board(cluster.registry, job)
+
+    def finished_unseen(self) -> RunReport | None:
+        """The report of a run that finished while no command was attached to it."""
+        record = self._ledger.read()
+        written = all(Path(volume.path).exists() for volume in self._spec.volumes)
+        if record and record.status == "done" and written and not self._options.restart:
+            return self._board.report.peek()
+        return None
+
+    def submit(self, settings: Settings, server: Server) -> None:
+        if self._options.restart and self._ledger.read():
+            cancel(self._cluster, self._job)
+        for volume in self._spec.volumes:
+            volumes.create(volume)
+        self._orders = Orders(settings, server.address)
+        self._board.orders.post(self._orders)
+        self._board.report.post(None)
+        self._board.progress.post(Progress(self._job, self._spec.problem.iterations))
+        self._ledger.create(msgspec.json.encode(self._spec))
+        jobs.activate(self._cluster, self._job)
+
+    def watch(self, watcher: Watcher, stopping: threading.Event) -> RunReport:
+        last, seen_at = None, time.monotonic()
+        while time.monotonic() - seen_at < _SILENCE:
+            with suppress(RegistryUnavailable):
+                if stopping.is_set() and not self._orders.suspend:
+                    self._orders.suspend = True
+                    self._board.orders.post(self._orders)
+                record, progress = self._ledger.read(), self._board.progress.peek()
+                if progress and progress != last:
+                    last, seen_at = progress, time.monotonic()
+                    watcher(progress)
+                assert record
+                if record.status == "done" and (report := self._board.report.peek()):
+                    return report
+                if record.status in ("failed", "cancelled"):
+                    raise NearhitError(record.message or f"job {self._job} was {record.status}")
+                if progress and progress.state == "suspended":
+                    raise Suspended(_stopped(progress))
+                if time.monotonic() - seen_at > 1 and self._job not in jobs.active(self._cluster):
+                    # A worker of the previous run can deactivate the job just as this one starts.
+                    jobs.activate(self._cluster, self._job)
+            time.sleep(_POLL)
+        raise NearhitError(
+            f"no worker of job {self._job} has been heard from for {_SILENCE:.0f} s; see the logs "
+            "in the nodes' data folders. Running the command again resumes the job."
+        )
+
+    def clean_up(self) -> None:
+        self._board.report.post(None)
+        jobs.deactivate(self._cluster, self._job)
+        discard(self._cluster, self._job)
+
+
+def cancel(cluster: Cluster, job: str) -> None:
+    """End a job, and delete its saved state and its unfinished volumes."""
+    spec = msgspec.json.decode(Ledger(cluster.registry, job).spec(), type=JobSpec)
+    discard(cluster, job)
+    jobs.deactivate(cluster, job)
+    for volume in spec.volumes:
+        volumes.abandon(volume)
+
+
+def _stopped(progress: Progress) -> str:
+    if progress.saved_iteration is None:
+        return f"stopped with nothing saved ({progress.notice})"
+    return (
+        f"stopped with iteration {progress.saved_iteration} saved; run the command again to resume"
+    )
+
+
+def _check_report(path: Path, others: list[str]) -> None:
+    if path.resolve() in [Path(other).resolve() for other in others]:
+        raise NearhitError(f"--report {path} would replace the scan or the volume")
+    try:
+        existed = path.exists()
+        path.open("ab").close()
+        if not existed:
+            path.unlink()
+    except OSError as error:
+        raise NearhitError(f"cannot write the report {path}: {error.strerror}") from None
+
+
+def _facing(nodes: list[Member]) -> str:
+    """This machine's address on the route to the nodes. No packet is sent."""
+    family, _, _, _, address = socket.getaddrinfo(*nodes[-1].agent, type=socket.SOCK_DGRAM)[0]
+    with socket.socket(family, socket.SOCK_DGRAM) as probe:
+        probe.connect(address)
+        return str(probe.getsockname()[0])
+
+
+@contextmanager
+def _on_sigterm(catch: bool) -> Iterator[threading.Event]:
+    """A job whose nodes end with the command saves first. On a standing cluster it just goes on."""
+    received = threading.Event()
+    if not catch or threading.current_thread() is not threading.main_thread():
+        yield received
+        return
+    before = signal.signal(signal.SIGTERM, lambda *_: received.set())
+    try:
+        yield received
+    finally:
+        signal.signal(signal.SIGTERM, before)

@@ -1,0 +1,249 @@
+"""What one worker does in one epoch: load or set up, iterate and save, write the volume."""
+
+import resource
+import threading
+import time
+from collections.abc import Mapping
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from nearhit.cache.client import connect
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.registry import RegistryUnavailable
+from nearhit.errors import NearhitError
+from nearhit.recon.board import Board, Orders, Progress, Settings
+from nearhit.recon.data_term import compute_data_term
+from nearhit.recon.iterate import Iterate
+from nearhit.recon.mesh import Mesh, MeshBroken
+from nearhit.recon.normal import Normal
+from nearhit.recon.partition import batches, shifted
+from nearhit.recon.relay import Files
+from nearhit.recon.run_report import RunReport, Tally
+from nearhit.recon.saving import CONSTANT, Order, Saving
+from nearhit.recon.share import Share
+from nearhit.recon.spec import JobSpec
+from nearhit.recon.team import Team
+from nearhit.recon.threads import run_all
+from nearhit.state.errors import Fenced, StateLost
+from nearhit.state.ledger import Ledger
+from nearhit.state.records import JobRecord
+from nearhit.state.saves import Saver
+
+_BEAT = 0.2
+_WRITE_ROWS = 16
+_WRITE_BYTES = 64 << 20
+
+RECOVERABLE = (MeshBroken, Fenced, StateLost, RegistryUnavailable, ConnectionError, TimeoutError)
+"""Failures that end the epoch but not the job. The next election finds out what is really lost."""
+
+
+class Epoch:
+    def __init__(
+        self, cluster: Cluster, job: str, spec: JobSpec, record: JobRecord, team: Team, mesh: Mesh
+    ) -> None:
+        self._cluster, self._job, self._spec = cluster, job, spec
+        self._record, self._team, self._mesh = record, team, mesh
+        self._node = team.members[mesh.rank]
+        self._leads = mesh.rank == 0
+        self._board = Board(cluster.registry, job)
+        self._orders = self._board.orders.peek() or Orders(Settings())
+        self._ledger = Ledger(cluster.registry, job)
+        self._files = Files(spec, self._board, cluster.secret, mesh)
+        self._tally = Tally()
+        self._progress = Progress(job, spec.problem.iterations, nodes=mesh.size, epoch=record.epoch)
+        self._posting = threading.Lock()
+
+    def run(self) -> None:
+        """Returns once the job is done or suspended. Raises if the epoch ends first."""
+        problem, mesh = self._spec.problem, self._mesh
+        with ExitStack() as stack:
+            scratch = Path(self._node.data_dir) / "scratch" / self._job
+            self._share = share = stack.enter_context(
+                closing(Share(self._spec, mesh, self._node, scratch))
+            )
+            saver = Saver(
+                self._cluster, self._job, self._record.epoch, self._node, self._team.members,
+                share.pager,
+            )  # fmt: skip
+            stack.callback(saver.close)
+            cache = None
+            if problem.tolerance is not None:
+                cache = stack.enter_context(
+                    connect(
+                        self._cluster,
+                        job=self._job,
+                        geometry=msgspec.to_builtins(problem.geometry),
+                        tolerance=problem.tolerance,
+                        node=self._node.name,
+                    )
+                )
+            # Unblocks every thread before the callbacks above wait for them.
+            stack.push(self._end_on_failure)
+            self._iterates = [Iterate(share, n) for n in range(len(problem.tv_weights))]
+            self._data_term = share.volume(CONSTANT)
+            self._saving = Saving(
+                saver,
+                mesh,
+                self._record.saves,
+                problem.iterations,
+                self._orders.settings.save_every,
+                sum(tile.nbytes for tile in self._tiles(Order.EVERYTHING).values()),
+            )
+            if self._leads:
+                threading.Thread(target=self._beat, daemon=True).start()
+            self._start(saver)
+            if self._solve(Normal(share, cache)):
+                self._finish()
+            else:
+                self._suspend()
+
+    def _end_on_failure(self, _: object, error: BaseException | None, __: object) -> None:
+        if error is None:
+            return
+        if not isinstance(error, RECOVERABLE):
+            # Before the peers notice, so that they don't start another epoch.
+            cause = str(error) if isinstance(error, NearhitError) else repr(error)
+            with suppress(*RECOVERABLE):
+                self._ledger.set_status(self._record.epoch, "failed", cause)
+        self._mesh.end(f"node {self._node.name}: {error}")
+
+    def _tiles(self, order: Order) -> Mapping[str, np.ndarray]:
+        arrays = {name: a for iterate in self._iterates for name, a in iterate.arrays().items()}
+        if order == Order.EVERYTHING:
+            arrays[CONSTANT] = self._data_term
+        return {
+            f"{name}-{number}": array[rows]
+            for name, array in arrays.items()
+            for number, rows in self._share.partition.tiles.items()
+        }
+
+    def _start(self, saver: Saver) -> None:
+        share = self._share
+        if self._record.saved:
+            self._progress.state = "loading"
+            with share.timed("load"):
+                manifest = saver.open_saved(self._record)
+                saver.load(manifest, self._tiles(Order.EVERYTHING), share.pool)
+                self._mesh.barrier()
+            self._tally = msgspec.msgpack.decode(manifest.meta, type=Tally)
+            self._progress.iteration = manifest.iteration
+            self._saving.resume(manifest)
+        else:
+            self._progress.state = "reading"
+            with self._files.frames() as frames:
+                repaired = compute_data_term(share, frames, self._data_term)
+            self._tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
+
+    def _solve(self, normal: Normal) -> bool:
+        """True after the last iteration, and False if the job was told to stop before it."""
+        share, tally, last = self._share, self._tally, self._spec.problem.iterations
+        self._progress.state = "solving"
+        for iteration in range(self._progress.iteration + 1, last + 1):
+            began = time.perf_counter()
+            sums = []
+            for iterate in self._iterates:
+                normal.apply(iterate.ahead)
+                sums.append(iterate.step(iteration - 1, self._data_term))
+            normal.end_iteration(tally)
+
+            with share.timed("agree"):
+                stop = self._leads and self._orders.suspend and iteration < last
+                order = self._saving.decide(iteration, stop) if self._leads else Order.NONE
+                agreed = self._mesh.allreduce(np.array([order, stop, *np.ravel(sums)]))
+            if not np.isfinite(agreed).all():
+                raise NearhitError(f"the volume stopped being finite in iteration {iteration}")
+            tally.change.append(float(np.sqrt(agreed[2] / agreed[3])) if agreed[3] else 0.0)
+            tally.iteration_seconds.append(time.perf_counter() - began)
+            self._progress.iteration = iteration
+            if agreed[0]:
+                with share.timed("stage"):
+                    tiles = self._tiles(Order(int(agreed[0])))
+                    self._saving.start(iteration, tiles, msgspec.msgpack.encode(tally), share.pool)
+            if agreed[1]:
+                return False
+        return True
+
+    def _suspend(self) -> None:
+        if self._leads:
+            self._progress.state = "saving"
+            self._saving.hand_off()
+            self._post("suspended")
+        # The command now stops the nodes. Until then this epoch stays alive, so none follows it.
+        while not self._mesh.ended.wait(_BEAT):
+            if self._leads and not self._orders.suspend:
+                return
+
+    def _finish(self) -> None:
+        share, mesh = self._share, self._mesh
+        self._progress.state = "writing"
+        with share.timed("write"):
+            for number, iterate in enumerate(self._iterates):
+                self._write(number, iterate.volume)
+            peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
+            usage = mesh.gather((peak, mesh.bytes_sent), tuple[int, int])
+        if self._leads:
+            with share.timed("last save"):
+                if self._saving.owes_a_save():
+                    self._saving.wait()
+            with share.timed("write"):
+                for number in range(len(self._iterates)):
+                    self._files.finish(number)
+            self._board.report.post(self._report(usage))
+            self._post("done")
+            self._ledger.set_status(self._record.epoch, "done")
+        mesh.barrier()
+
+    def _write(self, number: int, volume: np.ndarray) -> None:
+        share, crop = self._share, self._share.geometry.crop
+        first = max(share.rows.start, crop.start)
+        count = max(min(share.rows.stop, crop.stop) - first, 0)
+
+        def write(batch: slice) -> None:
+            self._mesh.check()
+            rows = volume[shifted(batch, first - share.rows.start)]
+            with share.pager.using([rows]):
+                self._files.write_rows(number, first + batch.start - crop.start, rows[:, :, crop])
+
+        most = min(_WRITE_ROWS, _WRITE_BYTES // volume[0].nbytes)
+        run_all(share.pool, write, batches(count, most))
+
+    def _report(self, usage: list[tuple[int, int]]) -> RunReport:
+        spec = self._spec
+        return RunReport(
+            **msgspec.structs.asdict(self._tally),
+            job=self._job,
+            scan=spec.source.path,
+            volumes=[volume.path for volume in spec.volumes],
+            iterations=spec.problem.iterations,
+            saved=self._saving.saved,
+            resumed_from=[recovery.iteration for recovery in self._team.recoveries],
+            recoveries=self._team.recoveries,
+            save_seconds=self._saving.seconds,
+            nodes=self._mesh.size,
+            cache=spec.problem.tolerance is not None,
+            parameters=dict(spec.volumes[0].parameters),
+            phases=dict(self._share.seconds),
+            peak_memory=max(peak for peak, _ in usage),
+            bytes_sent=sum(sent for _, sent in usage),
+            notices=[self._saving.notice] if self._saving.notice else [],
+        )
+
+    def _beat(self) -> None:
+        while not self._mesh.ended.is_set():
+            with suppress(RegistryUnavailable):
+                self._orders = self._board.orders.peek() or self._orders
+                self._post()
+            self._mesh.ended.wait(_BEAT)
+
+    def _post(self, state: str | None = None) -> None:
+        progress, saved = self._progress, self._saving.saved
+        with self._posting:
+            progress.state = state or progress.state
+            progress.saved_iteration = saved[-1] if saved else None
+            progress.hit_rate = self._tally.hit_rate
+            progress.notice = self._files.notice or self._saving.notice
+            progress.beat += 1
+            self._board.progress.post(progress)

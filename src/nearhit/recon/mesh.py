@@ -1,0 +1,220 @@
+"""The connections among the workers of one epoch, and the collective calls made over them.
+
+A mesh is all or nothing. Once a peer is lost every call raises `MeshBroken`, and closing the
+connections tells the other workers at once. The next epoch builds a new mesh, so a message from an
+old epoch has nowhere to arrive.
+"""
+
+import threading
+import time
+from collections.abc import Callable, Hashable, Sequence
+from concurrent.futures import Future
+from itertools import count
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from nearhit.wire.connection import Connection
+
+PULSE = 0.5
+SILENCE = 5.0
+"""Seconds without a frame after which a peer counts as lost."""
+PATIENCE = 3600.0
+"""The longest wait for a peer that still answers."""
+_FAN_OUT = 8
+
+Tag = tuple[str, int, int]
+_PULSE_TAG: Tag = ("pulse", 0, 0)
+
+
+class MeshBroken(Exception):
+    """The epoch cannot go on."""
+
+
+class _Header(msgspec.Struct, array_like=True):
+    tag: Tag
+
+
+class _Slot:
+    """One message, which may be awaited before or after it arrives."""
+
+    def __init__(self, into: np.ndarray | None = None) -> None:
+        self.into = into
+        self.filled: Future[np.ndarray] = Future()
+
+
+class Mesh:
+    def __init__(self, rank: int, names: Sequence[str]) -> None:
+        self.rank, self.size, self.names = rank, len(names), names
+        self.peers = [peer for peer in range(self.size) if peer != rank]
+        self.ended = threading.Event()
+        self.bytes_sent = 0
+        self._reason = ""
+        self._lock = threading.Lock()
+        self._links: dict[int, Connection] = {}
+        self._sending = {peer: threading.Lock() for peer in self.peers}
+        self._heard: dict[int, float] = {}
+        self._slots: dict[Hashable, _Slot] = {}
+        self._handlers: dict[str, Callable[[int, Tag], None]] = {}
+        self._calls = count()
+        self._joined = threading.Semaphore(0)
+        for task in (self._pulse, self._watch):
+            threading.Thread(target=task, daemon=True).start()
+
+    def serve(self, peer: int, link: Connection) -> None:
+        """Read from a peer until the mesh ends. Never waits on anything but the peer."""
+        link.settimeout(None)
+        with self._lock:
+            self._links[peer] = link
+            self._heard[peer] = time.monotonic()
+        self._joined.release()
+        try:
+            while not self.ended.is_set():
+                header, size = link.receive(_Header)
+                self._heard[peer] = time.monotonic()
+                self._deliver(peer, header.tag, size, link)
+        except OSError as error:
+            self.end(f"lost node {self.names[peer]}: {error}")
+        finally:
+            link.close()
+
+    def wait_for_peers(self, seconds: float) -> None:
+        deadline = time.monotonic() + seconds
+        for _ in self.peers:
+            while not self._joined.acquire(timeout=0.05):
+                if time.monotonic() > deadline:
+                    absent = [self.names[peer] for peer in self.peers if peer not in self._links]
+                    self.end(f"no connection from {', '.join(absent)}")
+                self.check()
+
+    def end(self, reason: str) -> None:
+        with self._lock:
+            if self.ended.is_set():
+                return
+            self._reason = reason
+            self.ended.set()
+            for slot in self._slots.values():
+                if not slot.filled.done():
+                    slot.filled.set_exception(MeshBroken(reason))
+            links = list(self._links.values())
+        for link in links:
+            link.close()
+
+    def check(self) -> None:
+        if self.ended.is_set():
+            raise MeshBroken(self._reason)
+
+    def send(self, peer: int, tag: Tag, payload: np.ndarray | bytes = b"") -> None:
+        try:
+            with self._sending[peer]:
+                self._links[peer].send(_Header(tag), payload)
+        except OSError as error:
+            self.end(f"lost node {self.names[peer]}: {error}")
+        self.bytes_sent += memoryview(payload).nbytes  # type: ignore[arg-type]
+        self.check()
+
+    def expect(self, peer: int, tag: Tag, into: np.ndarray) -> None:
+        """Have a message land in `into`. Call this before the peer can send it."""
+        with self._lock:
+            self.check()
+            self._slots[peer, tag] = _Slot(into)
+
+    def receive(self, peer: int, tag: Tag) -> np.ndarray:
+        """The buffer given to `expect`, or else the message's bytes."""
+        with self._lock:
+            self.check()
+            slot = self._slots.setdefault((peer, tag), _Slot())
+        try:
+            return slot.filled.result(PATIENCE)
+        except TimeoutError:
+            self.end(f"waited {PATIENCE:.0f} s for {tag[0]!r} from node {self.names[peer]}")
+            raise MeshBroken(self._reason) from None
+        finally:
+            with self._lock:
+                del self._slots[peer, tag]
+
+    def on(self, kind: str, handler: Callable[[int, Tag], None]) -> None:
+        """Call `handler`, which must not block, for each empty message of this kind."""
+        self._handlers[kind] = handler
+
+    def next_call(self) -> int:
+        """A number that names the same collective call on every rank."""
+        return next(self._calls)
+
+    def allreduce(self, values: np.ndarray) -> np.ndarray:
+        """The sum over ranks, with the same bits on all of them."""
+        tag = ("sum", self.next_call(), 0)
+        total = np.array(values, order="C")
+        for child in self._children():
+            total += self.receive(child, tag).view(total.dtype).reshape(total.shape)
+        if self.rank:
+            self.send(self._parent(), tag, total)
+        return self.broadcast(total)
+
+    def broadcast(self, values: np.ndarray) -> np.ndarray:
+        """Rank 0's array. The others pass one of the same shape and type."""
+        values = np.asarray(values, order="C")
+        return self._pass_down(values).view(values.dtype).reshape(values.shape)
+
+    def barrier(self) -> None:
+        self.allreduce(np.zeros(1, np.uint8))
+
+    def gather(self, value: Any, kind: Any, tag: Tag | None = None) -> list[Any]:
+        """Every rank's value at rank 0, and nothing elsewhere. A `tag` frees it from call order."""
+        tag = tag or ("gather", self.next_call(), 0)
+        if self.rank:
+            self.send(0, tag, msgspec.msgpack.encode(value))
+            return []
+        messages = (self.receive(peer, tag).data for peer in self.peers)
+        return [value, *(msgspec.msgpack.decode(message, type=kind) for message in messages)]
+
+    def share(self, value: Any, kind: Any) -> Any:
+        """Rank 0's value, of any size."""
+        encoded = np.frombuffer(msgspec.msgpack.encode(value), np.uint8)
+        return msgspec.msgpack.decode(self._pass_down(encoded).data, type=kind)
+
+    def _pass_down(self, message: np.ndarray) -> np.ndarray:
+        tag = ("down", self.next_call(), 0)
+        if self.rank:
+            message = self.receive(self._parent(), tag)
+        for child in self._children():
+            self.send(child, tag, message)
+        return message
+
+    def _parent(self) -> int:
+        return (self.rank - 1) // _FAN_OUT
+
+    def _children(self) -> range:
+        first = self.rank * _FAN_OUT + 1
+        return range(first, min(first + _FAN_OUT, self.size))
+
+    def _deliver(self, peer: int, tag: Tag, size: int, link: Connection) -> None:
+        if tag == _PULSE_TAG:
+            return
+        if tag[0] in self._handlers:
+            self._handlers[tag[0]](peer, tag)
+            return
+        with self._lock:
+            slot = self._slots.setdefault((peer, tag), _Slot())
+        into = np.empty(size, np.uint8) if slot.into is None else slot.into
+        if size:
+            link.receive_into(into)
+        with self._lock:
+            if not slot.filled.done():
+                slot.filled.set_result(into)
+
+    def _pulse(self) -> None:
+        while not self.ended.wait(PULSE):
+            for peer in list(self._links):
+                if not self._sending[peer].locked():
+                    try:
+                        self.send(peer, _PULSE_TAG)
+                    except MeshBroken:
+                        return
+
+    def _watch(self) -> None:
+        while not self.ended.wait(PULSE / 2):
+            for peer, heard in list(self._heard.items()):
+                if time.monotonic() - heard > SILENCE:
+                    self.end(f"node {self.names[peer]} was silent for {SILENCE:.0f} s")

@@ -1,0 +1,67 @@
+"""What a user asks of a reconstruction. Light to import, since the nodes start before NumPy."""
+
+import math
+from pathlib import Path
+
+import msgspec
+
+from nearhit.errors import NearhitError
+
+MOST_WEIGHTS = 16
+MOST_ITERATIONS = 10_000
+
+
+class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The options of `recon` that are not about reading the scan, named as on the command line."""
+
+    lamino_angle: float
+    out: str
+    rotation_axis: float | None = None
+    slices: int | None = None
+    lamino_start_row: int = 0
+    lamino_end_row: int = -1
+    iterations: int = 80
+    tv_weight: tuple[float, ...] = (1.0,)
+    weighting: float | None = None
+    allow_negative: bool = False
+    no_cache: bool = False
+    tolerance: float | None = None
+    save_format: str | None = None
+    overwrite: bool = False
+    nodes: int | None = None
+    cluster: str | None = None
+    memory: int | None = None
+    cache_memory: int | None = None
+    save_every: int | None = None
+    work_dir: str | None = None
+    report: str | None = None
+    restart: bool = False
+    device: str = "cpu"
+
+    def __post_init__(self) -> None:
+        if not 1 <= self.iterations <= MOST_ITERATIONS:
+            raise NearhitError(f"--iterations must be 1 to {MOST_ITERATIONS}: {self.iterations}")
+        for name in ("nodes", "save_every"):
+            if (value := getattr(self, name)) is not None and value < 1:
+                raise NearhitError(f"--{name.replace('_', '-')} must be at least 1, not {value}")
+        if not 1 <= len(set(self.tv_weight)) == len(self.tv_weight) <= MOST_WEIGHTS:
+            raise NearhitError(f"--tv-weight takes 1 to {MOST_WEIGHTS} different weights")
+        limits = [("tolerance", self.tolerance or 0), *(("tv-weight", w) for w in self.tv_weight)]
+        for name, value in limits:
+            if not 0 <= value < math.inf:
+                raise NearhitError(f"--{name} must be finite and not negative, not {value}")
+        for name in ("memory", "cache_memory", "work_dir"):
+            if self.cluster and getattr(self, name) is not None:
+                raise NearhitError(
+                    f"--{name.replace('_', '-')} is for a private cluster; "
+                    "the nodes of --cluster keep what they were started with"
+                )
+
+    @property
+    def outputs(self) -> list[Path]:
+        """One path for each TV weight. A sweep puts the weight into each name."""
+        out = Path(self.out).expanduser().absolute()
+        out = out.parent.resolve() / out.name
+        if len(self.tv_weight) == 1:
+            return [out]
+        return [out.with_stem(f"{out.stem}_tv{weight!r}") for weight in self.tv_weight]

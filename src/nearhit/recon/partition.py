@@ -1,0 +1,58 @@
+"""Who holds what. Tiles depend on the volume alone; only their owners depend on the nodes."""
+
+from dataclasses import dataclass
+from itertools import pairwise
+
+from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.tv import HALO
+
+_TILES = 128
+_TILE_BYTES = 16 << 20
+
+
+def split(total: int, parts: int) -> list[slice]:
+    """Consecutive ranges that cover `total` and differ in length by at most one."""
+    return [slice(a, b) for a, b in pairwise(total * part // parts for part in range(parts + 1))]
+
+
+def batches(total: int, most: int) -> list[slice]:
+    """The fewest even ranges of at most `most` that cover `total`."""
+    return split(total, -(-total // max(most, 1))) if total else []
+
+
+def length(span: slice) -> int:
+    return int(span.stop - span.start)
+
+
+def shifted(span: slice, by: int) -> slice:
+    return slice(span.start + by, span.stop + by)
+
+
+def tile_count(geometry: Geometry) -> int:
+    """Enough tiles to share out evenly, each thick enough to supply a neighbour's halo."""
+    rows = min(geometry.n // _TILES, _TILE_BYTES // (4 * geometry.n * geometry.nz))
+    return max(geometry.n // max(rows, HALO), 1)
+
+
+@dataclass(frozen=True)
+class Partition:
+    """One node's share of the job."""
+
+    rows: list[slice]
+    """The y rows of every node."""
+    angles: list[slice]
+    """The projections that every node reads."""
+    tiles: dict[int, slice]
+    """This node's tiles by number, as rows counted from its first row."""
+
+    @classmethod
+    def of(cls, geometry: Geometry, tiles: int, rank: int, size: int) -> "Partition":
+        bounds = split(geometry.n, tiles)
+        shares = split(tiles, size)
+        rows = [slice(bounds[s.start].start, bounds[s.stop - 1].stop) for s in shares]
+        mine = range(shares[rank].start, shares[rank].stop)
+        return cls(
+            rows,
+            split(len(geometry.angles), size),
+            {number: shifted(bounds[number], -rows[rank].start) for number in mine},
+        )

@@ -1,0 +1,134 @@
+"""Reaching the scan and the output from a node: directly, or through the `recon` command.
+
+A node that shares no file system with the command gets raw frames from it, and sends it rows.
+"""
+
+import logging
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from typing import Any, Protocol
+
+import msgspec
+import numpy as np
+
+from nearhit.cluster.registry import RegistryUnavailable
+from nearhit.errors import NearhitError
+from nearhit.recon.board import Board
+from nearhit.recon.mesh import PATIENCE, Mesh
+from nearhit.recon.spec import JobSpec, stamp
+from nearhit.recon.synthetic import open_any
+from nearhit.scans import volumes
+from nearhit.scans.references import References
+from nearhit.wire import WireError
+from nearhit.wire.connection import Connection
+
+log = logging.getLogger(__name__)
+
+_ANSWER_SECONDS = 120.0
+_RETRY_SECONDS = 0.5
+
+
+class Frames(Protocol):
+    def references(self) -> References: ...
+    def read_raw(self, start: int, stop: int, /) -> np.ndarray: ...
+
+
+class _References(msgspec.Struct, tag=True):
+    pass
+
+
+class _Read(msgspec.Struct, tag=True):
+    start: int
+    stop: int
+
+
+class _Write(msgspec.Struct, tag=True):
+    volume: int
+    y0: int
+    shape: tuple[int, int, int]
+
+
+class _Finish(msgspec.Struct, tag=True):
+    volume: int
+
+
+class _Answer(msgspec.Struct):
+    error: str = ""
+    dtype: str = "u1"
+    shape: tuple[int, ...] = (-1,)
+
+
+_Request = _References | _Read | _Write | _Finish
+
+
+def serve(spec: JobSpec, scan: Frames, link: Connection) -> None:
+    """The command's side: answer one request."""
+    request, _ = link.receive(_Request)
+    result = np.empty(0, np.uint8)
+    try:
+        match request:
+            case _References():
+                result = np.frombuffer(msgspec.msgpack.encode(scan.references()), np.uint8)
+            case _Read(start, stop):
+                result = np.ascontiguousarray(scan.read_raw(start, stop))
+            case _Write(volume, y0, shape):
+                rows = np.frombuffer(link.receive_bytes(), np.float32).reshape(shape)
+                volumes.write_rows(spec.volumes[volume], y0, rows)
+            case _Finish(volume):
+                volumes.finish(spec.volumes[volume])
+    except NearhitError as error:
+        link.send(_Answer(str(error)))
+    else:
+        link.send(_Answer("", result.dtype.str, result.shape), result.view(np.uint8))
+
+
+class Files:
+    """A worker's side. A request waits for the command to be run again if it has gone."""
+
+    def __init__(self, spec: JobSpec, board: Board, secret: bytes, mesh: Mesh) -> None:
+        self._spec, self._board, self._secret, self._mesh = spec, board, secret, mesh
+        self.notice = ""
+
+    @contextmanager
+    def frames(self) -> Iterator[Frames]:
+        if stamp(self._spec.source) == self._spec.scan_stamp:
+            with open_any(self._spec.source) as scan:
+                yield scan
+        else:
+            yield self
+
+    def references(self) -> References:
+        return msgspec.msgpack.decode(self._ask(_References()).data, type=References)
+
+    def read_raw(self, start: int, stop: int) -> np.ndarray:
+        return self._ask(_Read(start, stop))
+
+    def write_rows(self, volume: int, y0: int, rows: np.ndarray) -> None:
+        if volumes.is_staged(self._spec.volumes[volume]):
+            volumes.write_rows(self._spec.volumes[volume], y0, rows)
+        else:
+            self._ask(_Write(volume, y0, rows.shape), np.ascontiguousarray(rows))
+
+    def finish(self, volume: int) -> None:
+        if volumes.is_staged(self._spec.volumes[volume]):
+            volumes.finish(self._spec.volumes[volume])
+        else:
+            self._ask(_Finish(volume))
+
+    def _ask(self, request: _Request, *payload: Any) -> np.ndarray:
+        for _ in range(int(PATIENCE / _RETRY_SECONDS)):
+            with suppress(WireError, RegistryUnavailable):
+                orders = self._board.orders.peek()
+                if orders and orders.relay:
+                    with Connection.open(orders.relay, self._secret, _ANSWER_SECONDS) as link:
+                        link.send(request, *payload)
+                        answer, _ = link.receive(_Answer)
+                        if answer.error:
+                            raise NearhitError(answer.error)
+                        self.notice = ""
+                        received = link.receive_bytes()
+                        return np.frombuffer(received, answer.dtype).reshape(answer.shape)
+            self.notice = "waiting for the recon command: the nodes cannot see its files"
+            self._mesh.ended.wait(_RETRY_SECONDS)
+            self._mesh.check()
+        raise NearhitError(f"gave up {self.notice}. Run the command again to go on.")
