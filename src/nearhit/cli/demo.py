@@ -47,6 +47,7 @@ def demo(
             )
     _draw(volumes["exact"], volumes["cached"], picture)
     exact, cached = runs["exact"], runs["cached"]
+    assert exact and cached
     print(f"Without the cache  {exact.seconds:6.1f} s")
     print(f"With the cache     {cached.seconds:6.1f} s, {cached.hit_rate:.0%} hits")
     print(f"Drift              {compare_volumes(volumes['cached'], volumes['exact']).drift:8.2%}")
@@ -54,11 +55,12 @@ def demo(
 
 
 def _draw(exact_path: Path, cached_path: Path, picture: Path) -> None:
+    import numpy as np
     from matplotlib.figure import Figure
 
     from nearhit.scans.volumes import open_volume
 
-    def middle(path: Path):  # type: ignore[no-untyped-def]
+    def middle(path: Path) -> np.ndarray:
         with open_volume(path) as volume:
             return volume.read(volume.shape[0] // 2, volume.shape[0] // 2 + 1)[0]
 

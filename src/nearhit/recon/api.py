@@ -40,13 +40,13 @@ def reconstruct(
 def run(
     source: ScanSource, options: Options, watcher: Callable[[Progress], None], began: float
 ) -> RunReport | None:
-    with cluster_for(options) as cluster:
-        if cluster is None:
+    with cluster_for(options) as ready:
+        if ready is None:
             return None
         # Imported only now, so that the workers import NumPy at the same time.
         from nearhit.recon.driver import drive
 
-        return drive(cluster, source, options, watcher, began)
+        return drive(ready, source, options, watcher, began)
 
 
 def parse_options(given: dict[str, Any]) -> Options:

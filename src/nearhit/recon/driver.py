@@ -42,13 +42,18 @@ class Suspended(NearhitError):
 
 
 def drive(
-    cluster: Cluster, source: ScanSource, options: Options, watcher: Watcher, began: float
+    ready: Callable[[], Cluster],
+    source: ScanSource,
+    options: Options,
+    watcher: Watcher,
+    began: float,
 ) -> RunReport:
     if options.report:
         _check_report(Path(options.report), [*source.files, *map(str, options.outputs)])
     with ExitStack() as stack:
         scan = stack.enter_context(open_any(source))
         job, spec = make_job(source, scan, options)
+        cluster = ready()
         run = _Run(cluster, job, spec, options)
         report = run.finished_unseen()
         if report is None:

@@ -2,6 +2,7 @@
 
 import math
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 
@@ -26,7 +27,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     allow_negative: bool = False
     no_cache: bool = False
     tolerance: float | None = None
-    save_format: str | None = None
+    save_format: Literal["h5", "tiff", "zarr"] | None = None
     overwrite: bool = False
     nodes: int | None = None
     cluster: str | None = None
@@ -36,7 +37,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     work_dir: str | None = None
     report: str | None = None
     restart: bool = False
-    device: str = "cpu"
+    device: Literal["cpu", "cuda"] = "cpu"
 
     def __post_init__(self) -> None:
         if not 1 <= self.iterations <= MOST_ITERATIONS:

@@ -109,7 +109,8 @@ class Saving:
 
     def hand_off(self) -> None:
         """Leader: copy the last save to the shared folder, for other machines to resume from."""
-        if self.wait() and self._manifest:
+        self.wait()
+        if self._manifest:
             self._saver.hand_off(self._manifest)
 
     def _fits(self, iteration: int) -> bool:

@@ -153,8 +153,12 @@ class Election:
                 Progress(self._job, self._iterations, "waiting", saved, saved, notice=lost)
             )
         else:
-            advice = "Bring their nodes back and run the command again, or pass --restart."
-            self._fail(record.epoch, f"{lost}. {advice}")
+            self.refuse(record.epoch, lost)
+
+    def refuse(self, epoch: int, lost: str) -> None:
+        """Stop the job rather than go back before its last save. Its state is kept."""
+        advice = "If a node that held it can come back, run the command again; else pass --restart."
+        self._fail(epoch, f"{lost.rstrip('.')}. {advice}")
 
     def _fail(self, epoch: int, message: str) -> None:
         with suppress(Fenced):

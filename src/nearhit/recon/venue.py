@@ -1,6 +1,6 @@
 """The cluster that a `recon` command runs on: a standing one, its launcher's ranks, or its own."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -16,11 +16,14 @@ _MOST_NODES = 8
 
 
 @contextmanager
-def cluster_for(options: Options) -> Iterator[Cluster | None]:
-    """The cluster, or None on a rank that only lends its machine to rank 0's job."""
+def cluster_for(options: Options) -> Iterator[Callable[[], Cluster] | None]:
+    """Gives a function that waits for the cluster, so that the caller can work while it starts.
+
+    Gives None on a rank that only lends its machine to rank 0's job.
+    """
     place = ranks.detect()
-    if options.cluster:
-        yield None if place and place.rank else Cluster.open(options.cluster)
+    if standing := options.cluster:
+        yield None if place and place.rank else lambda: Cluster.open(standing)
         return
     out = Path(options.out).expanduser().absolute()
     if not out.parent.is_dir():
@@ -29,16 +32,17 @@ def cluster_for(options: Options) -> Iterator[Cluster | None]:
     limits = options.memory, options.cache_memory
     if place:
         with ranks.cluster_of_ranks(folder, place, *limits) as (cluster, rank):
-            yield None if rank else cluster
+            yield None if rank else lambda: cluster
         return
     nodes = options.nodes or min(max(machine_cores() // _CORES_PER_NODE, 2), _MOST_NODES)
     empty = False
     try:
-        with launch.private(folder, nodes, *limits) as cluster:
+        with launch.starting(folder, nodes, *limits) as ready:
             try:
-                yield cluster
+                yield ready
             finally:
-                empty = not any(job.needs_state for job in list_jobs(cluster.registry).values())
+                records = list_jobs(Cluster.open(folder).registry).values()
+                empty = not any(record.needs_state for record in records)
     finally:
         if empty:
             launch.remove(folder)

@@ -1,7 +1,6 @@
 """The worker process: it serves one job, epoch after epoch, until the job ends."""
 
 import logging
-import signal
 import sys
 
 import msgspec
@@ -15,6 +14,7 @@ from nearhit.recon.epoch import RECOVERABLE, Epoch
 from nearhit.recon.mesh import Mesh
 from nearhit.recon.spec import read_spec
 from nearhit.recon.team import Election
+from nearhit.state.errors import StateLost
 from nearhit.state.ledger import Ledger
 
 log = logging.getLogger(__name__)
@@ -26,7 +26,7 @@ def serve(assignment: jobs.Assignment) -> None:
     door = Door(assignment.host, node.agent[0], cluster.secret)
     Board(cluster.registry, job).seat(node.name).post(door.seat)
     election = Election(cluster, job, door, spec.problem.iterations, spec.tiles)
-    reason = ""
+    reason, lost = "", None
     while elected := election.next_epoch(reason):
         record, team = elected
         mesh = Mesh(team.seats.index(door.seat), [member.name for member in team.members])
@@ -35,6 +35,10 @@ def serve(assignment: jobs.Assignment) -> None:
             door.open_mesh(record.epoch, mesh, team.seats)
             Epoch(cluster, job, spec, record, team, mesh).run()
         except (*RECOVERABLE, NearhitError) as error:
+            if isinstance(error, StateLost) and lost == record.saved:
+                # Every node was reachable twice running, so the copies themselves are damaged.
+                election.refuse(record.epoch, str(error))
+            lost = record.saved if isinstance(error, StateLost) else lost
             reason = str(error)
             log.warning("epoch %d ended: %s", record.epoch, reason)
         except Exception:
@@ -46,8 +50,6 @@ def serve(assignment: jobs.Assignment) -> None:
 
 def main() -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
-    # At a time limit every process gets SIGTERM, and the job must still save.
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
     # A thread that returns from native code or a socket should not wait long for the interpreter.
     sys.setswitchinterval(0.0005)
     if line := sys.stdin.readline():

@@ -1,0 +1,122 @@
+"""Interrupted commands resume, and standing clusters carry on without them."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+
+import psutil
+import pytest
+
+import nearhit
+from nearhit.cluster import launch
+from nearhit.cluster.handle import Cluster
+from nearhit.state.ledger import list_jobs
+from tests.recon.jobs import TILT, command, distance, read, start_recon, wait_for
+
+LONG = ("--no-cache", "--iterations", 400, "--save-every", 20)
+
+
+@pytest.fixture(scope="module")
+def uninterrupted(scan, tmp_path_factory):
+    out = tmp_path_factory.mktemp("uninterrupted") / "v.h5"
+    options = {"no_cache": True, "iterations": 400, "nodes": 2}
+    nearhit.reconstruct(scan, lamino_angle=TILT, slices=16, out=out, **options)
+    return read(out)
+
+
+@pytest.fixture
+def standing(tmp_path):
+    launch.up(tmp_path / "cluster", 3)
+    yield tmp_path / "cluster"
+    launch.down(tmp_path / "cluster")
+
+
+def record_in(folder):
+    if not (folder / "registry").exists():
+        return None
+    return next(iter(list_jobs(Cluster.open(folder).registry).values()), None)
+
+
+def first_save(folder):
+    return wait_for(lambda: (record := record_in(folder)) and record.saved, "a save").iteration
+
+
+def finish(process):
+    output, _ = process.communicate(timeout=200)
+    assert process.returncode == 0, output
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+def test_a_private_job_resumes_on_other_nodes(scan, tmp_path, uninterrupted, number):
+    out, work, report = tmp_path / "v.h5", tmp_path / "v.h5.work", tmp_path / "run.json"
+    process = start_recon(scan, out, *LONG, "--nodes", 4)
+    first_save(work)
+    family = psutil.Process(process.pid).children(recursive=True)
+    process.send_signal(number)
+    process.communicate(timeout=100)
+    assert process.returncode != 0
+    wait_for(lambda: not any(map(alive, family)), "the nodes to end", 20)
+    assert not out.exists()
+
+    saved = record_in(work).saved.iteration
+    finish(start_recon(scan, out, *LONG, "--nodes", 2, "--report", report))
+    assert json.loads(report.read_text())["resumed_from"] == [saved]
+    assert distance(read(out), uninterrupted) < 1e-4
+    assert not work.exists()
+
+
+def alive(process):
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def test_a_job_outlives_its_command_and_its_leader(scan, tmp_path, standing, uninterrupted):
+    words = (scan, tmp_path / "v.h5", *LONG, "--cluster", standing, "--report", tmp_path / "r.json")
+    process = start_recon(*words)
+    saved = first_save(standing)
+    process.kill()
+    process.communicate()
+    os.kill(Cluster.open(standing).members()[0].pids.agent, signal.SIGKILL)
+    wait_for(lambda: record_in(standing).status == "done", "the job to finish")
+
+    finish(start_recon(*words))
+    report = json.loads((tmp_path / "r.json").read_text())
+    assert report["nodes"] == 2
+    assert min(report["resumed_from"]) >= saved
+    assert distance(read(tmp_path / "v.h5"), uninterrupted) < 1e-4
+
+
+def test_jobs_can_be_listed_and_cancelled(scan, tmp_path, standing):
+    process = start_recon(scan, tmp_path / "v.h5", "--iterations", 10_000, "--cluster", standing)
+    first_save(standing)
+    row = subprocess.check_output(command("jobs", "list", standing), text=True).splitlines()[1]
+    assert str(tmp_path / "v.h5") in row
+    subprocess.check_call(command("jobs", "cancel", standing, row.split()[0]))
+    assert "cancelled" in process.communicate(timeout=60)[0]
+    assert [path.name for path in tmp_path.iterdir()] == ["cluster"]
+
+
+@pytest.mark.skipif(not shutil.which("mpirun"), reason="needs mpirun")
+def test_the_same_command_on_every_rank_runs_one_job(scan, tmp_path, uninterrupted):
+    mpirun = ["mpirun", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "-n", "3"]
+    words = (*LONG, "--report", tmp_path / "run.json")
+    finish(start_recon(scan, tmp_path / "v.h5", *words, before=mpirun))
+    assert json.loads((tmp_path / "run.json").read_text())["nodes"] == 3
+    assert distance(read(tmp_path / "v.h5"), uninterrupted) < 1e-4
+
+
+def test_nodes_that_see_no_files_are_served_by_the_command(scan, tmp_path, standing, uninterrupted):
+    hidden = tmp_path / "hidden"
+    hidden.mkdir()
+    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode:
+        pytest.skip("needs the right to make a mount namespace")
+    script = 'mount -t tmpfs none "$0" && cp "$1" "$0" && to=$2 && shift 2 && "$@" && cp "$0/v.h5" "$to"'  # noqa: E501
+    alone = ["unshare", "--mount", "sh", "-c", script, hidden, scan, tmp_path / "copy.h5"]
+    words = (*LONG, "--cluster", standing)
+    finish(start_recon(hidden / scan.name, hidden / "v.h5", *words, before=alone))
+    assert list(hidden.iterdir()) == []
+    assert distance(read(tmp_path / "copy.h5"), uninterrupted) < 1e-4

@@ -1,0 +1,98 @@
+"""The distributed job gives the right volume."""
+
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit import NearhitError
+from tests.recon.jobs import TILT, distance, read, simulate
+
+
+def solve(scan, out, **options):
+    report = nearhit.reconstruct(scan, out=out, **{"lamino_angle": TILT, "slices": 16} | options)
+    return read(report.volumes[0]), report
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{}, {"size": 51, "axis": 27.3, "angles": 37}, {"size": 48, "sample_width": 2.5}],
+    ids=["plain", "odd", "wide"],
+)
+def test_the_exact_volume_is_the_same_on_1_3_and_8_nodes(tmp_path, fields):
+    simulate(tmp_path / "scan.h5", slices=16, **fields)
+    options = {"no_cache": True, "iterations": 30, "rotation_axis": fields.get("axis")}
+    one, three, eight = (
+        solve(tmp_path / "scan.h5", tmp_path / f"{nodes}.h5", nodes=nodes, **options)[0]
+        for nodes in (1, 3, 8)
+    )
+    assert one.any()
+    assert distance(three, one) < 1e-4
+    assert distance(eight, one) < 1e-4
+
+
+def test_the_volume_is_the_sample_and_the_cache_keeps_it(tmp_path):
+    truth = simulate(tmp_path / "scan.h5", size=128, slices=16).truth()
+    exact, exact_run = solve(tmp_path / "scan.h5", tmp_path / "exact.h5", no_cache=True, nodes=2)
+    cached, run = solve(tmp_path / "scan.h5", tmp_path / "cached.h5", nodes=3)
+    assert exact.dtype == np.float32
+    assert distance(exact, truth) < 0.4
+    assert exact.sum() == pytest.approx(truth.sum(), rel=0.02)
+    assert exact_run.lookups == 0
+    assert run.hits_local > 0
+    assert distance(cached, exact) <= 0.01
+    assert len(run.saved) >= 2
+    assert run.resumed_from == []
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["cached.h5", "exact.h5", "scan.h5"]
+
+
+def test_a_sweep_gives_each_weight_its_own_volume(scan, tmp_path):
+    _, sweep = solve(scan, tmp_path / "sweep.h5", tv_weight=[0.3, 1, 3], nodes=2)
+    for weight, path in zip([0.3, 1, 3], sweep.volumes, strict=True):
+        alone, _ = solve(scan, tmp_path / f"{weight}.h5", tv_weight=weight, no_cache=True, nodes=2)
+        assert distance(read(path), alone) <= 0.01
+    assert distance(read(sweep.volumes[0]), read(sweep.volumes[2])) > 0.02
+
+
+def test_save_every_fixes_the_interval(scan, tmp_path):
+    _, report = solve(scan, tmp_path / "v.h5", iterations=12, save_every=4, nodes=2)
+    assert report.saved == [4, 8, 12]
+
+
+def test_one_node_says_that_nothing_is_saved(scan, tmp_path):
+    _, report = solve(scan, tmp_path / "v.h5", iterations=5, nodes=1)
+    assert report.saved == []
+    assert "nothing counts as saved" in report.notices[0]
+
+
+def test_the_measured_tooth_has_its_known_sum(outside_data, tmp_path):
+    options = {"lamino_angle": 0, "slices": None, "rotation_axis": 295.6, "nodes": 2}
+    volume, _ = solve(outside_data / "tooth.h5", tmp_path / "tooth.h5", **options)
+    assert volume.shape == (2, 640, 640)
+    assert volume[0].sum() == pytest.approx(289.4, rel=0.02)
+
+
+@pytest.mark.parametrize(
+    ("options", "cause"),
+    [
+        ({"iterations": 0}, "--iterations"),
+        ({"tv_weight": -1}, "--tv-weight"),
+        ({"tolerance": float("nan")}, "--tolerance"),
+        ({"lamino_angle": 90}, "lamino angle"),
+        ({"memory": "lots"}, "not a size"),
+        ({"memory": "20M"}, "--memory"),
+        ({"colour": "red"}, "colour"),
+        ({"report": "/no/such/folder/run.json"}, "cannot write the report"),
+    ],
+)
+def test_bad_options_are_named_and_leave_nothing_behind(scan, tmp_path, options, cause):
+    with pytest.raises(NearhitError, match=cause):
+        solve(scan, tmp_path / "v.h5", nodes=2, **options)
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_an_existing_volume_is_kept_unless_asked(scan, tmp_path):
+    (tmp_path / "v.h5").write_text("precious")
+    with pytest.raises(NearhitError, match="--overwrite"):
+        solve(scan, tmp_path / "v.h5", nodes=2)
+    assert (tmp_path / "v.h5").read_text() == "precious"
+    assert solve(scan, tmp_path / "v.h5", nodes=2, iterations=2, overwrite=True)[0].any()
