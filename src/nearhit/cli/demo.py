@@ -1,7 +1,7 @@
 """`nearhit demo`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 from typer import Option
 
@@ -19,7 +19,8 @@ def demo(
     from nearhit.lamino.simulation import Simulation, Simulator
     from nearhit.lamino.simulation_file import write_scan
     from nearhit.recon.api import reconstruct
-    from nearhit.scans.drift import compare_volumes
+    from nearhit.scans.drift import measure_drift
+    from nearhit.scans.volumes import open_volume
 
     simulator = Simulator(Simulation(phantom="chip", size=size, tilt=_TILT))
     try:
@@ -45,26 +46,21 @@ def demo(
                 report=path.with_suffix(".json"),
                 progress=watcher,
             )
-    _draw(volumes["exact"], volumes["cached"], picture)
+    with open_volume(volumes["exact"]) as reference, open_volume(volumes["cached"]) as volume:
+        drift = measure_drift(volume, reference)
+        middle = slice(simulator.slices // 2, simulator.slices // 2 + 1)
+        _draw(reference[middle][0], volume[middle][0], picture)
     exact, cached = runs["exact"], runs["cached"]
     assert exact and cached
     print(f"Without the cache  {exact.seconds:6.1f} s")
     print(f"With the cache     {cached.seconds:6.1f} s, {cached.hit_rate:.0%} hits")
-    print(f"Drift              {compare_volumes(volumes['cached'], volumes['exact']).drift:8.2%}")
+    print(f"Drift              {drift.whole:8.2%}")
     print(f"Picture            {picture}")
 
 
-def _draw(exact_path: Path, cached_path: Path, picture: Path) -> None:
-    import numpy as np
+def _draw(exact: Any, cached: Any, picture: Path) -> None:
     from matplotlib.figure import Figure
 
-    from nearhit.scans.volumes import open_volume
-
-    def middle(path: Path) -> np.ndarray:
-        with open_volume(path) as volume:
-            return volume.read(volume.shape[0] // 2, volume.shape[0] // 2 + 1)[0]
-
-    exact, cached = middle(exact_path), middle(cached_path)
     top = float(exact.max())
     panels = [
         ("Without the cache", exact, "gray", 0, top),

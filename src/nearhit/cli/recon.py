@@ -7,6 +7,7 @@ import psutil
 from typer import Option
 
 from nearhit.cli.scan_options import with_scan_options
+from nearhit.cli.trials import with_trials
 from nearhit.errors import NearhitError
 from nearhit.scans.source import ScanSource
 
@@ -19,6 +20,7 @@ _VOLUME, _SOLVER, _NODES = "Geometry and output", "Solver", "Nodes and saving"
 
 
 @with_scan_options
+@with_trials
 def recon(
     source: ScanSource,
     lamino_angle: Annotated[
