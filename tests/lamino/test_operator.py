@@ -137,3 +137,13 @@ def test_the_largest_planes_and_depths():
     found = np.empty((geometry.planes, 1, 2, 40), np.float32)
     z.forward(rows, np.arange(geometry.planes), found)
     assert error(found[:, 0], z.matrix @ rows[0]) < 1e-5
+
+
+@pytest.mark.parametrize(("tilt", "z_offset"), [(0, 9), (25, -11), (-40, 14)])
+def test_a_slab_off_the_centre(tilt, z_offset):
+    geometry = make_geometry(ANGLES["odd count"], tilt, 81, 64, slices=30, z_offset=z_offset)
+    table = blobs(14, 6)
+    volume = projector.sample_rows(table, geometry.n, geometry.nz)
+    table[:, projector.CENTRE] += [0, 0, z_offset]
+    expected = projector.project(table, geometry.angles, geometry.tilt, 81, 64)
+    assert error(spectra.unpad(geometry, Operator(geometry).project(volume)), expected) < 0.01

@@ -32,7 +32,7 @@ class Fft:
 
 
 def _radices(length: int) -> list[int]:
-    """Outermost first. The innermost pass, which holds the product of a convolution, is always 8."""
+    """Outermost first. The innermost pass, which holds the product in a convolution, is 8."""
     radices, rest = [8], length // 8
     for radix in (8, 4, 2, 7, 5, 3):
         while rest % radix == 0 and (radix, rest & -rest) != (8, 16):  # 4 x 4 beats 8 x 2

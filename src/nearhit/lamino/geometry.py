@@ -2,7 +2,7 @@
 
 With tilt `a`, rotation angle `t` and rotation axis `c`, voxel `(iz, iy, ix)` lands on
 
-    X = ix - n//2        Y = (n - 1 - iy) - n//2        Z = iz - nz//2
+    X = ix - n//2        Y = (n - 1 - iy) - n//2        Z = iz - nz//2 + z_offset
     col = c    + X cos t + Y sin t
     row = H//2 + (Y cos t - X sin t) sin a + Z cos a
 
@@ -39,6 +39,8 @@ class Geometry(msgspec.Struct, frozen=True):
     """The misfit is weighted by the ramp filter to this power; 0 is plain least squares."""
     wide: bool = False
     """Whether the sample reaches past the detector, so that the margin must be filled."""
+    z_offset: int = 0
+    """How many slices the slab's centre lies from the one that the detector's middle row sees."""
 
     @property
     def planes(self) -> int:
@@ -52,9 +54,14 @@ class Geometry(msgspec.Struct, frozen=True):
         return slice((self.n - size) // 2, (self.n + size) // 2)
 
     @property
+    def centre_row(self) -> float:
+        """The detector row on which the slab's centre falls."""
+        return self.height // 2 + self.z_offset * math.cos(self.tilt)
+
+    @property
     def row_offset(self) -> int:
         """The padded detector's row on which the real row 0 lies; negative if it is left out."""
-        return self.padded_height // 2 - self.height // 2
+        return self.padded_height // 2 - round(self.centre_row)
 
     @property
     def column_offset(self) -> int:
@@ -71,6 +78,7 @@ def make_geometry(
     slices: int | None = None,
     weighting: float = 0.0,
     grid: int | None = None,
+    z_offset: int = 0,
 ) -> Geometry:
     """Choose the grid and the padded detector for a scan whose `angles` are in radians.
 
@@ -102,6 +110,8 @@ def make_geometry(
         n = max(n, grid + grid % 2)
     diameter = n if grid is None else n * math.sqrt(2)
     shadow = diameter * abs(math.sin(tilt)) + nz * math.cos(tilt)
+    if abs(z_offset) * math.cos(tilt) >= (height + shadow) / 2:
+        raise NearhitError(f"The detector sees nothing of a slab {z_offset} slices off its centre.")
     return Geometry(
         angles=tuple(angles.tolist()),
         tilt=tilt,
@@ -118,6 +128,7 @@ def make_geometry(
         padded_width=fast_length(math.ceil(diameter) + 1, (2, 3, 5, 7, 11)),
         weighting=float(weighting),
         wide=grid is not None,
+        z_offset=int(z_offset),
     )
 
 

@@ -40,7 +40,8 @@ def overlap(geometry: Geometry) -> tuple[tuple[slice, slice], tuple[slice, slice
     """The (rows, columns) that both detectors have: on the real one, and on the padded one."""
 
     def common(offset: int, real: int, padded: int) -> tuple[slice, slice]:
-        start, stop = max(0, -offset), min(real, padded - offset)
+        start = max(0, -offset)
+        stop = max(start, min(real, padded - offset))
         return slice(start, stop), slice(start + offset, stop + offset)
 
     rows = common(geometry.row_offset, geometry.height, geometry.padded_height)
@@ -87,9 +88,9 @@ def from_spectra(geometry: Geometry, spectra: np.ndarray) -> np.ndarray:
 
 def _factors(geometry: Geometry) -> np.ndarray:
     # The z transform counts from the slab's middle, which makes it symmetric. With an even number
-    # of slices that is half a voxel below Z = 0.
+    # of slices that is half a voxel below its centre.
     middle = (geometry.nz - 1) / 2 - geometry.nz // 2
-    row = geometry.padded_height // 2 + middle * math.cos(geometry.tilt)
+    row = geometry.centre_row + geometry.row_offset + middle * math.cos(geometry.tilt)
     column = geometry.axis + geometry.column_offset
     down = np.sqrt(plane_shares(geometry)) * np.exp(1j * row * row_frequencies(geometry))
     across = np.exp(1j * column * column_frequencies(geometry))
