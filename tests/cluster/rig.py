@@ -1,14 +1,17 @@
 """Helpers for tests that run real nodes."""
 
 import json
+import sys
 import time
 from pathlib import Path
 
 import psutil
 
+from nearhit.cluster import local
 from nearhit.cluster.options import Programs
 
 ROOT = Path(__file__).parents[2]
+NEARHIT = [sys.executable, "-m", "nearhit"]
 STAND_INS = Programs(cache="tests.cluster.stand_ins:serve", worker="tests.cluster.stand_ins:work")
 
 
@@ -40,10 +43,4 @@ def family(cluster):
 
 
 def living(processes):
-    def lives(process):
-        try:
-            return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-        except psutil.NoSuchProcess:
-            return False
-
-    return [process for process in processes if lives(process)]
+    return local.wait_for(processes, timeout=0)

@@ -1,10 +1,8 @@
 """Starting and stopping a cluster on this machine."""
 
 import os
-import signal
-import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
 
@@ -12,7 +10,6 @@ from nearhit.cluster import control, data_folder, home, resources, roster
 from nearhit.cluster.data_folder import ClusterBusy
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launching import Launch
-from nearhit.cluster.member import Member
 from nearhit.cluster.options import NodeOptions, Plan, Programs
 from nearhit.errors import NearhitError
 
@@ -103,22 +100,18 @@ def remove(folder: Place) -> None:
 
 def down(place: Place) -> int:
     """Stop every node, on any machine, and return how many were up. Saved state stays."""
+    from nearhit.cluster import local  # psutil would slow every start
+
     cluster = Cluster.open(place)
     members = cluster.members()
-    here = resources.machine_identity()
-    agents = _running([m for m in members if m.host == here and os.path.isdir(m.data_dir)])
+    processes = local.processes_of(members)
     if members:
         cluster.registry.publish(roster.stopped(members))
     control.wake([member for member in members if member.up], cluster.secret, timeout=2.0)
-    for patience in (_POLITE, _STOP_TIMEOUT):
-        deadline = time.monotonic() + patience
-        while (agents := _running(agents)) and time.monotonic() < deadline:
-            time.sleep(0.01)
-        for member in agents:  # paused or stuck
-            with suppress(ProcessLookupError):
-                os.kill(member.pids.agent, signal.SIGKILL)
-    if agents:
-        raise NearhitError(f"{agents[0].name} (pid {agents[0].pids.agent}) does not end")
+    for process in local.wait_for(processes, _POLITE):  # paused or stuck
+        local.kill(process)
+    for process in local.wait_for(processes, _STOP_TIMEOUT):
+        raise NearhitError(f"process {process.pid} of the cluster does not end, even when killed")
     return sum(member.up for member in members)
 
 
@@ -188,18 +181,3 @@ def _local_nodes(
         )
         for name, cores, cache_only in kinds
     ]
-
-
-def _running(members: list[Member]) -> list[Member]:
-    """Those whose agent's pid still has their data folder's lock open, and so is still theirs."""
-
-    def holds_lock(member: Member) -> bool:
-        lock = os.path.join(member.data_dir, "lock")
-        with suppress(OSError), os.scandir(f"/proc/{member.pids.agent}/fd") as descriptors:
-            for descriptor in descriptors:
-                with suppress(OSError):
-                    if os.readlink(descriptor) == lock:
-                        return True
-        return False
-
-    return [member for member in members if holds_lock(member)]

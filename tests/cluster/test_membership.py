@@ -1,0 +1,74 @@
+from collections import Counter
+
+import pytest
+
+from nearhit.cluster import resources, roster, watch
+from nearhit.cluster.folder_registry import FolderRegistry
+from nearhit.cluster.member import Member
+from nearhit.cluster.watch import Vote
+from nearhit.errors import NearhitError
+
+
+def test_the_roster_is_read_again_only_when_it_changes(tmp_path):
+    registry = FolderRegistry(tmp_path)
+    follower = roster.Roster(registry)
+    registry.publish(roster.joined(Member(name=f"node{n}", life=str(n)) for n in (10, 2, 1)))
+    view = follower.refresh()
+    assert list(view.members) == ["node1", "node2", "node10"]
+    assert follower.refresh() is view
+    registry.publish(roster.found_dead([view.members["node2"]]))
+    assert follower.refresh(max_age=3600) is view
+    assert [member.up for member in follower.refresh().members.values()] == [True, False, True]
+
+
+@pytest.mark.parametrize("count", [1, 2, 3, 200])
+def test_every_live_node_watches_and_is_watched_by_at_most_two(count):
+    members = {f"n{n}": Member(name=f"n{n}", up=n < count) for n in range(count + 20)}
+    view, live = roster.View(members), [f"n{n}" for n in range(count)]
+    watching = {(name, m.name) for name in live for m in watch.neighbours(view, name, 1)}
+    assert watching == {(m.name, name) for name in live for m in watch.neighbours(view, name, -1)}
+    watchers = Counter(watched for _, watched in watching)
+    assert [watchers[name] for name in live] == [min(2, count - 1)] * count
+
+
+@pytest.mark.parametrize(
+    ("votes", "gone", "rounds", "accuser_up", "dead"),
+    [
+        ([Vote.MISSED, Vote.MISSED, Vote.SILENT], False, 1, True, True),
+        ([Vote.MISSED, Vote.MISSED, Vote.REACHED], True, 9, True, False),
+        ([Vote.MISSED, Vote.SILENT, Vote.SILENT], False, 1, True, False),
+        ([], False, 1, True, False),
+        ([], False, 3, True, True),
+        ([Vote.SILENT] * 3, False, 9, False, False),
+        ([Vote.GONE] * 3, True, 1, False, True),
+    ],
+)
+def test_verdicts(votes, gone, rounds, accuser_up, dead):
+    assert watch.is_dead(votes, gone=gone, rounds=rounds, accuser_up=accuser_up) == dead
+
+
+def test_returns():
+    assert watch.may_return([])
+    assert watch.may_return([Vote.GONE, Vote.GONE, Vote.REACHED])
+    assert not watch.may_return([Vote.REACHED, Vote.SILENT])
+
+
+def test_sizes():
+    texts = ["0", "512", "4k", "1.5G", "2 GiB", "3MB", "1T"]
+    assert list(map(resources.parse_size, texts)) == [
+        0,
+        512,
+        4096,
+        3 << 29,
+        2 << 30,
+        3 << 20,
+        1 << 40,
+    ]
+    for text in ["", "G", "-1G", "1e9", "1,5G", "nan", "9" * 400]:
+        with pytest.raises(NearhitError, match="not a size"):
+            resources.parse_size(text)
+
+
+def test_cores_are_shared_evenly_and_nobody_gets_none():
+    assert resources.share_cores(32, 5) == [7, 7, 6, 6, 6]
+    assert resources.share_cores(2, 3) == [1, 1, 1]
