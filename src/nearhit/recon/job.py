@@ -36,7 +36,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     found = survey.survey(sample, scan.angles[chosen], options.lamino_angle, axis, nz)
     weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
     tolerance = DEFAULT_TOLERANCE if options.tolerance is None else options.tolerance
-    geometry = make_geometry(*shape, nz, weighting, found.grid, *[z_offset] * bool(z_offset))
+    geometry = make_geometry(*shape, nz, weighting, found.grid, z_offset)
     problem = Problem(
         geometry,
         options.tv_weight,

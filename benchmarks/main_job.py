@@ -1,0 +1,137 @@
+"""The main job, from command to finished volume: seconds, drift, peak memory and three ratios.
+
+    python benchmarks/main_job.py --size 512 --slices 128 --nodes 8
+
+The cached and the exact command take turns. Every cached volume is checked against the drift
+limits, and the exit status is 1 if one breaks them.
+"""
+
+import argparse
+import json
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from nearhit.lamino.simulation import Simulation, Simulator
+from nearhit.lamino.simulation_file import write_scan
+from nearhit.scans import drift
+from nearhit.scans.volumes import open_volume
+
+TILT = 20.0
+
+
+class Job:
+    def __init__(self, arguments, folder):
+        self.folder = folder
+        self.simulator = Simulator(
+            Simulation(
+                phantom=arguments.phantom,
+                size=arguments.size,
+                slices=arguments.slices,
+                tilt=TILT,
+                seed=arguments.seed,
+                sample_width=arguments.sample_width,
+            )
+        )
+        self.scan = folder / "scan.h5"
+        write_scan(self.simulator, self.scan)
+        self.geometry = ["--lamino-angle", TILT, "--slices", arguments.slices]
+        self.words = ["--nodes", arguments.nodes, *arguments.more]
+        if arguments.weighting is not None:
+            self.words += ["--weighting", arguments.weighting]
+
+    def path(self, name):
+        return self.folder / f"{name}.h5"
+
+    def recon(self, name, *words):
+        """The run's report, with the seconds that the whole command took."""
+        report = self.folder / "run.json"
+        self.path(name).unlink(missing_ok=True)
+        line = ["recon", self.scan, *self.geometry, *self.words, *words]
+        line += ["--out", self.path(name), "--report", report]
+        began = time.perf_counter()
+        run(sys.executable, "-m", "nearhit", *line)
+        return json.loads(report.read_text()) | {"seconds": time.perf_counter() - began}
+
+    def drift(self, name):
+        """From the exact volume: over all of it, over the sample, and in faint features."""
+        with open_volume(self.path(name)) as volume, open_volume(self.path("exact")) as exact:
+            found = drift.measure_drift(volume, exact)
+            contrasts = map(self.simulator.phantom.contrasts, (volume, exact))
+            return found.whole, found.sample, drift.contrast_change(*contrasts)
+
+    def first_as_close(self, distance, iterations):
+        """The fewest exact iterations that come within `distance` of the last, and their time."""
+        too_few, enough, seconds, gap = 0, iterations, None, 1
+        while enough - too_few > 1:
+            count = max(enough - gap, (too_few + enough) // 2)
+            taken = self.recon("early", "--no-cache", "--iterations", count)["seconds"]
+            if self.drift("early")[0] <= distance:
+                enough, seconds, gap = count, taken, 4 * gap
+            else:
+                too_few = count
+        return enough, seconds
+
+
+def run(*words):
+    done = subprocess.run(list(map(str, words)), capture_output=True, text=True)
+    if done.returncode:
+        sys.exit(done.stdout + done.stderr)
+    return done.stdout
+
+
+def describe(name, runs):
+    seconds = [one["seconds"] for one in runs]
+    last = runs[-1]
+    hits = (last["hits_local"] + last["hits_remote"]) / max(last["lookups"] + last["bypassed"], 1)
+    print(
+        f"{name:<7}{statistics.median(seconds):6.2f} s ({' '.join(f'{s:.2f}' for s in seconds)}), "
+        f"hits {hits:.0%}, saves {' '.join(str(len(one['saved'])) for one in runs)}, "
+        f"largest worker {last['peak_memory'] / 2**20:.0f} MiB"
+    )
+    print("   " + " ".join(f"{phase} {s:.2f}" for phase, s in last["phases"].items() if s >= 0.01))
+    return statistics.median(seconds)
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--phantom", default="chip")
+    parser.add_argument("--size", type=int, default=512, help="detector width")
+    parser.add_argument("--slices", type=int, default=128)
+    parser.add_argument("--sample-width", type=float)
+    parser.add_argument("--seed", type=int, default=7)
+    parser.add_argument("--nodes", type=int, default=8)
+    parser.add_argument("--weighting", type=float, help="0 is plain least squares")
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--quick", action="store_true", help="only the first ratio")
+    parser.add_argument("more", nargs="*", help="after --, more options for recon")
+    return parser.parse_args()
+
+
+def main():
+    arguments = parse_arguments()
+    with tempfile.TemporaryDirectory() as folder:
+        job = Job(arguments, Path(folder))
+        exact_runs, cached_runs, drifts = [], [], []
+        for _ in range(arguments.repeats):
+            exact_runs.append(job.recon("exact", "--no-cache"))
+            cached_runs.append(job.recon("cached"))
+            drifts.append(job.drift("cached"))
+        exact, cached = describe("exact", exact_runs), describe("cached", cached_runs)
+        worst = [max(each) for each in zip(*drifts, strict=True)]
+        print("drift {:.3%}, in the sample {:.3%}, faint features {:.1%}".format(*worst))
+        print(f"1. against --no-cache: {exact / cached:.2f}x")
+        if not arguments.quick:
+            count, seconds = job.first_as_close(worst[0], exact_runs[0]["iterations"])
+            ratio = (seconds or exact) / cached
+            print(f"2. against --no-cache stopped at iteration {count}: {ratio:.2f}x")
+    limits = drift.DRIFT_LIMIT, drift.SAMPLE_DRIFT_LIMIT, drift.CONTRAST_LIMIT
+    if any(found > limit for found, limit in zip(worst, limits, strict=True)):
+        sys.exit("the drift is over its limit")
+
+
+if __name__ == "__main__":
+    main()
