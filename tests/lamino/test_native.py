@@ -3,15 +3,12 @@
 import numpy as np
 import pytest
 
-from nearhit.lamino import native, spectra
+from nearhit.lamino import spectra
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.planes import Planes
 from nearhit.lamino.ztransform import ZTransform
 
-
-@pytest.fixture(params=native.widths(), autouse=True)
-def each_width(request, monkeypatch):
-    monkeypatch.setattr(native, "operators", lambda: native.build(request.param))
+pytestmark = pytest.mark.usefixtures("each_width")
 
 
 def assert_close(found, expected, tolerance):

@@ -4,7 +4,9 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from nearhit.lamino import tv
+from nearhit.lamino import fista, tv
+
+pytestmark = pytest.mark.usefixtures("each_width")
 
 
 def gradient(u):
@@ -15,10 +17,9 @@ def divergence(p):
     return sum(np.diff(p[a], axis=a, prepend=0) for a in range(3))
 
 
-def plain_prox(v, p, weight, floor):
-    for _ in range(2):
-        p = p + gradient(np.maximum(v + weight * divergence(p), floor)) / (12 * weight)
-        p /= np.maximum(1, np.sqrt((p**2).sum(0)))
+def plain_prox(v, anchor, p, weight, floor):
+    p = p + gradient(np.maximum(v + weight * divergence(p), floor) - anchor) / (12 * weight)
+    p /= np.maximum(1, np.sqrt((p**2).sum(0)))
     return np.maximum(v + weight * divergence(p), floor), p
 
 
@@ -34,7 +35,7 @@ def test_matches_the_formulas(shape, nonnegative):
     p = np.zeros((3, *shape))
     for _ in range(3):
         x_old = x.copy()
-        expected, p = plain_prox(v.astype(float), p, 0.2, 0 if nonnegative else -np.inf)
+        expected, p = plain_prox(v.astype(float), 0.7 * x, p, 0.2, 0 if nonnegative else -np.inf)
         sums = tv.prox_step(v, x, dual, None, None, 0.2, 0.7, nonnegative)
         np.testing.assert_allclose(x, expected, atol=5e-5)
         np.testing.assert_allclose(v, x + 0.7 * (x - x_old), atol=1e-5)
@@ -48,10 +49,10 @@ def test_result_does_not_depend_on_blocks_or_threads(cuts, threads):
     with ThreadPoolExecutor(threads) as pool:
         for _ in range(3):
             tv.prox_step(*whole, None, None, 0.2, 0.7, True)
-            v, dual = split[0].copy(), split[2].copy()
+            old = [part.copy() for part in split]
             for y0, y1 in pairwise(cuts):
                 above, below = slice(max(0, y0 - tv.HALO), y0), slice(y1, y1 + tv.HALO)
-                halos = (v[above], dual[above]), (v[below], dual[below])
+                halos = [tuple(part[rows] for part in old) for rows in (above, below)]
                 tv.prox_step(*(part[y0:y1] for part in split), *halos, 0.2, 0.7, True, pool)
     for expected, found in zip(whole, split, strict=True):
         np.testing.assert_array_equal(found, expected)
@@ -74,3 +75,15 @@ def test_mismatched_arrays_are_refused():
     v, x, dual = new_state((4, 5, 6))
     with pytest.raises(ValueError, match="dual"):
         tv.prox_step(v, x, dual[:3], None, None, 0.1, 0.5, True)
+
+
+@pytest.mark.parametrize("weight", [0.001, 0.03, 1.0])
+def test_momentum_does_not_set_flat_regions_oscillating(weight):
+    # The data holds the volume only weakly, as in the frequencies that laminography misses.
+    target, _, dual = new_state((24, 12, 24))
+    target[:12] += 2
+    v, x = np.zeros((2, *target.shape), np.float32)
+    for iteration in range(600):
+        v -= 0.01 * (v - target)
+        change, size = tv.prox_step(v, x, dual, None, None, weight, fista.momentum(iteration), True)
+    assert np.sqrt(change / size) < 2e-4

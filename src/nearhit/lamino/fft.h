@@ -153,10 +153,3 @@ static Fft take_fft(Arrays *a, PyObject *radices, PyObject *roots) {
     fft.roots = TAKE(a, roots, READ, "Zf", 1, fft.length)->buf;
     return fft;
 }
-
-/* Working memory for `count` complex vectors. */
-static cvec *take_work(Arrays *a, PyObject *work, idx count) {
-    Py_buffer *view = TAKE(a, work, WRITE, "f", 1, ANY);
-    require(a, view->len >= count * (idx)sizeof(cvec) && (uintptr_t)view->buf % sizeof(vec) == 0, "work");
-    return view->buf;
-}

@@ -1,11 +1,14 @@
 """The second half of a FISTA iteration: the proximal map of isotropic TV, then momentum.
 
-The map is approximated by two steps of projected gradient on its dual `p`, which is kept from one
+The map is approximated by one step of projected gradient on its dual `p`, which is kept from one
 iteration to the next:
 
-    u = max(v + weight div p, 0)        p = shorten(p + grad u / (12 weight)), to length 1 at most
+    u = max(v + weight div p, 0)
+    p = p + grad(u - momentum x_old) / (12 weight), shortened to length 1 at most
+    x = max(v + weight div p, 0)
 
-Differences are forward, and zero at the volume's far faces.
+Differences are forward, and zero at the volume's far faces. Subtracting `momentum x_old` leaves the
+solution as it is. Without it, momentum and the kept dual feed each other and flat regions oscillate.
 """
 
 import math
@@ -14,15 +17,15 @@ from itertools import pairwise, product
 
 import numpy as np
 
-from nearhit.lamino import _tv
+from nearhit.lamino import native
 from nearhit.lamino.scratch import scratch
 
-HALO = 3
+HALO = 2
 """How many rows a block needs from each neighbour."""
 DUAL_DTYPE = np.dtype(np.int16)
 
-Halo = tuple[np.ndarray, np.ndarray]
-"""A neighbour's nearest rows of `v` and of the dual. Fewer than `HALO` means the volume ends."""
+Halo = tuple[np.ndarray, ...]
+"""A neighbour's nearest rows of `v`, `x` and the dual. Fewer than `HALO` means the volume ends."""
 
 _TILE_AREA = 16384  # z by x; what the wavefront carries for this many voxels fits a core's cache
 _LEAST_SIDE = 16
@@ -51,20 +54,20 @@ def prox_step(
     """
     if not v.size:
         return 0.0, 0.0
-    nothing = v[:0], dual[:0]
-    state = (v, x, dual, *(before or nothing), *(after or nothing))
+    operators, nothing = native.operators(), (v[:0], x[:0], dual[:0])
+    state = (v, x, dual), before or nothing, after or nothing
     boxes = _boxes(v.shape, getattr(pool, "_max_workers", 1))
-    rim_size, work_size = _tv.sizes(
+    rim_size, work_size = operators.tv_sizes(
         max(y1 - y0 for y0, y1, _, _ in boxes), max(z1 - z0 for _, _, z0, z1 in boxes), v.shape[2]
     )
     rims = scratch("tv_rims", (len(boxes), rim_size), np.uint8)
     tiles = [(state, box, rim) for box, rim in zip(boxes, rims, strict=True)]
 
     def step(tile: tuple) -> tuple[float, float]:
-        return _tv.step(tile, scratch("work", (work_size,)), weight, momentum, nonnegative)
+        return operators.tv_step(tile, scratch("work", (work_size,)), weight, momentum, nonnegative)
 
     each = pool.map if pool and len(tiles) > 1 else map
-    list(each(lambda tile: _tv.save_rim(*tile), tiles))
+    list(each(lambda tile: operators.tv_save_rim(*tile), tiles))
     change, size = zip(*each(step, tiles), strict=True)
     return sum(change), sum(size)
 

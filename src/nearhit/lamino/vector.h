@@ -56,3 +56,17 @@ INLINE void transpose(vec rows[LANES]) {
         UNROLLED for (int i = 0; i < LANES; i++) rows[i] = mixed[i];
     }
 }
+
+INLINE float total(vec value) {
+    float sum = 0;
+#pragma omp simd reduction(+ : sum)
+    for (int lane = 0; lane < LANES; lane++) sum += value[lane];
+    return sum;
+}
+
+/* Borrows aligned working memory. */
+static void *take_work(Arrays *a, PyObject *work, idx floats) {
+    Py_buffer *view = TAKE(a, work, WRITE, "f", 1, ANY);
+    require(a, view->shape[0] >= floats && (uintptr_t)view->buf % sizeof(vec) == 0, "work");
+    return view->buf;
+}

@@ -28,7 +28,7 @@ static ZPlan take_z(Arrays *a, PyObject *tables, PyObject *work, PyObject *rows,
     z.slice_chirp = TAKE(a, slice_chirp, READ, "Zf", 1, z.nz)->buf;
     z.plane_chirp = TAKE(a, plane_chirp, READ, "Zf", 1, 2 * z.count - 1)->buf;
     require(a, z.nz > 0 && z.fft.length >= z.nz + 2 * z.count - 2, "tables");
-    z.work = take_work(a, work, PAIR_GROUP * z.pitch);
+    z.work = take_work(a, work, PAIR_GROUP * PAIR * z.pitch);
     return z;
 }
 

@@ -68,12 +68,12 @@ class Iterate:
         return sums
 
     def _edge(self, first: int) -> list[np.ndarray]:
-        return [array[first : first + tv.HALO] for array in (self.ahead, self.dual)]
+        return [array[first : first + tv.HALO] for array in self.arrays().values()]
 
     def _copy(self, first: int) -> tv.Halo:
         edge = self._edge(first)
         with self._share.pager.using(edge):
-            return edge[0].copy(), edge[1].copy()
+            return tuple(part.copy() for part in edge)
 
     def _swap_halos(self) -> tuple[tv.Halo | None, tv.Halo | None]:
         mesh = self._share.mesh
@@ -89,5 +89,5 @@ class Iterate:
             like = edges[peer][part]
             return mesh.receive(peer, ("halo", call, part)).view(like.dtype).reshape(like.shape)
 
-        halos = {peer: (receive(peer, 0), receive(peer, 1)) for peer in edges}
+        halos = {peer: tuple(receive(peer, part) for part in range(3)) for peer in edges}
         return halos.get(mesh.rank - 1), halos.get(mesh.rank + 1)
