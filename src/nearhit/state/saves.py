@@ -8,7 +8,6 @@ A generation's tiles may be staged in several packs, and a commit may carry tile
 previous one. What a commit doesn't list, and is older than it, is deleted.
 """
 
-import os
 import threading
 from collections import Counter
 from collections.abc import Iterator, Mapping
@@ -21,6 +20,7 @@ from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.registry import RegistryUnavailable
+from nearhit.cluster.resources import machine_memory
 from nearhit.errors import NearhitError
 from nearhit.state import protocol
 from nearhit.state.copies import Copies, lost
@@ -313,5 +313,4 @@ def _snapshot_limit(me: Member, team: list[Member]) -> int:
     """A node with a memory limit has none to spare, and stages straight to its disk."""
     if me.memory is not None:
         return 0
-    memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    return int(memory * _SNAPSHOT_SHARE / max(1, sum(m.host == me.host for m in team)))
+    return int(machine_memory() * _SNAPSHOT_SHARE / max(1, sum(m.host == me.host for m in team)))
