@@ -1,5 +1,6 @@
 """Reading a text file of angles: a list, a row, or a column of a table with headings."""
 
+import csv
 import re
 from pathlib import Path
 
@@ -19,7 +20,7 @@ _NUMBER = re.compile(
 _SPACED_UNIT = re.compile(r"(?<=[0-9]) +(?=(?:°|deg(?:rees?)?|rad(?:ians?)?)(?![a-z]))", re.I)
 _COMMA_DECIMAL = re.compile(r"[+-]?[0-9]+(,[0-9]+(e[+-]?[0-9]+)?)?\s*(°|[a-z]+)?", re.IGNORECASE)
 _HEADING = re.compile(r"angle|theta|omega|rot|deg|rad|θ|°", re.IGNORECASE)
-_PUNCTUATION = str.maketrans({"−": "-", "[": " ", "]": " ", '"': " ", "'": " "})
+_PYTHON_LIST = re.compile(r"\s*\[([^][]*)\]\s*")
 
 Row = tuple[int, list[str]]  # a line's number and its cells
 
@@ -64,23 +65,25 @@ def _read_lines(path: Path) -> list[tuple[int, str]]:
         raise NearhitError(f"cannot read the angles in {path}: {error.strerror}") from None
     except UnicodeDecodeError:
         raise NearhitError(f"{path} is not UTF-8 text; save the angles again as UTF-8") from None
-    lines = text.translate(_PUNCTUATION).splitlines()
+    text = text.replace("−", "-")
+    listed = _PYTHON_LIST.fullmatch(text)
+    lines = listed[1].replace(",", " ").split() if listed else text.splitlines()
     return [(number, _SPACED_UNIT.sub("", line).strip()) for number, line in enumerate(lines, 1)]
 
 
 def _separator(path: Path, lines: list[str], column: int | None) -> str:
-    """A pattern for what divides cells. A comma that doesn't is a decimal comma."""
+    """What divides cells. A comma that doesn't is a decimal comma."""
     body = [line for line in lines if re.search("[0-9]", line)]
     body = body[len(body) // 2 :]  # titles and headings come first
     for mark in ";\t|":
         if body and all(mark in line for line in body[: -1 or None] or body):
-            return re.escape(mark)
+            return mark
     if not any("," in line for line in body):
-        return r"\s+"
+        return " "
     if len(body) > 1 and column is None:
         words = [word for line in body for word in line.split() if "," in word]
         if all(_COMMA_DECIMAL.fullmatch(word) for word in words):
-            return "," if _is_index_and_angle(path, lines) else r"\s+"
+            return "," if _is_index_and_angle(path, lines) else " "
     return ","
 
 
@@ -104,7 +107,12 @@ def _is_index_and_angle(path: Path, lines: list[str]) -> bool:
 
 
 def _cells(line: str, separator: str) -> list[str]:
-    return [cell.strip() for cell in re.split(separator, line)]
+    line = " ".join(line.split()) if separator == " " else line
+    if '"' in line and len(line) < csv.field_size_limit():
+        [cells] = csv.reader([line], delimiter=separator, skipinitialspace=True)
+    else:
+        cells = line.split(separator)
+    return [cell.strip().strip("'[]") for cell in cells]
 
 
 def _first_data_row(rows: list[Row]) -> int | None:

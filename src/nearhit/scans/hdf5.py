@@ -80,6 +80,16 @@ def check_readable(dataset: h5py.Dataset, depth: int = 0) -> None:
         _load_filter(properties.get_filter(index)[0], dataset)
     if dataset.size and not dataset.external and dataset.id.get_storage_size() == 0:
         raise NearhitError(f"{describe(dataset)} was created but never written")
+    if depth and not has_every_chunk(dataset):
+        raise NearhitError(f"part of {describe(dataset)} was never written")
+
+
+def has_every_chunk(dataset: h5py.Dataset) -> bool:
+    if dataset.chunks is None:
+        return True
+    return bool(
+        dataset.id.get_num_chunks() >= np.ceil(np.divide(dataset.shape, dataset.chunks)).prod()
+    )
 
 
 def _load_filter(code: int, dataset: h5py.Dataset) -> None:

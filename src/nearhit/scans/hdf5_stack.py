@@ -36,13 +36,13 @@ class Hdf5Stack(Stack):
     @cached_property
     def _chunks(self) -> list[h5py.h5d.StoreInfo]:
         chunks: list[h5py.h5d.StoreInfo] = []
-        if self._by_offset and self._dataset.chunks:
+        if self._dataset.chunks:
             self._dataset.id.chunk_iter(chunks.append)
         return chunks
 
     @cached_property
     def _frame_offsets(self) -> np.ndarray | None:
-        """Where each frame starts in the file (-1: never written), if frames lie there whole."""
+        """Where each frame starts in the file, if frames lie there whole."""
         dataset = self._dataset
         native = dataset.dtype.isnative and dataset.id.get_type() == h5py.h5t.py_create(self.dtype)
         if not self._by_offset or self._filtered or not native:
@@ -58,16 +58,27 @@ class Hdf5Stack(Stack):
             held[:] = chunk.byte_offset + frame_bytes * np.arange(len(held))
         return offsets
 
+    @cached_property
+    def _written(self) -> np.ndarray:
+        """Which frames have all their chunks. HDF5 would read the others as its fill value."""
+        chunk_shape = self._dataset.chunks
+        if (whole := hdf5.has_every_chunk(self._dataset)) or len(chunk_shape) == 2:
+            return np.full(self.shape[0], whole)
+        grid = np.ceil(np.divide(self.shape, chunk_shape)).astype(int)
+        layers = [chunk.chunk_offset[0] // chunk_shape[0] for chunk in self._chunks]
+        complete = np.bincount(layers, minlength=grid[0]) == grid[1:].prod()
+        return complete.repeat(chunk_shape[0])
+
     def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
+        if not (written := self._written[first : first + len(out)]).all():
+            raise NearhitError(
+                f"frame {first + int(written.argmin())} of {self.name} was never written; "
+                "if it is a projection, leave it out with --start-proj or --end-proj"
+            )
         if self._frame_offsets is None:
             self._read_through_library(out, first, first_row)
             return
         offsets = self._frame_offsets[first : first + len(out)]
-        if offsets.min() < 0:
-            raise NearhitError(
-                f"frame {first + int(offsets.argmin())} of {self.name} was never written; "
-                "leave it out with --start-proj or --end-proj"
-            )
         skipped = first_row * self.shape[2] * self.dtype.itemsize
         if (np.diff(offsets) == out[0].nbytes).all():
             read_at(self._descriptor, out, int(offsets[0]) + skipped, self.name)
@@ -93,7 +104,7 @@ class Hdf5Stack(Stack):
     @cached_property
     def _stored_digest(self) -> bytes | None:
         """Hashes chunks as they are stored, which spares decompressing the whole scan."""
-        if self._frame_offsets is not None or not (chunks := self._chunks):
+        if not self._by_offset or self._frame_offsets is not None or not (chunks := self._chunks):
             return None
 
         def digest(group: list[h5py.h5d.StoreInfo]) -> bytes:

@@ -43,12 +43,16 @@ def remove_stripes(
 def _clean(method: StripeMethod, sinogram: np.ndarray) -> np.ndarray:
     from algotom.prep import removal
 
+    # Each filter's reach shrinks with the frame. At full reach on a narrow or binned one, it
+    # would take the sample's own mean profile for stripes.
     width = sinogram.shape[1]
     if method == "fw":
-        return removal.remove_stripe_based_wavelet_fft(sinogram, level=4, size=1)
+        level = min(max(width.bit_length() - 8, 2), 4)
+        return removal.remove_stripe_based_wavelet_fft(sinogram, level=level, size=2)
     if method == "ti":
-        return removal.remove_stripe_based_regularization(sinogram, apply_log=False, sort=False)
-    # Window sizes are algotom's on a full-size detector, and shrink with narrower frames.
+        return removal.remove_stripe_based_regularization(
+            sinogram, alpha=max(12.8 / width, 0.005), apply_log=False, sort=False
+        )
     large, small = (min(size, max(5, width // part | 1)) for size, part in ((51, 16), (21, 48)))
     transmission = removal.remove_all_stripe(np.exp(-sinogram), 3.0, large, small)
     return -np.log(np.maximum(transmission, np.exp(-sinogram.max())))

@@ -107,6 +107,14 @@ def _by_role(files: list[Path]) -> dict[str, list[Path]]:
     return roles
 
 
+def _series(files: list[Path]) -> list[list[Path]]:
+    """Groups of files whose names differ only in their numbers."""
+    groups: dict[tuple[Path, str], list[Path]] = {}
+    for file in files:
+        groups.setdefault((file.parent, re.sub("[0-9]+", "#", file.stem)), []).append(file)
+    return list(groups.values())
+
+
 def _frames(files: list[Path]) -> Frames | None:
     if not files:
         return None
@@ -133,11 +141,12 @@ def read_layout(path: Path) -> Layout:
             named = [f for f in folders if _words(f) & _WORDS[role] and f.is_dir()]
             folders = [folder for folder in folders if folder not in named]
             roles[role] = roles[role] or [file for folder in named for file in files_in(folder)]
-    series: dict[tuple[Path, str], Path] = {}
-    for file in roles["projection"]:
-        series.setdefault((file.parent, re.sub("[0-9]+", "#", file.stem)), file)
-    if len(series) > 1:
-        examples = ", ".join(str(file.relative_to(path)) for file in list(series.values())[:4])
+    if not roles["projection"] and (others := _series(files_in(path))):
+        roles["projection"] = max(others, key=len)  # a sample whose name has a word such as `dark`
+        for role in ("flat", "dark"):
+            roles[role] = sorted(set(roles[role]) - set(roles["projection"]))
+    if len(series := _series(roles["projection"])) > 1:
+        examples = ", ".join(str(files[0].relative_to(path)) for files in series[:4])
         raise NearhitError(
             f"the projections in {path} are not one numbered series ({examples}); "
             "move the other files away, or name flats `flat_*` and darks `dark_*`"

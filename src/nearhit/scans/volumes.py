@@ -6,6 +6,7 @@ a resumed job finds its own and two jobs never share one. `finish` renames it in
 
 import math
 import os
+import re
 import shutil
 import tempfile
 from collections.abc import Iterable, Iterator
@@ -37,6 +38,7 @@ __all__ = [
 
 _SPARE_BYTES = 1 << 20
 _FILES_AT_ONCE = 32
+_SLICE_OR_HIDDEN = re.compile(r"recon_[0-9]+\.tiff|\..*")
 
 
 class _Stage:
@@ -83,13 +85,15 @@ def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
 
 def _check_replaceable(spec: VolumeSpec) -> None:
     target = Path(spec.path)
-    if not os.path.lexists(target):
+    try:
+        target.lstat()
+    except FileNotFoundError:
         return
     if target.is_dir():
         names = {entry.name for entry in target.iterdir()}
         if not names and spec.format != "h5":
             return
-        others = {name for name in names if not name.startswith((".", "recon_"))}
+        others = {name for name in names if not _SLICE_OR_HIDDEN.fullmatch(name)}
         marker, own = (".zgroup", "0") if spec.format == "zarr" else (PARAMETERS_FILE,) * 2
         if spec.format == "h5" or marker not in names or others != {own}:
             raise NearhitError(

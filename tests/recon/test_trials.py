@@ -1,0 +1,165 @@
+import json
+import math
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import scipy.ndimage
+import tifffile
+from PIL import Image
+
+from nearhit.errors import NearhitError
+from nearhit.lamino.trial_slices import Candidate, TrialSlices, angle_weights, rows_needed
+from nearhit.recon import trial_folder
+from nearhit.recon.trial_options import TrialOptions
+from nearhit.recon.trials import run_trials
+from nearhit.scans.source import ScanSource
+from tests.scans.making import Made, write_exchange
+
+draw_sheet = trial_folder._draw_sheet
+
+
+@pytest.fixture(autouse=True)
+def no_sheet(monkeypatch):
+    monkeypatch.setattr(trial_folder, "_draw_sheet", lambda _: None)
+
+
+def recipe(folder, binning=0, **fields):
+    (folder / "scan.json").write_text(json.dumps({"size": 96, "seed": 40} | fields))
+    return ScanSource(str(folder / "scan.json"), binning=binning)
+
+
+def bead_scan(path, axis, tilt, bead, height=40, width=64):
+    """A Gaussian bead at (X, Y, Z), projected by the documented formula alone."""
+    t, a = np.radians(np.arange(0, 360, 4.0))[:, None, None], math.radians(tilt)
+    x, y, z = bead
+    column = axis + x * np.cos(t) + y * np.sin(t)
+    row = height // 2 + (y * np.cos(t) - x * np.sin(t)) * math.sin(a) + z * math.cos(a)
+    rows, columns = np.ogrid[:height, :width]
+    frames = np.exp(-((rows - row) ** 2 + (columns - column) ** 2) / 4).astype("f4")
+    made = Made(frames, None, None, np.degrees(t).ravel(), None)
+    return str(write_exchange(path, made, without=("data_white", "data_dark")))
+
+
+def slices_of(result):
+    return {
+        trial.value: tifffile.imread(f"{result.folder}/{trial.file}") for trial in result.trials
+    }
+
+
+@pytest.mark.parametrize("tilt", [0.0, 0.4, -0.7])
+def test_slices_follow_the_formula(tilt):
+    rng = np.random.default_rng(0)
+    frames, angles = rng.normal(size=(11, 30, 71)).astype("f4"), rng.uniform(0, 7, 11)
+    axes = [*np.arange(20.25, 45), 33.6]
+    candidates = [Candidate(axis, tilt) for axis in axes]
+    rows = rows_needed(candidates, 3, 30, 71)
+    slices = TrialSlices(candidates, 3, 30, 71, rows)
+    filtered = np.empty((11, *slices.filtered_shape), "f4")
+    for frame, out in zip(frames, filtered, strict=True):
+        slices.filter(frame[rows.start : rows.stop], 1, out)
+    with ThreadPoolExecutor(2) as pool:
+        slices.add(filtered, angles, pool)
+    x, y = np.meshgrid(np.arange(70) - 35, 69 - np.arange(70) - 35)
+    for index in (0, 15, 16, 24, 25):
+        expected = 0
+        for frame, t in zip(filtered, angles, strict=True):
+            column = axes[index] + x * np.cos(t) + y * np.sin(t) - slices._first_column
+            row = 15 + (y * np.cos(t) - x * np.sin(t)) * np.sin(tilt) + 3 * np.cos(tilt)
+            expected += scipy.ndimage.map_coordinates(
+                frame, [row - rows.start + 1, column], order=1
+            )
+        np.testing.assert_allclose(slices.slice(index), expected * np.cos(tilt), atol=1e-4)
+
+
+def test_uneven_angles_are_weighted_by_their_arcs():
+    degrees = np.random.default_rng(0).permutation(np.r_[0:90:1.0, 90:180:2.0])
+    weights = angle_weights(np.radians(degrees))
+    assert weights.sum() == pytest.approx(np.pi)
+    assert weights[degrees < 90].sum() == pytest.approx(np.pi / 2, rel=0.02)
+
+
+@pytest.mark.parametrize("kind, binning", [("try", 0), ("try", 1), ("try_lamino", 0)])
+def test_each_slice_is_labelled_with_the_value_that_made_it(tmp_path, kind, binning):
+    path = bead_scan(tmp_path / "scan.h5", 30.3, -24, (9, -14, 0))
+    source = ScanSource(path, normalised="attenuation", binning=binning)
+    many = TrialOptions(kind, -24.004, 30.304, center_search_width=6, lamino_search_step=1.111)
+    result = run_trials(source, many, tmp_path / "many", memory=600_000)
+    peaks = {value: image.max() for value, image in slices_of(result).items()}
+    assert max(peaks, key=peaks.get) == (30.3 if kind == "try" else -24)
+    for trial in result.trials[::4]:
+        assert float(trial.file[5:-5]) == trial.value
+        geometry = (-24.004, trial.value) if kind == "try" else (trial.value, 30.304)
+        one = TrialOptions(kind, *geometry, center_search_width=0, lamino_search_width=0)
+        [alone] = slices_of(run_trials(source, one, tmp_path / "one")).values()
+        np.testing.assert_allclose(slices_of(result)[trial.value], alone, atol=1e-5)
+        assert len(list((tmp_path / "one").glob("*.tiff"))) == 1
+
+
+@pytest.mark.parametrize("tilt", [0, 20, -35])
+def test_a_bead_appears_where_it_is(tmp_path, tilt):
+    source = ScanSource(
+        bead_scan(tmp_path / "s.h5", 34.6, tilt, (9, -14, 5)), normalised="attenuation"
+    )
+    middle = math.ceil(40 / math.cos(math.radians(tilt)) / 2)
+    slab = {"lamino_start_row": middle + 2, "lamino_end_row": middle + 8}
+    peaks = []
+    for nsino in (0.34, 0.5, 0.67):
+        options = TrialOptions("try", tilt, 34.6, center_search_width=0, nsino=nsino, **slab)
+        [image] = slices_of(run_trials(source, options, tmp_path / "out")).values()
+        assert np.unravel_index(image.argmax(), image.shape) == (63 - 32 + 14, 32 + 9)
+        peaks.append(image.max())
+    assert np.argmax(peaks) == 1
+
+
+@pytest.mark.parametrize(
+    "phantom, tilt, width", [("chip", 20, None), ("particles", -30, 2.5), ("chip", 25, 2.5)]
+)
+def test_the_axis_and_tilt_of_simulated_scans_are_found(tmp_path, phantom, tilt, width):
+    source = recipe(tmp_path, size=160, phantom=phantom, tilt=tilt, sample_width=width, axis=83.4)
+    axis = run_trials(source, TrialOptions("try", tilt + 1), tmp_path / "axis")
+    assert (axis.suggestion, axis.doubt) == (pytest.approx(83.4, abs=0.5), None)
+    found = run_trials(
+        source, TrialOptions("try_lamino", tilt + 2, axis.suggestion), tmp_path / "t"
+    )
+    assert (found.suggestion, found.doubt) == (pytest.approx(tilt, abs=0.5), None)
+
+
+def test_a_peak_outside_the_range_or_no_peak_is_doubted(tmp_path):
+    source = ScanSource(bead_scan(tmp_path / "s.h5", 36, 20, (3, 4, 0)), normalised="attenuation")
+    options = TrialOptions("try", 20, 34, center_search_width=1.5)
+    assert "end of the range" in run_trials(source, options, tmp_path / "out").doubt
+    noise = np.random.default_rng(0).normal(size=(60, 8, 200)).astype("f4")
+    write_exchange(source.path, Made(noise, noise, noise, np.arange(60) * 6, None))
+    assert "no candidate" in run_trials(source, options, tmp_path / "out").doubt
+
+
+@pytest.mark.parametrize(
+    "fields, message",
+    [
+        ({"center_search_step": 0}, "at least 0.01"),
+        ({"center_search_width": 1e9}, "the limit is 2001"),
+        ({"nsino": 3}, "--nsino"),
+        ({"slices": 900, "nsino": 0}, "doesn't see"),
+        ({"rotation_axis": 500}, "outside the detector"),
+    ],
+)
+def test_bad_trials_are_refused_before_anything_is_written(tmp_path, fields, message):
+    with pytest.raises(NearhitError, match=message):
+        run_trials(recipe(tmp_path), TrialOptions("try", 20, **fields), tmp_path / "out")
+    assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.parametrize("options", [{}, {"binning": 1, "remove_stripe_method": "fw"}])
+def test_tooth(outside_data, tmp_path, options):
+    (tmp_path / "notes.txt").write_text("mine")
+    source = ScanSource(str(outside_data / "tooth.h5"), **options)
+    result = run_trials(source, TrialOptions("try", 0, 305, center_search_width=15), tmp_path)
+    assert (result.suggestion, result.doubt) == (pytest.approx(295.6, abs=1), None)
+    best = slices_of(result)[result.suggestion]
+    assert best.sum() == pytest.approx(289.4 / source.bin_factor, rel=0.05)
+    draw_sheet(result)
+    with Image.open(tmp_path / "contact_sheet.png") as sheet:
+        assert np.array(sheet.convert("L"))[500:].std() > 40
+    assert json.loads((tmp_path / "trials.json").read_text())["suggestion"] == result.suggestion
+    assert (tmp_path / "notes.txt").exists()

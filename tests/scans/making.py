@@ -1,0 +1,74 @@
+"""Small scans with a known attenuation, written without the code under test."""
+
+from dataclasses import dataclass
+
+import h5py
+import numpy as np
+import tifffile
+
+from nearhit.scans import open_scan
+from nearhit.scans.prepare import Preparer
+from nearhit.scans.source import ScanSource
+
+
+@dataclass
+class Made:
+    frames: np.ndarray
+    flats: np.ndarray
+    darks: np.ndarray
+    degrees: np.ndarray
+    attenuation: np.ndarray
+
+
+def make(count=12, height=10, width=18, seed=0) -> Made:
+    """Every pixel has its own flat and dark, so using the wrong ones gives a wrong answer."""
+    rng = np.random.default_rng(seed)
+    dark = rng.integers(90, 400, (height, width))
+    response = rng.integers(20_000, 40_000, (height, width))
+    frames = np.rint(dark + response * np.exp(-rng.uniform(0.1, 1, (count, height, width))))
+    wobble = np.array([-3, 1, 5, -3])[:, None, None]
+    return Made(
+        frames.astype(np.uint16),
+        (dark + response + wobble).astype(np.uint16),
+        (dark + wobble).astype(np.uint16),
+        np.arange(count) * 360 / count,
+        -np.log((frames - dark) / response),
+    )
+
+
+def write_exchange(path, made, units="degrees", without=(), **storage):
+    parts = {"data": made.frames, "data_white": made.flats, "data_dark": made.darks}
+    with h5py.File(path, "w") as file:
+        for name, frames in parts.items():
+            if name not in without:
+                file.create_dataset(f"exchange/{name}", data=frames, **storage)
+        if "theta" not in without:
+            file["exchange/theta"] = made.degrees
+            if units:
+                file["exchange/theta"].attrs["units"] = units
+    return path
+
+
+def write_tiffs(folder, frames, name, **options):
+    folder.mkdir(parents=True, exist_ok=True)
+    for index, frame in enumerate(frames):
+        tifffile.imwrite(folder / name.format(index), frame, **options)
+    return folder
+
+
+def read(path, **options):
+    """Attenuation, angles in degrees and the count of repaired pixels."""
+    options = {name: str(v) if hasattr(v, "suffix") else v for name, v in options.items()}
+    with open_scan(ScanSource(str(path), **options)) as scan:
+        raw = scan.read_raw(0, len(scan.angles))
+        attenuation, repaired = Preparer(scan.source, scan.references()).prepare(raw, 0)
+        assert attenuation.shape == (len(scan.angles), scan.height, scan.width)
+        return attenuation, np.rad2deg(scan.angles), repaired
+
+
+def assert_reads_as(made, path, **options):
+    attenuation, degrees, repaired = read(path, **options)
+    np.testing.assert_allclose(attenuation, made.attenuation, atol=1e-5)
+    np.testing.assert_allclose(degrees, made.degrees, atol=1e-4)
+    assert attenuation.dtype == np.float32
+    assert repaired == 0

@@ -1,0 +1,126 @@
+import numpy as np
+import pytest
+
+from nearhit.errors import NearhitError
+from nearhit.scans.angle_text import MOST_BYTES, read_angles
+from tests.scans.making import assert_reads_as, read, write_exchange
+
+ANGLES = [-7.5, 0, 12.25, 90, 180.5]
+
+
+def lines(pattern, head="", comma=False, end="\n"):
+    cells = [f"{angle:g}".replace(".", "," if comma else ".") for angle in ANGLES]
+    return head + "".join(pattern.format(a=a, i=i) + end for i, a in enumerate(cells))
+
+
+@pytest.mark.parametrize(
+    "text, units",
+    [
+        (lines("{a}"), None),
+        (lines("  {a}\t", end="\r\n\r\n"), None),
+        (lines("{a}", end="\r"), None),
+        (lines("{a}", "\ufeff"), None),
+        (lines("{a}", "# theta (deg)\n"), "degrees"),
+        (lines("{a}  # frame {i}"), None),
+        (lines("{a}", "Scan 421 of 3 May\n\nangle_rad\n"), "radians"),
+        (lines("{a}°"), "degrees"),
+        (lines("{a} deg").replace("-", "−"), "degrees"),
+        (lines('"{a}"', '"Angle"\n'), None),
+        (lines("{a},"), None),
+        (lines("{a}", comma=True), None),
+        (lines('"{a}"', comma=True), None),
+        (lines("{i},{a}"), None),
+        (lines("{i},{a}", ",theta\n"), None),
+        (lines('{i},"{a}"', "frame,theta\n", comma=True), None),
+        (lines("{i} {a}", comma=True), None),
+        (lines("{i};{a}", "Bild;Winkel [°]\n", comma=True), "degrees"),
+        (lines("img_{i}.tif\t{a}"), None),
+        (lines("0.1,{a},200.{i}", "exposure,Rotation angle (degrees),current\n"), "degrees"),
+        (lines("0.1 {a} 200.{i}", "# exposure omega current\n"), None),
+        (lines("{a};;", "Run 7;;\n;;\nangle;;\n") + ";;\n", None),
+        (str(ANGLES), None),
+        (" ".join(map(str, ANGLES)), None),
+        (",".join(map(str, ANGLES)), None),
+        ("[ -7.5 0. 12.25\n  90. 180.5 ]", None),
+        ("[-7.5, 0, 12.25,\n 90, 180.5]", None),
+        ("\n".join(f"{angle:.18e}" for angle in ANGLES), None),
+    ],
+)
+def test_text_files_as_people_save_them(tmp_path, text, units):
+    (tmp_path / "a.txt").write_bytes(text.encode())
+    found = read_angles(tmp_path / "a.txt")
+    assert (found.values.tolist(), found.units) == (ANGLES, units)
+
+
+@pytest.mark.parametrize(
+    "content, message",
+    [
+        (b"", "holds no angles"),
+        (b"angles\n", "holds no angles"),
+        (b"0\n10\n2O\n30\n", "line 3: '2O' is not an angle"),
+        (b"0,0\n1,2\n2,4\n", "two columns or one number"),
+        (b"0.5 1.5\n2.5 3.5\n4.5 5.5\n", "--angles-column"),
+        (b"0 deg\n1 rad\n", "mixes degrees and radians"),
+        ("0\n1\n".encode("utf-16"), "not UTF-8"),
+        pytest.param(b"0\n" * (MOST_BYTES // 2 + 1), "too large", id="huge"),
+    ],
+)
+def test_doubtful_text_is_refused(tmp_path, content, message):
+    (tmp_path / "a.txt").write_bytes(content)
+    with pytest.raises(NearhitError, match=message):
+        read_angles(tmp_path / "a.txt")
+
+
+def test_a_column_can_be_named(tmp_path):
+    (tmp_path / "a.txt").write_text("0,0\n1,2\n2,4\n")
+    assert read_angles(tmp_path / "a.txt", 2).values.tolist() == [0, 2, 4]
+    with pytest.raises(NearhitError, match="has 2 columns"):
+        read_angles(tmp_path / "a.txt", 3)
+
+
+def test_uneven_unsorted_angles_stay_with_their_frames(tmp_path, made):
+    made.degrees = np.random.default_rng(0).uniform(-400, 400, 12)
+    assert_reads_as(made, write_exchange(tmp_path / "scan.h5", made, units=None))
+
+
+def test_radians_are_used_only_when_stated(tmp_path, made):
+    degrees, made.degrees = made.degrees, np.deg2rad(made.degrees)
+    for units in ("rad", "Radians", np.bytes_(b"radian")):
+        np.testing.assert_allclose(read(write_exchange(tmp_path / "s.h5", made, units))[1], degrees)
+    for units in (None, "steps"):
+        path = write_exchange(tmp_path / "s.h5", made, units)
+        with pytest.raises(NearhitError, match="--angle-units"):
+            read(path)
+        np.testing.assert_allclose(read(path, angle_units="radians")[1], degrees)
+
+
+def test_missing_angles_say_what_to_pass(tmp_path, made):
+    path = write_exchange(tmp_path / "scan.h5", made, without=("theta",))
+    with pytest.raises(NearhitError, match=r"no angles.*--angles-file.*--angle-step"):
+        read(path)
+    assert_reads_as(made, path, angle_step=30.0)
+
+
+def test_miscounted_angles_say_what_to_pass(tmp_path, made):
+    made.degrees = np.arange(14) * 20.0
+    path = write_exchange(tmp_path / "scan.h5", made)
+    with pytest.raises(NearhitError, match=r"14 angles for 12 .*--skip-angles 0.*--skip-angles 2"):
+        read(path, end_proj=5)
+    np.testing.assert_allclose(read(path, skip_angles=0)[1], made.degrees[:12])
+    np.testing.assert_allclose(read(path, skip_angles=2, start_proj=1)[1], made.degrees[3:])
+    with pytest.raises(NearhitError, match="--skip-angles 3"):
+        read(path, skip_angles=3)
+    made.degrees = made.degrees[:9]
+    with pytest.raises(NearhitError, match=r"9 angles for 12 .*--skip-angles 0 --end-proj 9"):
+        read(write_exchange(path, made))
+    np.testing.assert_allclose(read(path, skip_angles=0, end_proj=9)[1], made.degrees)
+
+
+@pytest.mark.parametrize(
+    "degrees, message",
+    [(np.zeros(12), "every chosen angle .* is 0"), ([*range(11), np.nan], "projection 11 .* nan")],
+)
+def test_angles_that_were_never_recorded(tmp_path, made, degrees, message):
+    made.degrees = degrees
+    with pytest.raises(NearhitError, match=message):
+        read(write_exchange(tmp_path / "scan.h5", made))

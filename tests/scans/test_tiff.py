@@ -1,0 +1,75 @@
+import os
+
+import numpy as np
+import pytest
+import tifffile
+
+from nearhit.errors import NearhitError
+from tests.scans.making import assert_reads_as, read, write_exchange, write_tiffs
+
+
+def write_folder(folder, made, names=("tomo_{}.tif", "flat_{}.tif", "dark_{}.tif"), **options):
+    for frames, name in zip((made.frames, made.flats, made.darks), names, strict=True):
+        place, _, name = name.rpartition("/")
+        write_tiffs(folder / place, frames, name, **options)
+    np.savetxt(folder / "angles.txt", made.degrees)
+    return folder
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("tomo_{}.tif", "flat_{}.tif", "dark_{}.tif"),
+        ("{:04d}.TIFF", "White{:02d}.tiff", "DF{}.tif"),
+        ("white_rock_{}.tif", "white_rock_flat_{}.tif", "white_rock_dark_{}.tif"),
+        ("dark_matter_{}.tif", "flat_{}.tif", "dark_{}.tif"),
+        ("flat_chip_{}.tif", "flats/{}.tif", "darks/{}.tif"),
+        ("projections/p{}.tif", "flats/p{}.tif", "darks/p{}.tif"),
+    ],
+)
+def test_folders_as_they_are_named(tmp_path, made, names):
+    folder = write_folder(tmp_path, made, names)
+    (folder / "._tomo_0.tif").write_bytes(b"left by another system")
+    (folder / "notes.txt").write_text("sample 4")
+    assert_reads_as(made, folder)
+
+
+@pytest.mark.parametrize("options", [{}, {"compression": "zlib"}, {"byteorder": ">"}])
+def test_rows_of_every_storage(tmp_path, made, options):
+    part, _, _ = read(write_folder(tmp_path, made, **options), start_row=2, end_row=7, start_proj=9)
+    np.testing.assert_allclose(part, made.attenuation[9:, 2:7], atol=1e-5)
+
+
+def test_multi_page_files_and_separate_references(tmp_path, made):
+    tifffile.imwrite(tmp_path / "scan.tif", made.frames)
+    tifffile.imwrite(tmp_path / "shutter.tif", made.darks, photometric="minisblack")
+    flats = write_tiffs(tmp_path / "beam", made.flats, "{}.tif")
+    references = {"flat_file_name": flats, "dark_file_name": tmp_path / "shutter.tif"}
+    assert_reads_as(made, tmp_path / "scan.tif", angle_step=30.0, **references)
+    scan = write_exchange(tmp_path / "scan.h5", made, without=("data_white", "data_dark"))
+    assert_reads_as(made, scan, **references)
+
+
+@pytest.mark.parametrize(
+    "spoil, message",
+    [
+        (lambda file: file.unlink(), "12 angles for 11 projections"),
+        (lambda file: os.truncate(file, 300), "tomo_5.tif"),
+        (lambda file: file.write_bytes(b""), "tomo_5.tif"),
+        (lambda file: tifffile.imwrite(file, np.ones((10, 17), "u2")), "tomo_5.tif"),
+        (lambda file: tifffile.imwrite(file, np.ones((10, 18), "f4")), "tomo_5.tif"),
+        (lambda file: tifffile.imwrite(file, np.ones((2, 10, 18), "u2")), "tomo_5.tif"),
+        (lambda file: file.rename(file.with_name("preview.tif")), "preview.tif"),
+        (lambda file: file.with_name("angles.txt").unlink(), "no angles.*--angles-file"),
+        (lambda file: file.with_name("theta.csv").touch(), "--angles-file with one of"),
+    ],
+)
+def test_a_spoilt_folder_is_refused(tmp_path, made, spoil, message):
+    spoil(write_folder(tmp_path, made) / "tomo_5.tif")
+    with pytest.raises(NearhitError, match=message):
+        read(tmp_path)
+
+
+def test_an_empty_folder(tmp_path):
+    with pytest.raises(NearhitError, match="no TIFF projections"):
+        read(tmp_path)

@@ -1,0 +1,204 @@
+import errno
+import json
+import multiprocessing
+import os
+import shutil
+from concurrent.futures import ProcessPoolExecutor
+from itertools import pairwise
+
+import h5py
+import numpy as np
+import pytest
+import tensorstore
+import zarr
+from msgspec.structs import replace
+from PIL import Image
+
+from nearhit.errors import NearhitError
+from nearhit.scans import volumes
+from nearhit.scans.volumes import VolumeSpec
+
+VOLUME = np.random.default_rng(0).normal(size=(35, 22, 22)).astype("f4")
+ROWS = VOLUME.transpose(1, 0, 2)
+PARAMETERS = {"lamino_angle": 20.0, "scan": "µ <chip>.h5"}
+
+
+@pytest.fixture(params=["h5", "tiff", "zarr"])
+def spec(request, tmp_path):
+    path = str(tmp_path / f"out.{request.param}")
+    return VolumeSpec(path, request.param, VOLUME.shape, 0.65, PARAMETERS)
+
+
+def write(spec, rows=ROWS):
+    volumes.check(spec)
+    volumes.create(spec)
+    volumes.write_rows(spec, 0, rows)
+    volumes.finish(spec)
+
+
+def read_independently(spec):
+    """Voxels, pixel size and parameters, through libraries that had no part in the writing."""
+    if spec.format == "h5":
+        with h5py.File(spec.path) as file:
+            data, parameters = file["exchange/data"], json.loads(file["process/parameters"][()])
+            return data[()], data.attrs["element_size_um"][0], parameters
+    if spec.format == "tiff":
+        slices = []
+        for name in sorted(name for name in os.listdir(spec.path) if name.endswith(".tiff")):
+            with Image.open(f"{spec.path}/{name}") as image:
+                slices.append(np.array(image))
+                size, description = 1 / float(image.tag_v2[282]), image.tag_v2[270]
+        assert "unit=micron" in description
+        with open(f"{spec.path}/parameters.json") as file:
+            return np.array(slices), size, json.load(file)["parameters"]
+    group = zarr.open_group(spec.path, mode="r")
+    [image] = group.attrs["multiscales"]
+    assert [(axis["name"], axis["unit"]) for axis in image["axes"]] == [
+        (name, "micrometer") for name in "zyx"
+    ]
+    [level] = image["datasets"]
+    store = {"driver": "zarr", "kvstore": f"file://{spec.path}/{level['path']}"}
+    voxels = tensorstore.open(store).result().read().result()
+    np.testing.assert_array_equal(voxels, group[level["path"]][:])
+    size = level["coordinateTransformations"][0]["scale"][0]
+    return voxels, size, group.attrs["nearhit"]["parameters"]
+
+
+@pytest.fixture(scope="module")
+def processes():
+    with ProcessPoolExecutor(3, multiprocessing.get_context("spawn")) as pool:
+        yield pool
+
+
+def test_processes_write_any_rows_at_once(spec, tmp_path, processes):
+    volumes.check(spec)
+    volumes.create(spec)
+    ranges = list(pairwise([0, 1, 4, 4, 11, 12, 19, 22]))[::-1]
+    for task in [processes.submit(volumes.write_rows, spec, a, ROWS[a:b]) for a, b in ranges]:
+        task.result()
+    assert not os.path.exists(spec.path)
+    volumes.finish(spec)
+    volumes.finish(spec)
+    voxels, size, parameters = read_independently(spec)
+    np.testing.assert_array_equal(voxels, VOLUME, strict=True)
+    assert (size, parameters) == (pytest.approx(0.65), PARAMETERS)
+    assert os.listdir(tmp_path) == [os.path.basename(spec.path)]
+    with volumes.open_volume(spec.path) as volume:
+        assert (volume.shape, volume.pixel_size, volume.parameters) == (
+            VOLUME.shape,
+            0.65,
+            PARAMETERS,
+        )
+        np.testing.assert_array_equal(volume.read(), VOLUME)
+        np.testing.assert_array_equal(volume[3:9:2, 5:12:3, 4:], VOLUME[3:9:2, 5:12:3, 4:])
+
+
+def test_a_resumed_job_keeps_its_rows_and_a_partial_volume_is_never_published(spec):
+    volumes.create(spec)
+    volumes.write_rows(spec, 0, ROWS[:9])
+    with pytest.raises(NearhitError, match=r"13 rows .* never written, from y = 9"):
+        volumes.finish(spec)
+    assert not os.path.exists(spec.path)
+    assert not volumes.is_staged(replace(spec, parameters={"lamino_angle": 21.0}))
+    volumes.create(spec)
+    volumes.write_rows(spec, 9, ROWS[9:])
+    volumes.finish(spec)
+    np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
+
+
+def test_a_volume_is_replaced_only_when_asked_and_only_by_a_whole_one(spec):
+    write(spec)
+    with pytest.raises(NearhitError, match="already exists; pass --overwrite"):
+        volumes.check(spec)
+    thinner = replace(spec, shape=(4, 22, 22), overwrite=True)
+    volumes.create(thinner)
+    volumes.write_rows(thinner, 0, ROWS[:5, :4])
+    volumes.abandon(thinner)
+    np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
+    write(thinner, 2 * ROWS[:, :4])
+    np.testing.assert_array_equal(read_independently(spec)[0], 2 * VOLUME[:4])
+
+
+def test_a_volume_that_appears_during_the_run_is_kept_and_so_is_the_new_one(spec):
+    volumes.create(spec)
+    volumes.write_rows(spec, 0, 2 * ROWS)
+    write(replace(spec, parameters={}))
+    with pytest.raises(NearhitError, match=r"already exists.*new volume is kept"):
+        volumes.finish(spec)
+    np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
+    volumes.finish(replace(spec, overwrite=True))
+    np.testing.assert_array_equal(read_independently(spec)[0], 2 * VOLUME)
+
+
+def test_overwrite_spares_other_folders_and_the_inputs(spec, tmp_path):
+    spec = replace(spec, overwrite=True)
+    write(spec)
+    with pytest.raises(NearhitError, match="would replace the input"):
+        volumes.check(spec, [f"{tmp_path}/../{tmp_path.name}/out.{spec.format}"])
+    with pytest.raises(NearhitError, match="holds something other than"):
+        volumes.check(replace(spec, path=str(tmp_path)))
+    if spec.format != "h5":
+        (tmp_path / spec.path / "recon_notes.txt").write_text("mine")
+        with pytest.raises(NearhitError, match="holds something other than"):
+            volumes.check(spec)
+
+
+def test_what_would_stop_the_writing_is_found_before_solving(spec, tmp_path):
+    (tmp_path / "file").touch()
+    os.mkfifo(tmp_path / "pipe")
+    too_deep = shutil.disk_usage(tmp_path).total // (4 * 2048**2) + 1
+    for change, message in [
+        ({"path": f"{tmp_path}/missing/out"}, "missing does not exist"),
+        ({"path": f"{tmp_path}/file/out"}, "file does not exist"),
+        ({"path": f"{tmp_path}/{'n' * 300}"}, "too long"),
+        ({"path": f"{tmp_path}/pipe", "overwrite": True}, "not a plain file"),
+        ({"shape": (too_deep, 2048, 2048)}, "GB free"),
+    ]:
+        with pytest.raises(NearhitError, match=message):
+            volumes.check(replace(spec, **change))
+    assert sorted(os.listdir(tmp_path)) == ["file", "pipe"]
+
+
+def failing(code):
+    def fail(*_, **__):
+        raise OSError(code, os.strerror(code))
+
+    return fail
+
+
+def test_a_folder_that_cannot_be_written_is_found_before_solving(spec, monkeypatch):
+    monkeypatch.setattr(os, "open", failing(errno.EROFS))
+    with pytest.raises(NearhitError, match="Read-only file system"):
+        volumes.check(spec)
+
+
+@pytest.mark.parametrize("call", ["pwrite", "fdatasync"])
+def test_a_disk_that_fills_is_reported_and_the_rows_can_be_written_later(spec, monkeypatch, call):
+    volumes.create(spec)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, call, failing(errno.ENOSPC))
+        with pytest.raises(NearhitError, match="No space left"):
+            volumes.write_rows(spec, 0, ROWS)
+    with pytest.raises(NearhitError, match="never written"):
+        volumes.finish(spec)
+    write(spec)
+    np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
+
+
+def test_rows_past_two_to_the_31_voxels(tmp_path):
+    spec = VolumeSpec(str(tmp_path / "huge.h5"), "h5", (9, 16384, 16384))
+    volumes.create(spec)
+    row = np.arange(9 * 16384, dtype="f4").reshape(1, 9, 16384)
+    volumes.write_rows(spec, 16383, row)
+    [staged] = tmp_path.glob(".*/volume")
+    with h5py.File(staged) as file:
+        np.testing.assert_array_equal(file["exchange/data"][:, -1], row[0])
+    volumes.abandon(spec)
+
+
+def test_format_follows_the_name():
+    names = ["a.h5", "a.ome.zarr/", "a.TIFF", "a"]
+    assert [volumes.format_for(name) for name in names] == ["h5", "zarr", "tiff", "h5"]
+    assert volumes.format_for("a", "tiff") == "tiff"
+    with pytest.raises(NearhitError, match="doesn't fit"):
+        volumes.format_for("a.h5", "zarr")
