@@ -124,6 +124,16 @@ def test_results_keep_their_shape_and_type(op, x, y):
     np.testing.assert_array_equal(op.lookup(x), y, strict=True)
 
 
+@pytest.mark.parametrize("dtype", ["f4", "c16", "i2"])
+def test_a_batch_of_small_inputs_finds_what_single_lookups_find(op, dtype):
+    xs = np.random.default_rng(3).uniform(-999, 999, (9, 5, 60)).astype(dtype)
+    xs[2] = 0
+    for i in range(6):
+        op.put(xs[i], np.array([i]), location=i % 2)
+    found = op.lookup_many(xs, [i % 2 for i in range(9)])
+    assert [None if y is None else y[0] for y in found] == [0, 1, 2, 3, 4, 5, None, None, None]
+
+
 def test_geometries_are_compared_by_content():
     angles = np.linspace(0, 1, 5000)
     moved = angles.copy()

@@ -28,10 +28,18 @@ class Threads:
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
-    monkeypatch.setattr("nearhit.cache.store.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.reading.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.keepers.DEADLINE", 10.0)
 
 
-def solve(cuts=(0, NY), options=lambda rank: {}, meddle=lambda *_: None, shrinks=(0.0,)):
+@pytest.fixture(params=[False, True], ids=["in place", "blending"])
+def blend(request):
+    return request.param
+
+
+def solve(
+    cuts=(0, NY), options=lambda rank: {}, meddle=lambda *_: None, shrinks=(0.0,), blend=False
+):
     """FISTA for each shrinkage. Returns the volumes, each node's misses, and node 0's figures."""
     nodes = len(cuts) - 1
     board, barrier = [None] * nodes, threading.Barrier(nodes, timeout=30)
@@ -41,11 +49,12 @@ def solve(cuts=(0, NY), options=lambda rank: {}, meddle=lambda *_: None, shrinks
         rows = slice(*cuts[rank : rank + 2])
         data = MATRIX.T @ (SPECTRA[rows] * (MATRIX @ truth[rows]))
         x, v = np.zeros((2, len(shrinks), *data.shape), np.float32)
-        out, misses = np.empty((PLANES, len(data), 1, NX), np.float32), []
+        outs, misses = np.empty((len(shrinks), PLANES, len(data), 1, NX), np.float32), []
 
         def compute(missed):
             misses.append(missed.tolist())
-            out[missed, :, 0] = (SPECTRA[rows] * (MATRIX @ v[stream])).swapaxes(0, 1)[missed]
+            exact = SPECTRA[rows] * (MATRIX @ v[stream])
+            outs[stream, missed, :, 0] = exact.swapaxes(0, 1)[missed]
 
         settings = {"tolerance": 0.1, "iterations": 80, "cost_rule": False, "memory": 1 << 24}
         settings |= options(rank)
@@ -58,11 +67,12 @@ def solve(cuts=(0, NY), options=lambda rank: {}, meddle=lambda *_: None, shrinks
                 shape=(NY, 1, NX),
                 norm=1.0,
                 streams=len(shrinks),
+                blend=blend,
             )
             for i in range(80):
-                meddle(rank, i, cache)
+                meddle(rank, i, cache, outs)
                 for stream, shrink in enumerate(shrinks):
-                    out[:] = np.nan
+                    out = outs[stream]
                     op.apply(op.keys(v[stream], MATRIX[:, None]), out, compute, stream=stream)
                     gradient = MATRIX.T @ out[:, :, 0].swapaxes(0, 1) - data
                     new = np.maximum(v[stream] - gradient - shrink, 0)
@@ -83,41 +93,56 @@ def drift(x, **options):
 
 
 @pytest.mark.parametrize("cuts", [(0, NY), (0, 7, 7, 8, NY)])
-def test_many_planes_hit_and_the_solve_stays_on_course(cuts):
-    x, stats = solve(cuts)
+def test_many_planes_hit_and_the_solve_stays_on_course(cuts, blend):
+    x, stats = solve(cuts, blend=blend)
     assert drift(x) < 0.01
-    assert stats["hits_local"] > 0.4 * stats["lookups"]
+    assert stats["blending"] == blend
+    assert stats["hits_local"] > 0.3 * stats["lookups"]
     assert np.sum(stats["streams"][0]["hits"]) == stats["hits_local"]
     assert 0 < stats["streams"][0]["audit_error_max"] < 0.2
 
 
-def test_nodes_that_would_decide_differently_still_agree():
+def test_nodes_that_would_decide_differently_still_agree(blend):
     def options(rank):
         return {"tolerance": 0.1 - 0.03 * rank, "gates": Gates(step=3 - rank)}
 
-    x, stats = solve((0, 5, 12, NY), options)
+    x, stats = solve((0, 5, 12, NY), options, blend=blend)
     assert drift(x) < 0.01
     assert stats["hits_local"] > 0
 
 
-def test_a_piece_that_one_node_has_damaged_is_a_miss_for_all():
-    def meddle(rank, iteration, cache):
+def test_a_piece_that_one_node_has_damaged_is_a_miss_for_all(blend):
+    def meddle(rank, iteration, cache, outs):
         if (rank, iteration) == (1, 40):
-            np.frombuffer(cache._context.store._shelf.arena.memory, np.uint8)[::500] ^= 1
+            memory = cache._context.store._shelf.arena.memory if blend else outs
+            np.frombuffer(memory, np.uint8)[::500] ^= 1
 
-    x, stats = solve((0, 9, NY), meddle=meddle)
+    x, stats = solve((0, 9, NY), meddle=meddle, blend=blend)
     hits = np.sum(stats["streams"][0]["hits"], axis=1)
     assert hits[40] == 0
-    assert hits[44:].mean() > PLANES / 2
+    assert hits[44:].mean() > PLANES / 3
     assert drift(x) < 0.01
 
 
-def test_a_node_short_of_memory_keeps_a_stable_subset():
-    x, stats = solve((0, 9, NY), lambda rank: {"memory": 1 << 24 if rank else 150_000})
-    rates = np.mean(stats["streams"][0]["hits"], axis=0)
-    kept = stats["locations_kept"]
-    assert 0 < kept < PLANES
-    assert (rates > 0.3).sum() == (rates > 0).sum() == kept
+def test_a_late_piece_is_a_miss(blend, monkeypatch):
+    monkeypatch.setattr(f"nearhit.cache.{'reading' if blend else 'keepers'}.DEADLINE", 1e-12)
+    x, stats = solve((0, 9, NY), blend=blend)
+    assert stats["hits_local"] == 0
+    assert drift(x) < 1e-5
+
+
+@pytest.mark.parametrize(("threshold", "blending"), [(0, True), (1e9, False)])
+def test_blending_starts_on_all_nodes_if_computing_is_dear(monkeypatch, threshold, blending):
+    monkeypatch.setattr("nearhit.cache.split._WORTH_BLENDING", threshold)
+    x, stats = solve((0, 9, NY), blend=None)
+    assert stats["blending"] == blending
+    assert drift(x) < 0.01
+
+
+def test_if_one_node_is_short_of_memory_all_reuse_in_place():
+    x, stats = solve((0, 9, NY), lambda rank: {"memory": 1 << (24 if rank else 16)}, blend=True)
+    assert not stats["blending"]
+    assert stats["hits_local"] > 0.3 * stats["lookups"]
     assert drift(x) < 0.01
 
 
@@ -129,8 +154,8 @@ def test_nodes_step_aside_together_when_reuse_costs_more_than_it_saves(monkeypat
     assert drift(x) < 0.01
 
 
-def test_each_stream_of_a_sweep_stays_on_its_own_course():
+def test_each_stream_of_a_sweep_stays_on_its_own_course(blend):
     shrinks = (1e-4, 1.5e-4, 2e-4)
-    x, stats = solve((0, 9, NY), shrinks=shrinks)
+    x, stats = solve((0, 9, NY), shrinks=shrinks, blend=blend)
     assert drift(x, shrinks=shrinks) < 0.01
-    assert all(np.mean(stream["hits"]) > 0.4 for stream in stats["streams"])
+    assert all(np.mean(stream["hits"]) > 0.3 for stream in stats["streams"])

@@ -9,13 +9,6 @@ def fold(
     """Add the folds of `lines[:, m]` to `keys[m]`, and return the sum of all squares."""
 
 def gram(
-    keys: np.ndarray,
-    table: np.ndarray,
-    index: np.ndarray,
-    count: int,
-    depth: int,
-    size: int,
-    out: np.ndarray,
-    /,
+    keys: np.ndarray, stored: np.ndarray, count: int, depth: int, size: int, out: np.ndarray, /
 ) -> None:
-    """`out[p]` = inner products among `keys[p]` and `table[index[p]]`; a negative index is zero."""
+    """`out[p]` = the inner products among `keys[p]` and the rows of `stored[p]`."""

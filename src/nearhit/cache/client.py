@@ -7,6 +7,7 @@ from typing import Any, Self
 
 from nearhit.cache.context import Context
 from nearhit.cache.gates import Gates
+from nearhit.cache.keepers import Layout
 from nearhit.cache.key import FOLDS, Sketch
 from nearhit.cache.operator import Operator
 from nearhit.cache.scope import digest
@@ -101,15 +102,20 @@ class Cache:
         shape: tuple[int, ...],
         norm: float,
         streams: int = 1,
+        blend: bool | None = None,
     ) -> SplitOperator:
         """A linear operator on float32 arrays of `shape`, of which this node holds `rows`.
 
-        `norm` bounds how much it amplifies any input. `streams` solves run in lockstep through it
-        and share its entries. All nodes of the group call this together.
+        `norm` bounds how much it amplifies any input. `streams` solves run in lockstep through it.
+        With `blend`, results are stored, blended and shared among the streams; without, each is
+        reused where it lies. By default the measured costs decide.
         """
         if name in self._operators:
             raise NearhitError(f"the operator {name!r} has already been declared")
-        operator = SplitOperator(self._context, name, group, locations, rows, shape, norm, streams)
+        scope = digest(self._context.identity, name, shape, rows)
+        piece = 4 * (rows[1] - rows[0]) * math.prod(shape[1:])
+        layout = Layout(scope, locations, streams, rows[0], piece, math.prod(shape[1:-1]))
+        operator = SplitOperator(self._context, group, layout, norm, blend)
         with self._lock:
             self._operators[name] = operator
         return operator
@@ -128,7 +134,8 @@ class Cache:
         """Totals of this client's calls, and each operator's own figures under `operators`."""
         each = {name: operator.stats() for name, operator in list(self._operators.items())}
         totals = {field: sum(one[field] for one in each.values()) for field in Tally().as_dict()}
-        return totals | {"late": self._context.store.late, "operators": each}
+        totals["late"] += self._context.store.late
+        return totals | {"operators": each, "store": self._context.store.stats()}
 
     def close(self) -> None:
         self._context.store.close()

@@ -49,19 +49,26 @@ class Gates:
         return np.where(fit.residual <= ROUNDING * fit.norm, 0.0, load)
 
 
-def fit_blends(
-    keys: np.ndarray, table: np.ndarray, index: np.ndarray, radius: float, linear: bool
-) -> Fit:
-    """Fit `keys[p]` by the stored keys `table[index[p]]`. A negative index is no entry.
+def inner_products(keys: np.ndarray, stored: np.ndarray) -> np.ndarray:
+    """For each location, the Gram matrix of its key `keys[p]` and its stored keys `stored[p, i]`.
+
+    The matrices of the parts of an input add up to that of the whole.
+    """
+    count, depth, size = stored.shape
+    gram = np.empty((count, depth + 1, depth + 1))
+    _key.gram(keys, stored, count, depth, size, gram)
+    return gram
+
+
+def fit_blends(gram: np.ndarray, radius: float, linear: bool) -> Fit:
+    """Fit each key by its stored keys, given their `inner_products`. A zero key is no entry.
 
     The result of an operator that is not linear can't be blended: it gets the nearest entry.
     """
-    count, depth = index.shape
-    gram = np.empty((count, depth + 1, depth + 1))
-    _key.gram(keys, table, index, count, depth, keys.shape[1], gram)
+    depth = gram.shape[1] - 1
     own, cross, among = gram[:, 0, 0], gram[:, 0, 1:], gram[:, 1:, 1:]
-    apart = own[:, None] - 2 * cross + among.diagonal(0, 1, 2)
-    apart = np.where(index >= 0, np.sqrt(np.abs(apart)), np.inf)
+    theirs = among.diagonal(0, 1, 2)
+    apart = np.where(theirs > 0, np.sqrt(np.abs(own[:, None] - 2 * cross + theirs)), np.inf)
     nearest = apart.min(1)
     norm = np.sqrt(own)
     alone = (np.arange(depth) == apart.argmin(1)[:, None]) & (apart <= radius)

@@ -10,7 +10,6 @@ margin, which has a chance of 4 / 256³, or 2.4e-7, over the job's seed.
 """
 
 import math
-from collections.abc import Callable
 from concurrent.futures import Executor
 from typing import NamedTuple
 
@@ -18,6 +17,7 @@ import numpy as np
 import xxhash
 
 from nearhit.cache import _key
+from nearhit.cache.runs import in_runs
 from nearhit.errors import NearhitError
 
 FOLDS = 4
@@ -44,19 +44,19 @@ class Sketch:
 
     def __init__(self, seed: int, folds: int = FOLDS) -> None:
         self.size = folds * _key.WIDTH
-        self._seed = seed
+        self.seed = seed
         # Hashed rather than drawn, so that nodes with different NumPy versions agree.
         count = _key.OFFSETS + _key.WIDTH
         noise = b"".join(xxhash.xxh3_128_digest(b"%d" % i, seed) for i in range(count // 128))
         signs = 2.0 * np.unpackbits(np.frombuffer(noise, np.uint8)) - 1
-        self._signs = (np.concatenate([signs, -signs]) / math.sqrt(folds)).astype(np.float32)
+        self.signs = (np.concatenate([signs, -signs]) / math.sqrt(folds)).astype(np.float32)
 
     def of(self, x: np.ndarray) -> tuple[np.ndarray, float]:
         """The key and the norm of a whole array."""
         key = np.zeros(self.size, np.float32)
         if not x.size:
             return key, 0.0
-        squares = _key.fold(_as_floats(x).reshape(1, 1, -1), 0, self._signs, self._seed, key)
+        squares = _key.fold(_as_floats(x).reshape(1, 1, -1), 0, self.signs, self.seed, key)
         return key, math.sqrt(squares)
 
     def of_rows(self, rows: np.ndarray, y0: int, pool: Executor | None = None) -> np.ndarray:
@@ -66,38 +66,37 @@ class Sketch:
         """
         keys = np.zeros((rows.shape[1], self.size), np.float32)
 
-        def fold(tasks: range) -> None:
-            part = slice(tasks.start, tasks.stop)
-            _key.fold(rows[:, part], y0, self._signs, self._seed, keys[part])
+        def fold(part: slice) -> None:
+            _key.fold(rows[:, part], y0, self.signs, self.seed, keys[part])
 
         if rows.size:
-            _share_out(fold, len(keys), pool)
-        return keys
-
-    def of_pieces(
-        self, pieces: np.ndarray, chosen: np.ndarray, pool: Executor | None = None
-    ) -> np.ndarray:
-        """The keys of the contiguous float32 arrays `pieces[chosen]`."""
-        keys = np.zeros((len(chosen), self.size), np.float32)
-
-        def fold(tasks: range) -> None:
-            for i in tasks:
-                line = pieces[chosen[i]].reshape(1, 1, -1)
-                _key.fold(line, 0, self._signs, self._seed, keys[i])
-
-        if pieces.size:
-            _share_out(fold, len(chosen), pool)
+            in_runs(fold, len(keys), pool)
         return keys
 
     def encode(self, x: np.ndarray, tolerance: float, scale: float | None) -> Encoded | None:
         """The key of `x` and how far a stored key may be from it. None if `x` is not finite."""
+        return self._encoded(x, *self.of(x), tolerance, scale)
+
+    def encode_many(
+        self, xs: list[np.ndarray], tolerance: float, scale: float | None
+    ) -> list[Encoded | None]:
+        """`encode` for each. Small inputs of one shape and type share a pass."""
+        if len(xs) < 4 or len({(x.shape, x.dtype) for x in xs}) > 1 or not 0 < xs[0].size < 4096:
+            return [self.encode(x, tolerance, scale) for x in xs]
+        lines = _as_floats(np.array(xs)).reshape(len(xs), -1)
+        norms = np.sqrt(np.einsum("ij,ij->i", lines, lines)).tolist()
+        each = zip(xs, self.of_rows(lines[None], 0), norms, strict=True)
+        return [self._encoded(x, key, norm, tolerance, scale) for x, key, norm in each]
+
+    def _encoded(
+        self, x: np.ndarray, key: np.ndarray, norm: float, tolerance: float, scale: float | None
+    ) -> Encoded | None:
         if scale is not None and not 0 <= scale < math.inf:
             raise NearhitError(f"scale must be finite and not negative, not {scale}")
-        key, norm = self.of(x)
         if _SMALLEST < norm < _LARGEST:
             reach = tolerance * (norm if scale is None else scale)
             if reach >= RESOLUTION * norm:
-                return Encoded(key, norm, float(accepted_distance(reach, norm)), False)
+                return Encoded(key, norm, accepted_distance(reach, norm), False)
         elif not np.isfinite(x).all():
             return None
         digest = xxhash.xxh3_128_digest(np.ascontiguousarray(x).reshape(-1).view(np.uint8).data)
@@ -105,20 +104,9 @@ class Sketch:
         return Encoded(key, float(np.linalg.norm(key)), 0.5, True)
 
 
-def accepted_distance(reach: float, norm: float | np.ndarray) -> float | np.ndarray:
+def accepted_distance(reach: float, norm: float) -> float:
     """The distance between keys that vouches for inputs of this norm being within `reach`."""
     return MARGIN * reach - 2 * ROUNDING * norm
-
-
-def _share_out(work: Callable[[range], None], count: int, pool: Executor | None) -> None:
-    """Do `range(count)` in one run for each of the pool's threads."""
-    runs = min(count, getattr(pool, "_max_workers", 1))
-    if pool is None or runs <= 1:
-        work(range(count))
-    else:
-        list(
-            pool.map(work, [range(count * i // runs, count * (i + 1) // runs) for i in range(runs)])
-        )
 
 
 def _as_floats(x: np.ndarray) -> np.ndarray:

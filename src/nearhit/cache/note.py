@@ -1,10 +1,12 @@
 """The note that travels with an entry."""
 
+from functools import lru_cache
+
 import msgspec
 import numpy as np
 
 
-class Note(msgspec.Struct, array_like=True):
+class Note(msgspec.Struct, array_like=True, frozen=True):
     """What a reader must know about a stored result."""
 
     dtype: str
@@ -15,4 +17,4 @@ class Note(msgspec.Struct, array_like=True):
         return np.empty(self.shape, self.dtype)
 
 
-read_note = msgspec.msgpack.Decoder(Note).decode
+read_note = lru_cache(256)(msgspec.msgpack.Decoder(Note).decode)

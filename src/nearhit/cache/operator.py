@@ -3,6 +3,7 @@
 import threading
 import time
 from collections.abc import Callable, Hashable, Sequence
+from functools import lru_cache
 from typing import Any
 
 import msgspec
@@ -18,6 +19,13 @@ from nearhit.cache.store import DEADLINE, Traits
 from nearhit.cache.tally import Tally
 from nearhit.cache.wrap import Reuser
 from nearhit.errors import NearhitError
+
+
+@lru_cache(1 << 14, typed=True)
+def _scope(
+    identity: bytes, name: str, shape: tuple, dtype: np.dtype, location: Hashable, exact: bool
+) -> bytes:
+    return digest(identity, name, shape, dtype.str, location, exact)
 
 
 class Operator:
@@ -67,10 +75,11 @@ class Operator:
         locations = [None] * len(xs) if locations is None else locations
         if len(locations) != len(xs):
             raise NearhitError(f"{len(xs)} inputs were given with {len(locations)} locations")
-        encoded = (
-            self.encode(np.asarray(x), at, scale) for x, at in zip(xs, locations, strict=True)
-        )
-        asked = {i: found for i, found in enumerate(encoded) if found}
+        arrays = [np.asarray(x) for x in xs]
+        encoded = self.context.sketch.encode_many(arrays, self.context.tolerance, scale)
+        asked = {
+            i: (self._scope(arrays[i], locations[i], x), x) for i, x in enumerate(encoded) if x
+        }
         results: list[np.ndarray | None] = [None] * len(xs)
         store = self.context.store
         hits: list[Entry] = []
@@ -100,13 +109,12 @@ class Operator:
         self, x: np.ndarray, location: Hashable, scale: float | None
     ) -> tuple[bytes, Encoded] | None:
         """The scope and key of an input. None if it is not finite."""
-        context = self.context
-        encoded = context.sketch.encode(x, context.tolerance, scale)
-        if encoded is None:
-            return None
+        encoded = self.context.sketch.encode(x, self.context.tolerance, scale)
+        return (self._scope(x, location, encoded), encoded) if encoded else None
+
+    def _scope(self, x: np.ndarray, location: Hashable, encoded: Encoded) -> bytes:
         where = location if self.per_location else None
-        scope = digest(context.identity, self.name, x.shape, x.dtype.str, where, encoded.exact)
-        return scope, encoded
+        return _scope(self.context.identity, self.name, x.shape, x.dtype, where, encoded.exact)
 
     def store(
         self, scope: bytes, x: Encoded, y: np.ndarray, result_key: bytes = b""

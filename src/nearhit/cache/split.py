@@ -1,7 +1,8 @@
 """A linear operator whose inputs and results are split by rows over the nodes of a group.
 
-Keys are linear, so the group knows every location's key before any input has been put together,
-and each node keeps its own rows of every result. A hit therefore moves no data between nodes.
+Keys are linear, so each node can work out the keys of its own rows of every input before any input
+has been made, and inner products of keys add up over nodes. One small sum therefore decides every
+location. Each node keeps its own rows of every result, so a hit moves no data between nodes.
 
 Each node plans and verifies by itself, then votes. A location hits only if all nodes vote for the
 same entries, so a lost piece, a late piece or different rounding on another CPU is just a miss.
@@ -11,22 +12,23 @@ import math
 import time
 from collections.abc import Callable
 from concurrent.futures import Executor
-from typing import Any, Protocol
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple, Protocol
 
 import numpy as np
 
 from nearhit.cache.context import Context
 from nearhit.cache.costs import CostRule
 from nearhit.cache.course import Course, follow
-from nearhit.cache.entry import Entry
-from nearhit.cache.gates import Fit, fit_blends, squared_errors
+from nearhit.cache.gates import Fit, fit_blends, inner_products
+from nearhit.cache.keepers import InPlace, Keeper, Layout, Shelved
 from nearhit.cache.key import RESOLUTION, ROUNDING, accepted_distance
-from nearhit.cache.scope import digest
-from nearhit.cache.store import Traits
 from nearhit.cache.tally import Tally
 
 _GRACE = 0.05
-_ENTRY_OVERHEAD = 6 << 10  # bookkeeping, and rounding up to a page
+# Blending pays once computing every result takes this many times as long as reading them all.
+_WORTH_BLENDING = 40
+_ROUNDS_TO_CHOOSE = 3
 
 
 class Group(Protocol):
@@ -51,64 +53,69 @@ class Alone:
         return values
 
 
+@dataclass
+class _Stream:
+    """One of the solves that run in lockstep."""
+
+    course: Course
+    keeper: Keeper
+    gain: np.ndarray
+    last: np.ndarray | None = None
+    heading: np.ndarray | None = None
+    hits: list[np.ndarray] = field(default_factory=list)
+
+
+class _Lesson(NamedTuple):
+    """What one call measured on this node. It is summed along with the next call's keys."""
+
+    stream: _Stream
+    fit: Fit
+    missed: np.ndarray
+    audited: np.ndarray
+    squares: np.ndarray  # of the errors of the missed locations' blends, and of their results
+    seconds: np.ndarray  # computing, in the cache, and of those, keeping results
+
+
 class SplitOperator:
-    """Made by `Cache.split_operator`. Its methods are collective, and for one thread."""
+    """Made by `Cache.split_operator`. For one thread; all nodes make the same calls."""
 
     def __init__(
-        self,
-        context: Context,
-        name: str,
-        group: Group,
-        locations: int,
-        rows: tuple[int, int],
-        shape: tuple[int, ...],
-        norm: float,
-        streams: int,
+        self, context: Context, group: Group, layout: Layout, norm: float, blend: bool | None
     ) -> None:
         self.tally = Tally()
-        self._context = context
-        self._group = group
-        self._rows = rows
-        self._norm = norm
-        self._traits = Traits(publish=False)
-        self._scopes = [digest(context.identity, name, shape, rows, p) for p in range(locations)]
-        slots = context.gates.depth + streams - 1 + (streams > 1) * (streams - 1)
-        size = math.prod(shape[1:-1]) * context.sketch.size
-        self._keys = np.zeros((locations, slots, size), np.float32)
-        self._result_keys = np.zeros((locations, slots, context.gauge.size), np.float32)
-        self._entries: list[list[Entry | None]] = [[None] * slots for _ in range(locations)]
-        self._index = np.full((locations, slots), -1, np.int64)
-        self._next_slot = np.zeros(locations, np.int64)
-        self._gain = np.ones((streams, locations))
-        self._last: list[np.ndarray | None] = [None] * streams
-        self._headings: list[np.ndarray | None] = [None] * streams
-        self._courses = [Course(context.gates, context.iterations) for _ in range(streams)]
+        self._context, self._group, self._layout, self._norm = context, group, layout, norm
+        self._streams = [
+            _Stream(
+                Course(context.gates, context.iterations),
+                InPlace(context, layout),
+                np.ones(layout.locations),
+            )
+            for _ in range(layout.streams)
+        ]
         self._costs = CostRule(_GRACE if context.cost_rule else math.inf, context.iterations)
-        self._hits: list[list[np.ndarray]] = [[] for _ in range(streams)]
+        self._lesson: _Lesson | None = None
         self._key_seconds = 0.0
-        self._full_seconds = math.inf  # of computing every location
-        self._kept = self._share_that_fits(4 * (rows[1] - rows[0]) * math.prod(shape[1:]))
-
-    def sketch_rows(self, rows: np.ndarray, y0: int, pool: Executor | None = None) -> np.ndarray:
-        """Keys `[m, K]` of this node's `rows[r, m, n]`. They add up over blocks of rows."""
-        return self._context.sketch.of_rows(rows, y0, pool)
-
-    @property
-    def wants_keys(self) -> bool:
-        """False, on every node alike, while the cost rule has stepped aside."""
-        return self._context.tolerance >= RESOLUTION and self._costs.allows(0.0)
+        # The least that computing, and keeping, every location has been seen to take.
+        self._computing = self._keeping = math.inf
+        self._undecided = blend is None
+        if blend:
+            self._start_blending()
 
     def keys(
         self, rows: np.ndarray, matrix: np.ndarray, pool: Executor | None = None
     ) -> np.ndarray | None:
-        """The keys of the inputs that `matrix[locations, c, m]` makes from `rows[r, m, n]`."""
-        if not self.wants_keys:
+        """This node's keys of the inputs that `matrix[locations, c, m]` makes from `rows[r, m, n]`.
+
+        None, on every node alike, while the cost rule has stepped aside.
+        """
+        if self._context.tolerance < RESOLUTION or not self._costs.allows(0.0):
             return None
         started = time.perf_counter()
-        keys = self._group.allreduce(self.sketch_rows(rows, self._rows[0], pool))
-        keys = matrix.reshape(-1, len(keys)) @ keys
+        keys = self._context.sketch.of_rows(rows, self._layout.first_row, pool)
+        with np.errstate(all="ignore"):
+            keys = (matrix.reshape(-1, len(keys)) @ keys).reshape(len(matrix), -1)
         self._key_seconds = time.perf_counter() - started
-        return keys.reshape(*matrix.shape[:-1], -1)
+        return keys
 
     def apply(
         self,
@@ -118,47 +125,40 @@ class SplitOperator:
         pool: Executor | None = None,
         stream: int = 0,
     ) -> None:
-        """Fill `out[locations, r, ...]` with this node's rows of every result.
+        """Fill `out[locations, r, ...]` with this node's rows of every result. Collective.
 
-        `compute(missed)` must fill `out[missed]` exactly. It is not called if everything hits.
+        `compute(missed)` must fill `out[missed]` exactly; it is not called if everything hits.
+        Pass a stream the same `out` each time: a result that is no longer there is a miss.
         """
         started = time.perf_counter()
-        count = len(out)
-        if keys is None or not self.wants_keys or not np.isfinite(keys).all():
+        solve, count = self._streams[stream], len(out)
+        fit = None if keys is None else self._fit(solve, keys)
+        if keys is None or fit is None:
+            self._bypass(solve, count)
             compute(np.arange(count))
-            self.tally.bypassed += count
-            self._last[stream] = self._headings[stream] = None
-            self._hits[stream].append(np.zeros(count, bool))
-            if math.isfinite(self._full_seconds):
-                self._costs.record(self._full_seconds, None)
             return
 
-        keys = np.ascontiguousarray(keys, np.float32).reshape(count, -1)
-        course = self._courses[stream]
-        size = self._follow(keys, stream)
-        radius = float(accepted_distance(self._context.tolerance * size, size))
-        table = self._keys.reshape(-1, keys.shape[1])
-        fit = fit_blends(keys, table, self._index, radius, linear=True)
-        passed, audited = course.admit(fit, self._gain[stream])
-        hit = self._agree(self._blend(fit, passed & ~audited, out, pool), fit.used)
+        passed, audited = solve.course.admit(fit, solve.gain)
+        wanted = np.flatnonzero(passed & ~audited)
+        verified = np.zeros(count, bool)
+        verified[wanted] = solve.keeper.fetch(wanted, fit, out, pool)
+        hit = self._agree(verified, fit.used)
         missed = np.flatnonzero(~hit)
-
+        solve.hits.append(hit)
         self.tally.lookups += count
         self.tally.near += int(fit.used.any(1).sum())
         self.tally.hits_local += count - len(missed)
-        self._hits[stream].append(hit)
 
         before = time.perf_counter()
         if len(missed):
             compute(missed)
-        computing = time.perf_counter() - before
-        sums = np.zeros((2, count))
-        stored = missed[self._kept[missed] & (size > 0)]
-        sums[:, stored] = self._keep(stored, keys, fit, out, pool)
-        spent = time.perf_counter() - started - computing + self._key_seconds
-        totals = self._group.allreduce(np.append(sums, (computing, spent)))
-        self._learn(stream, stored, fit, audited, *np.sqrt(totals[:-2].reshape(2, count)))
-        self._count_costs(len(missed) / count, *totals[-2:] / self._group.size)
+        after = time.perf_counter()
+        squares = solve.keeper.keep(missed, keys, fit, out, pool)
+        keeping = time.perf_counter() - after
+        seconds = np.array(
+            [after - before, self._key_seconds + before - started + keeping, keeping]
+        )
+        self._lesson = _Lesson(solve, fit, missed, audited[missed], squares, seconds)
 
     def next_iteration(self) -> None:
         self._costs.next_round()
@@ -166,109 +166,89 @@ class SplitOperator:
     def stats(self) -> dict[str, Any]:
         """Counts, and for each stream its audited errors and hits by iteration and location."""
         tally = self.tally
+        tally.late = sum(solve.keeper.late for solve in self._streams)
         return tally.as_dict() | {
             "seconds_saved": self._costs.saved,
             "seconds_spent": self._costs.spent,
             "stepped_aside": self._costs.why_aside(tally.lookups, tally.near, tally.hits),
-            "locations_kept": int(self._kept.sum()),
+            "blending": self._streams[0].keeper.blends,
             "streams": [
-                course.report() | {"hits": np.array(hits, np.uint8).tolist()}
-                for course, hits in zip(self._courses, self._hits, strict=True)
+                solve.course.report() | {"hits": np.array(solve.hits, np.uint8).tolist()}
+                for solve in self._streams
             ],
         }
 
-    def _share_that_fits(self, piece: int) -> np.ndarray:
-        """The locations that every node has room for. They never change, so none is evicted."""
-        count, store = len(self._scopes), self._context.store
-        slots, key_size = self._keys.shape[1:]
-        room = min(count, store.capacity // (slots * (piece + 8 * key_size + _ENTRY_OVERHEAD)))
-        store.reserve(room * slots * piece)
-        fits = self._group.allreduce((np.arange(count) < room).astype(np.float64))
-        return np.arange(count)[::-1] < (fits == self._group.size).sum()
+    def _bypass(self, solve: _Stream, count: int) -> None:
+        self.tally.bypassed += count
+        solve.hits.append(np.zeros(count, bool))
+        solve.last = solve.heading = None
+        if math.isfinite(self._computing):
+            self._costs.record(self._computing, None)
 
-    def _follow(self, keys: np.ndarray, stream: int) -> float:
-        """Tell the stream's course of this step, and return the RMS norm of the inputs."""
-        size = math.sqrt(np.einsum("pk,pk->p", keys, keys).mean(dtype=float))
+    def _fit(self, solve: _Stream, keys: np.ndarray) -> Fit | None:
+        """Sum what the nodes know, and fit every location. None if the keys are out of range."""
+        if self._undecided and self._costs.rounds >= _ROUNDS_TO_CHOOSE:
+            self._undecided = False
+            if self._computing > _WORTH_BLENDING * self._keeping:
+                self._start_blending()
+        lesson, self._lesson = self._lesson, None
+        gram, travel, *measured = self._sum(
+            inner_products(keys, solve.keeper.keys),
+            self._follow(solve, keys),
+            *((lesson.squares, lesson.seconds) if lesson else ()),
+        )
+        if lesson:
+            self._learn(lesson, np.sqrt(measured[0]), *(measured[1] / self._group.size).tolist())
+        size = math.sqrt(gram[:, 0, 0].max())
+        if not 1e-12 < size < 1e17 or not np.isfinite(gram).all():
+            return None
+        size = math.sqrt(gram[:, 0, 0].mean())
+        step, progress = np.sqrt(travel / len(keys))
+        solve.course.advance(len(solve.hits), step, progress, size)
+        radius = accepted_distance(self._context.tolerance * size, size)
+        return fit_blends(gram, radius, linear=solve.keeper.blends)
+
+    def _sum(self, *arrays: np.ndarray) -> list[np.ndarray]:
+        total = self._group.allreduce(np.concatenate([array.ravel() for array in arrays]))
+        parts = np.split(total, np.cumsum([array.size for array in arrays[:-1]]))
+        return [part.reshape(array.shape) for part, array in zip(parts, arrays, strict=True)]
+
+    def _follow(self, solve: _Stream, keys: np.ndarray) -> np.ndarray:
+        """This node's share of the squared step and progress, summed over locations."""
         # A sample of each key is enough for a mean over locations.
-        sample, last = 2 * keys[:, ::4], self._last[stream]
-        if last is not None:
-            self._headings[stream], *squares = follow(sample - last, self._headings[stream])
-            step, progress = np.sqrt(np.array(squares) / len(keys))
-            self._courses[stream].advance(len(self._hits[stream]), step, progress, size)
-        self._last[stream] = sample
-        return size
-
-    def _blend(
-        self, fit: Fit, wanted: np.ndarray, out: np.ndarray, pool: Executor | None
-    ) -> np.ndarray:
-        """Blend this node's rows of the wanted locations into `out`. Says which were verified."""
-        places, sets = [], []
-        for p, used in zip(np.flatnonzero(wanted).tolist(), fit.used[wanted].tolist(), strict=True):
-            entries = [e for e, use in zip(self._entries[p], used, strict=True) if use and e]
-            if len(entries) == sum(used):
-                places.append(p)
-                sets.append(entries)
-        verified = np.zeros(len(out), bool)
-        if places:
-            used_first = np.argsort(~fit.used[places], axis=1, kind="stable")
-            weights = np.take_along_axis(fit.weights[places], used_first, 1)
-            outs = [out[p] for p in places]
-            verified[places] = self._context.store.blend_many(sets, weights, outs, pool)
-        return verified
+        last, solve.last = solve.last, 2 * keys[:, ::4]
+        if last is None:
+            return np.zeros(2)
+        with np.errstate(all="ignore"):
+            solve.heading, step, progress = follow(solve.last - last, solve.heading)
+        return np.array([step, progress])
 
     def _agree(self, verified: np.ndarray, used: np.ndarray) -> np.ndarray:
         """The locations at which every node has verified the same entries."""
-        ballot = np.concatenate([verified[:, None], used], axis=1).astype(np.float32)
-        votes = self._group.allreduce(ballot)
+        votes = self._group.allreduce(np.column_stack([verified, used]).astype(np.float32))
         return (votes[:, 0] > 0) & (votes % self._group.size == 0).all(1)
 
-    def _keep(
-        self, stored: np.ndarray, keys: np.ndarray, fit: Fit, out: np.ndarray, pool: Executor | None
-    ) -> tuple[np.ndarray, np.ndarray]:
-        """Store results in place of their locations' oldest.
-
-        Returns this node's share of the squared errors of the blends, and of the squared results.
-        """
-        store = self._context.store
-        result_keys = self._context.gauge.of_pieces(out, stored, pool)
-        errors = squared_errors(result_keys, self._result_keys[stored], fit.weights[stored])
-        slots = self._next_slot[stored]
-        places = list(zip(stored.tolist(), slots.tolist(), strict=True))
-        for p, slot in places:
-            if oldest := self._entries[p][slot]:
-                store.supersede(oldest)
-        entries = store.put_many(
-            [self._scopes[p] for p, _ in places],
-            keys[stored],
-            [out[p] for p, _ in places],
-            traits=self._traits,
-            pool=pool,
-        )
-        for (p, slot), entry in zip(places, entries, strict=True):
-            self._entries[p][slot] = entry
-        self._keys[stored, slots] = keys[stored]
-        self._result_keys[stored, slots] = result_keys
-        self._index[stored, slots] = stored * self._index.shape[1] + slots
-        self._next_slot[stored] = (slots + 1) % self._index.shape[1]
-        return errors, np.einsum("pk,pk->p", result_keys, result_keys, dtype=float)
-
     def _learn(
-        self,
-        stream: int,
-        stored: np.ndarray,
-        fit: Fit,
-        audited: np.ndarray,
-        errors: np.ndarray,
-        sizes: np.ndarray,
+        self, lesson: _Lesson, norms: np.ndarray, computing: float, spent: float, keeping: float
     ) -> None:
-        residual = fit.residual[stored]
-        telling = stored[np.isfinite(residual) & (residual > ROUNDING * fit.norm[stored])]
-        self._gain[stream, telling] = errors[telling] / (fit.residual[telling] * self._norm)
-        for p in np.flatnonzero(audited).tolist():
-            self._courses[stream].audited(p, float(errors[p]), float(sizes[p]), self._norm)
+        """Take in the group's measurements. They are the same bits on every node."""
+        solve, missed, (errors, sizes) = lesson.stream, lesson.missed, norms
+        residual = lesson.fit.residual[missed]
+        telling = np.isfinite(residual + errors) & (residual > ROUNDING * lesson.fit.norm[missed])
+        solve.gain[missed[telling]] = errors[telling] / (residual[telling] * self._norm)
+        for i in np.flatnonzero(lesson.audited):
+            solve.course.audited(int(missed[i]), float(errors[i]), float(sizes[i]), self._norm)
 
-    def _count_costs(self, missed_share: float, computing: float, spent: float) -> None:
-        """Feed the cost rule with the group's mean times, so that all nodes step aside together."""
-        if missed_share == 1:
-            self._full_seconds = min(self._full_seconds, computing)
-        self._costs.record(self._full_seconds, spent, self._full_seconds * (1 - missed_share))
+        share = len(missed) / self._layout.locations
+        if share >= 0.5:
+            self._computing = min(self._computing, computing / share)
+            self._keeping = min(self._keeping, keeping / share)
+        self._costs.record(self._computing, spent, self._computing * (1 - share))
+
+    def _start_blending(self) -> None:
+        """Move to the store, if every node has room."""
+        room = np.array([float(Shelved.fits(self._context, self._layout))])
+        if self._group.allreduce(room)[0] == self._group.size:
+            shared = Shelved(self._context, self._layout)
+            for solve in self._streams:
+                solve.keeper = shared

@@ -7,6 +7,7 @@ class Tally(msgspec.Struct):
     lookups: int = 0
     hits_local: int = 0
     hits_remote: int = 0
+    late: int = 0  # other than those that the store counts
     bypassed: int = 0  # calls that went straight to the function; these are not lookups
     near: int = 0  # lookups that found an entry within the tolerance
 

@@ -16,7 +16,7 @@ import numpy as np
 from nearhit.cache.costs import STINT, CostRule
 from nearhit.cache.course import Course, follow
 from nearhit.cache.entry import Entry
-from nearhit.cache.gates import Fit, fit_blends, squared_errors
+from nearhit.cache.gates import Fit, fit_blends, inner_products, squared_errors
 from nearhit.cache.key import ROUNDING, Encoded
 from nearhit.cache.note import read_note
 from nearhit.cache.scope import digest
@@ -114,7 +114,7 @@ class Reuser:
 
     def _call(
         self, compute: Callable[..., Any], x: Any, location: Hashable, scale: float | None
-    ) -> np.ndarray:
+    ) -> Any:
         started = time.perf_counter()
         operator, tally = self._operator, self._operator.tally
         with self._lock:
@@ -218,9 +218,8 @@ class Reuser:
             and notes[0].dtype in _BLENDABLE
             and len({(note.dtype, note.shape) for note in notes}) == 1
         )
-        table = np.array([entry.key for entry in entries])
-        index = np.arange(len(entries), dtype=np.int64)[None]
-        fit = fit_blends(x.key[None], table, index, x.radius, blendable)
+        gram = inner_products(x.key[None], np.array([[entry.key for entry in entries]]))
+        fit = fit_blends(gram, x.radius, blendable)
         used = [entry for entry, use in zip(entries, fit.used[0], strict=True) if use]
         return _Offer(used, fit.weights[fit.used], fit) if used else None
 

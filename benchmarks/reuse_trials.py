@@ -1,0 +1,200 @@
+"""Shared by the reuse benchmarks: one simulated scan, solved exactly and through the cache."""
+
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import Executor, ProcessPoolExecutor
+from dataclasses import dataclass
+from os import environ, sched_getaffinity
+from pathlib import Path
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+from threadpoolctl import threadpool_limits
+
+import nearhit
+from nearhit.cache.gates import DEFAULT_TOLERANCE
+from nearhit.cache.split import Alone
+from nearhit.lamino import margin, phantoms, projector, serial, spectra, survey
+from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.simulation import Simulation, Simulator
+from nearhit.scans.drift import CONTRAST_LIMIT, DRIFT_LIMIT, SAMPLE_DRIFT_LIMIT, measure_drift
+
+Result = TypeVar("Result")
+
+
+@dataclass(frozen=True)
+class Case:
+    phantom: str = "chip"
+    size: int = 128
+    tilt: float = 20.0
+    weighting: float = survey.DEFAULT_WEIGHTING
+    tv: float = 1.0  # times the default weight
+    dose: float = 1e4
+    width: float | None = None  # of the sample, in detector widths
+    angles: int = 0
+    iterations: int = 80
+    nonnegative: bool = True
+    seed: int = 0
+
+    def __str__(self) -> str:
+        usual = vars(Case())
+        odd = [f"{k}={v:g}" for k, v in vars(self).items() if k != "phantom" and v != usual[k]]
+        return " ".join([self.phantom, *odd])
+
+
+class Outcome(NamedTuple):
+    hits: float
+    drift: float
+    sample_drift: float  # over the sample alone, with its mean removed
+    contrast: float  # the largest relative change of a faint feature's contrast
+    seconds: float
+
+    @property
+    def on_course(self) -> bool:
+        return (
+            self.drift <= DRIFT_LIMIT
+            and self.sample_drift <= SAMPLE_DRIFT_LIMIT
+            and self.contrast <= CONTRAST_LIMIT
+        )
+
+    def __str__(self) -> str:
+        return (
+            f"hits {self.hits:4.0%}  drift {self.drift:6.2%}  sample {self.sample_drift:6.2%}  "
+            f"contrast {self.contrast:5.1%}  {self.seconds:6.2f} s"
+        )
+
+
+def head_file() -> Path | None:
+    folder = environ.get("NEARHIT_TEST_DATA")
+    return Path(folder) / "head.mha" if folder else None
+
+
+def _head(size: int) -> phantoms.Phantom:
+    volume = np.fromfile(head_file(), "<u2", offset=332).reshape(93, 64, 64)
+    across = 0.7 * size / 64
+    spacing = (across, across, 0.2 * size / 93)
+    return phantoms.volume_phantom(projector.voxel_shapes(volume, spacing=spacing))
+
+
+class Trial:
+    """A case set up as `recon` would, and its exact volume."""
+
+    def __init__(self, case: Case, pool: Executor | None = None) -> None:
+        self.case, self.pool = case, pool
+        head = case.phantom == "head"
+        self.simulator = simulator = Simulator(
+            Simulation(
+                phantom="chip" if head else case.phantom,
+                size=case.size,
+                tilt=case.tilt,
+                dose=case.dose,
+                sample_width=case.width,
+                angles=case.angles,
+                seed=case.seed,
+            ),
+            _head(case.size) if head else None,
+        )
+        scan, angles = simulator.attenuation(pool), simulator.angles
+        few = slice(None, None, max(1, len(scan) // survey.SURVEY_FRAMES))
+        seen = survey.survey(scan[few], angles[few], case.tilt, simulator.axis, simulator.slices)
+        self.geometry = geometry = make_geometry(
+            angles,
+            case.tilt,
+            *scan.shape[1:],
+            simulator.axis,
+            simulator.slices,
+            case.weighting,
+            seen.grid,
+        )
+        if geometry.wide:
+            every = slice(0, len(scan))
+            coarse = margin.solve_coarse(geometry, scan, every, Alone(), pool)
+            padded = margin.fill(geometry, coarse, scan, every)
+        else:
+            padded = spectra.pad(geometry, scan)
+        self.operator = serial.Operator(geometry, pool)
+        self.data_term = self.operator.backproject(padded)
+        self.operator.normal(self.data_term)  # makes the kernels, so that no solve is charged
+        weight = case.tv * survey.DEFAULT_TV_WEIGHT
+        self.threshold = survey.tv_threshold(geometry, seen, self.operator.planes.lipschitz, weight)
+        truth = simulator.truth(pool)
+        self.true_contrasts = simulator.phantom.contrasts(truth)
+        self.exact, self.exact_seconds = self.solve(None)
+
+    def solver(self, stage: serial.PlaneStage | None, tv: float = 1.0) -> serial.Solver:
+        threshold = tv * self.threshold
+        return serial.Solver(self.operator, self.data_term, threshold, self.case.nonnegative, stage)
+
+    def output(self, solver: serial.Solver) -> np.ndarray:
+        crop = self.geometry.crop
+        return solver.x[crop, :, crop].swapaxes(0, 1).copy()
+
+    def solve(self, stage: serial.PlaneStage | None, tv: float = 1.0) -> tuple[np.ndarray, float]:
+        solver, started = self.solver(stage, tv), time.perf_counter()
+        for _ in range(self.case.iterations):
+            solver.step()
+        return self.output(solver), time.perf_counter() - started
+
+    def connect(self, streams: int = 1, blend: bool = False, **options: Any) -> tuple[Any, Any]:
+        """A cache of this process, and its split operator for the planes."""
+        n, planes = self.geometry.n, self.geometry.planes
+        defaults = {
+            "tolerance": DEFAULT_TOLERANCE,
+            "iterations": self.case.iterations,
+            "cost_rule": False,
+            "memory": 10 * streams * self.operator.work.nbytes + (1 << 24),
+        }
+        cache = nearhit.connect(None, job="trial", geometry=str(self.case), **defaults | options)
+        split = cache.split_operator(
+            "planes",
+            Alone(),
+            locations=planes,
+            rows=(0, n),
+            shape=(n, 2, n),
+            norm=self.operator.planes.norm,
+            streams=streams,
+            blend=blend,
+        )
+        return cache, split
+
+    def stage(self, cache: Any, split: Any, stream: int = 0) -> serial.PlaneStage:
+        def through_cache(v: np.ndarray, out: np.ndarray, compute: serial.Compute) -> None:
+            keys = split.keys(v, self.operator.z.matrix, self.pool)
+            split.apply(keys, out, compute, self.pool, stream)
+            if stream == 0:
+                cache.next_iteration()
+
+        return through_cache
+
+    def cached(self, **options: Any) -> tuple[Outcome, dict[str, Any]]:
+        """Solve through the cache, with these options of `connect`."""
+        cache, split = self.connect(**options)
+        with cache:
+            volume, seconds = self.solve(self.stage(cache, split))
+            stats = split.stats()
+        hits = float(np.mean(stats["streams"][0]["hits"]))
+        return self.judge(volume, hits, seconds), stats
+
+    def judge(
+        self, volume: np.ndarray, hits: float, seconds: float, exact: np.ndarray | None = None
+    ) -> Outcome:
+        exact = self.exact if exact is None else exact
+        drift = measure_drift(volume, exact)
+        contrasts = self.simulator.phantom.contrasts
+        wanted = contrasts(exact)
+        # The exact solve may itself smooth a feature away, and leave nothing to divide by.
+        yardstick = np.maximum(np.abs(wanted), 0.25 * np.abs(self.true_contrasts))
+        return Outcome(
+            hits,
+            drift.whole,
+            drift.sample,
+            float((np.abs(contrasts(volume) - wanted) / yardstick).max(initial=0)),
+            seconds,
+        )
+
+
+def on_each_core(work: Callable[[Any], Result], items: Iterable[Any]) -> Iterable[Result]:
+    """`map`, in one single-threaded process for each core."""
+    cores = len(sched_getaffinity(0))
+    with ProcessPoolExecutor(cores, initializer=threadpool_limits, initargs=(1,)) as pool:
+        yield from pool.map(work, items)
