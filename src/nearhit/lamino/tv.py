@@ -8,7 +8,7 @@ iteration to the next:
     x = max(v + weight div p, 0)
 
 Differences are forward, and zero at the volume's far faces. Subtracting `momentum x_old` leaves the
-solution as it is. Without it, momentum and the kept dual feed each other and flat regions oscillate.
+solution as it is. Without it, momentum and the kept dual make flat regions oscillate.
 """
 
 import math
