@@ -10,7 +10,7 @@ enum { GOOD, CORRUPT, LATE };
 enum { POPULATE_WRITE = 23, COLLAPSE = 25 }; /* madvise, newer than some C libraries */
 enum { SCOPE, KEY, NOTE, EXTENTS, SUMS, FIELDS };
 static const char *const field_text[FIELDS] = {"scope", "key_bytes", "note", "extents", "sums"};
-static PyObject *field_names[FIELDS];
+static PyObject *field_names[FIELDS], *payload_name;
 
 typedef struct {
     uint64_t offset, size;
@@ -43,7 +43,6 @@ static double now(void)
     return time.tv_sec + 1e-9 * time.tv_nsec;
 }
 
-static size_t least(size_t a, size_t b) { return a < b ? a : b; }
 static size_t count_pieces(size_t size) { return size ? (size + PIECE - 1) / PIECE : 1; }
 
 static Extent extent_of(const Part *part, size_t index)
@@ -169,12 +168,17 @@ static int read_task(Task *task, Py_buffer *arena, double deadline, double allow
     return GOOD;
 }
 
-/* `item` is an entry in the arena, or a pair of an entry and a copy of its payload. */
+/* `item` is an entry, or a pair of an entry and a copy of its payload. */
 static int open_part(Part *part, PyObject *item)
 {
-    PyObject *copy;
-    if (PyTuple_Check(item) && !(PyArg_ParseTuple(item, "OO", &item, &copy) &&
-                                 PyObject_GetBuffer(copy, &part->copy, PyBUF_SIMPLE) == 0))
+    PyObject *copy = NULL;
+    if (!PyTuple_Check(item))
+        copy = PyObject_GetAttr(item, payload_name);
+    else if (PyArg_ParseTuple(item, "OO", &item, &copy))
+        Py_INCREF(copy);
+    int ok = copy && (copy == Py_None || !PyObject_GetBuffer(copy, &part->copy, PyBUF_SIMPLE));
+    Py_XDECREF(copy);
+    if (!ok)
         return 0;
     for (int field = 0; field < FIELDS; field++) {
         PyObject *value = part->fields[field] = PyObject_GetAttr(item, field_names[field]);
@@ -357,6 +361,8 @@ PyMODINIT_FUNC PyInit__arena(void)
     for (int field = 0; field < FIELDS; field++)
         if (!(field_names[field] = PyUnicode_InternFromString(field_text[field])))
             return NULL;
+    if (!(payload_name = PyUnicode_InternFromString("payload")))
+        return NULL;
     PyObject *module = PyModule_Create(&definition);
     if (module && (PyModule_AddIntMacro(module, PIECE) || PyModule_AddIntMacro(module, HUGE_PAGE) ||
                    PyModule_AddIntMacro(module, GOOD) || PyModule_AddIntMacro(module, CORRUPT) ||

@@ -5,15 +5,9 @@
  */
 #include <Python.h>
 #include <math.h>
-#include <stdint.h>
 #include <stdlib.h>
-#include <string.h>
 
-#if defined(__x86_64__)
-#define CLONED __attribute__((target_clones("avx512f", "avx2", "default")))
-#else
-#define CLONED
-#endif
+#include "native.h"
 
 enum { HEAD = 16, BLOCK = 64, MAX_LIMIT = 64, SEGMENT = 1024 };
 
@@ -38,10 +32,10 @@ typedef struct Record {
     uint64_t sequence;
 } Record;
 
-/* The first floats of each key lie side by side: most keys are ruled out by those alone. */
+/* `heads[d * room + i]` is float `d` of key `i`: most keys are ruled out by their first floats. */
 typedef struct Bucket {
     Link link;
-    float (*heads)[HEAD];
+    float *heads;
     Record **records;
     size_t count, room;
 } Bucket;
@@ -63,8 +57,7 @@ static Link **slot_at(Map *map, size_t slot) { return map->segments[slot / SEGME
 
 static Link **chain(Map *map, uint64_t name)
 {
-    uint64_t hash = (name ^ (name >> 32)) * 0x9fb21c651e98df25u;
-    size_t low = span(map->slots), slot = (hash >> 24) & (2 * low - 1);
+    size_t low = span(map->slots), slot = mix(name) & (2 * low - 1);
     return slot_at(map, slot < map->slots ? slot : slot - low);
 }
 
@@ -130,21 +123,25 @@ static void map_free(Map *map)
     free(map->segments);
 }
 
-static void fill_head(float *head, const float *key, size_t width)
+static void fill_head(Bucket *bucket, const Record *record)
 {
-    memset(head, 0, HEAD * sizeof(float));
-    memcpy(head, key, (width < HEAD ? width : HEAD) * sizeof(float));
+    for (size_t d = 0; d < HEAD; d++)
+        bucket->heads[d * bucket->room + record->position] = d < record->width ? record->key[d] : 0;
 }
 
 static int bucket_resize(Bucket *bucket, size_t room)
 {
-    void *heads = realloc(bucket->heads, room * sizeof *bucket->heads);
-    bucket->heads = heads ? heads : bucket->heads;
-    void *records = realloc(bucket->records, room * sizeof *bucket->records);
-    bucket->records = records ? records : bucket->records;
-    if (room < bucket->room || (heads && records))
-        bucket->room = room;
-    return bucket->room == room;
+    Record **records = malloc(room * (sizeof *records + HEAD * sizeof(float)));
+    if (!records)
+        return 0;
+    float *heads = (float *)(records + room);
+    for (size_t d = 0; d < HEAD && bucket->count; d++)
+        memcpy(heads + d * room, bucket->heads + d * bucket->room, bucket->count * sizeof *heads);
+    if (bucket->count)
+        memcpy(records, bucket->records, bucket->count * sizeof *records);
+    free(bucket->records);
+    bucket->records = records, bucket->heads = heads, bucket->room = room;
+    return 1;
 }
 
 static void drop_if_empty(Index *self, Bucket *bucket)
@@ -152,7 +149,6 @@ static void drop_if_empty(Index *self, Bucket *bucket)
     if (bucket->count)
         return;
     map_remove(&self->buckets, &bucket->link);
-    free(bucket->heads);
     free(bucket->records);
     free(bucket);
 }
@@ -163,8 +159,8 @@ static PyObject *take(Index *self, Record *record)
     Bucket *bucket = record->bucket;
     PyObject *item = record->item;
     size_t last = --bucket->count;
-    memmove(bucket->heads[record->position], bucket->heads[last], sizeof *bucket->heads);
     (bucket->records[record->position] = bucket->records[last])->position = record->position;
+    fill_head(bucket, bucket->records[record->position]);
     if (last && 4 * last < bucket->room)
         bucket_resize(bucket, 2 * last);
     drop_if_empty(self, bucket);
@@ -203,7 +199,7 @@ static PyObject *add(Index *self, PyObject *args)
                        .owner = Py_NewRef(key), .key = (const float *)PyBytes_AsString(key),
                        .width = PyBytes_Size(key) / sizeof(float), .position = bucket->count++,
                        .sequence = self->sequence++};
-    fill_head(bucket->heads[record->position], record->key, record->width);
+    fill_head(bucket, record);
     bucket->records[record->position] = record;
     *(self->newest ? &self->newest->newer : &self->oldest) = record;
     self->newest = record;
@@ -225,7 +221,7 @@ static PyObject *pop_oldest(Index *self, PyObject *unused)
 }
 
 /* In double precision, where squares of any floats neither overflow nor vanish. */
-static inline __attribute__((always_inline)) double squared(const float *a, const float *b, size_t n)
+INLINE double squared(const float *a, const float *b, size_t n)
 {
     double lanes[8] = {0}, sum = 0;
     size_t i = 0;
@@ -246,52 +242,71 @@ static int better(const Match *a, const Match *b)
            (a->squared == b->squared && a->record->sequence > b->record->sequence);
 }
 
-/* Keep the `limit` best matches, in order. A query of no floats matches every key. */
-CLONED static size_t scan(const Bucket *bucket, const float *key, size_t width, double bound,
-                          Match *best, size_t found, size_t limit)
+/* The best matches so far, in order, and the squared distance that a further one must be within. */
+typedef struct {
+    Match best[MAX_LIMIT];
+    size_t found, limit;
+    double bound;
+} Ranking;
+
+INLINE void consider(Ranking *ranking, Record *record, const float *key, size_t width)
 {
-    float head[HEAD];
-    fill_head(head, key, width);
-    for (size_t i = bucket->count; i--;) {
-        if (found == limit)
-            bound = best[limit - 1].squared;
-        if (width && !(squared(head, bucket->heads[i], HEAD) <= bound))
-            continue;
-        Match match = {bucket->records[i], 0};
-        if (width && match.record->width != width)
-            continue;
-        for (size_t at = 0; at < width && match.squared <= bound; at += BLOCK)
-            match.squared += squared(key + at, match.record->key + at,
-                                     width - at < BLOCK ? width - at : BLOCK);
-        if (!(match.squared <= bound) || (found == limit && !better(&match, best + limit - 1)))
-            continue;
-        size_t place = found < limit ? found++ : limit - 1;
-        for (; place && better(&match, best + place - 1); place--)
-            best[place] = best[place - 1];
-        best[place] = match;
+    Match match = {record, 0}, *best = ranking->best, *last = best + ranking->limit - 1;
+    int full = ranking->found == ranking->limit;
+    if (record->width != width)
+        return;
+    for (size_t at = 0; at < width && match.squared <= ranking->bound; at += BLOCK)
+        match.squared += squared(key + at, record->key + at, least(width - at, BLOCK));
+    if (!(match.squared <= ranking->bound) || (full && !better(&match, last)))
+        return;
+    Match *place = full ? last : best + ranking->found++;
+    for (; place > best && better(&match, place - 1); place--)
+        *place = place[-1];
+    *place = match;
+    if (ranking->found == ranking->limit)
+        ranking->bound = last->squared;
+}
+
+/* Single precision is enough to rule keys out: where it vanishes or rounds, it lets them pass. */
+CLONED static void scan(const Bucket *bucket, const float *key, size_t width, Ranking *ranking)
+{
+    for (size_t start = 0; start < bucket->count; start += BLOCK) {
+        size_t count = least(bucket->count - start, BLOCK);
+        float partial[BLOCK] = {0}, bound = ranking->bound * 1.001 + 1e-36;
+        int near = 1;
+        for (size_t d = 0; d < least(width, HEAD) && near; d++) {
+            const float *floats = bucket->heads + d * bucket->room + start;
+            near = 0;
+            for (size_t i = 0; i < count; i++) {
+                partial[i] += (floats[i] - key[d]) * (floats[i] - key[d]);
+                near |= partial[i] <= bound;
+            }
+        }
+        for (size_t i = 0; i < count && near; i++)
+            if (partial[i] <= bound)
+                consider(ranking, bucket->records[start + i], key, width);
     }
-    return found;
 }
 
 static PyObject *search(Index *self, PyObject *names, const float *key, size_t width,
                         double radius, size_t limit)
 {
-    Match best[MAX_LIMIT];
+    Ranking ranking = {.limit = limit, .bound = radius * radius};
     PyObject *items[MAX_LIMIT];
-    size_t found = 0;
     for (Py_ssize_t i = 0, count = PyList_Size(names); i < count && radius >= 0; i++) {
         PyObject *name = PyList_GetItem(names, i);
         if (!PyLong_Check(name))
             return PyErr_Format(PyExc_TypeError, "buckets are named by integers");
         Bucket *bucket = map_get(&self->buckets, PyLong_AsUnsignedLongLongMask(name));
         if (bucket)
-            found = scan(bucket, key, width, radius * radius, best, found, limit);
+            scan(bucket, key, width, &ranking);
     }
     if (PyErr_Occurred())
         return NULL;
+    size_t found = ranking.found;
     /* Making a list may run the collector, and so other code: hold the items first. */
     for (size_t i = 0; i < found; i++)
-        items[i] = Py_NewRef(best[i].record->item);
+        items[i] = Py_NewRef(ranking.best[i].record->item);
     PyObject *result = PyList_New(found);
     for (size_t i = 0; i < found; i++)
         if (result)

@@ -14,10 +14,7 @@ class Index:
     def find(
         self, probes: list[list[int]], keys: Any, radii: list[float], limit: int, /
     ) -> list[list[Entry]]:
-        """For each key, the entries in its buckets within its radius: nearest, then newest, first.
-
-        With empty keys, the newest entries of those buckets.
-        """
+        """For each key, its buckets' entries within its radius: nearest, then newest, first."""
 
     def items(self, bucket: int | None, most: int, /) -> list[Entry]:
         """Up to `most` entries of one bucket, or of all."""

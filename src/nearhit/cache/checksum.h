@@ -7,16 +7,11 @@
  * sum of 32x32-bit products under a mask that differs for every stripe, which notices moved and
  * cancelling changes. It guards against accidents, not against an adversary.
  */
-#include <stdint.h>
-#include <string.h>
+#include "native.h"
 
 #if defined(__x86_64__)
 #include <emmintrin.h>
-#define CLONED __attribute__((target_clones("avx512f", "avx2", "default")))
-#else
-#define CLONED
 #endif
-#define INLINE static inline __attribute__((always_inline))
 
 enum { STRIPE = 64, LANES = 8 };
 typedef uint64_t words __attribute__((vector_size(STRIPE), aligned(1), may_alias));
@@ -28,13 +23,6 @@ typedef struct {
 } Checksum;
 
 typedef enum { VERIFY, COPY, SINGLES, DOUBLES } Action;
-
-static uint64_t mix(uint64_t x)
-{
-    x = (x ^ (x >> 32)) * 0x9fb21c651e98df25u;
-    x = (x ^ (x >> 29)) * 0xd1342543de82ef95u;
-    return x ^ (x >> 32);
-}
 
 static void checksum_start(Checksum *checksum, uint64_t seed)
 {

@@ -50,8 +50,6 @@ class Entry(msgspec.Struct, array_like=True, gc=False, eq=False):
     """The `description_sum` when it was published: lets the note be trusted before the fetch."""
     payload: bytes | None = None
     """Set where the payload travels with the key: small results, and prefetched ones."""
-    local: bool = False
-    """Whether it is on the node that found it."""
 
     # The rest has meaning only to the store that holds the entry.
     stored: bool = False
@@ -71,6 +69,9 @@ class Entry(msgspec.Struct, array_like=True, gc=False, eq=False):
 
     def description_sum(self) -> int:
         return xxhash.xxh3_64_intdigest(self.scope + self.key_bytes + self.note, self.size)
+
+    def is_intact(self) -> bool:
+        return self.seal == self.description_sum()
 
     @property
     def table(self) -> bytes:

@@ -60,7 +60,7 @@ class Prefetcher:
         current = self._round
         if not current.wishes:
             return None
-        found = current.staged.find(lookups.probes, lookups.keys, lookups.radii, limit)
+        found = current.staged.find(*lookups.query, limit)
         hits = len(found) - found.count([])
         current.hits += hits
         self.hits += hits
@@ -104,8 +104,8 @@ class Prefetcher:
             [_WIDENING * radius for radius in radii],
             partitioned=False,
         )
-        proposed, _ = self._search.propose(lookups, 4, time.monotonic() + _PATIENCE, patient=True)
-        best = (next(filter(self._wanted, entries), None) for entries in proposed)
+        proposed = self._search.propose(lookups, 4, time.monotonic() + _PATIENCE, patient=True)
+        best = (next(filter(self._wanted, entries), None) for entries in proposed if entries)
         return [entry for entry in best if entry is not None and 0 <= entry.size <= self._room()]
 
     def _fetch(self, current: "_Round", entries: list[Entry]) -> None:

@@ -2,8 +2,9 @@
 
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Executor
+from itertools import compress
 from typing import Any, TypeVar
 
 import numpy as np
@@ -11,6 +12,7 @@ import numpy as np
 from nearhit.cache import _arena
 from nearhit.cache._arena import CORRUPT, GOOD, LATE, PIECE
 from nearhit.cache.entry import DEADLINE, Entry, Traits
+from nearhit.cache.publisher import INLINE
 from nearhit.cache.remote import Remote
 from nearhit.cache.shelf import Shelf
 
@@ -51,29 +53,32 @@ class Reader:
         outs: list[Any],
         pool: Executor | None,
         deadline: float | None,
-        traits: Traits | None,
+        traits: Traits,
     ) -> list[bool]:
         """Blend each set into its output, or copy it if its weights are None."""
         if not sets:
             return []
         holder = self._shelf.arena.holder
-        foreign = [i for i, each in enumerate(sets) if any(e.holder is not holder for e in each)]
+        foreign = [e for entries in sets for e in entries if e.holder is not holder]
         if not foreign:
             return self._settle(sets, self._verify(sets, sets, weights, outs, pool, deadline))
         started = time.monotonic()
         deadline = deadline or started + DEADLINE * len(foreign)
-        sources, missing = self._gather(sets, foreign, weights, outs, deadline)
-        if (grace := min(entries[0].grace for entries in sets)) > 0:
-            deadline += grace  # each piece has had its own deadline while it was fetched
-        rows = [i for i in range(len(sets)) if i not in missing]
-        if missing:
-            sources_left, weights, outs = ([x[i] for i in rows] for x in (sources, weights, outs))
-        verified = self._verify(
-            [], sources_left if missing else sources, weights, outs, pool, deadline
-        )
-        missing.update(zip(rows, verified, strict=True))
-        good = self._settle(sets, [missing[i] for i in range(len(sets))])
-        self._profit(sources, [i for i in foreign if good[i]], started, traits)
+        sources: list[list[Any]] = sets
+        missing: dict[int, int] = {}
+        if any(entry.payload is None for entry in foreign):
+            sources, missing = self._gather(sets, weights, outs, deadline)
+        if foreign[0].size > PIECE:  # each piece has had its own deadline while it was fetched
+            deadline += min(entries[0].grace for entries in sets)
+        outcomes = list(self._verify([], sources, weights, outs, pool, deadline))
+        for i, outcome in missing.items():
+            outcomes[i] = outcome
+        good = self._settle(sets, outcomes)
+        if self.remote is not None:
+            if foreign[0].size > INLINE:
+                self._adopt_distant(compress(sources, good), started, traits)
+            hits = sum(entries[0].holder is not holder for entries in compress(sets, good))
+            self.remote.earn(traits, hits * traits.cost - (time.monotonic() - started))
         return good
 
     def _verify(
@@ -102,42 +107,36 @@ class Reader:
         )
 
     def _gather(
-        self,
-        sets: list[list[Entry]],
-        foreign: list[int],
-        weights: list[Any],
-        outs: list[Any],
-        deadline: float,
+        self, sets: list[list[Entry]], weights: list[Any], outs: list[Any], deadline: float
     ) -> tuple[list[list[Any]], dict[int, int]]:
         """Pair other clients' entries with private copies; also says which sets lack one."""
         holder = self._shelf.arena.holder
-        sources: list[list[Any]] = sets[:]
+        sources = [list[Any](entries) for entries in sets]
         missing: dict[int, int] = {}
         rows, entries, buffers, scratch_used = [], [], [], 0
-        for i in foreign:
-            source = sources[i] = list[Any](sets[i])
-            for j, entry in enumerate(sets[i]):
-                if entry.payload is not None:
-                    source[j] = entry, entry.payload
-                elif entry.holder is holder:
+        for i, source in enumerate(sources):
+            for j, entry in enumerate(source):
+                if entry.payload is not None or entry.holder is holder:
                     continue
-                elif entry.size != (out := memoryview(outs[i])).nbytes or self.remote is None:
+                if entry.size != (out := memoryview(outs[i])).nbytes or self.remote is None:
                     missing[i] = CORRUPT
+                    continue
+                if weights[i] is None and entry.size:
+                    buffer = np.frombuffer(out, np.uint8).data
                 else:
-                    if weights[i] is None and entry.size:
-                        buffer = np.frombuffer(out, np.uint8).data
-                    else:
-                        buffer = self._scratch(scratch_used, entry.size)
-                        scratch_used += entry.size
-                    source[j] = entry, buffer
-                    rows.append(i)
-                    entries.append(entry)
-                    buffers.append(buffer)
+                    buffer = self._scratch(scratch_used, entry.size)
+                    scratch_used += entry.size
+                source[j] = entry, buffer
+                rows.append(i)
+                entries.append(entry)
+                buffers.append(buffer)
         if entries and self.remote is not None:
             filled = self.remote.fetcher.fetch(entries, buffers, deadline)
             for i, outcome in zip(rows, filled, strict=True):
                 if not outcome:
                     missing[i] = LATE if outcome is None else CORRUPT
+        for i in missing:
+            sources[i] = [(sets[i][0], b"")] * len(sets[i])  # fails at once
         return sources, missing
 
     def _scratch(self, offset: int, size: int) -> memoryview:
@@ -150,7 +149,7 @@ class Reader:
 
     def _settle(self, sets: list[list[Entry]], outcomes: Sequence[int]) -> list[bool]:
         """Count the outcomes, tell the eviction policy of hits, and get rid of bad entries."""
-        hits = []
+        holder, hits = self._shelf.arena.holder, []
         for entries, outcome in zip(sets, outcomes, strict=True):
             if outcome == GOOD:
                 hits.append(entries)
@@ -158,10 +157,9 @@ class Reader:
                 self.counts["late"] += 1
             else:
                 self._discard(entries)
-        local = sum(entries[0].local for entries in hits)
+        local = sum(entries[0].holder.node == holder.node for entries in hits)
         self.counts["hits_local"] += local
         self.counts["hits_remote"] += len(hits) - local
-        holder = self._shelf.arena.holder
         self._shelf.note_hits([entries for entries in hits if entries[0].holder is holder])
         return [outcome == GOOD for outcome in outcomes]
 
@@ -177,16 +175,12 @@ class Reader:
             elif self.remote is not None:
                 self.remote.publisher.remove(entry)
 
-    def _profit(
-        self, sources: list[list[Any]], hits: list[int], started: float, traits: Traits | None
-    ) -> None:
-        if self.remote is None:
-            return
-        traits = traits or Traits()
-        for i in hits:
-            for entry, payload in (each for each in sources[i] if isinstance(each, tuple)):
-                prefetched = isinstance(entry.payload, memoryview)
-                far = prefetched or not self.remote.fetcher.is_direct(entry)
-                if far and time.monotonic() - started < DEADLINE / 2 and entry.size <= PIECE:
+    def _adopt_distant(self, hits: Iterable[list[Any]], started: float, traits: Traits) -> None:
+        assert self.remote is not None
+        for source in hits:
+            for part in source:
+                entry, payload = part if isinstance(part, tuple) else (part, part.payload)
+                far = payload is entry.payload or not self.remote.fetcher.is_direct(entry)
+                in_time = time.monotonic() - started < DEADLINE / 2
+                if payload is not None and far and in_time and entry.size <= PIECE:
                     self._adopt(entry, payload, traits)
-        self.remote.earn(traits, len(hits) * traits.cost - (time.monotonic() - started))

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from nearhit.cache import protocol
-from nearhit.cache._index import MAX_LIMIT, distance
+from nearhit.cache._index import MAX_LIMIT
 from nearhit.cache.entry import DEADLINE, Entry, Traits
 from nearhit.cache.fetch import Fetcher
 from nearhit.cache.mirrors import Mirrors
@@ -40,7 +40,7 @@ class Remote:
         self.placement = Placement(self._members, cluster.secret)
         self.publisher = Publisher(job, self.placement, shelf)
         self.fetcher = Fetcher(job, self._holder.node, self.placement)
-        self._mirrors = Mirrors(job, self._aside)
+        self._mirrors = Mirrors(job, self.placement, self._aside)
         self.search = Search(job, self.placement, self._mirrors)
         self.prefetcher = Prefetcher(self.search, self.fetcher, self._aside, self._worth_staging)
         self._attached_to: object = None
@@ -59,22 +59,27 @@ class Remote:
         started, count = time.monotonic(), len(lookups.scopes)
         budget = traits.cost if frugal and traits.cost else float("inf")
         asked_for = min(limit + _SPARE_CANDIDATES, MAX_LIMIT)
-        proposed = None if lookups.partitioned else self.prefetcher.take(lookups, asked_for)
-        proposed = proposed or [[] for _ in range(count)]
-        late = set[int]()
+        staged = None if lookups.partitioned else self.prefetcher.take(lookups, asked_for)
+        found: list[list[Entry] | None] = [*(staged or [[]] * count)]
         self.earn(traits, _PROBING * traits.cost * count)
-        rows = [row for row, entries in enumerate(proposed) if not entries]
+        rows = [row for row, entries in enumerate(found) if not entries]
         if rows and (traits.credit > 0 or budget == float("inf")):
-            found, unanswered = self.search.propose(lookups.select(rows), asked_for, deadline)
-            late = {rows[i] for i in unanswered}
-            for row, entries in zip(rows, found, strict=True):
-                proposed[row] = entries
+            proposed = self.search.propose(lookups.select(rows), asked_for, deadline)
+            for row, entries in zip(rows, proposed, strict=True):
+                found[row] = entries
             self.earn(traits, started - time.monotonic())
-        result: list[list[Entry] | None] = []
-        for row, entries in enumerate(proposed):
-            usable = self._check(entries, lookups, row, limit, budget) if entries else entries
-            result.append(None if not usable and row in late else usable)
-        return result
+        own = self._holder.arena
+        return [
+            entries
+            and [
+                entry
+                for entry in entries
+                if entry.scope == scope
+                and entry.holder.arena != own
+                and (entry.payload is not None or self._affordable(entry, budget))
+            ][:limit]
+            for scope, entries in zip(lookups.scopes, found, strict=True)
+        ]
 
     @staticmethod
     def earn(traits: Traits, seconds: float) -> None:
@@ -103,26 +108,7 @@ class Remote:
                 part.close()
             self.placement.close()
 
-    def _check(
-        self, entries: list[Entry], lookups: Lookups, row: int, limit: int, budget: float
-    ) -> list[Entry]:
-        """The index only proposes: scope and distance are checked here."""
-        scope, key, radius = lookups.scopes[row], lookups.keys[row], lookups.radii[row]
-        near: list[tuple[float, int, Entry]] = []
-        for entry in entries:
-            apart = distance(key, entry.key_bytes)
-            if not (apart <= radius and entry.scope == scope):
-                continue
-            if entry.seal == entry.description_sum() and self._affordable(entry, budget):
-                entry.local = entry.holder.node == self._holder.node
-                near.append((apart, len(near), entry))
-        return [entry for _, _, entry in sorted(near)[:limit]]
-
     def _affordable(self, entry: Entry, budget: float) -> bool:
-        if entry.holder.arena == self._holder.arena:
-            return False
-        if entry.payload is not None:
-            return True
         return self.fetcher.can_reach(entry) and (
             budget == float("inf")
             or self.fetcher.costs.within(entry, min(budget, DEADLINE + entry.grace))

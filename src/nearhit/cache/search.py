@@ -1,16 +1,17 @@
 """Asks the sharded index which entries lie near some keys."""
 
 import time
-from collections import Counter, defaultdict
+from collections import defaultdict
 from dataclasses import dataclass
 
 import numpy as np
 
 from nearhit.cache import protocol
+from nearhit.cache._index import distance
 from nearhit.cache.entry import Entry
 from nearhit.cache.mirrors import Mirrors
 from nearhit.cache.peers import Call, Peer, exchange
-from nearhit.cache.placement import Placement
+from nearhit.cache.placement import Placement, Ring
 
 
 @dataclass(slots=True)
@@ -22,6 +23,10 @@ class Lookups:
     probes: list[list[int]]
     radii: list[float]
     partitioned: bool
+
+    @property
+    def query(self) -> tuple[list[list[int]], np.ndarray, list[float]]:
+        return self.probes, self.keys, self.radii
 
     def select(self, rows: list[int]) -> "Lookups":
         if len(rows) == len(self.scopes):
@@ -40,62 +45,49 @@ class Search:
 
     def propose(
         self, lookups: Lookups, limit: int, deadline: float, patient: bool = False
-    ) -> tuple[list[list[Entry]], set[int]]:
-        """Unchecked candidates for each key, and the keys for which a shard gave no answer."""
-        count = len(lookups.scopes)
-        proposed: list[list[Entry]] = [[] for _ in range(count)]
-        ring = self._placement.ring
-        if not ring.peers:
-            return proposed, set(range(count))
-        buckets = list({bucket for probes in lookups.probes for bucket in probes})
-        owner_of = dict(zip(buckets, ring.owners(buckets), strict=True))
-        parts: dict[tuple[Peer, bytes], dict[int, list[int]]] = defaultdict(dict)
-        for row, (scope, probes) in enumerate(zip(lookups.scopes, lookups.probes, strict=True)):
-            for bucket in probes:
-                parts[owner_of[bucket], scope].setdefault(row, []).append(bucket)
-
-        to_ask: dict[tuple[Peer, bytes], dict[int, list[int]]] = defaultdict(dict)
-        asked = Counter[tuple[Peer, bytes]]()
-        for part, wanted in parts.items():
-            found = None
-            if self._mirrors:
-                some = lookups.select(list(wanted))
-                found = self._mirrors.find(part, [*wanted.values()], some.keys, some.radii, limit)
-            if found is None:
-                to_ask[part if lookups.partitioned else (part[0], b"")].update(wanted)
-                asked[part] = len(wanted)
-            else:
-                self.mirrored += len(found)
-                for row, entries in zip(wanted, found, strict=True):
-                    proposed[row] += entries
-        if not to_ask:
-            return proposed, set()
-        unanswered = self._ask(lookups, to_ask, proposed, limit, deadline, patient)
-        for part, times in () if patient else asked.items():
-            bucket_asked = next(iter(parts[part].values()))[0]
-            self._mirrors.note_asked(part, None if lookups.partitioned else bucket_asked, times)
-        return proposed, unanswered
+    ) -> list[list[Entry] | None]:
+        """For each key the entries within its radius, nearest first; None for want of an answer."""
+        found: list[list[Entry] | None] = [None] * len(lookups.scopes)
+        for scope in self._mirrors.scopes.keys() & lookups.scopes:
+            rows = [row for row, each in enumerate(lookups.scopes) if each == scope]
+            if (copy := self._mirrors.copy_of(scope, len(rows))) is not None:
+                some = lookups.select(rows)
+                for row, entries in zip(rows, copy.find(*some.query, limit), strict=True):
+                    found[row] = entries
+                self.mirrored += len(rows)
+        if None in found and (ring := self._placement.ring).peers:
+            rows = [row for row, entries in enumerate(found) if entries is None]
+            some = lookups.select(rows)
+            for row, answer in zip(
+                rows, self._ask(ring, some, limit, deadline, patient), strict=True
+            ):
+                found[row] = answer
+            if not patient:
+                buckets = None if some.partitioned else [probes[0] for probes in some.probes]
+                self._mirrors.note_asked(some.scopes, buckets)
+        return found
 
     def _ask(
-        self,
-        lookups: Lookups,
-        to_ask: dict[tuple[Peer, bytes], dict[int, list[int]]],
-        proposed: list[list[Entry]],
-        limit: int,
-        deadline: float,
-        patient: bool,
-    ) -> set[int]:
+        self, ring: Ring, lookups: Lookups, limit: int, deadline: float, patient: bool
+    ) -> list[list[Entry] | None]:
+        owners = iter(ring.owners([bucket for probes in lookups.probes for bucket in probes]))
+        parts: dict[tuple[Peer, bytes], dict[int, list[int]]] = defaultdict(dict)
+        for row, probes in enumerate(lookups.probes):
+            table = lookups.scopes[row] if lookups.partitioned else b""
+            for bucket in probes:
+                parts[next(owners), table].setdefault(row, []).append(bucket)
         calls, rows_of = [], []
         patience = deadline - time.monotonic()
-        for (peer, table), wanted in to_ask.items():
-            all_rows = sorted(wanted)
-            for start in range(0, len(all_rows), protocol.MOST_KEYS):
-                rows = all_rows[start : start + protocol.MOST_KEYS]
-                probes, radii = [wanted[row] for row in rows], [lookups.radii[i] for i in rows]
-                query = protocol.Query(self._job, patience, table, probes, radii, limit)
-                calls.append(Call(peer, query, lookups.keys[rows]))
+        for (peer, table), wanted in parts.items():
+            for start in range(0, len(wanted), protocol.MOST_KEYS):
+                rows = list(wanted)[start : start + protocol.MOST_KEYS]
+                some = lookups.select(rows)
+                buckets = [wanted[row] for row in rows]
+                query = protocol.Query(self._job, patience, table, buckets, some.radii, limit)
+                calls.append(Call(peer, query, some.keys))
                 rows_of.append(rows)
         exchange(calls, deadline, patient=patient)
+        proposed: list[list[Entry]] = [[] for _ in lookups.scopes]
         unanswered: set[int] = set()
         for call, rows in zip(calls, rows_of, strict=True):
             if isinstance(call.reply, protocol.Found):
@@ -103,4 +95,14 @@ class Search:
                     proposed[row] += entries
             else:
                 unanswered.update(rows)
-        return unanswered
+        return [
+            (entries and _within(entries, lookups.keys[row], lookups.radii[row]))
+            or (None if row in unanswered else [])
+            for row, entries in enumerate(proposed)
+        ]
+
+
+def _within(entries: list[Entry], key: np.ndarray, radius: float) -> list[Entry]:
+    """A shard only proposes: the distance is measured again here."""
+    ranked = sorted((distance(key, entry.key_bytes), i) for i, entry in enumerate(entries))
+    return [entries[i] for apart, i in ranked if apart <= radius and entries[i].is_intact()]

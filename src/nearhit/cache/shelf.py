@@ -38,7 +38,7 @@ class Shelf:
     def shelve(self, entries: Sequence[Entry]) -> None:
         with self._lock:
             for entry in entries:
-                entry.stored = entry.local = True
+                entry.stored = True
                 self.index.add(entry.id, entry.bucket, entry.key_bytes, entry)
                 self.policy.add(entry)
 

@@ -11,8 +11,7 @@ from typing import Any, Literal
 import msgspec
 import numpy as np
 
-from nearhit.cache import _arena, cells
-from nearhit.cache._index import distance
+from nearhit.cache import _arena, _cells
 from nearhit.cache.entry import DEADLINE, Entry, Traits
 from nearhit.cache.reading import Reader, in_tasks
 from nearhit.cache.remote import Remote
@@ -24,7 +23,7 @@ from nearhit.errors import NearhitError
 __all__ = ["DEADLINE", "Entry", "Store", "Traits"]
 
 DEFAULT_MEMORY = 1 << 30
-Reach = Literal["local", "near", "paying", "all"]
+Reach = Literal["local", "near", "paying"]
 
 
 class Store:
@@ -85,6 +84,7 @@ class Store:
     ) -> list[Entry | None]:
         traits = traits or self._plain
         keys = np.ascontiguousarray(keys, np.float32)
+        cells = _cells.probes(list(scopes), keys, [0.0] * len(scopes), traits.spread)
         shelf, partitioned = self._shelf, traits.spread is not None
         offered = [
             Entry(
@@ -98,12 +98,12 @@ class Store:
                 partitioned,
                 traits.cost,
             )
-            for scope, key, payload, note, bucket in zip(
+            for scope, key, payload, note, (bucket,) in zip(
                 scopes,
                 keys,
                 payloads,
                 [b""] * len(scopes) if notes is None else notes,
-                cells.buckets(scopes, keys, traits.spread),
+                cells,
                 strict=True,
             )
         ]
@@ -136,27 +136,26 @@ class Store:
         """As `find`, with None where the index was asked and gave no answer in time.
 
         `reach` is "local" for this client's entries alone; "near" to ask the index where those
-        give nothing; "paying" to do so only while it saves time; "all" to ask it in any case
-        while it saves time.
+        give nothing; "paying" to do so only while it saves time.
         """
         traits = traits or self._plain
         keys = np.ascontiguousarray(keys, np.float32)
-        bounds = _listed(radii, len(scopes))
-        probes = cells.probes(scopes, keys, bounds, traits.spread)
+        scopes, bounds = list(scopes), _listed(radii, len(scopes))
+        probes = _cells.probes(scopes, keys, bounds, traits.spread)
         found: list[Any] = self._shelf.index.find(probes, keys, bounds, limit)
         for i, entries in enumerate(found):
             if entries:
                 found[i] = [entry for entry in entries if entry.scope == scopes[i]]
         if self._remote is None or reach == "local":
             return found
-        rows = [i for i, entries in enumerate(found) if not entries or reach == "all"]
+        rows = [i for i, entries in enumerate(found) if not entries]
         if rows:
-            lookups = Lookups(list(scopes), keys, probes, bounds, traits.spread is not None)
+            lookups = Lookups(scopes, keys, probes, bounds, traits.spread is not None)
             others = self._remote.find(
-                lookups.select(rows), limit, deadline, traits, frugal=reach != "near"
+                lookups.select(rows), limit, deadline, traits, frugal=reach == "paying"
             )
             for i, entries in zip(rows, others, strict=True):
-                found[i] = _merged(found[i], entries or [], keys[i], limit) if found[i] else entries
+                found[i] = entries
             self._reader.counts["late"] += found.count(None)
         return found
 
@@ -172,7 +171,9 @@ class Store:
         traits: Traits | None = None,
     ) -> list[bool]:
         sets = [[entry] for entry in entries]
-        return self._reader.read(sets, [None] * len(sets), list(outs), None, deadline, traits)
+        return self._reader.read(
+            sets, [None] * len(sets), list(outs), None, deadline, traits or self._plain
+        )
 
     def blend(
         self,
@@ -184,7 +185,9 @@ class Store:
     ) -> bool:
         """Set `out` to the weighted sum of the payloads, which are of its type."""
         row = _listed(weights, len(entries))
-        return self._reader.read([list(entries)], [row], [out], None, deadline, traits)[0]
+        return self._reader.read(
+            [list(entries)], [row], [out], None, deadline, traits or self._plain
+        )[0]
 
     def blend_many(
         self,
@@ -198,7 +201,9 @@ class Store:
         """Without a `deadline`, each piece of each entry has 5 ms from when its turn comes."""
         rows = weights.tolist() if isinstance(weights, np.ndarray) else list(map(list, weights))
         sets = list(map(list, entry_sets))
-        return np.array(self._reader.read(sets, rows, list(outs), pool, deadline, traits), bool)
+        return np.array(
+            self._reader.read(sets, rows, list(outs), pool, deadline, traits or self._plain), bool
+        )
 
     def supersede(self, entry: Entry) -> None:
         """Free the entry, if it is this client's. The next put reuses its memory."""
@@ -283,12 +288,6 @@ def _home(cluster: Cluster, node: str | None) -> Member | None:
     return members[node]
 
 
-def _merged(own: list[Entry], others: list[Entry], key: np.ndarray, limit: int) -> list[Entry]:
-    held = {entry.key_bytes for entry in own}
-    entries = own + [entry for entry in others if entry.key_bytes not in held]
-    return sorted(entries, key=lambda entry: distance(key, entry.key_bytes))[:limit]
-
-
 def _listed(values: float | Sequence[float] | np.ndarray, count: int) -> list[float]:
     values = values.tolist() if isinstance(values, np.ndarray) else values
-    return list(values) if isinstance(values, Sequence) else [float(values)] * count
+    return [float(values)] * count if isinstance(values, float | int | np.number) else list(values)

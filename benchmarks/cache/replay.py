@@ -1,0 +1,141 @@
+"""Replays the users' load in lockstep, with and without the cache, and checks every answer.
+
+    python -m benchmarks.cache.replay [--largest 512K] [--jobs 8] [--sockets]
+
+On a cluster that is up, with one client on each of N machines:
+
+    python -m benchmarks.cache.replay --cluster etcd://HOST:PORT --run NAME --clients N --rank R
+
+Ways to use the cache, for --ways: `wrap` is `op.wrap`; `lookup` is `op.lookup`, and `op.put` after
+a miss; `none` computes everything. `lookup=MODULE:CONNECT` uses another design's `connect`.
+"""
+
+import argparse
+import os
+import signal
+import sys
+import time
+from collections import Counter
+from contextlib import ExitStack, suppress
+from typing import Any
+
+import numpy as np
+
+from benchmarks.cache import lockstep, slow_nodes, workload
+from nearhit.cache.entry import DEADLINE
+
+
+def client(team: lockstep.Team, options: argparse.Namespace) -> bool:
+    uncached, right = None, True
+    for number, way in enumerate(options.ways):
+        figures = replay(team, options, way, f"{options.run}-{number}")
+        if team.rank == 0:
+            uncached = figures["seconds"] if way == "none" else uncached
+            show(way, figures, uncached, options)
+            right &= not figures["wrong"]
+    return right
+
+
+def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str) -> dict[str, Any]:
+    load = workload.Workload(options, team.rank)
+    how, _, design = way.partition("=")
+    connect = lockstep.load(design or "nearhit:connect")
+    job, counts, waits, sticky = f"{name}-{load.job}", Counter[str](), [], []
+    with connect(
+        team.cluster.spec, job=job, geometry={}, tolerance=workload.TOLERANCE, node=team.node
+    ) as cache:
+        operator = cache.operator("double")
+        wrapped = operator.wrap(load.compute) if how == "wrap" else None
+        team.meet()
+        started = time.perf_counter()
+        for iteration in range(options.iterations):
+            if team.rank == 0 and how != "none" and iteration == options.iterations // 2:
+                sticky = inflict(options.fault, team)
+            in_cache, computing = 0.0, load.compute_seconds
+            for location in load.next_locations():
+                x = load.input(location, iteration)
+                computed, before = load.computed, time.perf_counter()
+                if wrapped:
+                    y = wrapped(x, location=location)
+                elif how == "none":
+                    y = load.compute(x)
+                elif (y := operator.lookup(x, location=location)) is None:
+                    operator.put(x, y := load.compute(x), location=location)
+                in_cache += time.perf_counter() - before
+                counts["lookups"] += 1
+                counts["hits"] += load.computed == computed
+                counts["wrong"] += not load.is_right(y)
+            waits.append(in_cache - (load.compute_seconds - computing))
+            cache.next_iteration()
+            team.meet()
+        seconds = time.perf_counter() - started
+        stats = cache.stats()
+    counts.update({each: stats.get(each, 0) for each in ("hits_remote", "late", "bypassed")})
+    counts.update(stats.get("store", {}).keys() and {"connections": stats["store"]["connections"]})
+    everyone = team.meet((counts, waits))
+    for pid in sticky:
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGCONT)
+    totals = sum((Counter(each) for each, _ in everyone), Counter[str]())
+    longest = np.max([each for _, each in everyone], 0) if everyone else []
+    return Counter({**totals, "seconds": seconds, "waits": longest, "clients": len(everyone)})
+
+
+def inflict(fault: str | None, team: lockstep.Team) -> list[int]:
+    """Pause or kill the cache process of this client's node. Returns what is left paused."""
+    member = next((m for m in team.cluster.members() if m.name == team.node), None)
+    if fault is None or member is None or member.pids.cache is None:
+        return []
+    os.kill(member.pids.cache, signal.SIGSTOP if fault == "pause" else signal.SIGKILL)
+    return [member.pids.cache] if fault == "pause" else []
+
+
+def show(way: str, run: dict[str, Any], uncached: float | None, options: argparse.Namespace) -> None:
+    line = f"{way}: {run['seconds']:.2f} s"
+    if way != "none":
+        if uncached:
+            line += f", {uncached / run['seconds']:.2f}x ({run['seconds'] / uncached:.3f} of none)"
+        lookups = run["lookups"]
+        line += (
+            f"; hits {run['hits'] / lookups:.1%} ({run['hits_remote'] / max(run['hits'], 1):.1%}"
+            f" remote), late (>{DEADLINE * 1e3:.0f} ms) {run['late'] / lookups:.2%},"
+            f" bypassed {run['bypassed'] / lookups:.0%},"
+            f" links/client {run['connections'] / run['clients']:.0f}"
+        )
+    line += f"; wrong {run['wrong']} of {run['lookups']}"
+    if run["clients"] < options.clients:
+        line += f"; {run['clients']} clients finished"
+    if options.fault and way != "none":
+        half, waits = options.iterations // 2, run["waits"] * 1e3
+        line += (
+            f"\n  most time that a client spent in the cache in one iteration:"
+            f" {np.median(waits[half // 2 : half]):.0f} ms (median) before the {options.fault},"
+            f" {waits[half:].max():.0f} ms (worst) after"
+        )
+    print(line, flush=True)
+
+
+def main() -> None:
+    parser = lockstep.parser(__doc__)
+    workload.add_options(parser)
+    add = parser.add_argument
+    add("--ways", nargs="+", default=["none", "wrap", "lookup"])
+    add("--fault", choices=["pause", "kill"], help="of one cache process, half way")
+    add("--slow", type=float, default=0.0, help="share of nodes that answer slowly")
+    add("--delay", type=float, default=0.004, help="seconds added to a slow node's answers")
+    add("--rate", type=float, default=125e6, help="bytes a second from a slow node")
+    add("--service", help="MODULE:NAME of a context manager that another design needs running")
+    options = parser.parse_args()
+    options.sockets |= options.slow > 0
+    slow = round(options.slow * options.nodes)
+    os.environ[slow_nodes.SETTING] = f"{slow} {options.delay} {options.rate}"
+    with ExitStack() as stack:
+        cluster = stack.enter_context(lockstep.cluster_for(options, f"{slow_nodes.__name__}:serve"))
+        if options.service:
+            stack.enter_context(lockstep.load(options.service)(cluster))
+        if not lockstep.run(client, options, cluster):
+            sys.exit("a hit was wrong")
+
+
+if __name__ == "__main__":
+    main()

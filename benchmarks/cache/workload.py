@@ -1,0 +1,123 @@
+"""The users' load: who looks up what in each iteration, and whether an answer is right.
+
+An iteration is a fixed list of chunks. Each has a location, drawn once from a Zipf distribution,
+and an owner, which changes now and then. A location has a size, a job and a speed at which its
+input drifts. The operator doubles its input, takes a fixed time, and marks its result throughout
+with the input's name, so that a hit can be traced to the true input that it was computed from.
+"""
+
+import argparse
+import time
+from functools import lru_cache
+
+import numpy as np
+
+from nearhit.cluster.resources import parse_size
+
+TOLERANCE = 0.01
+_HEAD = 1024  # the floats in which inputs differ; the rest is the same in all, but is all read
+_NAME_UNIT = 2.0**-20  # an input's first two floats hold its location and iteration
+_CHECK_STRIDE = 1021
+_FULL_CHECKS = 16
+
+
+def add_options(options: argparse.ArgumentParser) -> None:
+    add = options.add_argument
+    add("--lookups", type=int, default=30_000, help="in each iteration, by all clients together")
+    add("--iterations", type=int, default=20)
+    add("--jobs", type=int, default=1, help="that share the clients and the lookups")
+    add("--zipf", type=float, default=0.8, help="skew; with 0 each chunk has its own location")
+    add("--moves", type=float, default=0.2, help="share of chunks that move in an iteration")
+    add("--useless", type=float, default=0.0, help="share of locations whose inputs never repeat")
+    add("--smallest", type=parse_size, default="64K", help="input and result")
+    add("--largest", type=parse_size, default="4M")
+    add("--recompute", type=float, default=0.002, help="seconds of CPU time")
+    add("--seed", type=int, default=0)
+
+
+class Workload:
+    def __init__(self, options: argparse.Namespace, rank: int) -> None:
+        self.job, self._place = rank % options.jobs, rank // options.jobs
+        self._options = options
+        self._clients = len(range(self.job, options.clients, options.jobs))
+        self._random = random = np.random.default_rng([options.seed, self.job])
+        chunks = options.lookups * self._clients // options.clients
+        if options.zipf:
+            count = max(chunks // 4, 1)
+            weights = np.arange(1, count + 1) ** -options.zipf
+            self._locations = random.choice(count, chunks, p=weights / weights.sum())
+        else:
+            count, self._locations = chunks, np.arange(chunks)
+        self._owners = np.arange(chunks) % self._clients
+        octaves = (options.largest // options.smallest).bit_length()
+        self._floats = (options.smallest << random.integers(0, octaves, count)) // 4
+        # From a hundredth of the tolerance in an iteration to three times the tolerance.
+        self._speeds = TOLERANCE * 10 ** random.uniform(-2, 0.5, count)
+        self._useless = random.random(count) < options.useless
+        self._noise = random.standard_normal(1 << 20, np.float32)
+        self._starts = random.integers(0, len(self._noise) - _HEAD, (count, 3)).tolist()
+        self._x = np.resize(self._noise, options.largest // 4) * np.float32(1e-3)
+        self._doubled = 2 * self._x
+        self._spin = np.ones(16384, np.float32)
+        self._checks = 0
+        self._head = lru_cache(4096)(self._make_head)
+        self.computed = 0
+        self.compute_seconds = 0.0
+
+    def next_locations(self) -> list[int]:
+        """This client's chunks for the next iteration. Moves keep the load even."""
+        moving = np.flatnonzero(self._random.random(len(self._owners)) < self._options.moves)
+        self._owners[moving] = self._random.permutation(self._owners[moving])
+        return self._locations[self._owners == self._place].tolist()
+
+    def input(self, location: int, iteration: int) -> np.ndarray:
+        """Valid until the next call."""
+        if self._useless[location]:  # differs from client to client and call to call
+            iteration += 1000 * ((self._checks * self._clients + self._place) % 16000)
+        self._asked = location, iteration
+        self._x[:_HEAD] = self._head(location, iteration)
+        return self._x[: self._floats[location]]
+
+    def compute(self, x: np.ndarray) -> np.ndarray:
+        began, until = time.perf_counter(), time.thread_time() + self._options.recompute
+        y = x * np.float32(2)
+        y[_HEAD:] += _mark(y)
+        while time.thread_time() < until:
+            np.sqrt(self._spin, out=self._spin)
+        self.computed += 1
+        self.compute_seconds += time.perf_counter() - began
+        return y
+
+    def is_right(self, y: np.ndarray) -> bool:
+        """Whether `y` is the exact result of a true input within the tolerance of the last one.
+
+        The part in which inputs differ is compared in full. The rest is compared in every page,
+        and in full for one result in sixteen.
+        """
+        location, iteration = self._asked
+        source = round(float(y[0]) / 2 / _NAME_UNIT), round(float(y[1]) / 2 / _NAME_UNIT**2)
+        if source[0] != location or y.shape != (self._floats[location],):
+            return False
+        stored, asked = self._head(*source), self._head(location, iteration)
+        self._checks += 1
+        rest = slice(_HEAD, len(y), _CHECK_STRIDE if self._checks % _FULL_CHECKS else 1)
+        change = stored - asked
+        return bool(
+            change @ change <= TOLERANCE**2 * (asked @ asked)
+            and (y[:_HEAD] == 2 * stored).all()
+            and (y[rest] == self._doubled[rest] + _mark(y)).all()
+        )
+
+    def _make_head(self, location: int, iteration: int) -> np.ndarray:
+        base, first, second = (self._noise[at : at + _HEAD] for at in self._starts[location])
+        if self._useless[location]:
+            head = np.random.default_rng([location, iteration]).standard_normal(_HEAD, np.float32)
+        else:
+            speed, bend = float(self._speeds[location]), iteration / 40
+            head = base + speed * 40 * (float(np.sin(bend)) * first + float(1 - np.cos(bend)) * second)
+        head[:2] = location * _NAME_UNIT, iteration * _NAME_UNIT**2
+        return head
+
+
+def _mark(y: np.ndarray) -> np.float32:
+    return y[2] * np.float32(1e-4)
