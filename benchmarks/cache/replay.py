@@ -90,7 +90,9 @@ def inflict(fault: str | None, team: lockstep.Team) -> list[int]:
     return [member.pids.cache] if fault == "pause" else []
 
 
-def show(way: str, run: dict[str, Any], uncached: float | None, options: argparse.Namespace) -> None:
+def show(
+    way: str, run: dict[str, Any], uncached: float | None, options: argparse.Namespace
+) -> None:
     line = f"{way}: {run['seconds']:.2f} s"
     if way != "none":
         if uncached:

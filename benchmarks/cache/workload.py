@@ -114,7 +114,9 @@ class Workload:
             head = np.random.default_rng([location, iteration]).standard_normal(_HEAD, np.float32)
         else:
             speed, bend = float(self._speeds[location]), iteration / 40
-            head = base + speed * 40 * (float(np.sin(bend)) * first + float(1 - np.cos(bend)) * second)
+            head = base + speed * 40 * (
+                float(np.sin(bend)) * first + float(1 - np.cos(bend)) * second
+            )
         head[:2] = location * _NAME_UNIT, iteration * _NAME_UNIT**2
         return head
 
