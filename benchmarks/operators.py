@@ -101,10 +101,8 @@ def main():
     n = options.size
     angles = (np.arange(n) + 0.3 * options.uneven) * 2 * np.pi / n
     geometry = make_geometry(angles, 20, n, n, slices=options.slices or n // 4, weighting=0.5)
-    print(
-        f"{n}²x{geometry.nz}, {geometry.planes} planes, {options.nodes} nodes x {options.threads} threads",
-        flush=True,
-    )
+    print(f"{n}²x{geometry.nz}, {geometry.planes} planes", end=", ")
+    print(f"{options.nodes} nodes x {options.threads} threads", flush=True)
     barrier = multiprocessing.Barrier(options.nodes)
     nodes = [
         multiprocessing.Process(target=node, args=(rank, options, geometry, barrier), daemon=True)

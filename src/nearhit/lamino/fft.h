@@ -16,6 +16,24 @@ typedef struct {
     const float *roots;     /* exp(-2 pi i k / length) */
 } Fft;
 
+/* Memory that the next step will need, in chunks of 128 bytes. Asking for a few with each butterfly
+ * hides the wait for it behind this transform's arithmetic. */
+typedef struct {
+    const float **chunks;
+    idx count, next, rate;
+} Upcoming;
+
+INLINE void expect(Upcoming *u, const float *from, idx floats) {
+    for (idx i = 0; i < floats; i += 32) u->chunks[u->count++] = from + i;
+}
+
+/* Spreads the requests over transforms of so many passes times values. */
+INLINE void pace(Upcoming *u, idx values) { u->next = 0, u->rate = 1 + 8 * u->count / values; }
+
+INLINE void request_some(Upcoming *u) {
+    for (idx i = 0; i < u->rate && u->next < u->count; i++) prefetch(u->chunks[u->next++], 32);
+}
+
 INLINE cvec add(cvec a, cvec b) { return (cvec){a.re + b.re, a.im + b.im}; }
 INLINE cvec sub(cvec a, cvec b) { return (cvec){a.re - b.re, a.im - b.im}; }
 INLINE cvec scaled(cvec a, float s) { return (cvec){a.re * s, a.im * s}; }
@@ -68,10 +86,11 @@ INLINE void dft(cvec *x, const int radix) {
     else dft_odd(x, radix);
 }
 
-INLINE void butterflies(cvec *data, idx span, const float *roots, idx stride, const int radix,
-                        const int inverse) {
+INLINE void butterflies(cvec *data, idx span, const float *roots, idx stride, Upcoming *upcoming,
+                        const int radix, const int inverse) {
     for (idx j = 0; j < span; j++) {
         cvec x[8];
+        if (radix > 4 || j % 2) request_some(upcoming);
         UNROLLED for (int k = 0; k < radix; k++) {
             x[k] = inverse ? swapped(data[j + k * span]) : data[j + k * span];
             if (inverse && k) x[k] = times(x[k], roots + 2 * j * k * stride);
@@ -84,13 +103,16 @@ INLINE void butterflies(cvec *data, idx span, const float *roots, idx stride, co
     }
 }
 
-static void pass(cvec *data, idx span, const float *roots, idx stride, int radix, int inverse) {
+static void pass(cvec *data, idx span, const float *roots, idx stride, Upcoming *upcoming,
+                 int radix, int inverse) {
+    Upcoming u = *upcoming;
 #define RADIX(r)                                                     \
     case r:                                                          \
-        if (inverse) butterflies(data, span, roots, stride, r, 1);   \
-        else butterflies(data, span, roots, stride, r, 0);           \
+        if (inverse) butterflies(data, span, roots, stride, &u, r, 1);   \
+        else butterflies(data, span, roots, stride, &u, r, 0);           \
         break;
     switch (radix) { RADIX(2) RADIX(3) RADIX(4) RADIX(5) RADIX(7) RADIX(8) }
+    upcoming->next = u.next;
 }
 
 /* What to do with a panel. The last two are a forward transform, a product and an inverse. */
@@ -98,13 +120,16 @@ typedef enum { FORWARD, INVERSE, FILTER_LANES, FILTER_COMPLEX } Mode;
 
 typedef struct {
     Mode mode;
+    Upcoming *upcoming;
     const float *gains;     /* one complex number for each position, or one real vector for each... */
     const int32_t *columns; /* ...column, and the column of each position */
 } Task;
 
 INLINE void innermost(cvec *data, idx start, idx stop, const Task *task, const Mode mode) {
+    Upcoming u = *task->upcoming;
     for (idx j = start; j < stop; j += 8) {
         cvec x[8];
+        request_some(&u);
         UNROLLED for (int k = 0; k < 8; k++) x[k] = data[j + k];
         if (mode != INVERSE) dft8(x);
         UNROLLED for (int k = 0; k < 8; k++) {
@@ -118,6 +143,7 @@ INLINE void innermost(cvec *data, idx start, idx stop, const Task *task, const M
         if (mode != FORWARD) dft8(x);
         UNROLLED for (int k = 0; k < 8; k++) data[j + k] = mode == FORWARD ? x[k] : swapped(x[k]);
     }
+    task->upcoming->next = u.next;
 }
 
 /* Depth first, so that all but the outermost passes stay in the nearest cache. */
@@ -125,7 +151,7 @@ static void descend_levels(const Fft *fft, const Task *task, cvec *data, idx sta
                            idx stride, int level) {
     int radix = fft->radices[level];
     idx span = length / radix, stop = start + length;
-    if (task->mode != INVERSE) pass(data + start, span, fft->roots, stride, radix, 0);
+    if (task->mode != INVERSE) pass(data + start, span, fft->roots, stride, task->upcoming, radix, 0);
     if (level + 2 < fft->levels)
         for (idx part = start; part < stop; part += span)
             descend_levels(fft, task, data, part, span, stride * radix, level + 1);
@@ -133,7 +159,7 @@ static void descend_levels(const Fft *fft, const Task *task, cvec *data, idx sta
     else if (task->mode == INVERSE) innermost(data, start, stop, task, INVERSE);
     else if (task->mode == FILTER_LANES) innermost(data, start, stop, task, FILTER_LANES);
     else innermost(data, start, stop, task, FILTER_COMPLEX);
-    if (task->mode != FORWARD) pass(data + start, span, fft->roots, stride, radix, 1);
+    if (task->mode != FORWARD) pass(data + start, span, fft->roots, stride, task->upcoming, radix, 1);
 }
 
 /* Transforms `data[start : start + length]`. The inverse is not normalised. */

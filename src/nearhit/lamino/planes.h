@@ -14,6 +14,7 @@ typedef struct {
     idx n, m, origin, strips, pitch;
     Py_buffer *plane;
     cvec *work, *panel;
+    Upcoming *upcoming;
 } Plane;
 
 INLINE idx position(const Plane *p, idx sample) {
@@ -33,18 +34,27 @@ INLINE cvec get_sample(const Plane *p, const cvec *panel, idx sample) {
 }
 
 static void transform_panel(const Plane *p, Task task, cvec *panel) {
+    task.upcoming = p->upcoming;
     for (idx half = 0; half < 2 * p->m; half += p->m) {
         if (task.mode != INVERSE) memset(panel + half + p->n - p->origin, 0, (p->m - p->n) * sizeof(cvec));
         transform(&p->fft, task, panel, half);
     }
 }
 
+static void transform_strip(const Plane *p, idx strip, Mode mode) {
+    /* Meanwhile fetch the panel that is filled or transformed next. */
+    idx next = MIN(strip + (mode == FORWARD ? STRIP_GROUP : 1), p->strips);
+    p->upcoming->count = 0;
+    expect(p->upcoming, (float *)(p->work + next * p->pitch), 4 * p->m * LANES);
+    pace(p->upcoming, 2 * p->m * p->fft.levels);
+    transform_panel(p, (Task){mode}, p->work + strip * p->pitch);
+}
+
 static void along_y(const Plane *plane, const Mode mode) {
     const Plane copy = *plane, *p = &copy; /* which the stores below cannot alias */
     for (idx first = 0; first < p->strips; first += STRIP_GROUP) {
         idx last = MIN(first + STRIP_GROUP, p->strips);
-        for (idx s = first; s < last && mode == INVERSE; s++)
-            transform_panel(p, (Task){INVERSE}, p->work + s * p->pitch);
+        for (idx s = first; s < last && mode == INVERSE; s++) transform_strip(p, s, INVERSE);
         for (idx y = 0; y < p->n; y++) {
             float *re = at(p->plane, y, 0), *im = at(p->plane, y, 1);
             for (int part = 0; part < 2; part++)
@@ -59,8 +69,7 @@ static void along_y(const Plane *plane, const Mode mode) {
                     store_clipped(re, x, p->n, value.re), store_clipped(im, x, p->n, value.im);
                 }
         }
-        for (idx s = first; s < last && mode == FORWARD; s++)
-            transform_panel(p, (Task){FORWARD}, p->work + s * p->pitch);
+        for (idx s = first; s < last && mode == FORWARD; s++) transform_strip(p, s, FORWARD);
     }
 }
 
@@ -81,7 +90,6 @@ INLINE void move_block(const Plane *plane, idx block, const Mode mode) {
         vec re[LANES], im[LANES];
         if (mode == FORWARD) {
             UNROLLED for (int i = 0; i < LANES; i++) {
-                prefetch((float *)(strip + 2 * p->pitch + rows[i]), 2 * LANES);
                 re[i] = strip[rows[i]].re;
             }
             transpose(re);
@@ -99,6 +107,14 @@ INLINE void move_block(const Plane *plane, idx block, const Mode mode) {
             UNROLLED for (int i = 0; i < LANES; i++) strip[rows[i]].im = im[i];
         }
     }
+}
+
+static void expect_block(const Plane *p, idx block) {
+    for (int lane = 0; lane < LANES; lane++) {
+        const cvec *row = p->work + p->order[frequency(p, block, lane)];
+        for (idx s = 0; s < p->strips; s++) p->upcoming->chunks[s * LANES + lane] = (float *)(row + s * p->pitch);
+    }
+    p->upcoming->count = p->strips * LANES;
 }
 
 static void load_block(const Plane *p, idx block) { move_block(p, block, FORWARD); }
@@ -119,8 +135,11 @@ static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *
     p.factors = view->buf, p.n = view->shape[0], p.strips = (p.n + LANES - 1) / LANES;
     require(a, p.m % 16 == 0 && p.n <= p.m && 0 <= p.origin && p.origin <= p.n, "tables");
     p.plane = TAKE(a, plane, WRITE, "f", 1, p.n, 2, p.n);
-    p.work = take_work(a, work, (p.strips + 1) * p.pitch * 2 * LANES);
+    p.work = take_work(a, work, (p.strips + 1) * p.pitch * 2 * LANES + 32 * p.pitch);
+    if (a->failed) return p;
     p.panel = p.work + p.strips * p.pitch;
+    p.upcoming = (Upcoming *)(p.panel + p.pitch);
+    *p.upcoming = (Upcoming){(const float **)(p.upcoming + 1)};
     return p;
 }
 
@@ -133,6 +152,7 @@ static PyObject *with_kernel(PyObject *args, int making) {
     Plane p = take_plane(&a, tables, plane, work);
     Py_buffer *gains = TAKE(&a, kernel, making ? WRITE : READ, "f", 2, ANY, ANY, LANES);
     const int32_t *column = take_indices(&a, columns, 2 * p.m, gains->shape[1])->buf;
+    require(&a, gains->shape[1] <= 2 * p.m, "kernel");
     idx blocks = 2 * p.m / LANES, stored = gains->shape[0];
     require(&a, stored == blocks || stored == blocks / 2 + 1, "kernel");
     if (a.failed) return finish(&a);
@@ -150,9 +170,12 @@ static PyObject *with_kernel(PyObject *args, int making) {
             }
             continue;
         }
-        for (int sign = 1; sign == 1 || (sign == -1 && b && blocks - b >= stored); sign -= 2) {
+        for (int mirrored = b && blocks - b >= stored, sign = 1; sign >= -mirrored; sign -= 2) {
             load_block(&p, sign * b);
-            transform_panel(&p, (Task){FILTER_LANES, block, column}, p.panel);
+            expect_block(&p, sign > 0 && mirrored ? -b : MIN(b + 1, stored - 1));
+            if (sign < 0 || !mirrored) expect(p.upcoming, at(gains, MIN(b + 1, stored - 1), 0), gains->shape[1] * LANES);
+            pace(p.upcoming, 2 * p.m * (2 * p.fft.levels - 1));
+            transform_panel(&p, (Task){FILTER_LANES, NULL, block, column}, p.panel);
             store_block(&p, sign * b);
         }
     }

@@ -32,7 +32,7 @@ class ZTransform:
         self.geometry = geometry
         self._native = native.operators()
         fft = Fft.cheapest(geometry.nz + 2 * geometry.planes - 2)
-        self._work_size = (native.Z_COLUMNS * (fft.length + native.PANEL_GAP),)
+        self._work_size = (native.Z_COLUMNS * 5 // 4 * (fft.length + native.PANEL_GAP),)
 
         # With z counted from the middle, p z = (p² + z² - (p - z)²) / 2.
         def chirp(distance: np.ndarray) -> np.ndarray:
