@@ -49,7 +49,7 @@ def client(team: lockstep.Team, options: argparse.Namespace) -> None:
             if team.rank == 1:
                 team.cluster.registry.post(f"churn/{options.run}/{stage}", b"done")
             figures = [seconds.max(), working.max(), (seconds > DEADLINE).sum(), hits]
-            evicted = cache._context.store.stats()["evicted"]
+            evicted = cache.stats()["store"]["evicted"]
             memory = psutil.Process().memory_info().rss
             everyone = team.meet([team.rank, *map(float, figures), evicted, memory])
             if team.rank == 0:

@@ -22,7 +22,7 @@ def share_of_optimum(trace: traces.Trace, room: int, policy: str) -> float:
     settings = {"job": "eviction", "geometry": {}, "tolerance": 0.01}
     with nearhit.connect(None, **settings) as cache:
         cache.operator("copy").put(noise[:128], noise[:_FLOATS], location=0)
-        size = cache._context.store.stats()["bytes"]
+        size = cache.stats()["store"]["bytes"]
     hits = 0
     with nearhit.connect(None, **settings, memory=room * size) as cache:
         cache._context.store._shelf.policy = load(policy)()

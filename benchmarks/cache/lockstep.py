@@ -8,12 +8,13 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from nearhit.cache.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster import launch
@@ -38,6 +39,7 @@ def parser(description: str, clients: int = 64, nodes: int = 8) -> argparse.Argu
     add("--nodes", type=int, default=nodes, help="of the private cluster")
     add("--cache-memory", type=parse_size, default="4G", help="of each of its nodes")
     add("--sockets", action="store_true", help="reach other nodes as if on other machines")
+    add("--touch", type=parse_size, default=0, help="memory to touch first, on a lazy VM")
     add("--cluster", help="use this running cluster, a folder or an etcd URL")
     add("--rank", type=int, help="be only this client; start one on each machine")
     add("--run", default=str(os.getpid()), help="with --rank: a new name, the same for all")
@@ -56,6 +58,8 @@ def load(name: str) -> Any:
 def cluster_for(options: argparse.Namespace, cache: str = Programs().cache) -> Iterator[Cluster]:
     os.environ.update(OMP_NUM_THREADS="1", OPENBLAS_NUM_THREADS="1")
     os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [os.getenv("PYTHONPATH"), str(ROOT)]))
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda _: np.ones(1 << 25), range(options.touch >> 28)))
     if options.sockets:
         os.environ[SOCKETS_ONLY_VARIABLE] = "1"
     if options.cluster:

@@ -71,7 +71,7 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
         seconds = time.perf_counter() - started
         stats = cache.stats()
     counts.update({each: stats.get(each, 0) for each in ("hits_remote", "late", "bypassed")})
-    counts.update(stats.get("store", {}).keys() and {"connections": stats["store"]["connections"]})
+    counts["connections"] = stats.get("store", {}).get("connections", 0)
     everyone = team.meet((counts, waits))
     for pid in sticky:
         with suppress(ProcessLookupError):

@@ -2,7 +2,8 @@
 
     python -m benchmarks.cache.burst --sockets --designs nearhit:connect \
         experiments.cache_designs.plain:{plain,batched,replicated}
-    python -m benchmarks.cache.replay --slow 1 --ways none wrap wrap=experiments.cache_designs.plain:plain
+    python -m benchmarks.cache.replay --slow 1 \
+        --ways none wrap wrap=experiments.cache_designs.plain:plain
 """
 
 import os

@@ -334,13 +334,13 @@ static PyObject *prefault(PyObject *module, PyObject *args)
 static PyObject *map_aligned(PyObject *module, PyObject *args)
 {
     Py_buffer space;
-    int file;
-    if (!PyArg_ParseTuple(args, "w*i", &space, &file))
+    int file, protection;
+    if (!PyArg_ParseTuple(args, "y*ii", &space, &file, &protection))
         return NULL;
     size_t skip = -(uintptr_t)space.buf % HUGE_PAGE;
     if (space.len <= HUGE_PAGE)
         PyErr_SetString(PyExc_ValueError, "the address range is too small");
-    else if (mmap((char *)space.buf + skip, space.len - HUGE_PAGE, PROT_READ | PROT_WRITE,
+    else if (mmap((char *)space.buf + skip, space.len - HUGE_PAGE, protection,
                   MAP_SHARED | MAP_FIXED, file, 0) == MAP_FAILED)
         PyErr_SetFromErrno(PyExc_OSError);
     PyBuffer_Release(&space);

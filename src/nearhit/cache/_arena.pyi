@@ -31,5 +31,5 @@ def read(
     """
 
 def prefault(arena: memoryview, resident: bytearray, start: int, stop: int, /) -> None: ...
-def map_aligned(space: Any, file: int, /) -> int:
+def map_aligned(space: Any, file: int, protection: int, /) -> int:
     """Map `file` over all but one huge page of `space`. Returns the aligned offset it starts at."""

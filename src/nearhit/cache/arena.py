@@ -33,6 +33,15 @@ def open_arena(holder: Holder) -> int | None:
     return None
 
 
+def map_arena(file: int, protection: int) -> tuple[mmap.mmap, int]:
+    """A mapping, and the offset in it at which the arena starts, aligned for huge pages.
+
+    The file is a huge page longer than the arena, so mapping it reserves enough addresses.
+    """
+    mapping = mmap.mmap(file, 0, prot=protection)
+    return mapping, _arena.map_aligned(mapping, file, protection)
+
+
 class Space:
     """Hands out byte ranges below `limit`, preferring those that were used before.
 
@@ -102,10 +111,8 @@ class Arena:
         identity = secrets.randbits(63)
         self._file = open(os.memfd_create(f"nearhit-{identity:x}"), "rb", 0)  # noqa: SIM115
         self.holder = Holder(node, identity, os.getpid(), self._file.fileno())
-        # Mapping the file itself reserves the addresses without counting as committed memory.
         os.ftruncate(self.holder.file, size + HUGE_PAGE)
-        self._mapping = mmap.mmap(self.holder.file, size + HUGE_PAGE)
-        self._start = _arena.map_aligned(self._mapping, self.holder.file)
+        self._mapping, self._start = map_arena(self.holder.file, mmap.PROT_READ | mmap.PROT_WRITE)
         self.memory = memoryview(self._mapping)[self._start : self._start + size]
         self.resident = bytearray(-(-size // HUGE_PAGE))
         self._wanted = 0

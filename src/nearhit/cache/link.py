@@ -36,7 +36,7 @@ class Link:
         self._outgoing = [memoryview(self._handshake.opening)]
         self._held: list[memoryview] = []  # a request that waits for the handshake
         self._incoming = bytearray()
-        self._unread = 0
+        self.unread = 0
         self._choose_sinks: Sinks | None = None
         self._sinks: list[memoryview] = []
 
@@ -68,9 +68,9 @@ class Link:
             while self.header is None:
                 if not self._parse():
                     self._incoming += self._checked(self.socket.recv(_READ))
-            while self._unread:
+            while self.unread:
                 self._fill()
-                if self._unread and time.monotonic() > until:
+                if self.unread and time.monotonic() > until:
                     return None
         except BlockingIOError:
             return None
@@ -113,17 +113,17 @@ class Link:
             self._sinks = [sink for sink in self._choose_sinks(header) if sink]
             if sum(map(len, self._sinks)) != unread:
                 raise WireError("the payload is not of the size that was asked for")
-        self.header, self._unread = header, unread
+        self.header, self.unread = header, unread
         return True
 
     def _fill(self) -> None:
-        sink = self._sinks[0] if self._sinks else _DISCARD[: self._unread]
+        sink = self._sinks[0] if self._sinks else _DISCARD[: self.unread]
         if count := min(len(sink), len(self._incoming)):
             sink[:count] = self._incoming[:count]
             del self._incoming[:count]
         else:
             count = self._checked(self.socket.recv_into(sink))
-        self._unread -= count
+        self.unread -= count
         self.received += count
         if self._sinks:
             self._sinks[:1] = [sink[count:]] if count < len(sink) else []

@@ -25,6 +25,7 @@ _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 4.0
 _RETRY = 3.0  # seconds after which an unanswered link is replaced
 _IDLE = 60.0
 _SPARE_LINKS = 4
+_WORTH_DRAINING = 1 << 20
 
 
 class Peer:
@@ -81,10 +82,13 @@ class Peer:
         """A request ran out of time on `link`, or broke it."""
         now = time.monotonic()
         with self._lock:
-            self.silent_since = self.silent_since or now
             self._late_in_a_row += 1
             if (excess := self._late_in_a_row - _FORGIVEN) >= 0:
                 self._paused_until = now + min(_FIRST_PAUSE * 2 ** min(excess, 16), _LONGEST_PAUSE)
+            if link is not None and link.unread > _WORTH_DRAINING:
+                link.close()  # the peer is answering, so only this link is given up
+                return
+            self.silent_since = self.silent_since or now
             if link is not None and self._overdue is None and not self._closed:
                 link.abandon()
                 self._overdue, self._retry_at = link, now + _RETRY

@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from nearhit.cache.arena import open_arena
+from nearhit.cache.arena import map_arena, open_arena
 from nearhit.cache.entry import EXTENT, spans
 from nearhit.cache.protocol import Report
 
@@ -48,10 +48,10 @@ class Tenants:
             tenant.report = report
         elif (file := open_arena(report.holder)) is not None:
             try:
-                memory = memoryview(mmap.mmap(file, 0, prot=mmap.PROT_READ))
+                mapping, start = map_arena(file, mmap.PROT_READ)
             finally:
                 os.close(file)
-            tenant = self._arenas[report.holder.arena] = _Tenant(report, memory)
+            tenant = self._arenas[report.holder.arena] = _Tenant(report, memoryview(mapping)[start:])
         else:
             return report.wanted  # it is on another machine, so it uses none of this one's memory
         self.counters.update(report.counters)
