@@ -70,7 +70,7 @@ def solve_coarse(
     g = geometry
     sin, cos = abs(math.sin(g.tilt)), math.cos(g.tilt)
     u = np.arange(g.width) - g.axis
-    v = np.arange(g.height) - g.height // 2 - getattr(g, "z_offset", 0) * cos
+    v = np.arange(g.height) - g.height // 2 - g.z_offset * cos
     cell = max(g.width / effort.columns, 1)
     layer = max(cell / 2, g.nz / effort.most_layers, 1)
     cols = _Axis(u, g.column_offset, g.padded_width, cell, effort.fade * cell)

@@ -17,7 +17,7 @@ _RIM_PARTS = 8
 _LINES = 64  # detector rows of each frame from which the noise and the peak are estimated
 _WIDER = 1.25  # the grid of a wide sample, in detector widths
 _LEAST_NOISE = 0.005  # of the peak: what voxels cannot model counts as noise
-_TV_PER_NOISE = 0.25
+_TV_PER_NOISE = 0.4
 
 
 class Survey(msgspec.Struct, frozen=True):
