@@ -251,7 +251,9 @@ def main(
         for z, image in enumerate(volume):
             dataset[z] = image
     seconds = time.clock_gettime(time.CLOCK_BOOTTIME) - started - judging
-    print(json.dumps({"seconds": seconds, "solving": solving, "iterations": iteration + 1} | report))
+    print(
+        json.dumps({"seconds": seconds, "solving": solving, "iterations": iteration + 1} | report)
+    )
 
 
 if __name__ == "__main__":

@@ -75,7 +75,9 @@ class Case:
     def geometry(self, weighting: float, grid: int | None = None) -> Geometry:
         s = self.simulator
         shape = s.height, s.width, s.axis, s.slices
-        return make_geometry(s.angles, s.simulation.tilt, *shape, weighting, grid or self.survey.grid)
+        return make_geometry(
+            s.angles, s.simulation.tilt, *shape, weighting, grid or self.survey.grid
+        )
 
     def padded(self, geometry: Geometry) -> np.ndarray:
         if not geometry.wide:
