@@ -1,6 +1,6 @@
 """How often each measure of sharpness picks the true axis or tilt among trial slices.
 
-python experiments/sharpness_measures.py [FIRST_SEED]
+python experiments/sharpness_measures.py [FIRST_SEED [SIZE]]
 """
 
 import itertools
@@ -16,7 +16,7 @@ from nearhit.lamino.sharpness import sharpness, stands_out
 from nearhit.lamino.simulation import Simulation, Simulator
 from nearhit.lamino.trial_slices import Candidate, TrialSlices, angle_weights, rows_needed
 
-SIZE = 224
+SIZE = int(sys.argv[2]) if len(sys.argv) > 2 else 224
 SCANS = [  # tilt, arc, sample width, dose
     (20, 360, None, 1e4),
     (20, 360, None, 300),
@@ -47,7 +47,7 @@ MEASURES = {
     "gradient L2 / L1": lambda image: (
         np.sqrt((gradient(image) ** 2).mean()) / gradient(image).mean()
     ),
-    "nearhit": lambda image: sharpness(image, 0.475 * SIZE),
+    "gradient L1 / L½ (used)": lambda image: sharpness(image, 0.475 * SIZE),
 }
 
 
@@ -86,7 +86,7 @@ def main(first_seed):
                 note = ", doubted" if doubted[-1] else ""
                 print(f"{phantom} {tilt}° over {arc}°, dose {dose:g}: {kind} {error:+.2f}{note}")
     for name, found in right.items():
-        print(f"{name:<26}{sum(found)} of {len(found)} within half a pixel or degree")
+        print(f"{name:<28}{sum(found)} of {len(found)} within half a pixel or degree")
 
 
 if __name__ == "__main__":

@@ -7,27 +7,36 @@ is how concentrated the gradient `g` is, mean|g| / (mean √|g|)², which doesn'
 
 import numpy as np
 
-_SCALES = 3
+_SMALLEST_SCALE = 256  # pixels across; coarser than this, a wrong tilt no longer shows
 _CLEAR_PEAK = 1.02  # of the median score
 
 
 def sharpness(image: np.ndarray, radius: float) -> float:
-    """The geometric mean over three scales, within `radius` pixels of the centre. At least 1."""
-    scores = []
-    for _ in range(_SCALES):
-        if min(image.shape) < 8:
-            break
-        image = (image[:-2] + image[2:]) + 2 * image[1:-1]
-        image = (image[:, :-2] + image[:, 2:]) + 2 * image[:, 1:-1]
-        down, across = image[2:, 1:-1] - image[:-2, 1:-1], image[1:-1, 2:] - image[1:-1, :-2]
-        y, x = (np.arange(n, dtype=np.float32) - (n - 1) / 2 for n in down.shape)
-        inside = y[:, None] ** 2 + x**2 <= max(radius, 1) ** 2
-        size = np.sqrt((down * down + across * across)[inside])
-        spread = float(np.sqrt(size).mean()) ** 2
-        scores.append(float(size.mean()) / spread if spread else 1.0)
+    """The measure within `radius` pixels of the centre. It is at least 1.
+
+    A large slice is also scored at half its size, and so on, because its finest scale is often
+    noise alone.
+    """
+    if len(image) < 8:
+        return 1.0
+    scores: list[float] = []
+    while not scores or len(image) >= _SMALLEST_SCALE:
+        for _ in range(2):
+            image = (image[:-2] + image[2:]) + 2 * image[1:-1]
+            image = (image[:, :-2] + image[:, 2:]) + 2 * image[:, 1:-1]
+        scores.append(_concentration(image, radius))
         image = image[:-1:2] + image[1::2]
         image, radius = image[:, :-1:2] + image[:, 1::2], radius / 2
-    return float(np.prod(scores) ** (1 / len(scores))) if scores else 1.0
+    return float(np.prod(scores) ** (1 / len(scores)))
+
+
+def _concentration(image: np.ndarray, radius: float) -> float:
+    down, across = image[2:, 1:-1] - image[:-2, 1:-1], image[1:-1, 2:] - image[1:-1, :-2]
+    y, x = (np.arange(n, dtype=np.float32) - (n - 1) / 2 for n in down.shape)
+    inside = y[:, None] ** 2 + x**2 <= max(radius, 1) ** 2
+    size = np.sqrt((down * down + across * across)[inside])
+    spread = float(np.sqrt(size).mean()) ** 2
+    return float(size.mean()) / spread if spread else 1.0
 
 
 def stands_out(scores: np.ndarray) -> bool:

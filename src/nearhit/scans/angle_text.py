@@ -37,14 +37,14 @@ def read_angles(path: Path, column: int | None = None) -> AngleList:
         raise NearhitError(f"{path} holds no angles")
     rows = rows[first:]
     above = [line.lstrip("# ") for number, line in lines if number < rows[0][0]]
-    headings = _cells(next((line for line in reversed(above) if line), ""), separator)
     if len(rows) == 1 and column is None:
         cells = [(rows[0][0], cell) for cell in rows[0][1] if cell]
         label = " ".join(above)
     else:
         width = max(len(cells) for _, cells in rows)
         table = [cells + [""] * (width - len(cells)) for _, cells in rows]
-        headings = headings if len(headings) == width else []
+        fitting = [row for line in above if len(row := _cells(line, separator)) == width]
+        headings = [" ".join(parts) for parts in zip(*fitting[-2:], strict=True)]  # name, units
         chosen = _angle_column(path, table, headings, column)
         cells = [(number, row[chosen]) for (number, _), row in zip(rows, table, strict=True)]
         own = headings[chosen] if headings else ""
@@ -125,10 +125,11 @@ def _first_data_row(rows: list[Row]) -> int | None:
     if not candidates:
         return None
     typical = rows[candidates[len(candidates) // 2]][1]
-    for index in candidates:
-        cells = rows[index][1]
-        words = sum(map(bool, cells)) - len(numeric(cells))
-        if words == 0 or numeric(cells) == numeric(typical):
+    for index, (_, cells) in enumerate(rows):
+        text = "".join(cells)
+        wordless = any(map(str.isdigit, text)) and not any(map(str.isalpha, text))
+        alike = len(cells) == len(typical) and numeric(cells) & numeric(typical)
+        if wordless or alike or len(numeric(cells)) == sum(map(bool, cells)):
             return index
     return None
 
