@@ -15,7 +15,7 @@ def assert_close(found, expected, tolerance):
     assert np.linalg.norm(found - expected) <= tolerance * np.linalg.norm(expected)
 
 
-@pytest.mark.parametrize("n", [2, 16, 30, 46, 64, 74, 112, 130])
+@pytest.mark.parametrize("n", [2, 16, 22, 38, 46, 56, 64, 74, 112, 130])
 @pytest.mark.parametrize("angles", [np.arange(6) * np.pi / 3, np.array([5.0, 0.3, -2.0])])
 def test_planes(n, angles):
     geometry = make_geometry(angles, 50, 20, n, slices=8, weighting=0.5)
@@ -51,7 +51,9 @@ def test_only_symmetric_angles_get_the_small_kernel():
     assert floats(even + 0.01) == floats(even[1:]) == floats(even / 2) == 4 * 256**2
 
 
-@pytest.mark.parametrize(("tilt", "nz", "n"), [(20, 16, 48), (0, 1, 2), (0, 2, 34), (-45, 37, 150)])
+@pytest.mark.parametrize(
+    ("tilt", "nz", "n"), [(20, 16, 48), (0, 1, 2), (0, 2, 34), (0, 24, 8), (-45, 37, 150)]
+)
 def test_z_transform(tilt, nz, n):
     geometry = make_geometry([0.0], tilt, 20, n, slices=nz)
     z, rng = ZTransform(geometry), np.random.default_rng(n)

@@ -53,7 +53,21 @@ def test_backproject_is_the_adjoint_and_normal_the_product(scan, angles):
     assert np.vdot(volume, operator.backproject(data)) == pytest.approx(
         np.vdot(padded, weighted), rel=1e-5
     )
-    assert error(operator.normal(volume), operator.backproject(padded)) < 1e-4
+
+    normal, expected = operator.normal(volume), np.empty_like(volume)
+    operator.z.forward(volume, operator.every_plane, operator.work)
+    for p, plane in enumerate(operator.work):
+        operator.planes.backproject(p, operator.planes.project(p, plane), plane)
+    operator.z.adjoint(operator.work, expected)
+    assert error(normal, expected) < 1e-4
+
+
+@pytest.mark.parametrize("tilt", [0, 5, 20, -45])
+def test_the_truth_fits_its_own_projections(tilt):
+    geometry = make_geometry(ANGLES["odd count"], tilt, 64, 64, 31.3, 30, weighting=0.5)
+    operator, (y, z, x) = Operator(geometry), np.ogrid[:64, :30, :64]
+    volume = np.exp(-((y - 25) ** 2 + (z - 17) ** 2 + (x - 40) ** 2) / 8).astype(np.float32)
+    assert error(operator.normal(volume), operator.backproject(operator.project(volume))) < 1e-4
 
 
 @pytest.mark.parametrize("tilt", [0, 20, -20, 45])
@@ -78,20 +92,20 @@ def test_reproduces_the_projections_of_tike(outside_data):
         theta, tilt = file["theta"][()], float(file["tilt"][()])
     # tike's y points the other way, its angles turn the other way, and its detector has period 64.
     geometry = make_geometry(-theta, 90 - np.degrees(tilt), 64, 64, slices=64)
-    geometry = msgspec.structs.replace(geometry, padded_height=64, padded_width=64)
+    geometry = msgspec.structs.replace(geometry, padded_height=64, padded_width=64, period=64)
     rows = volume[:, ::-1].transpose(1, 0, 2)
     found = np.empty((58, 64, 64), complex)
-    # Its volume is complex, so all 64 planes are needed: the negative ones are those of the volume
-    # turned upside down, at the opposite tilt.
+    # Its volume is complex, so all 64 planes are needed: the negative ones are conjugate in z, and
+    # have the opposite tilt.
     for sign in (1, -1):
         operator = Operator(msgspec.structs.replace(geometry, tilt=sign * geometry.tilt))
         parts = np.empty((2, *operator.work.shape), np.float32)
         for part, out in zip((rows.real, rows.imag), parts, strict=True):
-            operator.z.forward(part[:, ::sign].copy(), operator.every_plane, out)
+            operator.z.forward(part.copy(), operator.every_plane, out)
+        parts[:, :, :, 1] *= sign
         planes = parts[0] + parts[1, :, :, ::-1] * np.float32([[-1], [1]])
-        for p, share in enumerate(spectra.plane_shares(geometry)):
-            middle = np.exp(1j * np.pi * sign * p / 64 * np.cos(geometry.tilt))
-            found[:, sign * p] = operator.planes.project(p, planes[p]) * middle / np.sqrt(share)
+        for p, scale in enumerate(spectra.plane_scales(geometry)):
+            found[:, sign * p] = operator.planes.project(p, planes[p]) / (8 * scale)
     found = np.fft.fftshift(np.fft.ifft2(found, norm="ortho"), (1, 2))
     assert error(found, expected) < 1e-3
 

@@ -6,8 +6,9 @@ With tilt `a`, rotation angle `t` and rotation axis `c`, voxel `(iz, iy, ix)` la
     col = c    + X cos t + Y sin t
     row = H//2 + (Y cos t - X sin t) sin a + Z cos a
 
-The solver sees a periodic *padded detector*, centred on the volume and just large enough for its
-shadow. It may be smaller than the real one: pixels that the volume cannot reach are left out.
+The solver sees a *padded detector*, centred on the volume and just large enough for its shadow. It
+may be smaller than the real one: pixels that the volume cannot reach are left out. The model is
+periodic, and what lies beyond one period is folded back, in the data and in the projector alike.
 """
 
 import math
@@ -17,6 +18,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from nearhit.errors import NearhitError
+from nearhit.lamino.fft import Fft, fast_length
 
 
 class Geometry(msgspec.Struct, frozen=True):
@@ -35,6 +37,8 @@ class Geometry(msgspec.Struct, frozen=True):
     nz: int
     padded_height: int
     padded_width: int
+    period: float
+    """The model's projections repeat after this many rows, which sets the number of planes."""
     weighting: float = 0.0
     """The misfit is weighted by the ramp filter to this power; 0 is plain least squares."""
     wide: bool = False
@@ -45,7 +49,7 @@ class Geometry(msgspec.Struct, frozen=True):
     @property
     def planes(self) -> int:
         """How many detector-row frequencies a real volume needs."""
-        return self.padded_height // 2 + 1
+        return int(self.period / 2) + 1
 
     @property
     def crop(self) -> slice:
@@ -112,6 +116,10 @@ def make_geometry(
     shadow = diameter * abs(math.sin(tilt)) + nz * math.cos(tilt)
     if abs(z_offset) * math.cos(tilt) >= (height + shadow) / 2:
         raise NearhitError(f"The detector sees nothing of a slab {z_offset} slices off its centre.")
+    # One period holds the inscribed cylinder's shadow, rounded up to an FFT's length in slices.
+    period = (
+        Fft.next_length(math.ceil(nz + n * abs(math.tan(tilt)))) * math.cos(tilt) if tilt else nz
+    )
     return Geometry(
         angles=tuple(angles.tolist()),
         tilt=tilt,
@@ -120,21 +128,10 @@ def make_geometry(
         axis=axis,
         n=int(n),
         nz=int(nz),
-        # An odd height has no Nyquist row, whose phase real data cannot give. Untilted, every
-        # slice is exactly one row and there is no such phase.
-        padded_height=fast_length(math.ceil(shadow), (3, 5, 7, 11, 13, 17, 19))
-        if tilt
-        else int(nz),
+        padded_height=math.ceil(shadow),
         padded_width=fast_length(math.ceil(diameter) + 1, (2, 3, 5, 7, 11)),
+        period=float(period),
         weighting=float(weighting),
         wide=grid is not None,
         z_offset=int(z_offset),
     )
-
-
-def fast_length(least: int, primes: tuple[int, ...] = (2, 3, 5)) -> int:
-    """The smallest product of `primes` that is at least `least`."""
-    length = max(least, 1)
-    while pow(math.prod(primes), length.bit_length(), length):
-        length += 1
-    return length

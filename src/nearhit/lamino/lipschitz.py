@@ -31,10 +31,8 @@ def lipschitz(geometry: Geometry) -> float:
     smooth = _smooth_norm(geometry)
     window = max(_SIZE, 2 * math.ceil(1.5 * path * cos))
     if geometry.weighting and window < geometry.n:
-        height = math.ceil(window * sin + geometry.nz * cos) | 1
-        part = msgspec.structs.replace(
-            geometry, n=window, padded_height=height, padded_width=window + 1
-        )
+        period = window * sin + geometry.nz * cos
+        part = msgspec.structs.replace(geometry, n=window, period=period, padded_width=window + 1)
         smooth = max(smooth, _smooth_norm(part))
     if geometry.tilt:  # the steepest weightings lift frequencies that no coarse grid holds
         smooth *= 1 + max(0, geometry.weighting - 0.5)

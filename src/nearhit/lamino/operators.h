@@ -2,7 +2,7 @@
 #include "fft.h"
 #include "planes.h"
 #include "gridding.h"
-#include "ztransform.h"
+#include "realdft.h"
 #include "tv.h"
 
 static PyObject *py_lanes(PyObject *self, PyObject *args) { return PyLong_FromLong(LANES); }
@@ -20,5 +20,5 @@ static PyObject *py_most_lanes(PyObject *self, PyObject *args) {
 
 #define VECTOR_MODULE(name)                                                                    \
     MODULE(name, METHOD(lanes), METHOD(most_lanes), METHOD(convolve), METHOD(add_to_kernel),   \
-           METHOD(to_lines), METHOD(from_lines), METHOD(z_forward), METHOD(z_adjoint),   \
+           METHOD(to_lines), METHOD(from_lines), METHOD(dft_forward), METHOD(dft_adjoint),   \
            METHOD(tv_sizes), METHOD(tv_save_rim), METHOD(tv_step))

@@ -133,7 +133,7 @@ static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *
     p.order = take_indices(a, order, 2 * p.m, 2 * p.m)->buf;
     Py_buffer *view = TAKE(a, factors, READ, "f", 2, ANY, 3);
     p.factors = view->buf, p.n = view->shape[0], p.strips = (p.n + LANES - 1) / LANES;
-    require(a, p.m % 16 == 0 && p.n <= p.m && 0 <= p.origin && p.origin <= p.n, "tables");
+    require(a, p.n <= p.m && 0 <= p.origin && p.origin <= p.n, "tables");
     p.plane = TAKE(a, plane, WRITE, "f", 1, p.n, 2, p.n);
     p.work = take_work(a, work, (p.strips + 1) * p.pitch * 2 * LANES + 32 * p.pitch);
     if (a->failed) return p;

@@ -1,19 +1,21 @@
 """Projections to spectra: the 2-D Fourier transform that sorts the data by plane.
 
-The transform is unitary, and its phases refer to the point on which the volume's centre falls. Only
-the non-negative row frequencies are kept, since projections are real.
+Its phases refer to the point on which the volume's centre falls, and it is scaled to keep the norm
+of a shadow that fits in one period. Projections are real, so no negative row frequency is kept.
 """
 
-import math
+from functools import lru_cache
 
 import numpy as np
 
 from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.realdft import RealDft
+from nearhit.lamino.scratch import scratch
 
 
 def row_frequencies(geometry: Geometry) -> np.ndarray:
     """Each plane's frequency along the detector's rows, in radians per pixel."""
-    return 2 * np.pi * np.fft.rfftfreq(geometry.padded_height)
+    return 2 * np.pi * np.arange(geometry.planes) / geometry.period
 
 
 def column_frequencies(geometry: Geometry) -> np.ndarray:
@@ -21,9 +23,10 @@ def column_frequencies(geometry: Geometry) -> np.ndarray:
     return 2 * np.pi * np.fft.fftfreq(geometry.padded_width)
 
 
-def plane_shares(geometry: Geometry) -> np.ndarray:
-    """How many row frequencies each plane stands for: itself and, if it has one, its mirror."""
-    return np.where(2 * np.arange(geometry.planes) % geometry.padded_height, 2.0, 1.0)
+def plane_scales(geometry: Geometry) -> np.ndarray:
+    """Each plane's factor, which counts its mirror image too if it has one."""
+    mirrored = 2 * np.arange(geometry.planes) % geometry.period != 0
+    return np.sqrt((1 + mirrored) / geometry.period)
 
 
 def misfit_weights(geometry: Geometry) -> np.ndarray:
@@ -69,29 +72,28 @@ def to_spectra(geometry: Geometry, padded: np.ndarray, out: np.ndarray | None = 
     """Transform any number of padded projections to complex64 `[plane, angle, column]`."""
     if out is None:
         out = np.empty((geometry.planes, len(padded), geometry.padded_width), np.complex64)
-    factors = _factors(geometry)
-    for angle, projection in enumerate(padded):
-        spectrum = np.fft.rfft2(projection, axes=(1, 0), norm="ortho")
-        np.multiply(spectrum, factors, out=out[:, angle])
+    down, across = _transforms(geometry)
+    parts = scratch("parts", (geometry.planes, 1, 2, geometry.padded_width))
+    lines = scratch("lines", (geometry.planes, geometry.padded_width), np.complex64)
+    for angle, projection in enumerate(np.ascontiguousarray(padded, np.float32)):
+        down.forward(projection[None], np.arange(geometry.planes), parts)
+        lines.real, lines.imag = parts[:, 0, 0], parts[:, 0, 1]
+        np.multiply(np.fft.fft(lines, norm="ortho", out=lines), across, out=out[:, angle])
     return out
 
 
 def from_spectra(geometry: Geometry, spectra: np.ndarray) -> np.ndarray:
-    """Padded projections from their spectra: the inverse and the adjoint of `to_spectra`."""
-    shape = geometry.padded_height, geometry.padded_width
-    padded = np.empty((spectra.shape[1], *shape), np.float32)
-    factors = 1 / _factors(geometry)
-    for angle, projection in enumerate(padded):
-        projection[:] = np.fft.irfft2(spectra[:, angle] * factors, shape[::-1], (1, 0), "ortho")
+    """Padded projections from their spectra: the adjoint of `to_spectra`."""
+    down, across = _transforms(geometry)
+    lines = np.fft.ifft(spectra * across.conj(), norm="ortho")
+    padded = np.empty((spectra.shape[1], geometry.padded_height, geometry.padded_width), np.float32)
+    down.adjoint(np.stack([lines.real, lines.imag], axis=2, dtype=np.float32), padded)
     return padded
 
 
-def _factors(geometry: Geometry) -> np.ndarray:
-    # The z transform counts from the slab's middle, which makes it symmetric. With an even number
-    # of slices that is half a voxel below its centre.
-    middle = (geometry.nz - 1) / 2 - geometry.nz // 2
-    row = geometry.centre_row + geometry.row_offset + middle * math.cos(geometry.tilt)
+@lru_cache(1)
+def _transforms(geometry: Geometry) -> tuple[RealDft, np.ndarray]:
+    row = geometry.centre_row + geometry.row_offset
+    down = RealDft(geometry.padded_height, row, geometry.period, plane_scales(geometry))
     column = geometry.axis + geometry.column_offset
-    down = np.sqrt(plane_shares(geometry)) * np.exp(1j * row * row_frequencies(geometry))
-    across = np.exp(1j * column * column_frequencies(geometry))
-    return np.outer(down.astype(np.complex64), across.astype(np.complex64))
+    return down, np.exp(1j * column * column_frequencies(geometry)).astype(np.complex64)

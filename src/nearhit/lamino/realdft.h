@@ -1,34 +1,41 @@
-/* The z transform and its adjoint as a chirp-z transform: a product, a convolution and a product.
+/* The transform along z or along a detector's rows, and its adjoint: a product, an FFT and a product.
+ * For a chirp-z transform, a convolution takes the FFT's place.
  *
  * Two real columns travel as one complex column, whose frequencies -p and p give plane p of both.
- * In a panel, slice z is at position z and frequency p at position `count - 1 + p`.
  */
 enum { PAIR = 2 * LANES, GROUP = 128, PAIR_GROUP = GROUP / PAIR };
 
 typedef struct {
     Fft fft;
-    const float *gains, *slice_chirp, *plane_chirp;
+    const float *gains;          /* of the convolution, if there is one */
+    const float *before, *after; /* the factor of each slice, and of each frequency from the lowest */
+    const int32_t *positions;    /* of those frequencies in a panel */
+    Py_buffer *unused;           /* the other positions */
     Py_buffer *rows, *planes;
     cvec *work;
     const float **chunks;
     idx nz, n, count, pitch;
-} ZPlan;
+} Dft;
 
-/* Reads (radices, roots, gains, slice_chirp, plane_chirp) and the arrays. */
-static ZPlan take_z(Arrays *a, PyObject *tables, PyObject *work, PyObject *rows, PyObject *planes,
-                    Mode mode) {
-    PyObject *radices, *roots, *gains, *slice_chirp, *plane_chirp;
-    ZPlan z = {0};
-    a->failed = !PyArg_ParseTuple(tables, "OOOOO", &radices, &roots, &gains, &slice_chirp, &plane_chirp);
+/* Reads (radices, roots, before, after, positions, unused, gains) and the arrays. */
+static Dft take_dft(Arrays *a, PyObject *tables, PyObject *work, PyObject *rows, PyObject *planes, Mode mode) {
+    PyObject *radices, *roots, *before, *after, *positions, *unused, *gains;
+    Dft z = {0};
+    a->failed = !PyArg_ParseTuple(tables, "OOOOOOO", &radices, &roots, &before, &after, &positions, &unused, &gains);
+    if (a->failed) return z;
     z.fft = take_fft(a, radices, roots);
     z.rows = TAKE(a, rows, mode == FORWARD ? READ : WRITE, "f", 1, ANY, ANY, ANY);
     z.nz = z.rows->shape[1], z.n = z.rows->shape[2], z.pitch = z.fft.length + PANEL_GAP;
     z.planes = TAKE(a, planes, mode == FORWARD ? WRITE : READ, "f", 2, ANY, z.rows->shape[0], 2, z.n);
     z.count = z.planes->shape[0];
-    z.gains = TAKE(a, gains, READ, "Zf", 1, z.fft.length)->buf;
-    z.slice_chirp = TAKE(a, slice_chirp, READ, "Zf", 1, z.nz)->buf;
-    z.plane_chirp = TAKE(a, plane_chirp, READ, "Zf", 1, 2 * z.count - 1)->buf;
-    require(a, z.nz > 0 && z.fft.length >= z.nz + 2 * z.count - 2, "tables");
+    z.before = TAKE(a, before, READ, "Zf", 1, z.nz)->buf;
+    z.after = TAKE(a, after, READ, "Zf", 1, 2 * z.count - 1)->buf;
+    z.positions = take_indices(a, positions, 2 * z.count - 1, z.fft.length)->buf;
+    z.unused = take_indices(a, unused, ANY, z.fft.length);
+    Py_buffer *filter = TAKE(a, gains, READ, "Zf", 1, ANY);
+    z.gains = filter->len ? filter->buf : NULL;
+    require(a, z.nz <= z.fft.length && z.count <= z.fft.length, "tables");
+    require(a, !z.gains || filter->shape[0] == z.fft.length, "tables");
     z.work = take_work(a, work, (GROUP + GROUP / 4) * z.pitch);
     z.chunks = (const float **)(z.work + PAIR_GROUP * z.pitch);
     return z;
@@ -48,7 +55,7 @@ INLINE void store_pair(float *line, idx x, idx n, cvec value) {
 }
 
 /* Asks for the group of columns after the one at (y, first), in each of `count` lines of an array. */
-INLINE void expect_next(Upcoming *u, const ZPlan *z, const Py_buffer *array, int y_axis, idx y, idx first) {
+INLINE void expect_next(Upcoming *u, const Dft *z, const Py_buffer *array, int y_axis, idx y, idx first) {
     first += GROUP;
     if (first >= z->n) first = 0, y++;
     for (idx line = 0; line < array->shape[!y_axis] && y < array->shape[y_axis]; line++) {
@@ -57,31 +64,32 @@ INLINE void expect_next(Upcoming *u, const ZPlan *z, const Py_buffer *array, int
     }
 }
 
-static void convolve_panels(const ZPlan *z, idx first, idx filled, Upcoming *upcoming) {
-    pace(upcoming, PAIR_GROUP * z->fft.length * (2 * z->fft.levels - 1));
+static void transform_panels(const Dft *z, idx first, Mode mode, Upcoming *upcoming) {
+    pace(upcoming, PAIR_GROUP * z->fft.length * (z->gains ? 2 * z->fft.levels - 1 : z->fft.levels));
     EACH_PANEL(*z, first) {
-        memset(panel + filled, 0, (z->fft.length - filled) * sizeof(cvec));
-        transform(&z->fft, (Task){FILTER_COMPLEX, upcoming, z->gains}, panel, 0);
+        if (mode == FORWARD) memset(panel + z->nz, 0, (z->fft.length - z->nz) * sizeof(cvec));
+        else for (idx i = 0; i < z->unused->shape[0]; i++) panel[((int32_t *)z->unused->buf)[i]] = (cvec){{0}, {0}};
+        transform(&z->fft, (Task){z->gains ? FILTER_COMPLEX : mode, upcoming, z->gains}, panel, 0);
     }
 }
 
-static void forward_group(const ZPlan z, idx y, idx first, const int32_t *wanted, idx count) {
+static void forward_group(const Dft z, idx y, idx first, const int32_t *wanted, idx count) {
     for (idx k = 0; k < z.nz; k++) {
         const float *line = at(z.rows, y, k);
-        EACH_PANEL(z, first) panel[k] = times(load_pair(line, x, z.n), z.slice_chirp + 2 * k);
+        EACH_PANEL(z, first) panel[k] = times(load_pair(line, x, z.n), z.before + 2 * k);
     }
     Upcoming upcoming = {z.chunks};
     for (idx i = 0; i < MIN(count, z.count); i++)
         for (int part = 0; part < 2; part++)
             expect(&upcoming, (float *)at(z.planes, wanted[i], y) + part * z.n + first, GROUP);
     expect_next(&upcoming, &z, z.rows, 0, y, first);
-    convolve_panels(&z, first, z.nz, &upcoming);
+    transform_panels(&z, first, FORWARD, &upcoming);
     for (idx i = 0; i < count; i++) {
         idx up = z.count - 1 + wanted[i], down = z.count - 1 - wanted[i];
         float *re = at(z.planes, wanted[i], y), *im = re + z.n;
         EACH_PANEL(z, first) {
-            cvec a = times(panel[up], z.plane_chirp + 2 * up);
-            cvec b = times(panel[down], z.plane_chirp + 2 * down);
+            cvec a = times(panel[z.positions[up]], z.after + 2 * up);
+            cvec b = times(panel[z.positions[down]], z.after + 2 * down);
             store_pair(re, x, z.n, add(a, b));
             store_pair(im, x, z.n, (cvec){a.im - b.im, b.re - a.re});
         }
@@ -89,14 +97,16 @@ static void forward_group(const ZPlan z, idx y, idx first, const int32_t *wanted
 }
 
 /* rows -= step * (adjoint - data_term), or without a data term rows = adjoint */
-static void adjoint_group(const ZPlan z, idx y, idx first, const Py_buffer *data_term, float step) {
+static void adjoint_group(const Dft z, idx y, idx first, const Py_buffer *data_term, float step) {
     for (idx p = 0; p < z.count; p++) {
         idx up = z.count - 1 + p, down = z.count - 1 - p;
         const float *re = at(z.planes, p, y), *im = re + z.n;
         EACH_PANEL(z, first) {
             cvec a = load_pair(re, x, z.n), b = load_pair(im, x, z.n);
-            panel[down] = times_conjugate(sub_i(a, b), z.plane_chirp + 2 * down);
-            panel[up] = times_conjugate(p ? add_i(a, b) : add(a, a), z.plane_chirp + 2 * up);
+            cvec low = times_conjugate(sub_i(a, b), z.after + 2 * down);
+            cvec high = times_conjugate(add_i(a, b), z.after + 2 * up);
+            panel[z.positions[down]] = low;
+            panel[z.positions[up]] = z.positions[up] == z.positions[down] ? add(low, high) : high;
         }
     }
     Upcoming upcoming = {z.chunks};
@@ -105,11 +115,11 @@ static void adjoint_group(const ZPlan z, idx y, idx first, const Py_buffer *data
         if (data_term) expect(&upcoming, (float *)at(data_term, y, k) + first, GROUP);
     }
     expect_next(&upcoming, &z, z.planes, 1, y, first);
-    convolve_panels(&z, first, 2 * z.count - 1, &upcoming);
+    transform_panels(&z, first, INVERSE, &upcoming);
     for (idx k = 0; k < z.nz; k++) {
         float *line = at(z.rows, y, k), *data = data_term ? at(data_term, y, k) : NULL;
         EACH_PANEL(z, first) {
-            cvec value = times_conjugate(panel[k], z.slice_chirp + 2 * k);
+            cvec value = times_conjugate(panel[k], z.before + 2 * k);
             if (data)
                 value = sub(load_pair(line, x, z.n), scaled(sub(value, load_pair(data, x, z.n)), step));
             store_pair(line, x, z.n, value);
@@ -117,12 +127,12 @@ static void adjoint_group(const ZPlan z, idx y, idx first, const Py_buffer *data
     }
 }
 
-static PyObject *py_z_forward(PyObject *self, PyObject *args) {
+static PyObject *py_dft_forward(PyObject *self, PyObject *args) {
     PyObject *tables, *work, *rows, *planes, *wanted;
     if (!PyArg_ParseTuple(args, "O!OOOO", &PyTuple_Type, &tables, &work, &rows, &planes, &wanted))
         return NULL;
     Arrays a = {0};
-    ZPlan z = take_z(&a, tables, work, rows, planes, FORWARD);
+    Dft z = take_dft(&a, tables, work, rows, planes, FORWARD);
     Py_buffer *list = take_indices(&a, wanted, ANY, z.count);
     if (a.failed || !list->len) return finish(&a);
     PyThreadState *thread = PyEval_SaveThread();
@@ -133,13 +143,14 @@ static PyObject *py_z_forward(PyObject *self, PyObject *args) {
     return finish(&a);
 }
 
-static PyObject *py_z_adjoint(PyObject *self, PyObject *args) {
+static PyObject *py_dft_adjoint(PyObject *self, PyObject *args) {
     PyObject *tables, *work, *rows, *planes, *data_term = NULL;
     float step = 0;
     if (!PyArg_ParseTuple(args, "O!OOO|Of", &PyTuple_Type, &tables, &work, &rows, &planes, &data_term, &step))
         return NULL;
     Arrays a = {0};
-    ZPlan z = take_z(&a, tables, work, rows, planes, INVERSE);
+    Dft z = take_dft(&a, tables, work, rows, planes, INVERSE);
+    if (a.failed) return finish(&a);
     Py_buffer *data = data_term ? TAKE(&a, data_term, READ, "f", 1, z.rows->shape[0], z.nz, z.n) : NULL;
     if (a.failed) return finish(&a);
     PyThreadState *thread = PyEval_SaveThread();
