@@ -14,7 +14,7 @@ def test_the_roster_is_read_again_only_when_it_changes(tmp_path):
     follower = roster.Roster(registry)
     registry.publish(roster.joined(Member(name=f"node{n}", life=str(n)) for n in (10, 2, 1)))
     view = follower.refresh()
-    assert list(view.members) == ["node1", "node2", "node10"]
+    assert [member.name for member in view.in_order] == ["node1", "node2", "node10"]
     assert follower.refresh() is view
     registry.publish(roster.found_dead([view.members["node2"]]))
     assert follower.refresh(max_age=3600) is view

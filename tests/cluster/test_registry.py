@@ -162,3 +162,15 @@ def test_etcd_survives_the_loss_of_any_member_but_not_of_two(tmp_path):
 def test_a_malformed_url_says_what_is_expected(url):
     with pytest.raises(NearhitError, match="HOST:PORT"):
         EtcdRegistry(url, SECRET)
+
+
+def test_a_newcomer_reads_a_summary_of_the_roster_or_else_its_history(tmp_path):
+    registry = FolderRegistry(tmp_path)
+    for number in range(70):
+        registry.publish({f"row/{number % 50}": b"%d" % number})
+    expected = (70, {f"row/{number % 50}": b"%d" % number for number in range(70)})
+    (tmp_path / "roster" / "1").rename(tmp_path / "first")
+    assert registry.changes(0) == expected
+    (tmp_path / "first").rename(tmp_path / "roster" / "1")
+    (tmp_path / "roster" / "summary").write_bytes(b"")  # as after a power loss
+    assert registry.changes(0) == expected

@@ -66,4 +66,4 @@ def node(
         advertise=advertise or this_node.default_advertise(listen),
         port=port,
     )
-    this_node.run(opened, options)
+    this_node.become(opened, options)

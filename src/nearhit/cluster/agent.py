@@ -73,7 +73,7 @@ class Agent:
         self._scraping = threading.BoundedSemaphore(4)
 
     def run(self, join: Callable[[Presence], None], stop_signals: Sequence[int]) -> None:
-        """Serve until told to stop. `join` must get the node's first row into the roster."""
+        """Serve until told to stop. `join` must publish the node's row and start its presence."""
         signal.set_wakeup_fd(self._bell.fileno(), warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
         try:
@@ -81,7 +81,6 @@ class Agent:
             join(self._presence)
             for number in stop_signals:
                 signal.signal(number, self._stop)
-            self._presence.start()
             self._loop()
             if self._presence.error:
                 raise self._presence.error

@@ -1,6 +1,7 @@
 """The messages of an agent's control port, and the calls that send them."""
 
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import TypeVar
 
@@ -77,7 +78,5 @@ def wake(members: Sequence[Member], secret: bytes, timeout: float = 0.5) -> None
 
 def for_each(members: Sequence[Member], call: Callable[[Member], T]) -> list[T]:
     """Call for many nodes at once, so that silent ones do not add up their timeouts."""
-    from concurrent.futures import ThreadPoolExecutor
-
     with ThreadPoolExecutor(_FAN_OUT) as pool:
         return list(pool.map(call, members))

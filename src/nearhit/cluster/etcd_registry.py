@@ -113,11 +113,15 @@ class EtcdRegistry:
         body = msgspec.json.encode(transaction)
         deadline = time.monotonic() + self._timeout
         in_doubt = False
+        attempts = 0
         while True:
             member, connection = self._connection()
+            # An overloaded etcd needs more time and fewer requests, not the same ones again.
+            patience = min(_ATTEMPT_TIMEOUT * 2**attempts, max(deadline - time.monotonic(), 0.1))
             try:
                 if connection.sock is None:
                     connection.connect()
+                connection.sock.settimeout(patience)
                 was_in_doubt, in_doubt = in_doubt, True
                 answer = self._request(connection, body)
                 self._idle.append((member, connection))
@@ -129,7 +133,8 @@ class EtcdRegistry:
                     raise RegistryUnavailable(
                         f"etcd at {self._url} gave no answer in {self._timeout:g} s: {error}"
                     ) from None
-                time.sleep(random.uniform(0.02, 0.1))
+                attempts += 1
+                time.sleep(random.uniform(0, min(0.02 * 2**attempts, 1.0)))
 
     def _request(self, connection: http.client.HTTPConnection, body: bytes) -> Json:
         connection.request("POST", "/v3/kv/txn", body, {"Content-Type": "application/json"})

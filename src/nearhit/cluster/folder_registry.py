@@ -3,6 +3,7 @@
     records/KEY/1, 2, ...    each version: written, fsynced, linked to the next number
     posts/KEY                replaced by rename
     roster/1, 2, ...         batches of rows
+    roster/summary           all rows up to a recent batch, which spares a newcomer the history
 
 `link` fails if the name exists, which makes it a compare-and-swap. No number is freed until its
 key is deleted, so a writer that slept through later versions still finds its number taken.
@@ -21,6 +22,7 @@ from nearhit.cluster.files import claim, draft, make_folder, sync_folder
 from nearhit.cluster.registry import Record, RegistryUnavailable, seal, unseal
 from nearhit.errors import NearhitError
 
+_SUMMARY_EVERY = 32
 _MARK = "="  # starts every key's file name, which sets keys apart from drafts and from ".."
 
 
@@ -107,11 +109,19 @@ class FolderRegistry:
                 while not claim(source, self._roster / str(number)):
                     number += 1
             sync_folder(self._roster)
+        if number % _SUMMARY_EVERY == 0:
+            sealed = seal(self._secret, "summary", msgspec.msgpack.encode(self.changes(0)))
+            with suppress(OSError), draft(self._roster, sealed, durable=False) as source:
+                source.replace(self._roster / "summary")
 
     def changes(self, cursor: int) -> tuple[int, dict[str, bytes]]:
         rows: dict[str, bytes] = {}
         with self._operation():
             _revalidate(self._roster)
+            if cursor == 0:
+                with suppress(FileNotFoundError, NearhitError):  # the batches say the same
+                    summary = (self._roster / "summary").read_bytes()
+                    cursor, rows = msgspec.msgpack.decode(unseal(self._secret, "summary", summary))
             while (path := self._roster / str(cursor + 1)).exists():
                 rows |= msgspec.msgpack.decode(unseal(self._secret, "roster", path.read_bytes()))
                 cursor += 1

@@ -56,7 +56,7 @@ class Cluster:
 
     def members(self, max_age: float = 0.0) -> list[Member]:
         """Every node that has joined, up or not, in order of name. At most one registry call."""
-        return list(self.roster.refresh(max_age).members.values())
+        return list(self.roster.refresh(max_age).in_order)
 
     @property
     def poll_interval(self) -> float:

@@ -6,6 +6,7 @@ answers on standard output with null or an error. Then it stays, to reap its des
 private cluster, to kill them when its own parent ends.
 """
 
+import encodings.idna  # noqa: F401  (every agent's first connection would load it)
 import gc
 import os
 import pkgutil
@@ -50,8 +51,10 @@ class _Launcher:
             if self._plan.preload:
                 pkgutil.resolve_name(programs.worker)
         gc.freeze()  # or each copy's collector would touch, and so copy, every shared page
-        for node in self._plan.nodes:
-            child = children.fork(partial(self._be_agent, node), tied=self._plan.parent is not None)
+        for place, node in enumerate(self._plan.nodes):
+            child = children.fork(
+                partial(self._be_agent, node, place), tied=self._plan.parent is not None
+            )
             self._agents[child.pid] = node.name
         self._gather()
         self._cluster.registry.publish(roster.joined(self._members))
@@ -77,10 +80,11 @@ class _Launcher:
         launched = {(member.host, member.pids.agent) for member in self._members}
         return [m for m in self._cluster.members() if (m.host, m.pids.agent) in launched]
 
-    def _be_agent(self, node: NodeOptions) -> None:
+    def _be_agent(self, node: NodeOptions, place: int) -> None:
         def join(presence: Presence) -> None:
-            self._report.send(msgspec.msgpack.encode(presence.member))
+            self._report.send(msgspec.msgpack.encode(presence.introduce()))
             os.read(self._gate, 1)
+            presence.start(delay=place / roster.POLLS_A_SECOND)  # or all would read it at once
 
         os.close(self._gate_keeper)
         os.close(self._answer)

@@ -5,13 +5,13 @@ import msgspec
 from nearhit.wire import Address
 
 
-class Pids(msgspec.Struct, frozen=True):
+class Pids(msgspec.Struct, frozen=True, gc=False):
     agent: int = 0
     cache: int | None = None
     workers: tuple[int, ...] = ()  # known only to the agent: see `control.probe`
 
 
-class Member(msgspec.Struct, frozen=True, kw_only=True):
+class Member(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     name: str
     host: str = ""  # the same for nodes that share a machine, and so its disks and memory
     up: bool = True

@@ -2,18 +2,26 @@
 
 import logging
 import os
+import random
 import signal
 import socket
+import sys
+import time
 from pathlib import Path
+from typing import NoReturn
 
-from nearhit.cluster import control, resources, roster
+import msgspec
+
+from nearhit.cluster import children, control, resources, roster
 from nearhit.cluster.agent import Agent, log_to_stderr
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.member import Member
-from nearhit.cluster.options import NodeOptions
+from nearhit.cluster.options import NodeOptions, Plan
 from nearhit.cluster.presence import Presence
+from nearhit.cluster.registry import RegistryUnavailable
 from nearhit.errors import NearhitError
 
+_JOIN_PATIENCE = 180.0  # etcd may be starting too, or busy with a thousand other joins
 _log = logging.getLogger(__name__)
 
 
@@ -32,14 +40,30 @@ def default_advertise(listen: str) -> str:
     return socket.gethostname() if listen in ("0.0.0.0", "::") else listen
 
 
+def become(cluster: Cluster, options: NodeOptions) -> NoReturn:
+    """Replace this process with a node. A new interpreter sheds the command line's modules."""
+    plan = msgspec.json.encode(Plan(cluster.spec, [options], parent=None)).decode()
+    command = [*children.python(__name__), plan]
+    os.execve(command[0], command, os.environ | children.ONE_BLAS_THREAD)
+
+
 def run(cluster: Cluster, options: NodeOptions) -> None:
     """Serve until SIGTERM, Ctrl-C or `cluster down`."""
 
     def join(presence: Presence) -> None:
-        member = presence.member
-        _check_newcomer(cluster, member)
-        cluster.registry.publish(roster.joined([member]))
+        deadline = time.monotonic() + _JOIN_PATIENCE
+        while True:
+            try:
+                _check_newcomer(cluster, member := presence.introduce())
+                cluster.registry.publish(roster.joined([member]))
+                break
+            except RegistryUnavailable as error:
+                if time.monotonic() > deadline:
+                    raise
+                _log.warning("waiting for the registry: %s", error)
+                time.sleep(random.uniform(1, 10))
         presence.greet()
+        presence.start(delay=random.uniform(0, cluster.poll_interval - 1))
         _log.info("joined %s at %s:%d, data in %s", cluster.spec, *member.control, member.data_dir)
 
     log_to_stderr(options.name)
@@ -47,7 +71,7 @@ def run(cluster: Cluster, options: NodeOptions) -> None:
 
 
 def _check_newcomer(cluster: Cluster, me: Member) -> None:
-    for other in cluster.members():
+    for other in cluster.roster.refresh().members.values():
         if not other.up:
             continue
         if other.name == me.name:
@@ -65,3 +89,17 @@ def _check_newcomer(cluster: Cluster, me: Member) -> None:
 def _on_loopback(member: Member) -> bool:
     host = member.control[0]
     return host in ("localhost", "::1") or host.startswith("127.")
+
+
+def _main() -> None:
+    plan = msgspec.json.decode(sys.argv[1], type=Plan)
+    try:
+        run(Cluster.open(plan.cluster), plan.nodes[0])
+    except NearhitError as error:
+        sys.exit(f"error: {error}")
+    except KeyboardInterrupt:
+        sys.exit(128 + signal.SIGINT)
+
+
+if __name__ == "__main__":
+    _main()

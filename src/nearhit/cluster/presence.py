@@ -45,19 +45,25 @@ class Presence:
     def member(self) -> Member:
         return msgspec.structs.replace(self._describe(), life=self._lives[-1])
 
-    def start(self) -> None:
-        """Call once `member` has been published."""
-        threading.Thread(target=self._run, name="presence", daemon=True).start()
+    def introduce(self) -> Member:
+        """The node's first row, for the caller to publish before `start`."""
+        self._due.clear()
+        return self.member
+
+    def start(self, delay: float = 0.0) -> None:
+        """Read the roster for the first time after `delay`, or when woken."""
+        threading.Thread(target=self._run, args=(delay,), name="presence", daemon=True).start()
 
     def refresh_soon(self) -> None:
         self._due.set()
 
     def greet(self) -> None:
         """Tell the nodes that should watch this one that it is there."""
-        view = self._cluster.roster.refresh()
+        view = self._cluster.roster.view
         control.wake(watch.neighbours(view, self.member.name, -1), self._cluster.secret)
 
-    def _run(self) -> None:
+    def _run(self, delay: float) -> None:
+        self._due.wait(delay)
         reachable = True
         try:
             while not self.ended:

@@ -13,13 +13,14 @@ import re
 import threading
 import time
 from collections.abc import Iterable
+from functools import cache, cached_property
 
 import msgspec
 
 from nearhit.cluster.member import Member
 from nearhit.cluster.registry import Registry
 
-_POLLS_A_SECOND = 100  # what the registry gets from all idle nodes together, at most
+POLLS_A_SECOND = 100  # what the registry gets from all idle nodes together, at most
 _decode_member = msgspec.msgpack.Decoder(Member).decode
 
 Rows = dict[str, bytes]
@@ -41,17 +42,21 @@ def job_state(job: str, *, active: bool) -> Rows:
     return {f"job/{job}": b"active" if active else b""}
 
 
-class View(msgspec.Struct, frozen=True):
+class View(msgspec.Struct, frozen=True, dict=True):
     """The roster at one moment. A change makes a new view, so `is` tells whether there was one."""
 
-    members: dict[str, Member] = {}  # in natural order of name
+    members: dict[str, Member] = {}
     jobs: frozenset[str] = frozenset()
     stopped: frozenset[str] = frozenset()  # lives
+
+    @cached_property
+    def in_order(self) -> list[Member]:
+        return sorted(self.members.values(), key=lambda member: _natural(member.name))
 
     @property
     def poll_interval(self) -> float:
         """How often each node may look for changes, so that the registry's load stays flat."""
-        return max(1.0, len(self.members) / _POLLS_A_SECOND)
+        return max(1.0, len(self.members) / POLLS_A_SECOND)
 
 
 class Roster:
@@ -80,15 +85,12 @@ class Roster:
         return self.view
 
     def _apply(self, rows: Rows) -> None:
-        known = len(self._nodes)
         for row, value in rows.items():
             kind, _, name = row.partition("/")
             if kind == "node":
                 self._nodes[name] = _decode_member(value)
             else:
                 self._marks[kind][name] = value.decode()
-        if len(self._nodes) > known:
-            self._nodes = dict(sorted(self._nodes.items(), key=lambda item: _natural(item[0])))
         stopped_lives = frozenset(self._marks["stop"].values())
         ended = stopped_lives.union(self._marks["down"].values())
         members = {
@@ -99,6 +101,7 @@ class Roster:
         self.view = View(members, jobs, stopped_lives)
 
 
+@cache
 def _natural(name: str) -> str:
     """Sorts node2 before node10."""
     return re.sub(r"\d+", lambda digits: digits[0].zfill(12), name)

@@ -1,0 +1,202 @@
+"""What membership costs each node as a cluster grows, with real processes on one machine.
+
+    python benchmarks/cluster_scale.py --nodes 64
+    python benchmarks/cluster_scale.py --cache-nodes 16 64 256 1000
+    python benchmarks/cluster_scale.py --cache-nodes 256 --alone
+    NEARHIT_SECRET=... python benchmarks/cluster_scale.py --cache-nodes 256 --etcd etcd://HOST:PORT
+
+It starts the cluster, lets it idle, then kills and pauses 5% of the nodes. It fails if a node is
+wrongly found dead, if a failed one is missed, or if an idle cache node takes more than 60 MB.
+Counts are the agents' own, for each node: the mean, and in brackets the largest.
+"""
+
+import argparse
+import gc
+import os
+import pkgutil
+import random
+import signal
+import statistics
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+
+import psutil
+
+from nearhit.cluster import children, control, launch, local, node
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.options import NodeOptions, Programs
+
+MEMORY_TARGET = 60e6
+COUNTERS = {
+    "registry operations": "registry_operations_total",
+    "messages answered": "requests_total",
+    "connections opened": "connections_accepted_total",
+}
+
+Counts = dict[str, dict[str, int]]
+
+
+@contextmanager
+def launched(folder: Path, nodes: int, cache_nodes: int) -> Iterator[Cluster]:
+    try:
+        yield launch.up(folder, nodes, cache_nodes)
+    finally:
+        launch.down(folder)
+
+
+@contextmanager
+def joined_alone(place: str, folder: Path, nodes: int, cache_nodes: int) -> Iterator[Cluster]:
+    """Every node joins by itself, as under `nearhit node`. They are forked only to save time."""
+
+    def serve(index: int) -> None:
+        os.dup2(os.open(folder / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
+        options = NodeOptions(
+            name=f"n{index}",
+            data_dir=str(folder / f"n{index}"),
+            cores=1,
+            cache_memory=1 << 26,
+            cache_only=index >= nodes,
+        )
+        node.run(Cluster.open(place), options)
+
+    cluster = Cluster.open(place, create=True)
+    pkgutil.resolve_name(Programs().cache)
+    gc.freeze()
+    agents = [children.fork(partial(serve, index)) for index in range(nodes + cache_nodes)]
+    try:
+        wait_until(lambda: sum(m.up for m in cluster.members()) == len(agents), "every node")
+        yield cluster
+    finally:
+        launch.down(place)
+        for agent in agents:
+            agent.wait(10)
+
+
+def wait_until(condition: Callable[[], bool], what: str) -> float:
+    started = time.monotonic()
+    while not condition():
+        if time.monotonic() - started > 300:
+            raise SystemExit(f"gave up waiting for {what}")
+        time.sleep(0.05)
+    return time.monotonic() - started
+
+
+def read_counts(cluster: Cluster) -> Counts:
+    members = [member for member in cluster.members() if member.up]
+    healths = control.for_each(members, lambda member: control.probe(member, cluster.secret, 60))
+    assert all(healths), "a node that is listed as up does not answer"
+    return {health.name: health.counters for health in healths}
+
+
+def report(title: str, before: Counts, after: Counts, seconds: float = 1) -> None:
+    """The probe that read the counters is itself a message and a connection, and is left out."""
+    parts = []
+    for label, counter in COUNTERS.items():
+        own = counter != "registry_operations_total"
+        each = [
+            (now[counter] - before.get(name, {}).get(counter, 0) - own)
+            for name, now in after.items()
+        ]
+        parts.append(f"{label} {statistics.mean(each) / seconds:.2f} ({max(each) / seconds:.2f})")
+    print(f"  {title}: {', '.join(parts)}")
+
+
+def measure_idle(cluster: Cluster, seconds: float) -> None:
+    members = cluster.members()
+    processes = local.processes_of(members)
+    before, started = read_counts(cluster), time.monotonic()
+    cpu_before, cpu_started = cpu_seconds(processes), time.monotonic()
+    time.sleep(seconds)
+    cpu = (cpu_seconds(processes) - cpu_before) / (time.monotonic() - cpu_started)
+    after = read_counts(cluster)
+    report("idle, a second", before, after, time.monotonic() - started)
+    held = [counts["connections"] - 1 for counts in after.values()]
+    resident = sum(process.memory_info().rss for process in processes) / len(members)
+    shared = sum(process.memory_full_info().pss for process in processes) / len(members)
+    print(
+        f"  idle: {statistics.mean(held):.2f} ({max(held)}) connections held, "
+        f"{100 * cpu / len(members):.3f}% of a core, {resident / 1e6:.1f} MB resident, "
+        f"{shared / 1e6:.1f} MB with shared pages divided"
+    )
+    if all(member.cache_only for member in members):
+        assert resident <= MEMORY_TARGET, "an idle cache node takes too much memory"
+
+
+def cpu_seconds(processes: list[psutil.Process]) -> float:
+    """From the scheduler's nanoseconds; clock ticks are too coarse for an idle process."""
+    threads = (t for process in processes for t in Path(f"/proc/{process.pid}/task").iterdir())
+    total = 0
+    for thread in threads:
+        with suppress(OSError):
+            total += int((thread / "schedstat").read_text().split()[0])
+    return total / 1e9
+
+
+def measure_failures(cluster: Cluster, rng: random.Random) -> None:
+    for label, number in (("killed", signal.SIGKILL), ("paused", signal.SIGSTOP)):
+        live = [member for member in cluster.members() if member.up]
+        victims = rng.sample(live, max(1, len(live) // 40))
+        before = read_counts(cluster)
+        for victim in victims:
+            os.kill(victim.pids.agent, number)
+        expected = {member.life for member in live} - {victim.life for victim in victims}
+        seconds = wait_until(
+            lambda expected=expected: {m.life for m in cluster.members() if m.up} == expected,
+            "exactly the failed nodes to be found dead",
+        )
+        report(
+            f"{len(victims)} {label}, all found in {seconds:.2f} s", before, read_counts(cluster)
+        )
+    for victim in victims:
+        os.kill(victim.pids.agent, signal.SIGCONT)
+    seconds = wait_until(lambda: sum(m.up for m in cluster.members()) == len(live), "their return")
+    print(f"  resumed nodes were back in {seconds:.2f} s")
+
+
+def run(nodes: int, cache_nodes: int, arguments: argparse.Namespace) -> None:
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        if arguments.etcd:
+            starting = joined_alone(f"{arguments.etcd}/{folder.name}", folder, nodes, cache_nodes)
+        elif arguments.alone:
+            starting = joined_alone(str(folder / "cluster"), folder, nodes, cache_nodes)
+        else:
+            starting = launched(folder, nodes, cache_nodes)
+        started = time.monotonic()
+        with starting as cluster:
+            seconds = time.monotonic() - started
+            print(f"{nodes} full and {cache_nodes} cache nodes: up in {seconds:.2f} s")
+            report("start", {}, read_counts(cluster))
+            time.sleep(arguments.settle)
+            measure_idle(cluster, arguments.idle)
+            verdicts = sum(counts["verdicts_total"] for counts in read_counts(cluster).values())
+            assert verdicts == 0, "a healthy node was found dead"
+            assert all(m.up and m.cache for m in cluster.members()), "a node or a cache is down"
+            measure_failures(cluster, random.Random(0))
+            started = time.monotonic()
+        print(f"  down in {time.monotonic() - started:.2f} s", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--nodes", type=int, nargs="*", default=[])
+    parser.add_argument("--cache-nodes", type=int, nargs="*", default=[])
+    parser.add_argument("--alone", action="store_true", help="each node joins by itself")
+    parser.add_argument("--etcd", metavar="URL", help="each node joins this etcd by itself")
+    parser.add_argument(
+        "--settle", type=float, default=12, help="seconds before idling is measured"
+    )
+    parser.add_argument("--idle", type=float, default=20, help="seconds of idling")
+    arguments = parser.parse_args()
+    for nodes in arguments.nodes:
+        run(nodes, 0, arguments)
+    for cache_nodes in arguments.cache_nodes or ([] if arguments.nodes else [16, 64, 256]):
+        run(0, cache_nodes, arguments)
+
+
+if __name__ == "__main__":
+    main()

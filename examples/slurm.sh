@@ -1,0 +1,27 @@
+#!/bin/bash
+# One reconstruction on several machines:
+#
+#     sbatch examples/slurm.sh SCAN.h5 VOLUME.h5 --lamino-angle 20
+#
+# Every task becomes a node. At the time limit the job saves and exits; submit the same command
+# again and it resumes, on whichever machines it then gets.
+#
+#SBATCH --job-name=nearhit
+#SBATCH --nodes=4
+#SBATCH --ntasks-per-node=1
+#SBATCH --exclusive
+#SBATCH --mem=0
+#SBATCH --time=02:00:00
+#SBATCH --signal=TERM@300
+set -euo pipefail
+
+scan=$1
+volume=$2
+shift 2
+
+# Saves go to each machine's own disk. The work folder must be on a file system that all share.
+export NEARHIT_DATA_DIR=${NEARHIT_DATA_DIR:-/tmp/nearhit-$USER}
+
+# --kill-on-bad-exit=0 and --no-kill let the job go on when it loses a task or a machine.
+srun --kill-on-bad-exit=0 --no-kill --cpu-bind=none \
+    nearhit recon "$scan" --out "$volume" --work-dir "$volume.work" "$@"
