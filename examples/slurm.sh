@@ -19,8 +19,9 @@ scan=$1
 volume=$2
 shift 2
 
-# Saves go to each machine's own disk. The work folder must be on a file system that all share.
-export NEARHIT_DATA_DIR=${NEARHIT_DATA_DIR:-/tmp/nearhit-$USER}
+# The work folder must be on a file system that every machine sees. Saves go there too, unless
+# NEARHIT_DATA_DIR names a folder on each machine's own disk, which is faster:
+# export NEARHIT_DATA_DIR=/scratch/$USER
 
 # --kill-on-bad-exit=0 and --no-kill let the job go on when it loses a task or a machine.
 srun --kill-on-bad-exit=0 --no-kill --cpu-bind=none \

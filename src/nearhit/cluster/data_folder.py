@@ -38,12 +38,15 @@ def lock(path: Path, busy: str, *, shared: bool = False, patience: float = 0.0) 
                 file.close()
                 raise ClusterBusy(busy) from None
             time.sleep(0.02)
+        except OSError as error:
+            file.close()
+            raise NearhitError(f"the file system of {path} has no working locks: {error}") from None
 
 
-def in_use(path: Path) -> bool:
+def in_use(path: Path, patience: float = 0.0) -> bool:
     """Whether a running node has this data folder."""
     try:
-        lock(path / "lock", "").close()
+        lock(path / "lock", "", patience=patience).close()
     except FileNotFoundError:
         return False
     except ClusterBusy:

@@ -93,7 +93,7 @@ def remove(folder: Place) -> None:
     path = Path(folder).resolve()
     if home.holds_cluster(path):
         with _exclusive(path):
-            if any(map(data_folder.in_use, path.glob("nodes/*"))):
+            if any(data_folder.in_use(node, _POLITE) for node in path.glob("nodes/*/")):
                 raise ClusterBusy(f"a node is still running in {path}")
             home.clear(path)
 

@@ -30,6 +30,7 @@ _VARIABLES = (  # mpirun first: inside a Slurm job its ranks see Slurm's variabl
     ("SLURM_PROCID", "SLURM_STEP_NUM_TASKS"),  # a batch script itself has no step
 )
 _ORPHANED = 10.0  # seconds that ranks stay on with neither rank 0's node nor a job
+_LEAVING = 5.0
 T = TypeVar("T")
 
 
@@ -74,10 +75,10 @@ def cluster_of_ranks(
         lock = stack.enter_context(launch.take_over(cluster, home)) if ranks.rank == 0 else None
         meeting = _Meeting(cluster, ranks, timeout)
         answers = meeting.convene() if ranks.rank == 0 else meeting.attend()
-        node = _node(home, answers, ranks.rank, memory, cache_memory, programs or Programs())
+        node = _node(cluster, answers, ranks.rank, memory, cache_memory, programs or Programs())
         launcher = stack.enter_context(launch.tied_nodes(cluster, [node], lock))
         if ranks.rank == 0:
-            stack.callback(cluster.registry.post, "ranks/end", answers[0].call)
+            stack.callback(meeting.adjourn, answers[0].call)
         launcher.wait_until_ready()
         meeting.await_nodes(answers[0].call)
         if ranks.rank:
@@ -149,6 +150,16 @@ class _Meeting:
                 needed = time.monotonic()
             time.sleep(0.1 * self._cluster.poll_interval)
 
+    def adjourn(self, call: bytes) -> None:
+        """Let the other ranks go, and give their nodes time to stop using the folder."""
+        self._registry.post("ranks/end", call)
+        others = set(map(_name, range(1, self._ranks.size)))
+        deadline = time.monotonic() + _LEAVING
+        while time.monotonic() < deadline:
+            if not any(member.up and member.name in others for member in self._cluster.members()):
+                return
+            time.sleep(0.02)
+
     def _answer(self, call: bytes) -> _Answer:
         cores = sorted(os.sched_getaffinity(0))
         return _Answer(call, self._nonce, resources.machine_identity(), cores)
@@ -171,7 +182,7 @@ def _name(rank: int) -> str:
 
 
 def _node(
-    home: Path,
+    cluster: Cluster,
     answers: list[_Answer],
     rank: int,
     memory: int | None,
@@ -182,11 +193,12 @@ def _node(
     here = [answer for answer in answers if answer.machine == me.machine]
     users = Counter(core for answer in here for core in answer.cores)
     alone = len(here) == len(answers)
-    scratch = os.environ.get(DATA_VARIABLE)
-    data = Path(scratch).resolve() / Cluster.open(home).identity if scratch else home / "nodes"
+    data_dir = Path(cluster.spec, "nodes", _name(rank))
+    if scratch := os.environ.get(DATA_VARIABLE):  # found again whichever rank the machine gets
+        data_dir = Path(scratch).resolve() / cluster.identity / f"disk{here.index(me)}"
     return NodeOptions(
         name=_name(rank),
-        data_dir=str(data / _name(rank)),
+        data_dir=str(data_dir),
         cores=max(1, round(sum(1 / users[core] for core in me.cores))),
         memory=memory,
         cache_memory=resources.choose_cache_memory(cache_memory, memory, len(here)),
