@@ -54,6 +54,7 @@ class Entry(msgspec.Struct, array_like=True, gc=False, eq=False):
     # The rest has meaning only to the store that holds the entry.
     stored: bool = False
     published: bool = False
+    site: int = 0
     used: int = 0
     slot: int = 0
 

@@ -1,21 +1,32 @@
 """Which entries to keep when access is cyclic and memory is short.
 
 An entry's worth is the time that it saves for each byte and access: its recompute cost, times how
-often its bucket comes up, times how often that has led to a hit. A newcomer displaces only entries
+often its site comes up, times how often that has led to a hit. A newcomer displaces only entries
 that are worth clearly less, so among equals a stable subset stays and the rest are refused. Worth
-collapses when a newer entry of the bucket has taken over, or when the cycle has passed a bucket by.
+collapses when a newer entry of the site has taken over, or when the cycle has passed the site by.
 
+A site is a location, or, where one scope holds many unrelated inputs, a neighbourhood of one key.
 Time is counted in accesses (hits and offers), so it needs no notice of where an iteration ends.
 """
 
-from array import array
+import mmap
 
+from nearhit.cache import _cells
 from nearhit.cache.entry import Entry
 
-_HISTORY = 1 << 17  # buckets remembered, resident or not; a collision only blurs an estimate
+CROWD = 4
+"""A bucket with more entries than this is taken to hold unrelated inputs."""
+
+_NEIGHBOURHOOD = 0.02
 _SAMPLE = 12
 _ADVANTAGE = 1.5
 _FADED = 0.02
+_OVERDUE = 6  # mean deviations of a site's gap
+
+# The history has a row for each site that came up lately, resident or not: the site, when it last
+# came up, the mean gap between its accesses and its mean deviation, and its share of misses.
+_SITE, _SEEN, _GAP, _SLACK, _WASTED = range(5)
+_SETS, _WAYS, _ROW = 1 << 15, 4, 5
 
 
 class CyclePolicy:
@@ -23,26 +34,24 @@ class CyclePolicy:
         self.entries: list[Entry] = []
         self._clock = 0
         self._hand = 0
-        # Seen, gap and slack: when a bucket last came up, the mean time between its accesses, and
-        # their mean deviation. Wasted: how often an entry in it has failed to give a hit.
-        self._seen, self._gap, self._slack, self._wasted = (
-            array("d", bytes(8 * _HISTORY)) for _ in range(4)
-        )
-        self._cycle = 0.0  # mean of all recent gaps, for buckets seen only once
-        self._cycle_slack = 0.0
+        zeros = mmap.mmap(-1, 8 * _ROW * _WAYS * _SETS, mmap.MAP_PRIVATE)
+        self._history = memoryview(zeros).cast("d")
+        self._cycle = self._cycle_slack = 0.0  # over all sites, for those seen only once
 
     def hit(self, entries: list[Entry]) -> None:
-        """These entries of one bucket gave one result."""
-        place = self._access(entries[0].bucket)
-        self._wasted[place] *= 0.75
+        """These entries gave one result."""
+        self._history[self._access(entries[0].site) + _WASTED] *= 0.75
         for entry in entries:
             entry.used = self._clock
 
-    def offer(self, entry: Entry, had_entries: bool) -> None:
-        """A result was computed, though its bucket perhaps had entries."""
-        place = self._access(entry.bucket)
-        if had_entries:
-            self._wasted[place] += 0.25 * (1 - self._wasted[place])
+    def offer(self, entry: Entry, siblings: list[Entry]) -> None:
+        """A result was computed, though its bucket held `siblings`."""
+        entry.site = entry.bucket
+        if len(siblings) > CROWD:
+            ((entry.site,),) = _cells.probes([entry.scope], entry.key_bytes, [0.0], _NEIGHBOURHOOD)
+        row = self._access(entry.site)
+        if siblings and entry.site == entry.bucket:
+            self._history[row + _WASTED] += 0.25 * (1 - self._history[row + _WASTED])
         entry.used = self._clock
 
     def add(self, entry: Entry) -> None:
@@ -81,30 +90,46 @@ class CyclePolicy:
         self._hand += 7919
         return [self.entries[(start + i * stride) % count] for i in range(_SAMPLE)]
 
-    def _access(self, bucket: int) -> int:
-        place = bucket % _HISTORY
+    def _row(self, site: int) -> int:
+        """Where the site's row is. If it has none, it takes over the stalest of its set."""
+        history, name, first = self._history, float(site), site % _SETS * _WAYS * _ROW
+        if history[first] == name:
+            return first
+        rows = range(first, first + _WAYS * _ROW, _ROW)
+        for row in rows:
+            if history[row] == name:
+                return row
+            if not history[row + _SEEN]:
+                break
+        else:
+            row = min(rows, key=lambda each: history[each + _SEEN])
+        history[row + _SITE] = name
+        history[row + _SEEN] = history[row + _GAP] = history[row + _WASTED] = 0.0
+        return row
+
+    def _access(self, site: int) -> int:
+        history, row = self._history, self._row(site)
         self._clock += 1
-        if seen := self._seen[place]:
-            gap, mean = self._clock - seen, self._gap[place]
+        if seen := history[row + _SEEN]:
+            gap, mean = self._clock - seen, history[row + _GAP]
             if mean:
-                self._slack[place] += 0.25 * (abs(gap - mean) - self._slack[place])
-                self._gap[place] = mean + 0.25 * (gap - mean)
+                history[row + _SLACK] += 0.25 * (abs(gap - mean) - history[row + _SLACK])
+                history[row + _GAP] = mean + 0.25 * (gap - mean)
             else:
-                self._gap[place], self._slack[place] = gap, self._cycle_slack
+                history[row + _GAP], history[row + _SLACK] = gap, self._cycle_slack
             self._cycle = self._cycle or gap
             self._cycle_slack += 0.02 * (abs(gap - self._cycle) - self._cycle_slack)
             self._cycle += 0.02 * (gap - self._cycle)
-        self._seen[place] = self._clock
-        return place
+        history[row + _SEEN] = self._clock
+        return row
 
     def _worth(self, entry: Entry) -> float:
-        place = entry.bucket % _HISTORY
-        gap, slack = self._gap[place], self._slack[place]
+        row = self._row(entry.site)
+        _, seen, gap, slack, wasted = self._history[row : row + _ROW].tolist()
         if not gap:
             gap, slack = self._cycle + self._cycle_slack or self._clock, self._cycle_slack
-        worth = (entry.cost or 1e-3) / (entry.size + entry.overhead) / gap
-        worth *= 1.01 - self._wasted[place]
+        worth = (entry.cost or 1e-3) * (1.01 - wasted) / (entry.size + entry.overhead) / gap
         idle = self._clock - entry.used
-        if entry.used < self._seen[place] or idle > gap + 4 * slack:
+        if entry.used < seen or idle > gap + _OVERDUE * slack:
             worth *= _FADED * gap / (gap + idle)
         return worth

@@ -2,14 +2,18 @@
 
 import itertools
 import threading
+import time
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 
 from nearhit.cache._index import Index
 from nearhit.cache.arena import Arena, Space, footprint
 from nearhit.cache.entry import EXTENT, Entry
-from nearhit.cache.eviction import CyclePolicy
+from nearhit.cache.eviction import CROWD, CyclePolicy
 
 _AHEAD = 64 << 20  # the most memory made resident ahead of need
+_SLACK = 2 << 20
+_BANDS = 1024
 
 
 class Shelf:
@@ -22,15 +26,22 @@ class Shelf:
         self.capacity = capacity
         self.used = self.evicted = self.refused = 0
         self.ids = itertools.count(self.arena.holder.arena)
+        self._overhead = self._touched = 0
         self._space = Space(capacity)
         self.dropped: Callable[[Entry], None] = lambda _: None  # told of published entries
         self._lock = threading.Lock()
+        self._trimming = threading.Lock()
 
     def admit(self, entries: Sequence[Entry]) -> list[bool]:
         """Give extents to the entries worth keeping. Follow with `shelve` or `abandon`."""
         with self._lock:
             admitted = [self._admit(entry) for entry in entries]
             top = self._space.top
+            self._touched = max(self._touched, top)
+            excess = self._touched + self._overhead - self.capacity
+            if excess > self.capacity // 16 + _SLACK and self._trimming.acquire(blocking=False):
+                # The keys of small entries now take memory that large payloads once did.
+                threading.Thread(target=self._trim, daemon=True).start()
         self.refused += admitted.count(False)
         self.arena.reserve(top + min(top // 8, _AHEAD, self.capacity - self.used))
         return admitted
@@ -60,17 +71,33 @@ class Shelf:
     def resize(self, capacity: int) -> None:
         """Change the capacity, up to what it was at first, and return any excess to the system."""
         capacity = min(capacity, len(self.arena.memory))
+        shrinking = capacity < self.capacity
         self.capacity = self._space.limit = capacity
-        if self._space.top > capacity or self.used > capacity:
-            for entry in self.policy.entries[::-1]:
-                if any(
-                    start + size > capacity for start, size in EXTENT.iter_unpack(entry.extents)
-                ):
-                    self.drop(entry)
-            for entry in self.policy.entries[::-1]:
-                if self.used > capacity:
-                    self.drop(entry)
-        self.arena.release_from(max(capacity, self._space.top))
+        if shrinking:
+            self._trimming.acquire()
+            self._trim()
+
+    def _trim(self) -> None:
+        """Evict from the top of the arena until it and the keys fit. Holds the lock but briefly."""
+        try:
+            if self._space.top + self._overhead > self.capacity:
+                bands: dict[int, list[Entry]] = defaultdict(list)
+                for count, entry in enumerate(self.policy.entries[:]):
+                    end = max(map(sum, EXTENT.iter_unpack(entry.extents)))
+                    bands[end * _BANDS // (len(self.arena.memory) + 1)].append(entry)
+                    if count % 256 == 0:
+                        time.sleep(0)  # lets a lookup have the interpreter
+                for band in sorted(bands, reverse=True):
+                    for entry in bands[band]:
+                        end = max(map(sum, EXTENT.iter_unpack(entry.extents)))
+                        if end + self._overhead > self.capacity:
+                            self.drop(entry)
+                            time.sleep(0)
+            kept = max(self._space.top, self.capacity - self._overhead)
+            self._touched = min(self._touched, kept)
+            self.arena.release_from(kept)
+        finally:
+            self._trimming.release()
 
     def close(self) -> None:
         with self._lock:
@@ -81,8 +108,8 @@ class Shelf:
             self.index, self.policy.entries = Index(), []
 
     def _admit(self, entry: Entry) -> bool:
-        siblings = self.index.items(entry.bucket, 8)
-        self.policy.offer(entry, bool(siblings))
+        siblings = self.index.items(entry.bucket, CROWD + 1)
+        self.policy.offer(entry, siblings)
         size = footprint(entry.size)
         charge = size + entry.overhead
         while charge <= self.capacity:
@@ -90,6 +117,7 @@ class Shelf:
             if excess <= 0 and (extents := self._space.take(size)):
                 entry.extents = extents
                 self.used += charge
+                self._overhead += charge - size
                 return True
             siblings = [each for each in siblings if each.stored]
             victims = self.policy.victims(entry, siblings, excess if excess > 0 else size)
@@ -110,4 +138,5 @@ class Shelf:
 
     def _free(self, entry: Entry) -> None:
         self._space.give_back(entry.extents)
-        self.used -= footprint(entry.size) + entry.overhead
+        self.used -= footprint(entry.size) + (overhead := entry.overhead)
+        self._overhead -= overhead

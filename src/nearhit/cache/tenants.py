@@ -49,9 +49,10 @@ class Tenants:
         elif (file := open_arena(report.holder)) is not None:
             try:
                 mapping, start = map_arena(file, mmap.PROT_READ)
+                memory = memoryview(mapping)[start:]
             finally:
                 os.close(file)
-            tenant = self._arenas[report.holder.arena] = _Tenant(report, memoryview(mapping)[start:])
+            tenant = self._arenas[report.holder.arena] = _Tenant(report, memory)
         else:
             return report.wanted  # it is on another machine, so it uses none of this one's memory
         self.counters.update(report.counters)

@@ -1,0 +1,113 @@
+import asyncio
+import sys
+import time
+
+import numpy as np
+import pytest
+
+from nearhit.cache import _cells
+from nearhit.cache._index import Index
+from nearhit.cache.entry import Entry, Holder
+from nearhit.cache.peers import Peer
+from nearhit.cache.placement import Ring
+from nearhit.cache.scheduler import FairScheduler
+from nearhit.cache.shard import Shard
+from nearhit.cache.tenants import fair_level
+from tests.cache.storage_rig import floats, scope
+
+
+@pytest.mark.parametrize("width", [3, 16, 100])
+def test_the_index_agrees_with_an_exact_scan_as_keys_come_and_go(width):
+    random, index, held = np.random.default_rng(width), Index(), {}
+    for step in range(6000):
+        if random.random() < (0.7 if step < 4000 else 0.1):
+            held[step] = int(random.integers(3) ** 9 if step % 2 else step), floats(step, width)
+            assert index.add(step, held[step][0], held[step][1].tobytes(), step)
+        elif held and step % 3:
+            gone = int(random.choice(list(held)))
+            assert (index.pop(gone), index.pop(gone)) == (gone, None)
+            del held[gone]
+        elif held:
+            assert index.pop_oldest() == min(held)
+            del held[min(held)]
+        if step % 100 == 0:
+            key, radius = floats(step + 1, width), 1.3 * width**0.5
+            apart = {i: np.linalg.norm(k - key) for i, (b, k) in held.items() if b in (1, 512)}
+            expected = sorted((i for i in apart if apart[i] <= radius), key=apart.get)[:5]
+            assert index.find([[1, 512]], key, [radius], 5) == [expected]
+            assert (len(index), index.items(None, 10**6)) == (len(held), list(held))
+
+
+def test_the_index_releases_what_it_held():
+    item, key, index = object(), floats(0).tobytes(), Index()
+    before = sys.getrefcount(item), sys.getrefcount(key)
+    for i in range(10):
+        index.add(i // 2, 0, key, item)
+    assert len(index.find([[0]], key, [0.0], 8)[0]) == 5
+    index.pop(0)
+    del index
+    assert (sys.getrefcount(item), sys.getrefcount(key)) == before
+
+
+@pytest.mark.parametrize("spread", [0.0007, 0.007, 0.07])
+@pytest.mark.parametrize("change", ["noise", "one float", "scale"])
+def test_probes_reach_the_cell_of_a_key_at_the_accepted_distance(spread, change):
+    keys = floats(0, 2000 * 512).reshape(-1, 512)
+    directions = {
+        "noise": floats(1, keys.size).reshape(keys.shape),
+        "one float": np.eye(512, dtype="f")[np.arange(2000) % 512],
+        "scale": keys,
+    }[change]
+    radii, scopes = spread * np.linalg.norm(keys, axis=1), [scope(0)] * len(keys)
+    near = keys + directions * (radii / np.linalg.norm(directions, axis=1))[:, None]
+    cells = [cell for (cell,) in _cells.probes(scopes, keys, [0.0] * len(keys), spread)]
+    probes = _cells.probes(scopes, near, radii.tolist(), spread)
+    assert np.mean([cell in each for cell, each in zip(cells, probes, strict=True)]) >= 0.95
+    assert np.mean([len(each) for each in probes]) < 8
+    assert len(set(cells)) > 1500
+
+
+def test_only_the_buckets_of_a_lost_shard_move():
+    peers = [Peer(f"node{i}", ("127.0.0.1", 1), b"") for i in range(20)]
+    buckets = np.random.default_rng(0).integers(0, 2**63, 20_000).tolist()
+    before, after = Ring(peers).owners(buckets), Ring(peers[1:]).owners(buckets)
+    assert all(was is now or was is peers[0] for was, now in zip(before, after, strict=True))
+    assert max(map(before.count, peers)) < 1500
+    assert len({now for was, now in zip(before, after, strict=True) if was is peers[0]}) > 12
+
+
+def test_a_full_shard_evicts_from_the_job_that_holds_most():
+    def entry(i):
+        return Entry(i, scope(i), floats(i).tobytes(), b"", 0, Holder("n", 1, 1, 1), i)
+
+    removed = []
+    shard = Shard(100 * entry(0).overhead, lambda job, gone: removed.append(job))
+    shard.add("modest", map(entry, range(30)))
+    for i in range(1000):
+        shard.add("greedy", [entry(i)])
+    assert shard.keys_by_job() == {"modest": 30, "greedy": 70}
+    assert removed == ["greedy"] * 930
+
+
+def test_what_one_does_not_want_goes_to_the_others():
+    assert fair_level(100, [10, 100, 100]) == 45
+    assert fair_level(100, [10, 20]) > 100
+
+
+def test_a_job_with_a_backlog_does_not_delay_another():
+    order = []
+
+    def task(job):
+        time.sleep(0.0005)
+        order.append(job)
+        yield from ()
+
+    async def run():
+        scheduler = FairScheduler()
+        for job in ["flood"] * 50 + ["modest"]:
+            scheduler.submit(job, task(job))
+        while len(order) < 51:
+            await asyncio.sleep(0)
+
+    asyncio.run(run())
+    assert order.index("modest") <= 1
