@@ -4,23 +4,9 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from nearhit.lamino import fista, tv
+from nearhit.lamino import fista, portable, tv
 
 pytestmark = pytest.mark.usefixtures("each_width")
-
-
-def gradient(u):
-    return np.stack([np.diff(u, axis=a, append=u.take([-1], a)) for a in range(3)])
-
-
-def divergence(p):
-    return sum(np.diff(p[a], axis=a, prepend=0) for a in range(3))
-
-
-def plain_prox(v, anchor, p, weight, floor):
-    p = p + gradient(np.maximum(v + weight * divergence(p), floor) - anchor) / (12 * weight)
-    p /= np.maximum(1, np.sqrt((p**2).sum(0)))
-    return np.maximum(v + weight * divergence(p), floor), p
 
 
 def new_state(shape, seed=0):
@@ -35,7 +21,8 @@ def test_matches_the_formulas(shape, nonnegative):
     p = np.zeros((3, *shape))
     for _ in range(3):
         x_old = x.copy()
-        expected, p = plain_prox(v.astype(float), 0.7 * x, p, 0.2, 0 if nonnegative else -np.inf)
+        expected = x.astype(float)
+        portable.prox_step(np, v.astype(float), expected, p, 0.2, 0.7, nonnegative)
         sums = tv.prox_step(v, x, dual, None, None, 0.2, 0.7, nonnegative)
         np.testing.assert_allclose(x, expected, atol=5e-5)
         np.testing.assert_allclose(v, x + 0.7 * (x - x_old), atol=1e-5)

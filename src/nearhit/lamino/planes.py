@@ -90,6 +90,15 @@ class Planes:
         if self._half_turn is not None:
             out[:, self._columns[self._opposite == np.arange(len(self._opposite))]] *= 2
 
+    def kernel_layout(self) -> np.ndarray:
+        """For each `[y, x]` frequency of a plain FFT, the flat index of its gain in a kernel."""
+        stored, columns, lanes = self.kernel_shape
+        size = len(self._columns)
+        blocks, frequency = size // lanes, -np.arange(size, dtype=np.int32) % size  # y runs down
+        frequency = np.where(frequency % blocks < stored, frequency, size - frequency)
+        rows = frequency % blocks * columns * lanes + frequency // blocks
+        return rows[:, None] + lanes * self._columns[self._convolution[2]]
+
     def apply(self, kernel: np.ndarray, plane: np.ndarray) -> None:
         """Replace `plane` by `backproject(project(plane))`."""
         release("grid", "quadrant")  # set-up is over, and they are five times a plane's size

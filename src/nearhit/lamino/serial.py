@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 from concurrent.futures import Executor
+from functools import cached_property
 
 import numpy as np
 
@@ -32,7 +33,13 @@ class Operator:
         self.every_plane = np.arange(geometry.planes)
         self.work = np.zeros((geometry.planes, geometry.n, 2, geometry.n), np.float32)
         self._blocks = [slice(y, y + _ROWS_PER_TASK) for y in range(0, geometry.n, _ROWS_PER_TASK)]
-        self._kernels: np.ndarray | None = None
+
+    @cached_property
+    def kernels(self) -> np.ndarray:
+        """Every plane's kernel."""
+        kernels = np.empty((self.geometry.planes, *self.planes.kernel_shape), np.float32)
+        self._each(lambda p: self.planes.kernel(p, kernels[p]), self.every_plane)
+        return kernels
 
     def project(self, volume: np.ndarray) -> np.ndarray:
         """Line integrals through `volume`, on the padded detector."""
@@ -53,11 +60,7 @@ class Operator:
 
     def convolve(self, volume: np.ndarray, planes: np.ndarray) -> None:
         """Write the normal operator's result for the given planes of `volume` to `work`."""
-        if self._kernels is None:
-            made = np.empty((self.geometry.planes, *self.planes.kernel_shape), np.float32)
-            self._each(lambda p: self.planes.kernel(p, made[p]), self.every_plane)
-            self._kernels = made
-        kernels = self._kernels
+        kernels = self.kernels
         self._to_planes(volume, planes)
         self._each(lambda p: self.planes.apply(kernels[p], self.work[p]), planes)
 
