@@ -50,17 +50,21 @@ class Space:
     """
 
     def __init__(self, limit: int) -> None:
-        self.limit = limit
+        self.limit = limit // GRANULE * GRANULE
         self.top = 0
-        self._gaps: list[tuple[int, int]] = []  # (size, start), sorted
+        self._gaps: list[tuple[int, int]] = []  # (size below the limit, start), sorted
         self._size_from: dict[int, int] = {}
         self._start_before: dict[int, int] = {}
+
+    def set_limit(self, limit: int) -> None:
+        self.limit = max(limit, 0) // GRANULE * GRANULE
+        self._gaps = sorted(self._usable(start, size) for start, size in self._size_from.items())
 
     def take(self, size: int) -> bytes | None:
         place = bisect_left(self._gaps, (size, 0))
         if place < len(self._gaps):
             return self._cut(self._gaps[place][1], size)
-        fresh = max(self.limit - self.top, 0) // GRANULE * GRANULE
+        fresh = max(self.limit - self.top, 0)
         extents = b""
         if fresh < size:
             largest = self._gaps[: -_MOST_EXTENTS - 1 : -1]
@@ -93,14 +97,18 @@ class Space:
         return EXTENT.pack(start, size)
 
     def _insert(self, start: int, size: int) -> None:
-        insort(self._gaps, (size, start))
+        insort(self._gaps, self._usable(start, size))
         self._size_from[start] = size
         self._start_before[start + size] = start
 
     def _remove(self, start: int) -> int:
         size = self._size_from.pop(start)
-        del self._start_before[start + size], self._gaps[bisect_left(self._gaps, (size, start))]
+        del self._start_before[start + size]
+        del self._gaps[bisect_left(self._gaps, self._usable(start, size))]
         return size
+
+    def _usable(self, start: int, size: int) -> tuple[int, int]:
+        return max(min(size, self.limit - start), 0), start
 
 
 class Arena:

@@ -3,17 +3,15 @@
 import itertools
 import threading
 import time
-from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from nearhit.cache._index import Index
-from nearhit.cache.arena import Arena, Space, footprint
+from nearhit.cache.arena import GRANULE, Arena, Space, footprint
 from nearhit.cache.entry import EXTENT, Entry
 from nearhit.cache.eviction import CROWD, CyclePolicy
 
 _AHEAD = 64 << 20  # the most memory made resident ahead of need
 _SLACK = 2 << 20
-_BANDS = 1024
 
 
 class Shelf:
@@ -30,7 +28,7 @@ class Shelf:
         self._space = Space(capacity)
         self.dropped: Callable[[Entry], None] = lambda _: None  # told of published entries
         self._lock = threading.Lock()
-        self._trimming = threading.Lock()
+        self._trimming: Iterator[bool] | None = None
 
     def admit(self, entries: Sequence[Entry]) -> list[bool]:
         """Give extents to the entries worth keeping. Follow with `shelve` or `abandon`."""
@@ -38,10 +36,10 @@ class Shelf:
             admitted = [self._admit(entry) for entry in entries]
             top = self._space.top
             self._touched = max(self._touched, top)
-            excess = self._touched + self._overhead - self.capacity
-            if excess > self.capacity // 16 + _SLACK and self._trimming.acquire(blocking=False):
+            if self._touched + self._overhead > self.capacity + self.capacity // 16 + _SLACK:
                 # The keys of small entries now take memory that large payloads once did.
-                threading.Thread(target=self._trim, daemon=True).start()
+                self._trimming = self._trimming or self._trim()
+            self._go_on_trimming()
         self.refused += admitted.count(False)
         self.arena.reserve(top + min(top // 8, _AHEAD, self.capacity - self.used))
         return admitted
@@ -70,42 +68,44 @@ class Shelf:
 
     def resize(self, capacity: int) -> None:
         """Change the capacity, up to what it was at first, and return any excess to the system."""
-        capacity = min(capacity, len(self.arena.memory))
-        shrinking = capacity < self.capacity
-        self.capacity = self._space.limit = capacity
-        if shrinking:
-            self._trimming.acquire()
-            self._trim()
-
-    def _trim(self) -> None:
-        """Evict from the top of the arena until it and the keys fit. Holds the lock but briefly."""
-        try:
-            if self._space.top + self._overhead > self.capacity:
-                bands: dict[int, list[Entry]] = defaultdict(list)
-                for count, entry in enumerate(self.policy.entries[:]):
-                    end = max(map(sum, EXTENT.iter_unpack(entry.extents)))
-                    bands[end * _BANDS // (len(self.arena.memory) + 1)].append(entry)
-                    if count % 256 == 0:
-                        time.sleep(0)  # lets a lookup have the interpreter
-                for band in sorted(bands, reverse=True):
-                    for entry in bands[band]:
-                        end = max(map(sum, EXTENT.iter_unpack(entry.extents)))
-                        if end + self._overhead > self.capacity:
-                            self.drop(entry)
-                            time.sleep(0)
-            kept = max(self._space.top, self.capacity - self._overhead)
-            self._touched = min(self._touched, kept)
-            self.arena.release_from(kept)
-        finally:
-            self._trimming.release()
+        with self._lock:
+            capacity = min(capacity, len(self.arena.memory))
+            if capacity < self.capacity:
+                self._trimming = self._trim()
+            self.capacity = capacity
+        while self._trimming:
+            time.sleep(0)  # lets a lookup have the interpreter
+            with self._lock:
+                self._go_on_trimming()
 
     def close(self) -> None:
         with self._lock:
             self.capacity = self.used = 0
+            self._trimming = None
             self.arena.close()
             for entry in self.policy.entries:
                 entry.stored = False
             self.index, self.policy.entries = Index(), []
+
+    def _go_on_trimming(self) -> None:
+        if self._trimming and not next(self._trimming, False):
+            self._trimming = None
+
+    def _trim(self) -> Iterator[bool]:
+        """Evict from the top of the arena until it and the keys fit, a few entries a step."""
+        keys = self._overhead * min(self.capacity / (self.used + 1), 1)
+        self._space.set_limit(int(self.capacity - keys))
+        limit = self._space.limit
+        for too_high in (True, False):
+            needed = self._space.top > limit if too_high else self.used > self.capacity
+            for count, entry in enumerate(self.policy.entries[:] if needed else ()):
+                end = max(map(sum, EXTENT.iter_unpack(entry.extents)))
+                if entry.stored and (end > limit if too_high else self.used > self.capacity):
+                    self._drop(entry)
+                if count % 64 == 63:
+                    yield True
+        self._touched = min(self._touched, max(self._space.top, limit))
+        self.arena.release_from(max(self._space.top, limit))
 
     def _admit(self, entry: Entry) -> bool:
         siblings = self.index.items(entry.bucket, CROWD + 1)
@@ -119,6 +119,10 @@ class Shelf:
                 self.used += charge
                 self._overhead += charge - size
                 return True
+            room = self.capacity - self._overhead
+            if excess <= 0 and self._space.limit + GRANULE <= room and not self._trimming:
+                self._space.set_limit(min(room + _SLACK, self.capacity))  # the limit is out of date
+                continue
             siblings = [each for each in siblings if each.stored]
             victims = self.policy.victims(entry, siblings, excess if excess > 0 else size)
             if not victims:
