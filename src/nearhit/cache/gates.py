@@ -37,10 +37,10 @@ class Gates:
     """The constants of the rule. `docs/tolerance.md` says how the defaults were measured."""
 
     depth: int = 2  # entries in a blend
-    step: float = 3.0  # the step gate, in steps
-    gain: float = 1.0  # the gain gate, in steps
-    wobble: float = 3.0  # how sharply both close when the solver's path stops being straight
-    stride: float = 0.004  # no step counts for more than this share of the input, at the end
+    step: float = 4.0  # the step gate, in steps
+    gain: float = 1.5  # the gain gate, in steps
+    wobble: float = 1.5  # how sharply both close when the solver's path stops being straight
+    stride: float = 0.002  # no step counts for more than this share of the input, at the end
 
     def load(self, fit: Fit, gain: np.ndarray, step: float) -> np.ndarray:
         """How much of its allowance each blend would use. The gates admit loads up to 1."""

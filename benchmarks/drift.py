@@ -1,0 +1,88 @@
+"""Drift and hits under the default tolerance and gates, on varied scans.
+
+    python benchmarks/drift.py [--scale 2] [--seed 11]
+
+Each scan is solved exactly, with results reused in place, and with blending. Fails if any of the
+three drift limits is broken, or if plain least squares gets under 60% hits on a tilted scan.
+The head scans need NEARHIT_TEST_DATA.
+"""
+
+import argparse
+import sys
+from dataclasses import replace
+
+from reuse_trials import Case, Outcome, Trial, head_file, on_each_core
+
+CASES = [
+    Case("chip"),
+    Case("tissue"),
+    Case("particles"),
+    Case("head"),
+    Case("chip", tilt=0),
+    Case("tissue", tilt=0),
+    Case("head", tilt=0),
+    Case("particles", tilt=5),
+    Case("tissue", tilt=-30),
+    Case("chip", tilt=45),
+    Case("tissue", dose=100),
+    Case("chip", dose=300, tilt=30),
+    Case("particles", dose=1e6),
+    Case("chip", width=2.5),
+    Case("tissue", width=2.5),
+    Case("tissue", width=1.5, dose=300, tilt=30),
+    Case("particles", width=2.5, tilt=45),
+    Case("chip", tv=10),
+    Case("tissue", tv=10),
+    Case("chip", tv=0.1),
+    Case("tissue", tv=0, dose=1000),
+    Case("chip", angles=32),
+    Case("tissue", nonnegative=False),
+    Case("chip", iterations=15),
+    Case("tissue", iterations=40),
+    Case("particles", iterations=250),
+    Case("chip", weighting=1),
+    Case("chip", weighting=0),
+    Case("tissue", weighting=0, tilt=30),
+    Case("particles", weighting=0, tilt=45),
+    Case("head", weighting=0),
+    Case("tissue", weighting=0, width=2.5),
+    Case("tissue", weighting=0, dose=300, tv=0.1),
+    Case("chip", weighting=0, tilt=0),
+]
+PLAIN_HITS = 0.6
+
+
+def measure(case: Case) -> list[Outcome]:
+    trial = Trial(case)
+    return [trial.cached(blend=blend)[0] for blend in (False, True)]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--scale", type=float, default=1, help="of the 128-pixel detector")
+    parser.add_argument("--seed", type=int, default=11)
+    options = parser.parse_args()
+    cases = [case for case in CASES if case.phantom != "head" or head_file()]
+    size = round(128 * options.scale)
+    scaled = [
+        replace(case, size=size, angles=round(case.angles * options.scale), seed=options.seed + i)
+        for i, case in enumerate(cases)
+    ]
+    failures, everything = 0, []
+    for case, outcomes in zip(cases, on_each_core(measure, scaled), strict=True):
+        for way, outcome in zip(("in place", "blending"), outcomes, strict=True):
+            few = case.weighting == 0 and case.tilt != 0 and outcome.hits < PLAIN_HITS
+            verdict = "OFF COURSE" if not outcome.on_course else "FEW HITS" if few else ""
+            failures += bool(verdict)
+            print(f"{case!s:42} {way}  {outcome}  {verdict}", flush=True)
+        everything += outcomes
+    _, drift, sample, contrast, _ = map(max, zip(*everything, strict=True))
+    print(
+        f"{len(cases)} scans of width {size}: worst drift {drift:.2%}, over the sample "
+        f"{sample:.2%}, contrast {contrast:.1%}; {failures} failures"
+    )
+    sys.exit(bool(failures))
+
+
+if __name__ == "__main__":
+    main()
