@@ -23,7 +23,6 @@ from nearhit.cache.gates import Fit, Gates
 AUDIT_SHARE = 0.01
 _AUDIT_ALARM = 2.0  # times the error that the gain gate allows
 _MEMORY = 0.75  # of the heading, from one iteration to the next
-_FADING = 1.5  # with Nesterov's momentum, an oscillation fades as this power of the iteration
 _AUDITS_KEPT = 4096
 
 
@@ -45,7 +44,7 @@ class Course:
         self._gates = gates
         self._iterations = iterations or range(0)
         self._iteration = self._iterations.start
-        self._allowance = 0.0
+        self._allowance = np.zeros(2)  # for one entry, and for a blend
         self._trust = 1.0
         self._audit_credit = 0.0
         self._audits: deque[tuple[int, object, float]] = deque(maxlen=_AUDITS_KEPT)
@@ -57,17 +56,18 @@ class Course:
         """Start the iteration that follows `done` others. The rest are RMS over locations."""
         self._iteration = self._iterations.start + done
         if not 0 < step < math.inf:
-            self._allowance = 0.0
+            self._allowance[:] = 0
             return
         straightness = min(progress / step, 1.0)
         self._least_straight = min(self._least_straight, straightness)
-        fading = max(self._iterations.stop / (self._iteration + 1), 1.0) ** _FADING
-        stride = min(step, self._gates.stride * size * fading)
-        self._allowance = stride * straightness**self._gates.wobble
+        fading = max(self._iterations.stop / (self._iteration + 1), 1.0)
+        strides = np.array([self._gates.stride, self._gates.blend_stride]) * size * fading
+        self._allowance = np.minimum(step, strides) * straightness**self._gates.wobble
 
     def admit(self, fit: Fit, gain: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """The locations that pass the gates, and those among them to compute anyway, as audits."""
-        load = self._gates.load(fit, gain, self._allowance * self._trust)
+        allowance = self._trust * self._allowance[(fit.used.sum(1) > 1).astype(int)]
+        load = self._gates.load(fit, gain, allowance)
         passed = load <= 1
         audited = np.zeros_like(passed)
         self._audit_credit += AUDIT_SHARE / self._trust * np.count_nonzero(passed)
@@ -83,7 +83,8 @@ class Course:
         self._audit_count += 1
         self._audits.append((self._iteration, location, relative))
         self._worst = max(self._worst, relative)
-        if relative > 1e-4 and error > _AUDIT_ALARM * self._gates.gain * self._allowance * norm:
+        allowed = self._gates.gain * self._allowance[0] * norm
+        if relative > 1e-4 and error > _AUDIT_ALARM * allowed:
             self._alarms += 1
             self._trust = max(self._trust / 2, AUDIT_SHARE)
         else:

@@ -41,11 +41,12 @@ class Gates:
     gain: float = 1.5  # the gain gate, in steps
     wobble: float = 1.5  # how sharply both close when the solver's path stops being straight
     stride: float = 0.002  # no step counts for more than this share of the input, at the end
+    blend_stride: float = 0.001  # the same for blends, whose errors are oscillation, not mere lag
 
-    def load(self, fit: Fit, gain: np.ndarray, step: float) -> np.ndarray:
+    def load(self, fit: Fit, gain: np.ndarray, step: np.ndarray) -> np.ndarray:
         """How much of its allowance each blend would use. The gates admit loads up to 1."""
         if_passed_on = fit.residual * np.maximum(1 / self.step, gain / self.gain)
-        load = if_passed_on / max(step, 1e-150)
+        load = if_passed_on / np.maximum(step, 1e-150)
         return np.where(fit.residual <= ROUNDING * fit.norm, 0.0, load)
 
 
