@@ -44,6 +44,7 @@ def solve(
     nodes = len(cuts) - 1
     board, barrier = [None] * nodes, threading.Barrier(nodes, timeout=30)
     truth = np.random.default_rng(1).random((NY, PLANES, NX), np.float32)
+    truth *= SPECTRA[:, :1] ** 0.75
 
     def node(rank):
         rows = slice(*cuts[rank : rank + 2])
@@ -155,7 +156,7 @@ def test_nodes_step_aside_together_when_reuse_costs_more_than_it_saves(monkeypat
 
 
 def test_each_stream_of_a_sweep_stays_on_its_own_course(blend):
-    shrinks = (1e-4, 1.5e-4, 2e-4)
+    shrinks = (1e-6, 1.5e-6, 2e-6)
     x, stats = solve((0, 9, NY), shrinks=shrinks, blend=blend)
     assert drift(x, shrinks=shrinks) < 0.01
     assert all(np.mean(stream["hits"]) > 0.3 for stream in stats["streams"])

@@ -30,6 +30,7 @@ def normal(x, location):
 
 def fista(apply, after=lambda: None, chunks=6, iterations=120, each=map):
     truth = np.random.default_rng(0).random((chunks, SIZE))
+    truth *= [np.roll(SPECTRUM, p) ** 0.75 for p in range(chunks)]
     data = np.array([normal(row, p) for p, row in enumerate(truth)])
     x = v = np.zeros_like(truth)
     for i in range(iterations):

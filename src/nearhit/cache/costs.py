@@ -14,12 +14,14 @@ _GOLDEN = 0.6180339887498949
 class CostRule:
     """The time that the cache has saved and spent on one operator."""
 
-    def __init__(self, grace: float, iterations: range | None = None) -> None:
+    def __init__(self, grace: float, iterations: range | None = None, sure: float = 0.0) -> None:
         """`grace` is a loss in seconds too small to step aside for; infinite turns the rule off.
 
         A solve that says how many `iterations` it has may spend its whole budget at the start.
+        The share `sure` of them uses the cache whatever it costs.
         """
         self._expected_rounds = len(iterations or ())
+        self._sure_rounds = max(sure * self._expected_rounds, bool(iterations))
         self.rounds = 0
         self.saved = 0.0
         self.spent = 0.0
@@ -54,7 +56,7 @@ class CostRule:
     @property
     def share(self) -> float:
         """The share of locations that use the cache now."""
-        starting = self.spent <= self._grace or (self._expected_rounds and not self.rounds)
+        starting = self.spent <= self._grace or self.rounds < self._sure_rounds
         if starting or self.rounds < self._paying_until:
             return 1.0
         if self._in_debt:

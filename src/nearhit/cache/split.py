@@ -26,6 +26,7 @@ from nearhit.cache.key import RESOLUTION, ROUNDING, accepted_distance
 from nearhit.cache.tally import Tally
 
 _GRACE = 0.05
+_SURE = 0.15  # a solve's first steps are too long for hits, so they say nothing of the rest
 # Blending pays once computing every result takes this many times as long as reading them all.
 _WORTH_BLENDING = 40
 _ROUNDS_TO_CHOOSE = 3
@@ -92,7 +93,8 @@ class SplitOperator:
             )
             for _ in range(layout.streams)
         ]
-        self._costs = CostRule(_GRACE if context.cost_rule else math.inf, context.iterations)
+        grace = _GRACE if context.cost_rule else math.inf
+        self._costs = CostRule(grace, context.iterations, _SURE)
         self._lesson: _Lesson | None = None
         self._key_seconds = 0.0
         # The least that computing, and keeping, every location has been seen to take.
