@@ -5,7 +5,6 @@ from collections.abc import Callable
 import numpy as np
 
 from nearhit.lamino import margin, spectra
-from nearhit.recon.exchange import Spread
 from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.relay import Frames
 from nearhit.recon.share import Share
@@ -42,8 +41,9 @@ def compute_data_term(share: Share, frames: Frames, data_term: np.ndarray) -> in
             with share.timed("margin"):
                 coarse = margin.solve_coarse(geometry, held, mine, share.mesh, share.pool)
 
-    shape = (geometry.planes, length(mine), geometry.padded_width)
-    detector = Spread(share.pager.array("spectra", shape, np.complex64), share.partition.angles)
+    detector = share.exchange.spread(
+        "spectra", geometry.planes, share.partition.angles, (geometry.padded_width,), np.complex64
+    )
 
     def transform(batch: slice) -> None:
         if coarse is None:
@@ -54,18 +54,15 @@ def compute_data_term(share: Share, frames: Frames, data_term: np.ndarray) -> in
         with share.pager.using(out, written=out):
             spectra.to_spectra(geometry, padded, out[0])
 
-    def backproject(plane: int, spectrum: np.ndarray) -> np.ndarray:
-        out = np.empty((geometry.n, 2, geometry.n), np.float32)
-        share.operator.backproject(plane, spectrum, out)
-        return out
-
     with share.timed("read"):
         run_all(share.pool, transform, _batches(share))
     with share.timed("backproject"):
-        share.exchange.run(range(geometry.planes), detector, backproject, share.planes)
+        share.exchange.run(
+            range(geometry.planes), detector, share.operator.backproject, share.planes
+        )
         share.each_tile(
             lambda planes, out: share.z.adjoint(planes.swapaxes(0, 1), out),
-            [share.plane_rows],
+            [share.planes.local.swapaxes(0, 1)],
             [data_term],
         )
     return sum(repaired)
@@ -79,8 +76,9 @@ def _batches(share: Share) -> list[slice]:
 def _hold(share: Share, read: Projections) -> np.ndarray:
     """All of this node's projections, with stripes removed."""
     geometry, angles = share.geometry, share.partition.angles
-    shape = (geometry.height, length(angles[share.mesh.rank]), geometry.width)
-    sinograms = Spread(share.pager.array("projections", shape, np.float32), angles)
+    sinograms = share.exchange.spread(
+        "projections", geometry.height, angles, (geometry.width,), np.float32
+    )
     held = sinograms.local.swapaxes(0, 1)
 
     def store(batch: slice) -> None:
@@ -88,11 +86,10 @@ def _hold(share: Share, read: Projections) -> np.ndarray:
         with share.pager.using(out, written=out):
             out[0][...] = read(batch)
 
-    def clean(_: int, sinogram: np.ndarray) -> np.ndarray:
+    def clean(row: int, sinogram: np.ndarray, _: np.ndarray) -> None:
         remove_stripes(
             share.spec.source.remove_stripe_method, sinogram[:, None], np.array(geometry.angles)
         )
-        return sinogram
 
     with share.timed("read"):
         run_all(share.pool, store, _batches(share))

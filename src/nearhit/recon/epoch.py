@@ -52,6 +52,7 @@ class Epoch:
         self._orders = self._board.orders.peek() or Orders(Settings())
         self._ledger = Ledger(cluster.registry, job)
         self._files = Files(spec, self._board, cluster.secret, mesh)
+        self._first = record.saved.iteration + 1 if record.saved else 1
         self._tally = Tally()
         self._progress = Progress(job, spec.problem.iterations, nodes=mesh.size, epoch=record.epoch)
         self._posting = threading.Lock()
@@ -62,7 +63,7 @@ class Epoch:
         with ExitStack() as stack:
             scratch = Path(self._node.data_dir) / "scratch" / self._job
             self._share = share = stack.enter_context(
-                closing(Share(self._spec, mesh, self._node, scratch))
+                closing(Share(self._spec, mesh, self._team.members, scratch))
             )
             saver = Saver(
                 self._cluster, self._job, self._record.epoch, self._node, self._team.members,
@@ -78,6 +79,7 @@ class Epoch:
                         geometry=msgspec.to_builtins(problem.geometry),
                         tolerance=problem.tolerance,
                         node=self._node.name,
+                        iterations=range(self._first - 1, problem.iterations),
                     )
                 )
             # Unblocks every thread before the callbacks above wait for them.
@@ -141,13 +143,13 @@ class Epoch:
         """True after the last iteration, and False if the job was told to stop before it."""
         share, tally, last = self._share, self._tally, self._spec.problem.iterations
         self._progress.state = "solving"
-        for iteration in range(self._progress.iteration + 1, last + 1):
+        for iteration in range(self._first, last + 1):
             began = time.perf_counter()
             sums = []
-            for iterate in self._iterates:
-                normal.apply(iterate.ahead)
-                sums.append(iterate.step(iteration - 1, self._data_term))
-            normal.end_iteration(tally)
+            for number, iterate in enumerate(self._iterates):
+                planes = normal.apply(iterate.ahead, number)
+                sums.append(iterate.step(iteration - 1, planes, self._data_term))
+            normal.next_iteration()
 
             with share.timed("agree"):
                 stop = self._leads and self._orders.suspend and iteration < last
@@ -157,13 +159,17 @@ class Epoch:
                 raise NearhitError(f"the volume stopped being finite in iteration {iteration}")
             tally.change.append(float(np.sqrt(agreed[2] / agreed[3])) if agreed[3] else 0.0)
             tally.iteration_seconds.append(time.perf_counter() - began)
-            self._progress.iteration = iteration
+            self._progress.iteration, self._progress.hit_rate = iteration, normal.hit_rate
             if agreed[0]:
                 with share.timed("stage"):
                     tiles = self._tiles(Order(int(agreed[0])))
-                    self._saving.start(iteration, tiles, msgspec.msgpack.encode(tally), share.pool)
+                    figures = normal.added_to(tally) if self._leads else None
+                    self._saving.start(
+                        iteration, tiles, msgspec.msgpack.encode(figures), share.pool
+                    )
             if agreed[1]:
                 return False
+        self._tally = normal.added_to(tally)
         return True
 
     def _suspend(self) -> None:
@@ -243,7 +249,6 @@ class Epoch:
         with self._posting:
             progress.state = state or progress.state
             progress.saved_iteration = saved[-1] if saved else None
-            progress.hit_rate = self._tally.hit_rate
             progress.notice = self._files.notice or self._saving.notice
             progress.beat += 1
             self._board.progress.post(progress)

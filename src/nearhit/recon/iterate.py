@@ -33,14 +33,14 @@ class Iterate:
         named = {"ahead": self.ahead, "volume": self.volume, "dual": self.dual}
         return {f"{name}{self._number}": array for name, array in named.items()}
 
-    def step(self, iteration: int, data_term: np.ndarray) -> np.ndarray:
-        """Collective. Uses the planes that `Normal` left, and returns |step|² and |volume|²."""
+    def step(self, iteration: int, planes: np.ndarray, data_term: np.ndarray) -> np.ndarray:
+        """Collective. Takes the planes that `Normal` gave, and returns |step|² and |volume|²."""
         share = self._share
         size = 1 / share.operator.lipschitz
         with share.timed("descend"):
             share.each_tile(
-                lambda planes, data, rows: share.z.descend(planes.swapaxes(0, 1), data, rows, size),
-                [share.plane_rows, data_term],
+                lambda part, data, rows: share.z.descend(part.swapaxes(0, 1), data, rows, size),
+                [planes.swapaxes(0, 1), data_term],
                 [self.ahead],
             )
         with share.timed("halo"):

@@ -39,9 +39,13 @@ class _Header(msgspec.Struct, array_like=True):
 class _Slot:
     """One message, which may be awaited before or after it arrives."""
 
-    def __init__(self, into: np.ndarray | None = None) -> None:
+    def __init__(self, into: Sequence[np.ndarray] | None = None) -> None:
         self.into = into
         self.filled: Future[np.ndarray] = Future()
+
+
+def _encode(value: Any) -> np.ndarray:
+    return np.frombuffer(msgspec.msgpack.encode(value), np.uint8)
 
 
 class Mesh:
@@ -105,23 +109,23 @@ class Mesh:
         if self.ended.is_set():
             raise MeshBroken(self._reason)
 
-    def send(self, peer: int, tag: Tag, payload: np.ndarray | bytes = b"") -> None:
+    def send(self, peer: int, tag: Tag, *payload: np.ndarray) -> None:
         try:
             with self._sending[peer]:
-                self._links[peer].send(_Header(tag), payload)
+                self._links[peer].send(_Header(tag), *payload)
         except OSError as error:
             self.end(f"lost node {self.names[peer]}: {error}")
-        self.bytes_sent += memoryview(payload).nbytes  # type: ignore[arg-type]
+        self.bytes_sent += sum(part.nbytes for part in payload)
         self.check()
 
-    def expect(self, peer: int, tag: Tag, into: np.ndarray) -> None:
+    def expect(self, peer: int, tag: Tag, into: Sequence[np.ndarray]) -> None:
         """Have a message land in `into`. Call this before the peer can send it."""
         with self._lock:
             self.check()
             self._slots[peer, tag] = _Slot(into)
 
     def receive(self, peer: int, tag: Tag) -> np.ndarray:
-        """The buffer given to `expect`, or else the message's bytes."""
+        """The message's bytes, or none if they went where `expect` said."""
         with self._lock:
             self.check()
             slot = self._slots.setdefault((peer, tag), _Slot())
@@ -164,15 +168,14 @@ class Mesh:
         """Every rank's value at rank 0, and nothing elsewhere. A `tag` frees it from call order."""
         tag = tag or ("gather", self.next_call(), 0)
         if self.rank:
-            self.send(0, tag, msgspec.msgpack.encode(value))
+            self.send(0, tag, _encode(value))
             return []
         messages = (self.receive(peer, tag).data for peer in self.peers)
         return [value, *(msgspec.msgpack.decode(message, type=kind) for message in messages)]
 
     def share(self, value: Any, kind: Any) -> Any:
         """Rank 0's value, of any size."""
-        encoded = np.frombuffer(msgspec.msgpack.encode(value), np.uint8)
-        return msgspec.msgpack.decode(self._pass_down(encoded).data, type=kind)
+        return msgspec.msgpack.decode(self._pass_down(_encode(value)).data, type=kind)
 
     def _pass_down(self, message: np.ndarray) -> np.ndarray:
         tag = ("down", self.next_call(), 0)
@@ -197,12 +200,12 @@ class Mesh:
             return
         with self._lock:
             slot = self._slots.setdefault((peer, tag), _Slot())
-        into = np.empty(size, np.uint8) if slot.into is None else slot.into
+        message = np.empty(0 if slot.into else size, np.uint8)
         if size:
-            link.receive_into(into)
+            link.receive_into(*(slot.into or [message]))
         with self._lock:
             if not slot.filled.done():
-                slot.filled.set_result(into)
+                slot.filled.set_result(message)
 
     def _pulse(self) -> None:
         while not self.ended.wait(PULSE):

@@ -1,81 +1,99 @@
-"""The plane stage of an iteration: the z transform and each plane's normal operator."""
+"""The plane stage of an iteration: the z transform and each plane's normal operator.
 
-from collections.abc import Sequence
+The cache decides from sketches of each node's own rows, before any plane exists. So a hit skips the
+forward z transform, both exchanges and the convolution.
+"""
 
+import msgspec
 import numpy as np
 
 from nearhit.cache.client import Cache
+from nearhit.recon.exchange import Spread
 from nearhit.recon.run_report import Tally
 from nearhit.recon.share import Share
-from nearhit.recon.threads import run_all
+
+_COUNTS = ("lookups", "hits_local", "hits_remote", "late", "bypassed", "seconds_saved")
 
 
 class Normal:
-    """Leaves the normal operator of a volume, short of its adjoint z transform, in the planes."""
-
     def __init__(self, share: Share, cache: Cache | None) -> None:
         self._share, self._cache = share, cache
-        self._everything = range(share.geometry.planes)
-        owned = share.exchange.owned(self._everything)
-        shape = (len(owned), *share.operator.kernel_shape)
-        kernels = share.pager.array("kernels", shape, np.float32)
-        self._kernels = dict(zip(owned, kernels, strict=True))
+        geometry, solves = share.geometry, len(share.spec.problem.tv_weights)
         with share.timed("kernels"):
-            run_all(share.pool, self._make_kernel, owned)
+            self._kernels = share.exchange.table(
+                "kernels", geometry.planes, share.operator.kernel_shape, self._make_kernel
+            )
+        # Results stay where they were computed, so with the cache each solve has its own planes.
+        others = (share.new_planes() if cache else share.planes for _ in range(1, solves))
+        self._planes = [share.planes, *others]
         if cache:
-            self._cached = cache.operator("plane", linear=True).wrap(self._exact)
-        self._counted = dict.fromkeys(
-            ("lookups", "hits_local", "hits_remote", "late", "bypassed"), 0
+            self._split = cache.split_operator(
+                "plane",
+                share.mesh,
+                locations=geometry.planes,
+                rows=(share.rows.start, share.rows.stop),
+                shape=(geometry.n, 2, geometry.n),
+                norm=share.operator.norm,
+                streams=solves,
+            )
+
+    def apply(self, rows: np.ndarray, solve: int) -> np.ndarray:
+        """Collective. The normal operator of `rows`, short of its adjoint z transform."""
+        share, planes = self._share, self._planes[solve]
+
+        def compute(missed: np.ndarray) -> None:
+            self._compute(rows, missed, planes)
+
+        if self._cache:
+            with share.timed("cache"):
+                keys = self._split.keys(rows, share.z.matrix, share.pool)
+                self._split.apply(keys, planes.local, compute, share.pool, solve)
+        else:
+            compute(np.arange(share.geometry.planes))
+        return planes.local
+
+    def next_iteration(self) -> None:
+        if self._cache:
+            self._cache.next_iteration()
+
+    @property
+    def hit_rate(self) -> float:
+        if not self._cache:
+            return 0.0
+        tally = self._split.tally
+        return float(tally.hits / max(tally.lookups + tally.bypassed, 1))
+
+    def added_to(self, earlier: Tally) -> Tally:
+        """`earlier`, with what the cache has done in this epoch."""
+        if not self._cache:
+            return earlier
+        stats = self._split.stats()
+        first = stats["streams"][0]
+        hits = [(np.array(row, np.uint8) + ord("0")).tobytes().decode() for row in first["hits"]]
+        audits = [(index + 1, float(error)) for index, _, error in first["audits"]]
+        return msgspec.structs.replace(
+            earlier,
+            hits=earlier.hits + hits,
+            audits=earlier.audits + audits,
+            **{name: getattr(earlier, name) + stats[name] for name in _COUNTS},
         )
 
-    def apply(self, rows: np.ndarray) -> None:
+    def _compute(self, rows: np.ndarray, chosen: np.ndarray, planes: Spread) -> None:
         share = self._share
-        self._transform(rows, self._everything)
-        work = self._convolve
-        if self._cache:
-            scale = self._rms_norm()
-
-            def work(plane: int, content: np.ndarray) -> np.ndarray:
-                return self._cached(content, location=plane, scale=scale)
-
-        with share.timed("planes"):
-            share.exchange.run(self._everything, share.planes, work, share.planes)
-
-    def end_iteration(self, tally: Tally) -> None:
-        if not self._cache:
-            return
-        self._cache.next_iteration()
-        stats = self._cache.stats()
-        new = np.array([stats[name] - before for name, before in self._counted.items()])
-        for name, count in zip(self._counted, self._share.mesh.allreduce(new), strict=True):
-            setattr(tally, name, getattr(tally, name) + int(count))
-            self._counted[name] = stats[name]
-
-    def _rms_norm(self) -> float:
-        share = self._share
-        squares = run_all(share.pool, lambda piece: np.vdot(piece, piece), share.planes.local)
-        total = share.mesh.allreduce(np.array([np.sum(squares, dtype=np.float64)]))
-        return float(np.sqrt(total[0] / len(squares)))
-
-    def _transform(self, rows: np.ndarray, planes: Sequence[int]) -> None:
-        share, chosen = self._share, np.asarray(planes)
         with share.timed("forward"):
             share.each_tile(
                 lambda tile, out: share.z.forward(tile, chosen, out.swapaxes(0, 1)),
                 [rows],
-                [share.plane_rows],
+                [planes.local.swapaxes(0, 1)],
             )
+        with share.timed("planes"):
+            share.exchange.run(chosen.tolist(), planes, self._convolve, planes)
 
-    def _exact(self, content: np.ndarray, location: int) -> np.ndarray:
-        return self._convolve(location, content.copy())
-
-    def _convolve(self, plane: int, content: np.ndarray) -> np.ndarray:
+    def _convolve(self, plane: int, content: np.ndarray, _: np.ndarray) -> None:
         with self._share.pager.using([self._kernels[plane]]):
             self._share.operator.apply(self._kernels[plane], content)
-        return content
 
-    def _make_kernel(self, plane: int) -> None:
+    def _make_kernel(self, plane: int, out: np.ndarray) -> None:
         self._share.mesh.check()
-        out = [self._kernels[plane]]
-        with self._share.pager.using(out, written=out):
-            self._share.operator.kernel(plane, out[0])
+        with self._share.pager.using([out], written=[out]):
+            self._share.operator.kernel(plane, out)

@@ -24,7 +24,7 @@ class Tally(msgspec.Struct):
 
     @property
     def hit_rate(self) -> float:
-        return (self.hits_local + self.hits_remote) / max(self.lookups, 1)
+        return (self.hits_local + self.hits_remote) / max(self.lookups + self.bypassed, 1)
 
 
 class Recovery(msgspec.Struct):

@@ -1,5 +1,6 @@
 """One worker's share of an epoch: its rows and planes, and the tools that every phase uses."""
 
+import os
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
+from nearhit.cache.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.member import Member
 from nearhit.lamino.planes import Planes
 from nearhit.lamino.ztransform import ZTransform
@@ -16,30 +18,37 @@ from nearhit.recon.exchange import Exchange, Spread
 from nearhit.recon.mesh import Mesh
 from nearhit.recon.needs import array_budget
 from nearhit.recon.partition import Partition, length
+from nearhit.recon.shared_exchange import SharedExchange
+from nearhit.recon.socket_exchange import SocketExchange
 from nearhit.recon.spec import JobSpec
 from nearhit.recon.threads import run_all
 from nearhit.state.offload import Pager
 
 
 class Share:
-    def __init__(self, spec: JobSpec, mesh: Mesh, node: Member, scratch: Path) -> None:
+    def __init__(self, spec: JobSpec, mesh: Mesh, team: list[Member], scratch: Path) -> None:
+        node = team[mesh.rank]
         self.spec, self.mesh, self.node = spec, mesh, node
         self.geometry = geometry = spec.problem.geometry
         self.partition = Partition.of(geometry, spec.tiles, mesh.rank, mesh.size)
         self.rows = self.partition.rows[mesh.rank]
         self.pool = ThreadPoolExecutor(node.cores, "solver")
         self.pager = Pager(scratch, array_budget(spec.problem, node))
-        self.exchange = Exchange(mesh, self.pager, node.cores)
+        self.exchange = self._choose_exchange(team)
         self.operator = Planes(geometry)
         self.z = ZTransform(geometry)
-        shape = (geometry.planes, length(self.rows), 2, geometry.n)
-        self.planes = Spread(self.pager.array("planes", shape, np.float32), self.partition.rows)
+        self.planes = self.new_planes()
         self.seconds: defaultdict[str, float] = defaultdict(float)
 
     def close(self) -> None:
         self.pool.shutdown(cancel_futures=True)
         self.exchange.close()
         self.pager.close()
+
+    def new_planes(self) -> Spread:
+        """Collective."""
+        planes, n = self.geometry.planes, self.geometry.n
+        return self.exchange.spread("planes", planes, self.partition.rows, (2, n), np.float32)
 
     def volume(self, name: str) -> np.ndarray:
         """A zeroed array for this node's rows."""
@@ -60,15 +69,21 @@ class Share:
 
         run_all(self.pool, run, self.partition.tiles.values())
 
-    @property
-    def plane_rows(self) -> np.ndarray:
-        """The planes with rows first, for `each_tile`."""
-        return self.planes.local.swapaxes(0, 1)
-
     @contextmanager
     def timed(self, phase: str) -> Iterator[None]:
-        began = time.perf_counter()
-        try:
-            yield
-        finally:
-            self.seconds[phase] += time.perf_counter() - began
+        """Count the block's time, less that of the phases inside it."""
+        began, counted = time.perf_counter(), sum(self.seconds.values())
+        yield
+        inner = sum(self.seconds.values()) - counted
+        self.seconds[phase] += time.perf_counter() - began - inner
+
+    def _choose_exchange(self, team: list[Member]) -> Exchange:
+        """Shared pages belong to no one node, so they aren't used under a memory limit."""
+        mesh = self.mesh
+        willing = self.node.memory is None and not os.environ.get(SOCKETS_ONLY_VARIABLE)
+        together = willing and all(member.host == self.node.host for member in team)
+        shared = SharedExchange(mesh, self.pool)
+        if mesh.allreduce(np.array([int(together)]))[0] == mesh.size and shared.is_possible():
+            return shared
+        threads = min(member.cores for member in team)
+        return SocketExchange(mesh, self.pool, threads, self.pager.array)

@@ -1,7 +1,7 @@
 """The cluster that a `recon` command runs on: a standing one, its launcher's ranks, or its own."""
 
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from nearhit.cluster import launch, ranks
@@ -30,16 +30,20 @@ def cluster_for(options: Options) -> Iterator[Callable[[], Cluster] | None]:
         raise NearhitError(f"cannot write {out}: the folder {out.parent} does not exist")
     folder = Path(options.work_dir or f"{out}.work").expanduser()
     limits = options.memory, options.cache_memory
-    if place:
-        with ranks.cluster_of_ranks(folder, place, *limits) as (cluster, rank):
-            yield None if rank else lambda: cluster
+    if place and place.rank:
+        with ranks.cluster_of_ranks(folder, place, *limits):
+            yield None
         return
     nodes = options.nodes or min(max(machine_cores() // _CORES_PER_NODE, 2), _MOST_NODES)
     empty = False
     try:
-        with launch.starting(folder, nodes, *limits) as ready:
+        with ExitStack() as stack:
+            if place:
+                cluster, _ = stack.enter_context(ranks.cluster_of_ranks(folder, place, *limits))
+            else:
+                ready = stack.enter_context(launch.starting(folder, nodes, *limits))
             try:
-                yield ready
+                yield (lambda: cluster) if place else ready
             finally:
                 records = list_jobs(Cluster.open(folder).registry).values()
                 empty = not any(record.needs_state for record in records)

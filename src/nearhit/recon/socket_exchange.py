@@ -1,0 +1,128 @@
+"""The exchange over sockets. Planes are dealt out interleaved, and each keeps its owner.
+
+An owner takes its planes in groups: it asks every node for its pieces of a group, works on the
+group and sends the pieces back. Two groups are under way at a time, so transfers overlap work, a
+node holds only a few whole planes, and nothing is sent that the receiver has no room for. One
+message carries all of a node's pieces of a group, since a message costs as much as 300 KB.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from concurrent.futures import Executor, ThreadPoolExecutor
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from nearhit.lamino.scratch import release, scratch
+from nearhit.recon.exchange import Allocate, Spread, Work
+from nearhit.recon.mesh import Mesh, Tag
+from nearhit.recon.partition import batches, length
+from nearhit.recon.threads import run_all
+
+GROUPS_AT_ONCE = 2
+_GROUP_BYTES = 24 << 20
+
+
+def group_size(plane_bytes: int, threads: int) -> int:
+    """The most planes in a group."""
+    return max(_GROUP_BYTES // plane_bytes // threads, 1) * threads
+
+
+class SocketExchange:
+    def __init__(self, mesh: Mesh, pool: Executor, threads: int, allocate: Allocate) -> None:
+        """`threads` must be the same on every node."""
+        self._mesh, self._pool, self._threads, self._allocate = mesh, pool, threads, allocate
+        self._owners = ThreadPoolExecutor(GROUPS_AT_ONCE, "owner")
+        self._senders = ThreadPoolExecutor(max(threads // 2, 2), "sender")
+        self._offered: dict[tuple[int, int], list[np.ndarray]] = {}
+        # Each node starts with its own neighbour, so that they don't all ask one node first.
+        self._order = sorted(mesh.peers, key=lambda peer: (peer - mesh.rank) % mesh.size)
+        mesh.on("want", self._answer)
+
+    def spread(
+        self,
+        name: str,
+        planes: int,
+        spans: Sequence[slice],
+        tail: tuple[int, ...],
+        dtype: DTypeLike,
+    ) -> Spread:
+        shape = (planes, length(spans[self._mesh.rank]), *tail)
+        return Spread(self._allocate(name, shape, dtype), spans)
+
+    def table(
+        self,
+        name: str,
+        planes: int,
+        shape: tuple[int, ...],
+        fill: Callable[[int, np.ndarray], None],
+    ) -> dict[int, np.ndarray]:
+        owned = range(self._mesh.rank, planes, self._mesh.size)
+        table = dict(
+            zip(owned, self._allocate(name, (len(owned), *shape), np.float32), strict=True)
+        )
+        run_all(self._pool, lambda plane: fill(plane, table[plane]), owned)
+        return table
+
+    def run(self, planes: Sequence[int], source: Spread, work: Work, target: Spread) -> None:
+        mesh = self._mesh
+        call = mesh.next_call()
+        most = group_size(max(_plane_bytes(source), _plane_bytes(target)), self._threads)
+        groups = [self._groups(planes, rank, most) for rank in range(mesh.size)]
+        awaited = [(peer, n, group) for peer in self._order for n, group in enumerate(groups[peer])]
+        for peer, number, group in awaited:
+            self._offered[peer, number] = [source.local[plane] for plane in group]
+            mesh.expect(peer, ("result", call, number), [target.local[plane] for plane in group])
+        mesh.barrier()
+
+        def process(number: int) -> None:
+            group = groups[mesh.rank][number]
+            sources = _buffer(source, len(group), "source")
+            targets = sources if target is source else _buffer(target, len(group), "target")
+            self._pull(("piece", call, number), group, source, sources)
+            run_all(self._pool, lambda i: work(group[i], sources[i], targets[i]), range(len(group)))
+            self._push(("result", call, number), group, target, targets)
+            release("target")
+
+        run_all(self._owners, process, range(len(groups[mesh.rank])))
+        for peer, number, _ in awaited:
+            mesh.receive(peer, ("result", call, number))
+
+    def close(self) -> None:
+        for pool in (self._owners, self._senders):
+            pool.shutdown(cancel_futures=True)
+
+    def _groups(self, planes: Sequence[int], rank: int, most: int) -> list[list[int]]:
+        owned = [plane for plane in planes if plane % self._mesh.size == rank]
+        return [owned[batch] for batch in batches(len(owned), most)]
+
+    def _pull(self, tag: Tag, group: list[int], source: Spread, wholes: np.ndarray) -> None:
+        mesh = self._mesh
+        for peer in self._order:
+            mesh.expect(peer, tag, list(wholes[:, source.spans[peer]]))
+            mesh.send(peer, ("want", *tag[1:]))
+        for plane, whole in zip(group, wholes, strict=True):
+            whole[source.spans[mesh.rank]] = source.local[plane]
+        for peer in self._order:
+            mesh.receive(peer, tag)
+
+    def _push(self, tag: Tag, group: list[int], target: Spread, wholes: np.ndarray) -> None:
+        mesh = self._mesh
+        for peer in self._order:
+            mesh.send(peer, tag, *wholes[:, target.spans[peer]])
+        for plane, whole in zip(group, wholes, strict=True):
+            target.local[plane] = whole[target.spans[mesh.rank]]
+
+    def _answer(self, peer: int, tag: Tag) -> None:
+        pieces = self._offered.pop((peer, tag[2]))
+        if not self._mesh.ended.is_set():
+            self._senders.submit(self._mesh.send, peer, ("piece", *tag[1:]), *pieces)
+
+
+def _plane_bytes(spread: Spread) -> int:
+    return int(spread.spans[-1].stop * math.prod(spread.local.shape[2:]) * spread.local.itemsize)
+
+
+def _buffer(spread: Spread, planes: int, role: str) -> np.ndarray:
+    shape = (planes, spread.spans[-1].stop, *spread.local.shape[2:])
+    return scratch(role, shape, spread.local.dtype)
