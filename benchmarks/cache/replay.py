@@ -24,6 +24,8 @@ import numpy as np
 from benchmarks.cache import lockstep, slow_nodes, workload
 from nearhit.cache.entry import DEADLINE
 
+_WAIT = 0.002  # a call that takes this much longer than its computing counts as waiting
+
 
 def client(team: lockstep.Team, options: argparse.Namespace) -> bool:
     uncached, right = None, True
@@ -51,21 +53,22 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
         for iteration in range(options.iterations):
             if team.rank == 0 and how != "none" and iteration == options.iterations // 2:
                 sticky = inflict(options.fault, team)
-            in_cache, computing = 0.0, load.compute_seconds
+            waited = 0.0
             for location in load.next_locations():
                 x = load.input(location, iteration)
-                computed, before = load.computed, time.perf_counter()
+                computed, before = load.computed, time.perf_counter() - load.compute_seconds
                 if wrapped:
                     y = wrapped(x, location=location)
                 elif how == "none":
                     y = load.compute(x)
                 elif (y := operator.lookup(x, location=location)) is None:
                     operator.put(x, y := load.compute(x), location=location)
-                in_cache += time.perf_counter() - before
+                extra = time.perf_counter() - load.compute_seconds - before
+                waited += extra if extra > _WAIT else 0.0
                 counts["lookups"] += 1
                 counts["hits"] += load.computed == computed
                 counts["wrong"] += not load.is_right(y)
-            waits.append(in_cache - (load.compute_seconds - computing))
+            waits.append(waited)
             cache.next_iteration()
             team.meet()
         seconds = time.perf_counter() - started
@@ -110,7 +113,7 @@ def show(
     if options.fault and way != "none":
         half, waits = options.iterations // 2, run["waits"] * 1e3
         line += (
-            f"\n  most time that a client spent in the cache in one iteration:"
+            f"\n  longest that a client waited in one iteration:"
             f" {np.median(waits[half // 2 : half]):.0f} ms (median) before the {options.fault},"
             f" {waits[half:].max():.0f} ms (worst) after"
         )

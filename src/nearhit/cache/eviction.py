@@ -35,7 +35,7 @@ class CyclePolicy:
         self._clock = 0
         self._hand = 0
         zeros = mmap.mmap(-1, 8 * _ROW * _WAYS * _SETS, mmap.MAP_PRIVATE)
-        self._history = memoryview(zeros).cast("d")
+        self._history: memoryview[float] = memoryview(zeros).cast("d")
         self._cycle = self._cycle_slack = 0.0  # over all sites, for those seen only once
 
     def hit(self, entries: list[Entry]) -> None:
@@ -125,7 +125,7 @@ class CyclePolicy:
 
     def _worth(self, entry: Entry) -> float:
         row = self._row(entry.site)
-        _, seen, gap, slack, wasted = self._history[row : row + _ROW].tolist()
+        _, seen, gap, slack, wasted = self._history[row : row + _ROW]
         if not gap:
             gap, slack = self._cycle + self._cycle_slack or self._clock, self._cycle_slack
         worth = (entry.cost or 1e-3) * (1.01 - wasted) / (entry.size + entry.overhead) / gap
