@@ -16,9 +16,12 @@ def assert_close(found, expected, tolerance):
 
 
 @pytest.mark.parametrize("n", [2, 16, 22, 38, 46, 56, 64, 74, 112, 130])
-@pytest.mark.parametrize("angles", [np.arange(6) * np.pi / 3, np.array([5.0, 0.3, -2.0])])
-def test_planes(n, angles):
-    geometry = make_geometry(angles, 50, 20, n, slices=8, weighting=0.5)
+@pytest.mark.parametrize(
+    "angles", [np.arange(6) * np.pi / 3, np.arange(5) * np.pi / 5, np.array([5.0, 0.3, -2.0])]
+)
+@pytest.mark.parametrize("tilt", [50, 0])
+def test_planes(n, angles, tilt):
+    geometry = make_geometry(angles, tilt, 20, n, slices=8, weighting=0.5)
     planes, p = Planes(geometry), geometry.planes - 1
     ku, t = spectra.column_frequencies(geometry), angles[:, None]
     offset = spectra.row_frequencies(geometry)[p] * np.sin(geometry.tilt)

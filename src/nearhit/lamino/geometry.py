@@ -20,6 +20,8 @@ from numpy.typing import ArrayLike
 from nearhit.errors import NearhitError
 from nearhit.lamino.fft import Fft, fast_length
 
+_UNFOLDED = 0.85  # of a sample's diameter; less begins to cost image quality
+
 
 class Geometry(msgspec.Struct, frozen=True):
     """Everything that defines the operator. Build one with `make_geometry`."""
@@ -116,10 +118,10 @@ def make_geometry(
     shadow = diameter * abs(math.sin(tilt)) + nz * math.cos(tilt)
     if abs(z_offset) * math.cos(tilt) >= (height + shadow) / 2:
         raise NearhitError(f"The detector sees nothing of a slab {z_offset} slices off its centre.")
-    # One period holds the inscribed cylinder's shadow, rounded up to an FFT's length in slices.
-    period = (
-        Fft.next_length(math.ceil(nz + n * abs(math.tan(tilt)))) * math.cos(tilt) if tilt else nz
-    )
+    # One period holds the inscribed cylinder's shadow, rounded up to an FFT's length in slices. If
+    # the sample fits, the shadow's faint tips may overlap.
+    across = n * abs(math.tan(tilt)) * (_UNFOLDED if grid is None else 1)
+    period = Fft.next_length(math.ceil(nz + across)) * math.cos(tilt) if tilt else nz
     return Geometry(
         angles=tuple(angles.tolist()),
         tilt=tilt,

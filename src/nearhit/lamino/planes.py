@@ -43,7 +43,9 @@ class Planes:
         self._angles = np.array(geometry.angles)
         self._offsets = row_frequencies(geometry) * math.sin(geometry.tilt)
         self._weights = (misfit_weights(geometry) / math.sqrt(width)).astype(np.float32)
-        self._half_turn = _symmetric_half(self._angles, _SYMMETRY_PIXELS / n)
+        # Untilted, opposite angles sample the same line, so half a turn is as good as a whole one.
+        turn = self._angles if geometry.tilt else np.r_[self._angles, self._angles + np.pi]
+        self._half_turn = _symmetric_half(turn, _SYMMETRY_PIXELS / n)
         self._convolution = plane_tables(fft, np.ones(n), origin=0)
         # Each quadrant has half of the axes. The factor 2 adds the opposite quadrant.
         shares = np.r_[0.5, np.ones(n - 1)] * math.sqrt(2) / (2 * fft.length)
@@ -75,20 +77,10 @@ class Planes:
 
         The layout suits this processor's vectors, so a kernel must not move between machines.
         """
-        n = self.geometry.n
-        quadrant, work = scratch("quadrant", (n, 2, n)), plane_work(n, self._fft)
-        out[:] = 0
-        for angles, phases, columns in self._quadrants:
-            # Sampled so, the plane's pixel [i, j] is T at dY = i and dX = j.
-            shifts = np.exp(0.5j * n * self._offsets[p] * (np.cos(angles) - np.sin(angles)))
-            self._gridding.from_lines(
-                angles, self._offsets[p], phases, self._weights, quadrant, shifts
-            )
-            if self._half_turn is not None:
-                quadrant[:, 1] = 0
-            self._native.add_to_kernel(self._quadrant, quadrant, work, out, columns)
-        if self._half_turn is not None:
-            out[:, self._columns[self._opposite == np.arange(len(self._opposite))]] *= 2
+        if self.geometry.tilt:
+            self._make_kernel(p, out)
+        else:
+            out[:] = self._untilted_kernel
 
     def kernel_layout(self) -> np.ndarray:
         """For each `[y, x]` frequency of a plain FFT, the flat index of its gain in a kernel."""
@@ -117,6 +109,29 @@ class Planes:
         return self._gridding.to_lines(self._angles, self._offsets[p], weights, plane[::-1])
 
     @cached_property
+    def _untilted_kernel(self) -> np.ndarray:
+        """Without a tilt, all planes have the same kernel."""
+        kernel = np.empty(self.kernel_shape, np.float32)
+        self._make_kernel(0, kernel)
+        return kernel
+
+    def _make_kernel(self, p: int, out: np.ndarray) -> None:
+        n = self.geometry.n
+        quadrant, work = scratch("quadrant", (n, 2, n)), plane_work(n, self._fft)
+        out[:] = 0
+        for angles, phases, columns in self._quadrants:
+            # Sampled so, the plane's pixel [i, j] is T at dY = i and dX = j.
+            shifts = np.exp(0.5j * n * self._offsets[p] * (np.cos(angles) - np.sin(angles)))
+            self._gridding.from_lines(
+                angles, self._offsets[p], phases, self._weights, quadrant, shifts
+            )
+            if self._half_turn is not None:
+                quadrant[:, 1] = 0
+            self._native.add_to_kernel(self._quadrant, quadrant, work, out, columns)
+        if self._half_turn is not None:
+            out[:, self._columns[self._opposite == np.arange(len(self._opposite))]] *= 2
+
+    @cached_property
     def _quadrants(self) -> list[tuple[np.ndarray, np.ndarray, np.ndarray]]:
         """For each quadrant: angles, the samples that bring it into view, and kernel columns."""
 
@@ -128,7 +143,8 @@ class Planes:
             return waves[..., 0] * (scale / math.sqrt(self.geometry.padded_width))
 
         if self._half_turn is not None:
-            return [(self._half_turn, phases(self._half_turn, 2), self._columns)]
+            scale = len(self._angles) / len(self._half_turn)
+            return [(self._half_turn, phases(self._half_turn, scale), self._columns)]
         # Reversing the rotation mirrors T in X.
         both = (self._angles, self._columns), (-self._angles, self._opposite)
         return [(angles, phases(angles, 1), columns) for angles, columns in both]
