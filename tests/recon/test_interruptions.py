@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 
+import numpy as np
 import psutil
 import pytest
 
@@ -120,3 +121,13 @@ def test_nodes_that_see_no_files_are_served_by_the_command(scan, tmp_path, stand
     finish(start_recon(hidden / scan.name, hidden / "v.h5", *words, before=alone))
     assert list(hidden.iterdir()) == []
     assert distance(read(tmp_path / "copy.h5"), uninterrupted) < 1e-4
+
+
+def test_the_volume_can_stay_on_the_nodes(scan, tmp_path, standing, uninterrupted):
+    words = (*LONG, "--cluster", standing, "--out-on-nodes", "--report", tmp_path / "run.json")
+    finish(start_recon(scan, tmp_path / "v.h5", *words))
+    parts = json.loads((tmp_path / "run.json").read_text())["volumes"]
+    assert len(parts) == 3
+    joined = np.concatenate([read(part.partition(":")[2]) for part in parts], axis=1)
+    assert distance(joined, uninterrupted) < 1e-4
+    assert not (tmp_path / "v.h5").exists()

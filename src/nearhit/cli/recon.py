@@ -40,6 +40,9 @@ def recon(
     save_format: Annotated[
         str | None, _option(_VOLUME, "h5, tiff or zarr.", show_default="from --out")
     ] = None,
+    out_on_nodes: Annotated[
+        bool, _option(_VOLUME, "Each node keeps its rows, in its data folder.", "--out-on-nodes")
+    ] = False,
     overwrite: Annotated[
         bool, _option(_VOLUME, "Replace an existing volume.", "--overwrite")
     ] = False,

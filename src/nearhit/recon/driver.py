@@ -60,7 +60,7 @@ def drive(
             nodes = [node for node in cluster.members() if node.up and not node.cache_only]
             if not nodes:
                 raise NearhitError(f"the cluster {cluster.spec} has no node with a disk that is up")
-            for volume in spec.volumes:
+            for volume in spec.gathered:
                 volumes.check(volume, source.files)
             check_nodes(spec.problem, nodes[: options.nodes])
             server = Server(_facing(nodes), cluster.secret, partial(relay.serve, spec, scan))
@@ -84,7 +84,7 @@ class _Run:
     def finished_unseen(self) -> RunReport | None:
         """The report of a run that finished while no command was attached to it."""
         record = self._ledger.read()
-        written = all(Path(volume.path).exists() for volume in self._spec.volumes)
+        written = all(Path(volume.path).exists() for volume in self._spec.gathered)
         if record and record.status == "done" and written and not self._options.restart:
             return self._board.report.peek()
         return None
@@ -92,7 +92,7 @@ class _Run:
     def submit(self, settings: Settings, server: Server) -> None:
         if self._options.restart and self._ledger.read():
             cancel(self._cluster, self._job)
-        for volume in self._spec.volumes:
+        for volume in self._spec.gathered:
             volumes.create(volume)
         self._orders = Orders(settings, server.address)
         self._board.orders.post(self._orders)
@@ -115,6 +115,8 @@ class _Run:
                 assert record
                 if record.status == "done" and (report := self._board.report.peek()):
                     return report
+                if record.status == "failed" and not record.saved:
+                    cancel(self._cluster, self._job)  # there is nothing to resume from
                 if record.status in ("failed", "cancelled"):
                     raise NearhitError(record.message or f"job {self._job} was {record.status}")
                 if progress and progress.state == "suspended":
@@ -139,7 +141,7 @@ def cancel(cluster: Cluster, job: str) -> None:
     spec = msgspec.json.decode(Ledger(cluster.registry, job).spec(), type=JobSpec)
     discard(cluster, job)
     jobs.deactivate(cluster, job)
-    for volume in spec.volumes:
+    for volume in spec.gathered:
         volumes.abandon(volume)
 
 

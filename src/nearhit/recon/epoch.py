@@ -19,22 +19,21 @@ from nearhit.recon.data_term import compute_data_term
 from nearhit.recon.iterate import Iterate
 from nearhit.recon.mesh import Mesh, MeshBroken
 from nearhit.recon.normal import Normal
-from nearhit.recon.partition import batches, shifted
+from nearhit.recon.output import write_volumes
 from nearhit.recon.relay import Files
 from nearhit.recon.run_report import RunReport, Tally
 from nearhit.recon.saving import CONSTANT, Order, Saving
 from nearhit.recon.share import Share
 from nearhit.recon.spec import JobSpec
 from nearhit.recon.team import Team
-from nearhit.recon.threads import run_all
 from nearhit.state.errors import Fenced, StateLost
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
 from nearhit.state.saves import Saver
 
 _BEAT = 0.2
-_WRITE_ROWS = 16
-_WRITE_BYTES = 64 << 20
+_Usage = tuple[int, int, list[str]]
+"""A worker's peak memory, the bytes that it sent, and the files that it keeps."""
 
 RECOVERABLE = (MeshBroken, Fenced, StateLost, RegistryUnavailable, ConnectionError, TimeoutError)
 """Failures that end the epoch but not the job. The next election finds out what is really lost."""
@@ -186,43 +185,29 @@ class Epoch:
         share, mesh = self._share, self._mesh
         self._progress.state = "writing"
         with share.timed("write"):
-            for number, iterate in enumerate(self._iterates):
-                self._write(number, iterate.volume)
+            parts = write_volumes(share, self._files, [each.volume for each in self._iterates])
             peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
-            usage = mesh.gather((peak, mesh.bytes_sent), tuple[int, int])
+            usage = mesh.gather((peak, mesh.bytes_sent, parts), _Usage)
         if self._leads:
             with share.timed("last save"):
                 if self._saving.owes_a_save():
                     self._saving.wait()
             with share.timed("write"):
-                for number in range(len(self._iterates)):
+                for number in range(len(self._spec.gathered)):
                     self._files.finish(number)
             self._board.report.post(self._report(usage))
             self._post("done")
             self._ledger.set_status(self._record.epoch, "done")
         mesh.barrier()
 
-    def _write(self, number: int, volume: np.ndarray) -> None:
-        share, crop = self._share, self._share.geometry.crop
-        first = max(share.rows.start, crop.start)
-        count = max(min(share.rows.stop, crop.stop) - first, 0)
-
-        def write(batch: slice) -> None:
-            self._mesh.check()
-            rows = volume[shifted(batch, first - share.rows.start)]
-            with share.pager.using([rows]):
-                self._files.write_rows(number, first + batch.start - crop.start, rows[:, :, crop])
-
-        most = min(_WRITE_ROWS, _WRITE_BYTES // volume[0].nbytes)
-        run_all(share.pool, write, batches(count, most))
-
-    def _report(self, usage: list[tuple[int, int]]) -> RunReport:
+    def _report(self, usage: list[_Usage]) -> RunReport:
         spec = self._spec
         return RunReport(
             **msgspec.structs.asdict(self._tally),
             job=self._job,
             scan=spec.source.path,
-            volumes=[volume.path for volume in spec.volumes],
+            volumes=[volume.path for volume in spec.gathered]
+            + [part for _, _, parts in usage for part in parts],
             iterations=spec.problem.iterations,
             saved=self._saving.saved,
             resumed_from=[recovery.iteration for recovery in self._team.recoveries],
@@ -232,8 +217,8 @@ class Epoch:
             cache=spec.problem.tolerance is not None,
             parameters=dict(spec.volumes[0].parameters),
             phases=dict(self._share.seconds),
-            peak_memory=max(peak for peak, _ in usage),
-            bytes_sent=sum(sent for _, sent in usage),
+            peak_memory=max(peak for peak, _, _ in usage),
+            bytes_sent=sum(sent for _, sent, _ in usage),
             notices=[self._saving.notice] if self._saving.notice else [],
         )
 

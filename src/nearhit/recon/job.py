@@ -75,7 +75,9 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         )
         for path, kind, weight in zip(options.outputs, formats, options.tv_weight, strict=True)
     )
-    return job, JobSpec(problem, source, scan_stamp, found, volumes, tile_count(geometry))
+    return job, JobSpec(
+        problem, source, scan_stamp, found, volumes, tile_count(geometry), options.out_on_nodes
+    )
 
 
 def _spread_over(total: int, count: int) -> Sequence[int]:

@@ -28,6 +28,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     no_cache: bool = False
     tolerance: float | None = None
     save_format: Literal["h5", "tiff", "zarr"] | None = None
+    out_on_nodes: bool = False
     overwrite: bool = False
     nodes: int | None = None
     cluster: str | None = None
@@ -51,6 +52,10 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
         for name, value in limits:
             if not 0 <= value < math.inf:
                 raise NearhitError(f"--{name} must be finite and not negative, not {value}")
+        if self.out_on_nodes and not self.cluster:
+            raise NearhitError(
+                "--out-on-nodes needs --cluster: a private cluster's folders are removed"
+            )
         for name in ("memory", "cache_memory", "work_dir"):
             if self.cluster and getattr(self, name) is not None:
                 raise NearhitError(

@@ -35,7 +35,13 @@ class JobSpec(msgspec.Struct, frozen=True):
     volumes: tuple[VolumeSpec, ...]
     """One for each TV weight."""
     tiles: int
+    out_on_nodes: bool = False
     format: int = FORMAT
+
+    @property
+    def gathered(self) -> tuple[VolumeSpec, ...]:
+        """The volumes that are written whole, at their own paths."""
+        return () if self.out_on_nodes else self.volumes
 
 
 def read_spec(stored: bytes) -> JobSpec:

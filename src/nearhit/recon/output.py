@@ -1,0 +1,63 @@
+"""Writing this node's rows of the finished volumes."""
+
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from nearhit.recon.partition import batches, length, shifted
+from nearhit.recon.relay import Files
+from nearhit.recon.share import Share
+from nearhit.recon.threads import run_all
+from nearhit.scans import volumes
+
+_ROWS_AT_ONCE = 16
+_BYTES_AT_ONCE = 64 << 20
+
+
+def write_volumes(share: Share, files: Files, solved: list[np.ndarray]) -> list[str]:
+    """Returns `NODE:PATH` for each file that stays on this node."""
+    crop = share.geometry.crop
+    kept = slice(max(share.rows.start, crop.start), min(share.rows.stop, crop.stop))
+    if length(kept) <= 0:
+        return []
+    place = shifted(kept, -crop.start)
+    parts = []
+    for number, whole in enumerate(solved):
+        rows = whole[shifted(kept, -share.rows.start), :, crop]
+        if share.spec.out_on_nodes:
+            part = _part(share.spec.volumes[number], place, Path(share.node.data_dir) / "volumes")
+            volumes.create(part)
+            _write(share, rows, 0, partial(volumes.write_rows, part))
+            volumes.finish(part)
+            parts.append(f"{share.node.name}:{part.path}")
+        else:
+            _write(share, rows, place.start, partial(files.write_rows, number))
+    return parts
+
+
+def _part(volume: volumes.VolumeSpec, rows: slice, folder: Path) -> volumes.VolumeSpec:
+    """The job's id is in the path, so a part replaces only the same rows of the same job."""
+    name = Path(volume.path)
+    name = name.with_stem(f"{name.stem}_y{rows.start:05d}")
+    return msgspec.structs.replace(
+        volume,
+        path=str(folder / str(volume.parameters["job"]) / name.name),
+        shape=(volume.shape[0], length(rows), volume.shape[2]),
+        parameters=volume.parameters | {"first_y": rows.start},
+        overwrite=True,
+    )
+
+
+def _write(
+    share: Share, rows: np.ndarray, first: int, write: Callable[[int, np.ndarray], None]
+) -> None:
+    def write_batch(batch: slice) -> None:
+        share.mesh.check()
+        with share.pager.using([rows[batch]]):
+            write(first + batch.start, rows[batch])
+
+    most = min(_ROWS_AT_ONCE, _BYTES_AT_ONCE // rows[0].nbytes)
+    run_all(share.pool, write_batch, batches(len(rows), most))
