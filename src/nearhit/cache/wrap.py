@@ -130,7 +130,8 @@ class Reuser:
 
         scope, encoded = found
         deadline = time.monotonic() + DEADLINE
-        offer = self._find(scope, encoded, deadline)
+        # A location that was elsewhere last round has newer entries there than here.
+        offer = self._find(scope, encoded, deadline, self._costs.rounds - trail.seen > 1)
         with self._lock:
             tally.lookups += 1
             tally.near += offer is not None
@@ -198,17 +199,17 @@ class Reuser:
         if trail.keys:
             changes = (key - np.array(trail.keys, float)) / max(rounds, 1)
             change = changes[(changes * changes).sum(1).argmin(), None]
-            trail.heading, step, progress = follow(change, trail.heading if rounds < 2 else None)
+            trail.heading, step, progress = follow(change, trail.heading)
             self._squares += (step, progress, x.norm**2)
             self._steps += 1
         trail.keys.append(key)
         trail.seen = self._costs.rounds
 
-    def _find(self, scope: bytes, x: Encoded, deadline: float) -> _Offer | None:
+    def _find(self, scope: bytes, x: Encoded, deadline: float, moved: bool) -> _Offer | None:
         operator = self._operator
         limit = self._context.gates.depth if operator.linear else 1
         entries = self._context.store.find(
-            scope, x.key, x.radius, limit, deadline, traits=operator.traits, reach="paying"
+            scope, x.key, x.radius, limit, deadline, operator.traits, "all" if moved else "paying"
         )
         if not entries:
             return None

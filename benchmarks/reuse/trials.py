@@ -1,7 +1,7 @@
 """Shared by the reuse benchmarks: one simulated scan, solved exactly and through the cache."""
 
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, ProcessPoolExecutor
 from dataclasses import dataclass
 from os import environ, sched_getaffinity
@@ -12,10 +12,10 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 import nearhit
+from benchmarks.truth import Case as PreparedScan
 from nearhit.cache.gates import DEFAULT_TOLERANCE
 from nearhit.cache.split import Alone
-from nearhit.lamino import margin, phantoms, projector, serial, spectra, survey
-from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino import phantoms, projector, serial, survey
 from nearhit.lamino.simulation import Simulation, Simulator
 from nearhit.scans.drift import CONTRAST_LIMIT, DRIFT_LIMIT, SAMPLE_DRIFT_LIMIT, measure_drift
 
@@ -94,31 +94,16 @@ class Trial:
             ),
             _head(case.size) if head else None,
         )
-        scan, angles = simulator.attenuation(pool), simulator.angles
-        few = slice(None, None, max(1, len(scan) // survey.SURVEY_FRAMES))
-        seen = survey.survey(scan[few], angles[few], case.tilt, simulator.axis, simulator.slices)
-        self.geometry = geometry = make_geometry(
-            angles,
-            case.tilt,
-            *scan.shape[1:],
-            simulator.axis,
-            simulator.slices,
-            case.weighting,
-            seen.grid,
-        )
-        if geometry.wide:
-            every = slice(0, len(scan))
-            coarse = margin.solve_coarse(geometry, scan, every, Alone(), pool)
-            padded = margin.fill(geometry, coarse, scan, every)
-        else:
-            padded = spectra.pad(geometry, scan)
-        self.operator = serial.Operator(geometry, pool)
-        self.data_term = self.operator.backproject(padded)
+        scan = PreparedScan(simulator, pool)
+        self.truth, self.geometry = scan.truth, scan.geometry(case.weighting)
+        self.operator = serial.Operator(self.geometry, pool)
+        self.data_term = self.operator.backproject(scan.padded(self.geometry))
         self.operator.normal(self.data_term)  # makes the kernels, so that no solve is charged
         weight = case.tv * survey.DEFAULT_TV_WEIGHT
-        self.threshold = survey.tv_threshold(geometry, seen, self.operator.planes.lipschitz, weight)
-        truth = simulator.truth(pool)
-        self.true_contrasts = simulator.phantom.contrasts(truth)
+        self.threshold = survey.tv_threshold(
+            self.geometry, scan.survey, self.operator.planes.lipschitz, weight
+        )
+        self.true_contrasts = simulator.phantom.contrasts(self.truth.volume.swapaxes(0, 1))
         self.exact, self.exact_seconds = self.solve(None)
 
     def solver(self, stage: serial.PlaneStage | None, tv: float = 1.0) -> serial.Solver:
@@ -193,7 +178,7 @@ class Trial:
         )
 
 
-def on_each_core(work: Callable[[Any], Result], items: Iterable[Any]) -> Iterable[Result]:
+def on_each_core(work: Callable[[Any], Result], items: Iterable[Any]) -> Iterator[Result]:
     """`map`, in one single-threaded process for each core."""
     cores = len(sched_getaffinity(0))
     with ProcessPoolExecutor(cores, initializer=threadpool_limits, initargs=(1,)) as pool:

@@ -1,6 +1,6 @@
 """Drift and hits under the default tolerance and gates, on varied scans.
 
-    python benchmarks/drift.py [--scale 2] [--seed 11]
+    python -m benchmarks.reuse.drift [--scale 2] [--seed 11]
 
 Each scan is solved exactly, with results reused in place, and with blending. Fails if any of the
 three drift limits is broken. Flags plain least squares under 60% hits on a tilted scan.
@@ -11,7 +11,7 @@ import argparse
 import sys
 from dataclasses import replace
 
-from reuse_trials import Case, Outcome, Trial, head_file, on_each_core
+from benchmarks.reuse.trials import Case, Outcome, Trial, head_file, on_each_core
 
 CASES = [
     Case("chip"),

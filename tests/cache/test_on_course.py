@@ -1,0 +1,26 @@
+"""Promise 5 on the real solver. `benchmarks/reuse/drift.py` has many more and larger scans."""
+
+import numpy as np
+import pytest
+
+from benchmarks.reuse.trials import Case, Trial
+from nearhit.cache.gates import Gates
+
+
+@pytest.fixture(scope="module", params=[Case("tissue", 64), Case("chip", 64, weighting=0)], ids=str)
+def trial(request):
+    return Trial(request.param)
+
+
+@pytest.mark.parametrize("blend", [False, True])
+@pytest.mark.parametrize("tolerance", [0.1, 1000])
+def test_half_the_planes_hit_within_the_drift_limits_at_any_tolerance(trial, tolerance, blend):
+    outcome, stats = trial.cached(tolerance=tolerance, blend=blend)
+    assert outcome.on_course, outcome
+    assert outcome.hits > 0.5
+    assert stats["streams"][0]["audit_count"] >= 5
+
+
+def test_without_the_closed_loop_the_same_gates_leave_the_course(trial):
+    outcome, _ = trial.cached(tolerance=1000, gates=Gates(wobble=0, stride=np.inf))
+    assert outcome.drift > 0.01

@@ -1,0 +1,57 @@
+"""The examples, run as a user would run them."""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from nearhit.cluster import launch
+
+EXAMPLES = Path(__file__).parents[2] / "examples"
+
+
+def run(script, *arguments, launcher=()):
+    command = [*launcher, sys.executable, EXAMPLES / script, *map(str, arguments)]
+    open_mpi = {
+        "OMPI_ALLOW_RUN_AS_ROOT": "1",
+        "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
+        "OMPI_MCA_rmaps_base_oversubscribe": "1",
+        "OMPI_MCA_hwloc_base_binding_policy": "none",
+        "OMPI_MCA_mpi_yield_when_idle": "1",
+    }
+    env = os.environ | open_mpi | {"OPENBLAS_NUM_THREADS": "1"}
+    done = subprocess.run(command, capture_output=True, text=True, timeout=240, env=env)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def number(pattern, text):
+    return float(re.search(pattern.replace("#", r"([\d.]+)"), text)[1])
+
+
+def test_pyproximal_skips_transforms_within_one_percent_drift():
+    pytest.importorskip("pyproximal")
+    said = run("pyproximal_fista.py", 128)
+    assert number("hits #", said) >= 40
+    assert number("drift #%", said) < 1
+
+
+def test_lsqr_gets_its_exact_answer_and_a_reason():
+    said = run("scipy_lsqr.py", 32)
+    assert number("drift #%", said) == 0
+    assert number("bypassed #", said) > 0
+    assert "fresh direction" in said
+
+
+def test_mpi_ranks_reuse_each_others_results(tmp_path):
+    pytest.importorskip("mpi4py")
+    if not shutil.which("mpirun"):
+        pytest.skip("mpirun is not installed")
+    with launch.private(tmp_path, 2):
+        said = run("mpi_ranks.py", tmp_path, 80, launcher=["mpirun", "-n", "2"])
+    assert number("# remote hits", said) > 0
+    assert number("drift #%", said) < 1
