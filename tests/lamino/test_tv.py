@@ -45,11 +45,12 @@ def test_result_does_not_depend_on_blocks_or_threads(cuts, threads):
         np.testing.assert_array_equal(found, expected)
 
 
-def test_zero_weight_only_clips():
+@pytest.mark.parametrize("weight", [0, 1e-20, 1e-40])
+def test_a_vanishing_weight_only_clips(weight):
     v, x, dual = new_state((4, 5, 6))
     expected = np.maximum(v, 0)
-    tv.prox_step(v, x, dual, None, None, 0.0, 0.0, True)
-    np.testing.assert_array_equal(x, expected)
+    tv.prox_step(v, x, dual, None, None, weight, 0.0, True)
+    np.testing.assert_allclose(x, expected, rtol=0, atol=10 * weight)
 
 
 def test_a_nan_shows_in_the_sums():

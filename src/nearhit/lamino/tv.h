@@ -9,8 +9,6 @@
 enum { BEFORE = 2, AFTER = 1, SIDES = BEFORE + AFTER }; /* the rim's depth */
 enum { Y, Z, X };                                       /* the dual's components */
 
-typedef int16_t shorts __attribute__((vector_size(2 * LANES)));
-
 typedef struct {
     float *v, *x;
     int16_t *dual;
@@ -73,18 +71,12 @@ static void save_rim(const Tile *t) {
 INLINE vec load_dual(const int16_t *from, const idx count) {
     shorts values = {0};
     memcpy(&values, from, count * sizeof(int16_t));
-    return __builtin_convertvector(__builtin_convertvector(values, ivec), vec);
+    return widened(values);
 }
 
 INLINE void store_dual(int16_t *to, const idx count, vec value) {
-    shorts values = __builtin_convertvector(__builtin_convertvector(value + 32768.5f, ivec) - 32768, shorts);
+    shorts values = rounded(value);
     memcpy(to, &values, count * sizeof(int16_t));
-}
-
-/* The larger of the two, but a NaN in `value` stays. */
-INLINE vec at_least(vec value, float floor) {
-    ivec below = value < floor;
-    return (vec)(((ivec)value & ~below) | ((ivec)(floor - (vec){0}) & below));
 }
 
 /* `now`, moved up a lane to make room for the last of `*before`, which it then becomes. */
@@ -102,7 +94,7 @@ INLINE vec shifted(vec *before, vec now) {
     for (const idx count = n - i; i < n; i += LANES) { __VA_ARGS__ }
 
 /* u = max(v + weight div p, floor) - momentum x, with u[n] repeating u[n - 1] */
-static void trial(Step s, idx n, Line old, const int16_t *py_before, const int16_t *pz_before, float *u) {
+NOT_INLINED void trial(Step s, idx n, Line old, const int16_t *py_before, const int16_t *pz_before, float *u) {
     vec px_before = {0};
     EACH_VECTOR(n,
         vec px = load_dual(old.dual + X * n + i, count), divergence = px - shifted(&px_before, px);
@@ -115,22 +107,22 @@ static void trial(Step s, idx n, Line old, const int16_t *py_before, const int16
 }
 
 /* p = shorten(p + gain grad u), and in the tile the new x and v. `py` and `pz` hold those components
- * of the lines before this one, and are given this line's. `u` is this line, then the next in y, z. */
-INLINE void update(Step s, idx n, Line line, Line ahead, const float *const u[3], float *py, float *pz,
-                   double sums[2], int inside) {
+ * of the lines before this one, and are given this line's. `lines` is u on this line, then the next in y, z. */
+NOT_INLINED void update(Step s, idx n, Line line, Line ahead, const float *const lines[3], float *py,
+                        float *pz, double sums[2], int inside) {
+    const float *u[3] = {lines[0], lines[1], lines[2]};
     vec px_before = {0}, change = {0}, size = {0};
     EACH_VECTOR(n,
         prefetch(ahead.v + i, 1), prefetch(ahead.x + i, 1);
         prefetch((float *)(ahead.dual + 3 * i), 3 * LANES / 2);
         vec here = load(u[0] + i), next[3] = {load(u[1] + i), load(u[2] + i), load(u[0] + i + 1)};
-        vec p[3], square = {0}, length;
+        vec p[3], negative = {0}; /* the squared length, so that `at_least` can keep it finite */
         UNROLLED for (int c = 0; c < 3; c++) {
             p[c] = load_dual(line.dual + c * n + i, count) + s.gain * (next[c] - here);
-            square += p[c] * p[c];
+            negative -= p[c] * p[c];
         }
-        square = at_least(square, UNIT * UNIT);
-        for (int lane = 0; lane < LANES; lane++) length[lane] = sqrtf(square[lane]);
-        UNROLLED for (int c = 0; c < 3; c++) p[c] *= UNIT / length;
+        vec shrink = over_root(UNIT, at_least(-at_least(negative, -1e37f), UNIT * UNIT));
+        UNROLLED for (int c = 0; c < 3; c++) p[c] *= shrink;
         vec divergence = p[X] - shifted(&px_before, p[X]) + (p[Y] - load(py + i)) + (p[Z] - load(pz + i));
         store(py + i, p[Y]), store(pz + i, p[Z]);
         if (!inside) continue;
@@ -222,7 +214,7 @@ static PyObject *py_tv_step(PyObject *self, PyObject *args) {
     Tile t = take_tile(&a, tile);
     float *space = take_work(&a, work, work_floats(t.z1 - t.z0, t.n));
     if (a.failed) return finish(&a);
-    Step s = {weight / UNIT, weight > 1e-30 ? DUAL_STEP * UNIT / weight : 0, nonnegative ? 0 : -INFINITY, momentum};
+    Step s = {weight / UNIT, weight > 1e-25 ? DUAL_STEP * UNIT / weight : 0, nonnegative ? 0 : -INFINITY, momentum};
     PyThreadState *thread = PyEval_SaveThread();
     step_tile(&t, s, space, sums);
     PyEval_RestoreThread(thread);

@@ -2,11 +2,13 @@
 #pragma once
 #include "native.h"
 
+#define NOT_INLINED static __attribute__((noinline))
 #define UNROLLED _Pragma("GCC unroll 16")
 
 typedef float vec __attribute__((vector_size(4 * LANES), may_alias));
 typedef int32_t ivec __attribute__((vector_size(4 * LANES), may_alias));
 typedef float unaligned __attribute__((vector_size(4 * LANES), may_alias, aligned(4)));
+typedef int16_t shorts __attribute__((vector_size(2 * LANES)));
 
 INLINE vec load(const float *from) { return *(const unaligned *)from; }
 INLINE void store(float *to, vec value) { *(unaligned *)to = value; }
@@ -56,6 +58,42 @@ INLINE void transpose(vec rows[LANES]) {
         UNROLLED for (int i = 0; i < LANES; i++) rows[i] = mixed[i];
     }
 }
+
+/* Four operations that compilers don't find x86's single instructions for. `at_least` keeps a NaN. */
+#if defined(__x86_64__) && !defined(__clang__) && LANES > 4
+#include <immintrin.h>
+#if LANES == 16
+INLINE vec widened(shorts s) { return _mm512_cvtepi32_ps(_mm512_cvtepi16_epi32((__m256i)s)); }
+INLINE shorts rounded(vec v) { return (shorts)_mm512_cvtsepi32_epi16(_mm512_cvtps_epi32(v)); }
+INLINE vec at_least(vec v, float floor) { return _mm512_max_ps(_mm512_set1_ps(floor), v); }
+INLINE vec rough_inverse_root(vec v) { return _mm512_rsqrt14_ps(v); }
+#else
+INLINE vec widened(shorts s) { return _mm256_cvtepi32_ps(_mm256_cvtepi16_epi32((__m128i)s)); }
+INLINE shorts rounded(vec v) {
+    __m256i whole = _mm256_cvtps_epi32(v);
+    return (shorts)_mm_packs_epi32(_mm256_castsi256_si128(whole), _mm256_extracti128_si256(whole, 1));
+}
+INLINE vec at_least(vec v, float floor) { return _mm256_max_ps(_mm256_set1_ps(floor), v); }
+INLINE vec rough_inverse_root(vec v) { return _mm256_rsqrt_ps(v); }
+#endif
+INLINE vec over_root(float top, vec v) {
+    vec root = rough_inverse_root(v);
+    return root * (1.5f * top - (0.5f * top * root) * (root * v));
+}
+#else
+INLINE vec widened(shorts s) { return __builtin_convertvector(__builtin_convertvector(s, ivec), vec); }
+INLINE shorts rounded(vec v) {
+    return __builtin_convertvector(__builtin_convertvector(v + 32768.5f, ivec) - 32768, shorts);
+}
+INLINE vec at_least(vec v, float floor) {
+    ivec below = v < floor;
+    return (vec)(((ivec)v & ~below) | ((ivec)(floor - (vec){0}) & below));
+}
+INLINE vec over_root(float top, vec v) {
+    for (int lane = 0; lane < LANES; lane++) v[lane] = top / sqrtf(v[lane]);
+    return v;
+}
+#endif
 
 INLINE float total(vec value) {
     float sum = 0;
