@@ -62,7 +62,11 @@ class Epoch:
         with ExitStack() as stack:
             scratch = Path(self._node.data_dir) / "scratch" / self._job
             self._share = share = stack.enter_context(
-                closing(Share(self._spec, mesh, self._team.members, scratch))
+                closing(
+                    Share(
+                        self._spec, mesh, self._team.members, scratch, self._orders.settings.device
+                    )
+                )
             )
             saver = Saver(
                 self._cluster, self._job, self._record.epoch, self._node, self._team.members,

@@ -12,7 +12,7 @@ import numpy as np
 
 from nearhit.cache.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.member import Member
-from nearhit.lamino.planes import Planes
+from nearhit.lamino.device import make_planes
 from nearhit.lamino.ztransform import ZTransform
 from nearhit.recon.exchange import Exchange, Spread
 from nearhit.recon.mesh import Mesh
@@ -26,7 +26,9 @@ from nearhit.state.offload import Pager
 
 
 class Share:
-    def __init__(self, spec: JobSpec, mesh: Mesh, team: list[Member], scratch: Path) -> None:
+    def __init__(
+        self, spec: JobSpec, mesh: Mesh, team: list[Member], scratch: Path, device: str
+    ) -> None:
         node = team[mesh.rank]
         self.spec, self.mesh, self.node = spec, mesh, node
         self.geometry = geometry = spec.problem.geometry
@@ -35,7 +37,7 @@ class Share:
         self.pool = ThreadPoolExecutor(node.cores, "solver")
         self.pager = Pager(scratch, array_budget(spec.problem, node))
         self.exchange = self._choose_exchange(team)
-        self.operator = Planes(geometry)
+        self.operator = make_planes(geometry, device)
         self.z = ZTransform(geometry)
         self.planes = self.new_planes()
         self.seconds: defaultdict[str, float] = defaultdict(float)
