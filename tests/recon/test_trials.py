@@ -14,7 +14,7 @@ from nearhit.recon import trial_folder
 from nearhit.recon.trial_options import TrialOptions
 from nearhit.recon.trials import run_trials
 from nearhit.scans.source import ScanSource
-from tests.scans.making import Made, write_exchange
+from tests.scans.making import Made, bead_scan, write_exchange
 
 draw_sheet = trial_folder._draw_sheet
 
@@ -27,18 +27,6 @@ def no_sheet(monkeypatch):
 def recipe(folder, binning=0, **fields):
     (folder / "scan.json").write_text(json.dumps({"size": 96, "seed": 40} | fields))
     return ScanSource(str(folder / "scan.json"), binning=binning)
-
-
-def bead_scan(path, axis, tilt, bead, height=40, width=64):
-    """A Gaussian bead at (X, Y, Z), projected by the documented formula alone."""
-    t, a = np.radians(np.arange(0, 360, 4.0))[:, None, None], math.radians(tilt)
-    x, y, z = bead
-    column = axis + x * np.cos(t) + y * np.sin(t)
-    row = height // 2 + (y * np.cos(t) - x * np.sin(t)) * math.sin(a) + z * math.cos(a)
-    rows, columns = np.ogrid[:height, :width]
-    frames = np.exp(-((rows - row) ** 2 + (columns - column) ** 2) / 4).astype("f4")
-    made = Made(frames, None, None, np.degrees(t).ravel(), None)
-    return str(write_exchange(path, made, without=("data_white", "data_dark")))
 
 
 def slices_of(result):

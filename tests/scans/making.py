@@ -1,5 +1,6 @@
 """Small scans with a known attenuation, written without the code under test."""
 
+import math
 from dataclasses import dataclass
 
 import h5py
@@ -47,6 +48,18 @@ def write_exchange(path, made, units="degrees", without=(), **storage):
             if units:
                 file["exchange/theta"].attrs["units"] = units
     return path
+
+
+def bead_scan(path, axis, tilt, bead, height=40, width=64):
+    """A Gaussian bead at (X, Y, Z), projected by the documented formula alone."""
+    t, a = np.radians(np.arange(0, 360, 4.0))[:, None, None], math.radians(tilt)
+    x, y, z = bead
+    column = axis + x * np.cos(t) + y * np.sin(t)
+    row = height // 2 + (y * np.cos(t) - x * np.sin(t)) * math.sin(a) + z * math.cos(a)
+    rows, columns = np.ogrid[:height, :width]
+    frames = np.exp(-((rows - row) ** 2 + (columns - column) ** 2) / 4).astype("f4")
+    made = Made(frames, None, None, np.degrees(t).ravel(), None)
+    return str(write_exchange(path, made, without=("data_white", "data_dark")))
 
 
 def write_tiffs(folder, frames, name, **options):

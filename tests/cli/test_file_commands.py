@@ -1,0 +1,126 @@
+"""`info`, trials, `compare` and `report`, as a user runs them."""
+
+import json
+import shutil
+import subprocess
+from html.parser import HTMLParser
+
+import h5py
+import pytest
+
+from tests.recon.jobs import TILT, command, simulate
+
+HOSTILE = "<img src=x onerror=document.title='run'>&lt;\"$x^$"
+
+
+def run(*words, code=0):
+    done = subprocess.run(command(*words), capture_output=True, text=True, timeout=240)
+    assert done.returncode == code, done.stderr
+    assert "Traceback" not in done.stderr
+    return done.stdout + done.stderr
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("commands")
+    simulate(folder / "scan.h5", size=96, axis=50.5)
+    job = [folder / "scan.h5", "--lamino-angle", TILT, "--rotation-axis", 50.5, "--slices", 24]
+    for out, options in [("cached.zarr", []), ("exact.h5", ["--no-cache"])]:
+        report = (folder / out).with_suffix(".json")
+        run("recon", *job, "--nodes", 2, "--out", folder / out, "--report", report, *options)
+    return folder
+
+
+def test_info(folder):
+    text = run("info", folder / "scan.h5", "--binning", 1, "--end-proj", 48, "--pixel-size", 2)
+    for fact in (
+        "Data Exchange",
+        "48 from",
+        "× 48 columns",
+        "4 µm",
+        "0° to 176.25° in steps of 3.75°",
+    ):
+        assert fact in text
+    found = json.loads(run("info", folder / "scan.h5", "--json"))
+    assert (found["flats"]["count"], found["angles_degrees"][:2]) == (20, [0, 3.75])
+    assert "--normalised" in run("info", folder / "exact.h5", code=1)
+
+
+def test_a_trial_needs_no_cluster_and_leaves_the_volume_alone(folder):
+    before = (folder / "exact.h5").stat()
+    trial = ["--reconstruction-type", "try", "--center-search-width", 5, "--lamino-angle", TILT]
+    text = run("recon", folder / "scan.h5", *trial, "--out", folder / "exact.h5")
+    assert "Sharpest: --rotation-axis 50.50\n" in text
+    names = sorted(path.name for path in (folder / "exact_try_center").iterdir())
+    assert (len(names), names[0], names[-2]) == (23, "axis_0043.00.tiff", "contact_sheet.png")
+    assert (folder / "exact.h5").stat().st_mtime_ns == before.st_mtime_ns
+
+
+def test_compare(folder, tmp_path):
+    exact, simulation = folder / "exact.h5", ["--simulation", folder / "scan.h5"]
+    assert run("compare", folder / "cached.zarr", exact, *simulation).count("within the") == 3
+    with h5py.File(shutil.copy(exact, tmp_path / "scaled.h5"), "a") as file:
+        file["exchange/data"][...] *= 1.2
+    found = json.loads(run("compare", tmp_path / "scaled.h5", exact, "--json", *simulation))
+    assert (found["whole"], found["faint"]) == pytest.approx((0.2, 0.2), abs=1e-3)
+    assert "20%        above the 1% limit" in run("compare", tmp_path / "scaled.h5", exact)
+    assert "shapes differ" in run("compare", folder / "scan.h5", exact, code=1)
+    assert "nothing.h5 does not exist" in run("compare", tmp_path / "nothing.h5", exact, code=1)
+
+
+class Page(HTMLParser):
+    def __init__(self, html):
+        super().__init__()
+        self.text, self.images, self.tags = "", [], set()
+        self.feed(html)
+
+    def handle_starttag(self, tag, attributes):
+        self.tags.add(tag)
+        if tag == "img":
+            self.images.append(dict(attributes))
+
+    def handle_data(self, data):
+        self.text += data
+
+
+def page_of(figures, folder):
+    (folder / "run.json").write_text(json.dumps(figures))
+    run("report", folder / "run.json")
+    return Page((folder / "run.html").read_text())
+
+
+@pytest.mark.parametrize("name, images", [("cached", 7), ("exact", 6)])
+def test_the_report_is_self_contained(folder, tmp_path, name, images):
+    figures = json.loads((folder / f"{name}.json").read_text())
+    page = page_of(figures, tmp_path)
+    assert len(page.images) == images + bool(figures["audits"])
+    assert all(image["src"].startswith("data:image/png;base64,") for image in page.images)
+    assert not page.tags & {"script", "link", "a"}
+    assert ", ".join(map(str, figures["saved"])) in page.text
+
+
+def test_users_text_stays_text_in_a_browser(folder, tmp_path):
+    figures = json.loads((folder / "cached.json").read_text())
+    figures |= {"scan": HOSTILE, "job": HOSTILE, "volumes": [HOSTILE], "notices": [HOSTILE]}
+    figures |= {"parameters": {HOSTILE: HOSTILE}, "phases": {HOSTILE: 1}, "resumed_from": [7]}
+    figures["recoveries"] = [{"iteration": 7, "reason": HOSTILE}]
+    page = page_of(figures, tmp_path)
+    assert page.text.count(HOSTILE) == 10
+    assert "No slices can be shown" in page.text
+    if not (browser := shutil.which("chromium")):
+        pytest.skip("chromium is not installed")
+    flags = ["--headless", "--no-sandbox", "--disable-background-networking", "--dump-dom"]
+    line = [
+        browser,
+        *flags,
+        f"--user-data-dir={tmp_path}/profile",
+        (tmp_path / "run.html").as_uri(),
+    ]
+    shown = Page(subprocess.run(line, capture_output=True, text=True, timeout=120).stdout)
+    assert (shown.text.count(HOSTILE), shown.images) == (10, page.images)
+
+
+@pytest.mark.parametrize("content", ["", "{}", "[1]", '{"iterations": "many"}'])
+def test_other_files_are_not_reports(tmp_path, content):
+    (tmp_path / "run.json").write_text(content)
+    assert "is not the report of a run" in run("report", tmp_path / "run.json", code=1)
