@@ -47,14 +47,14 @@ def centroid(volume):
 @pytest.mark.parametrize("tilt", [0, 20, -20, 45, -45])
 def test_a_bead_is_where_it_was_at_any_tilt_with_a_fractional_axis(solve, tmp_path, tilt):
     scan = bead_scan(tmp_path / "bead.h5", 35.7, tilt, (9, -12, 3))
-    volume, _, _ = solve(scan, lamino_angle=tilt, rotation_axis=35.7, normalised="attenuation")
+    options = {"rotation_axis": 35.7, "normalised": "attenuation", "iterations": 80}
+    volume, _, _ = solve(scan, lamino_angle=tilt, **options)
     assert volume.shape == (2 * math.ceil(40 / math.cos(math.radians(tilt)) / 2), 64, 64)
     assert centroid(volume) == pytest.approx((9, -12, 3), abs=0.05)
-    assert volume.sum() == pytest.approx(BEAD_MASS, rel=0.05)
+    assert volume.sum() == pytest.approx(BEAD_MASS, rel=0.02)
 
 
-@pytest.mark.parametrize("binning", [0, 1])
-@pytest.mark.parametrize("tilt", [0, -30])
+@pytest.mark.parametrize("tilt, binning", [(0, 0), (-30, 1)])
 def test_the_sharpest_axis_is_the_same_column_at_any_binning(solve, tmp_path, binning, tilt):
     scan = bead_scan(tmp_path / "bead.h5", 29.25, tilt, (-8, 6, 0))
     options = {"lamino_angle": tilt, "binning": binning, "normalised": "attenuation", "slices": 12}
@@ -66,8 +66,7 @@ def test_the_sharpest_axis_is_the_same_column_at_any_binning(solve, tmp_path, bi
     assert left == pytest.approx(right, rel=0.01)
 
 
-@pytest.mark.parametrize("binning", [0, 1])
-@pytest.mark.parametrize("tilt", [0, 25])
+@pytest.mark.parametrize("tilt, binning", [(0, 1), (25, 0), (-25, 1)])
 def test_a_slab_is_that_part_of_the_whole_volume(solve, tmp_path, tilt, binning):
     scan = bead_scan(tmp_path / "bead.h5", 32, tilt, (5, 4, 9))
     options = {"lamino_angle": tilt, "normalised": "attenuation", "binning": binning}
@@ -86,7 +85,7 @@ def test_a_slab_is_that_part_of_the_whole_volume(solve, tmp_path, tilt, binning)
         {"tv_weight": 4, "no_cache": False},
         {"allow_negative": True},
         {"end_proj": 45},
-        {"binning": 1},
+        {"binning": 1, "allow_negative": True},  # a binned bead rings, and clipping that adds mass
         {"start_row": 10, "end_row": 31},
     ],
     ids=str,

@@ -89,9 +89,10 @@ def render(run: RunReport, folder: Path) -> str:
 def _cards(run: RunReport) -> _Html:
     cards = [(f"{run.seconds:.1f} s", f"for {run.iterations} iterations")]
     if run.cache:
+        hits = run.hits_local + run.hits_remote
         outcome = "saved" if run.seconds_saved >= 0 else "lost"
         cards += [
-            (f"{run.hit_rate:.0%}", "of lookups were hits"),
+            (f"{hits / max(run.lookups + run.bypassed, 1):.0%}", "of planes were reused"),
             (f"{abs(run.seconds_saved):.1f} s", f"{outcome} by the cache, by its own estimate"),
         ]
     cards += [(str(len(run.saved)), "saves"), (str(len(run.resumed_from)), "resumes")]
@@ -176,5 +177,5 @@ def _details(run: RunReport) -> _Html:
         "Peak memory of a worker": f"{run.peak_memory / 1e6:,.0f} MB",
         "Sent between workers": f"{run.bytes_sent / 1e6:,.0f} MB",
     }
-    parameters = [(name, value) for name, value in run.parameters.items() if value is not None]
+    parameters = [(k, v) for k, v in run.parameters.items() if v is not None and k != "job"]
     return _section("The run and its parameters", _pair(_table(facts.items()), _table(parameters)))
