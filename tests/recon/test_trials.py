@@ -55,9 +55,10 @@ def test_slices_follow_the_formula(tilt):
             column = axes[index] + x * np.cos(t) + y * np.sin(t) - slices._first_column
             row = 15 + (y * np.cos(t) - x * np.sin(t)) * np.sin(tilt) + 3 * np.cos(tilt)
             expected += scipy.ndimage.map_coordinates(
-                frame, [row - rows.start + 1, column], order=1
+                frame, [np.rint(row) - rows.start + 1, column], order=1
             )
-        np.testing.assert_allclose(slices.slice(index), expected * np.cos(tilt), atol=1e-4)
+        differs = abs(slices.slice(index) - expected * np.cos(tilt)) > 1e-4
+        assert differs.sum() <= 2  # a pixel half way between two rows may round either way
 
 
 def test_uneven_angles_are_weighted_by_their_arcs():

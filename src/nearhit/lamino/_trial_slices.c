@@ -1,52 +1,52 @@
-/* Bilinear backprojection into one slice, for one geometry or for LANES rotation axes at once.
+/* Backprojection into one slice, for one geometry or for LANES rotation axes at once.
 
+   It interpolates along a detector row and takes the nearest row, whose error averages out.
    Axes a whole pixel apart share their interpolation weights and read neighbouring columns, so
    one vector serves them all. */
 #include "native.h"
 
 #define LANES 16
-#define SPAN 64 /* pixels of a row that stay in the first-level cache through all the frames */
+#define FRAMES 4 /* summed in registers */
+#define SPAN 64  /* pixels of a row; with its neighbours in y, a tile that stays in the cache */
 
 typedef float lanes __attribute__((vector_size(4 * LANES), aligned(4), may_alias));
 
 /* Where pixel (y, x) falls on a frame: column = [0] + [1] y + [2] x, and the row likewise. */
 typedef float Map[6];
 
-FOR_EACH_CPU static void add_span(const float *frames, const Map *maps, idx count, int height,
-                                  int width, int depth, int y, int x0, int length, float *out) {
-    const float last_column = width - 1 - depth, last_row = height - 2;
-    int index[SPAN];
-    float right[SPAN], down[SPAN], upper[SPAN][2], lower[SPAN][2];
-    for (idx angle = 0; angle < count; angle++) {
-        const float *frame = frames + angle * height * width, *map = maps[angle];
-        const float column0 = map[0] + map[1] * y, row0 = map[3] + map[4] * y;
+FOR_EACH_CPU static void add_span(const float *frames, const Map *maps, int height, int width,
+                                  int depth, int y, int x0, int length, float *out) {
+    const float last_column = width - 1 - depth, last_row = height - 1;
+    int index[FRAMES][SPAN];
+    float right[FRAMES][SPAN];
+    for (int k = 0; k < FRAMES; k++) {
+        const float *map = maps[k];
+        const float column0 = map[0] + map[1] * y, row0 = map[3] + map[4] * y + 0.5f;
         for (int x = 0; x < SPAN; x++) {
             float column = column0 + map[2] * (x0 + x), row = row0 + map[5] * (x0 + x);
             column = MIN(MAX(column, 0.f), last_column);
-            row = MIN(MAX(row, 0.f), last_row);
-            index[x] = (int)row * width + (int)column;
-            right[x] = column - (int)column;
-            down[x] = row - (int)row;
-        }
-        if (depth == LANES) {
-            for (int x = 0; x < length; x++) {
-                const float *a = frame + index[x], *b = a + width;
-                lanes top = *(lanes *)a + right[x] * (*(lanes *)(a + 1) - *(lanes *)a);
-                lanes bottom = *(lanes *)b + right[x] * (*(lanes *)(b + 1) - *(lanes *)b);
-                ((lanes *)out)[x] += top + down[x] * (bottom - top);
-            }
-            continue;
-        }
-        for (int x = 0; x < length; x++) {
-            memcpy(upper[x], frame + index[x], sizeof upper[x]);
-            memcpy(lower[x], frame + index[x] + width, sizeof lower[x]);
-        }
-        for (int x = 0; x < length; x++) {
-            float top = upper[x][0] + right[x] * (upper[x][1] - upper[x][0]);
-            float bottom = lower[x][0] + right[x] * (lower[x][1] - lower[x][0]);
-            out[x] += top + down[x] * (bottom - top);
+            index[k][x] = (int)MIN(MAX(row, 0.f), last_row) * width + (int)column;
+            right[k][x] = column - (int)column;
         }
     }
+    const idx size = (idx)height * width;
+    if (depth == LANES)
+        for (int x = 0; x < length; x++) {
+            lanes sum = ((lanes *)out)[x];
+            for (int k = 0; k < FRAMES; k++) {
+                const float *left = frames + k * size + index[k][x];
+                sum += *(lanes *)left + right[k][x] * (*(lanes *)(left + 1) - *(lanes *)left);
+            }
+            ((lanes *)out)[x] = sum;
+        }
+    else
+        for (int k = 0; k < FRAMES; k++) {
+            float pairs[SPAN][2];
+            for (int x = 0; x < SPAN; x++)
+                memcpy(pairs[x], frames + k * size + index[k][x], sizeof pairs[x]);
+            for (int x = 0; x < length; x++)
+                out[x] += pairs[x][0] + right[k][x] * (pairs[x][1] - pairs[x][0]);
+        }
 }
 
 static PyObject *py_add(PyObject *self, PyObject *args) {
@@ -60,12 +60,14 @@ static PyObject *py_add(PyObject *self, PyObject *args) {
     const idx height = f->shape[1], width = f->shape[2], n = r->shape[1], depth = r->shape[2];
     require(&arrays, depth == 1 || depth == LANES, "rows");
     require(&arrays, height > 1 && width > depth && MAX(height, width) < 1 << 15, "frames");
+    require(&arrays, f->shape[0] % FRAMES == 0, "the number of frames");
     if (arrays.failed) return finish(&arrays);
     Py_BEGIN_ALLOW_THREADS
     for (idx x = 0; x < n; x += SPAN)
-        for (idx y = 0; y < r->shape[0]; y++)
-            add_span(f->buf, m->buf, f->shape[0], height, width, depth, y0 + y, x,
-                     MIN(SPAN, n - x), at(r, y, x));
+        for (idx k = 0; k < f->shape[0]; k += FRAMES)
+            for (idx y = 0; y < r->shape[0]; y++)
+                add_span(at(f, k, 0), at(m, k, 0), height, width, depth, y0 + y, x,
+                         MIN(SPAN, n - x), at(r, y, x));
     Py_END_ALLOW_THREADS
     return finish(&arrays);
 }

@@ -10,6 +10,7 @@ import math
 from collections import defaultdict
 from collections.abc import Sequence
 from concurrent.futures import Executor
+from itertools import product
 from typing import NamedTuple
 
 import numpy as np
@@ -19,8 +20,8 @@ from nearhit.lamino import _trial_slices
 
 LANES = 16
 _FEWEST_LANES = 4  # fewer axes than this are quicker one by one
-_ROWS_A_TASK = 32
-_FRAMES_A_CALL = 8
+_ROWS_A_TASK = 64
+FRAMES_AT_ONCE = 4
 
 
 class Candidate(NamedTuple):
@@ -63,11 +64,11 @@ class TrialSlices:
     ) -> None:
         self._candidates, self._z, self._width = candidates, z, width
         self._n = width - width % 2
-        self._centre_row = height // 2 - rows.start + 1  # filtered frames gain a row of zeros
+        self._centre_row = height // 2 - rows.start + 1  # filtered frames have a border of zeros
         reach = self._n / math.sqrt(2) + 2
         self._first_column = min(0, math.floor(min(c.axis for c in candidates) - reach))
         stop = max(width, math.ceil(max(c.axis for c in candidates) + reach)) + LANES + 1
-        self.filtered_shape = (len(rows) + 3, stop - self._first_column)
+        self.filtered_shape = (len(rows) + 2, stop - self._first_column)
         self._length = scipy.fft.next_fast_len(max(self.filtered_shape[1], 2 * width), real=True)
         self._ramp = _ramp(self._length)
         self._runs, self._places = _group(candidates)
@@ -82,29 +83,28 @@ class TrialSlices:
 
         Edge values are carried outwards, which spares a wide sample the bright rim.
         """
-        before = (self._length - self._width) // 2
+        first = (self._length - out.shape[1]) // 2
+        before = first - self._first_column
         padded = np.pad(frame, ((0, 0), (before, self._length - self._width - before)), "edge")
         spectrum = scipy.fft.rfft(padded)
         spectrum *= self._ramp * np.float32(weight)
-        columns = np.arange(out.shape[1]) + (before + self._first_column)
-        out[0] = out[-2:] = 0
-        scipy.fft.irfft(spectrum, self._length).take(columns, axis=1, out=out[1:-2], mode="wrap")
+        out[0] = out[-1] = 0
+        out[1:-1] = scipy.fft.irfft(spectrum, self._length)[:, first : first + out.shape[1]]
 
     def add(self, filtered: np.ndarray, angles: np.ndarray, pool: Executor) -> None:
-        def add_rows(run: int, maps: np.ndarray, y0: int) -> None:
-            rows = self._sums[run][y0 : y0 + _ROWS_A_TASK]
-            for first in range(0, len(maps), _FRAMES_A_CALL):
-                some = slice(first, first + _FRAMES_A_CALL)
-                _trial_slices.add(filtered[some], maps[some], rows, y0)
+        whole = len(angles) - len(angles) % FRAMES_AT_ONCE
+        if whole < len(angles):
+            filling = (0, -len(angles) % FRAMES_AT_ONCE)
+            last = np.pad(filtered[whole:], (filling, (0, 0), (0, 0)))
+            self.add(last, np.pad(angles[whole:], filling), pool)
+        maps = [self._maps(candidate, angles[:whole]) for candidate, _ in self._runs]
 
-        maps = [self._maps(candidate, angles) for candidate, _ in self._runs]
-        tasks = [
-            pool.submit(add_rows, run, maps[run], y0)
-            for y0 in range(0, self._n, _ROWS_A_TASK)
-            for run in range(len(maps))
-        ]
-        for task in tasks:
-            task.result()
+        def add_rows(task: tuple[int, int]) -> None:
+            y0, run = task
+            rows = self._sums[run][y0 : y0 + _ROWS_A_TASK]
+            _trial_slices.add(filtered[:whole], maps[run], rows, y0)
+
+        list(pool.map(add_rows, product(range(0, self._n, _ROWS_A_TASK), range(len(maps)))))
 
     def slice(self, index: int) -> np.ndarray:
         """Attenuation per pixel `[y, x]` under a candidate."""

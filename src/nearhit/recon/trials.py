@@ -13,7 +13,13 @@ import psutil
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.sharpness import sharpness, stands_out
-from nearhit.lamino.trial_slices import Candidate, TrialSlices, angle_weights, rows_needed
+from nearhit.lamino.trial_slices import (
+    FRAMES_AT_ONCE,
+    Candidate,
+    TrialSlices,
+    angle_weights,
+    rows_needed,
+)
 from nearhit.recon.synthetic import open_any
 from nearhit.recon.trial_folder import Trial, TrialFolder, Trials
 from nearhit.recon.trial_options import TrialOptions
@@ -153,9 +159,8 @@ class _Projections:
         angles = self._scan.angles
         weights = angle_weights(angles)
         threads = len(os.sched_getaffinity(0))
-        step = min(
-            len(angles), max(threads, _BATCH_BYTES // (4 * math.prod(slices.filtered_shape)))
-        )
+        fitting = max(threads, _BATCH_BYTES // (4 * math.prod(slices.filtered_shape)))
+        step = FRAMES_AT_ONCE * math.ceil(min(len(angles), fitting) / FRAMES_AT_ONCE)
         filtered = np.empty((step, *slices.filtered_shape), np.float32)
 
         def load(index: int) -> None:
