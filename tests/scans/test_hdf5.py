@@ -69,6 +69,13 @@ def test_fingerprint_follows_the_options(tmp_path, made, storage):
     assert len({fingerprint(path, **each) for each in options}) == len(options)
 
 
+def test_a_closed_scan_cannot_be_read(exchange):
+    with open_scan(ScanSource(str(exchange))) as scan:
+        scan.read_raw(0, 1)
+    with pytest.raises(ValueError, match="closed"):
+        scan.read_raw(0, 1)
+
+
 def test_user_block_does_not_shift_the_frames(tmp_path, made, exchange):
     with h5py.File(tmp_path / "b.h5", "w", userblock_size=512) as file, h5py.File(exchange) as old:
         old.copy("exchange", file)

@@ -23,7 +23,7 @@ def smooth_scan(count=6, height=20, width=30):
     return Made(frames, flat, flat * 0 + 100, np.arange(count) * 30.0, attenuation)
 
 
-@pytest.mark.parametrize("value", [0, 40, 100, 65_535, -5, np.nan, np.inf, -np.inf])
+@pytest.mark.parametrize("value", [0, 40, 100, 103, 65_535, -5, np.nan, np.inf, -np.inf])
 @pytest.mark.parametrize("always", [False, True], ids=["in one frame", "stuck"])
 def test_bad_pixels_are_repaired_and_counted(tmp_path, value, always):
     made = smooth_scan()
@@ -60,6 +60,13 @@ def test_bright_fringes_and_photon_noise_are_left_alone(tmp_path):
     counts = np.random.default_rng(0).poisson(50, (3, 20, 64, 64)).astype("u2")
     noisy = Made(counts[0], counts[1], counts[2] * 0, np.arange(20.0) * 9, None)
     assert read(write_exchange(tmp_path / "noisy.h5", noisy))[2] == 0
+
+
+def test_a_thin_opaque_wire_is_left_alone(tmp_path):
+    made = smooth_scan()
+    made.frames[:, :, 9] = 130
+    attenuation, _, _ = read(write_exchange(tmp_path / "scan.h5", made))
+    np.testing.assert_allclose(attenuation[:, 1:-1, 9], np.log(1000), rtol=1e-5)
 
 
 def test_a_blank_frame_is_named(tmp_path):

@@ -34,7 +34,9 @@ def test_folders_as_they_are_named(tmp_path, made, names):
     assert_reads_as(made, folder)
 
 
-@pytest.mark.parametrize("options", [{}, {"compression": "zlib"}, {"byteorder": ">"}])
+@pytest.mark.parametrize(
+    "options", [{}, {"compression": "zlib"}, {"compression": "lzw"}, {"byteorder": ">"}]
+)
 def test_rows_of_every_storage(tmp_path, made, options):
     part, _, _ = read(write_folder(tmp_path, made, **options), start_row=2, end_row=7, start_proj=9)
     np.testing.assert_allclose(part, made.attenuation[9:, 2:7], atol=1e-5)

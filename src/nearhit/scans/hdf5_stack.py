@@ -70,6 +70,8 @@ class Hdf5Stack(Stack):
         return complete.repeat(chunk_shape[0])
 
     def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
+        if not self._dataset.id.valid:  # its descriptor may by now be another file's
+            raise ValueError(f"{self.name} has been closed")
         if not (written := self._written[first : first + len(out)]).all():
             raise NearhitError(
                 f"frame {first + int(written.argmin())} of {self.name} was never written; "

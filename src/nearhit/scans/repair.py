@@ -4,6 +4,8 @@ import numpy as np
 
 _HOT_RATIO = 1.25
 _HOT_DEVIATIONS = 6
+_DIM = 0.005  # transmission below which a pixel may have dropped out
+_LIT = 0.05  # and above which its neighbours show that it has
 _LARGEST = 1e30  # leaves room for the sums of binning
 _ROW_STEPS = np.array([-1, -1, -1, 0, 0, 1, 1, 1])
 _COLUMN_STEPS = np.array([-1, 0, 1, -1, 1, -1, 0, 1])
@@ -21,6 +23,7 @@ class Repairer:
         self._dead = np.empty(0, np.intp) if dead is None else np.flatnonzero(dead)
         self._transmission = transmission
         self._lowest = np.float32(0 if transmission else -_LARGEST)
+        self._dim = np.float32(_DIM if transmission else -_LARGEST)
         bright = max(_HOT_RATIO, 1 + _HOT_DEVIATIONS * noise)
         self._bright = np.float32(bright if transmission else _LARGEST)
 
@@ -28,7 +31,7 @@ class Repairer:
         """Repair contiguous float32 frames in place, and count the pixels that changed."""
         pixels = frames.reshape(len(frames), -1)
         pixels[:, self._dead] = 1
-        clean = pixels.min() > self._lowest and pixels.max() <= self._bright
+        clean = pixels.min() > self._dim and pixels.max() <= self._bright
         if clean and not len(self._dead):
             return 0
         pixels[:, self._dead] = np.nan
@@ -47,15 +50,20 @@ class Repairer:
     def _find(self, frames: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Set bad pixels to NaN. Returns their indices, and which were at or below the dark."""
         flat = frames.reshape(-1)
-        suspects = np.flatnonzero(~((flat > self._lowest) & (flat <= self._bright)))
+        suspects = np.flatnonzero(~((flat > self._dim) & (flat <= self._bright)))
         values = flat[suspects]
-        invalid = ~((values > self._lowest) & (values < _LARGEST))
-        flat[suspects[invalid]] = np.nan
-        # A bright line, such as a phase fringe, has two neighbours as bright. A hot pixel hasn't.
-        around = np.nan_to_num(_neighbours(frames, suspects[~invalid]), nan=0.0)
-        second = np.sort(around, axis=1)[:, -2]
-        bad = invalid.copy()
-        bad[~invalid] = (values[~invalid] > _HOT_RATIO * second) & (second > 0)
+        bad = ~((values > self._lowest) & (values < _LARGEST))
+        flat[suspects[bad]] = np.nan
+        # A pixel on a line, such as a phase fringe or a wire, has two neighbours like itself.
+        bright = ~bad & (values > self._bright)
+        second = _second_largest(_neighbours(frames, suspects[bright]))
+        bad[bright] = values[bright] > _HOT_RATIO * second
+        dim = ~bad & ~bright
+        # Looking to each side first spares most pixels of a dense sample the full test.
+        at, width = suspects[dim], frames.shape[2]
+        column = at % width
+        dim[dim] = np.fmax(flat[at - (column > 0)], flat[at + (column < width - 1)]) > _LIT
+        bad[dim] = -_second_largest(-_neighbours(frames, suspects[dim])) > _LIT
         flat[suspects[bad]] = np.nan
         opaque = (values <= 0) & np.isfinite(values) & self._transmission
         return suspects[bad], opaque[bad]
@@ -72,6 +80,11 @@ def _neighbours(frames: np.ndarray, indices: np.ndarray) -> np.ndarray:
     )
     around[~inside] = np.nan
     return around
+
+
+def _second_largest(around: np.ndarray) -> np.ndarray:
+    """Of each row without its NaNs; NaN if that leaves fewer than two."""
+    return -np.sort(-around, axis=1)[:, 1]
 
 
 def _median(around: np.ndarray) -> np.ndarray:

@@ -37,7 +37,7 @@ __all__ = [
 ]
 
 _SPARE_BYTES = 1 << 20
-_FILES_AT_ONCE = 32
+_FILES_AT_ONCE = 16
 _SLICE_OR_HIDDEN = re.compile(r"recon_[0-9]+\.tiff|\..*")
 
 
@@ -158,6 +158,9 @@ def _open_for_writing(paths: list[Path]) -> Iterator[list[int]]:
     try:
         files.extend(os.open(path, os.O_WRONLY) for path in paths)
         yield files
+        if len(files) > 1:
+            for file in files:  # starts each file's write-back, so that they wait together
+                os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
         for file in files:
             os.fdatasync(file)
     finally:
