@@ -37,11 +37,11 @@ class Gates:
     """The constants of the rule. `docs/tolerance.md` says how the defaults were measured."""
 
     depth: int = 2  # entries in a blend
-    step: float = 4.0  # the step gate, in steps
-    gain: float = 1.5  # the gain gate, in steps
-    wobble: float = 1.5  # how sharply both close when the solver's path stops being straight
-    stride: float = 0.002  # no step counts for more than this share of the input, at the end
-    blend_stride: float = 0.001  # the same for blends, whose errors are oscillation, not mere lag
+    step: float = 3.0  # the step gate, in steps
+    gain: float = 1.25  # the gain gate, in steps
+    wobble: float = 2.0  # how sharply both close when the solver's path stops being straight
+    stride: float = 0.0027  # no step counts for more than this share of the input, at the end
+    blend_stride: float = 0.0013  # the same for blends, whose errors are oscillation, not mere lag
 
     def load(self, fit: Fit, gain: np.ndarray, step: np.ndarray) -> np.ndarray:
         """How much of its allowance each blend would use. The gates admit loads up to 1."""

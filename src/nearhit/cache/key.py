@@ -1,8 +1,8 @@
 """The key: a linear random sketch of an input, compared by Euclidean distance.
 
-The input is cut into segments of 128 values. A fold rotates each segment by a random amount, gives
-every value a random sign, and adds the segments up. A key is four independent folds, scaled so
-that the distance between two keys estimates the distance between their inputs.
+The input is cut into segments of 128 values, and every value gets a random sign. A fold rotates and
+negates each segment at random, and adds the segments up. A key is four independent folds, scaled
+so that the distance between two keys estimates the distance between their inputs.
 
 Keys are accepted only within `MARGIN` of the tolerance. The difference that the key most easily
 underestimates is two equal spikes: they must cancel in three folds of four to read below the
@@ -49,7 +49,7 @@ class Sketch:
         count = _key.OFFSETS + _key.WIDTH
         noise = b"".join(xxhash.xxh3_128_digest(b"%d" % i, seed) for i in range(count // 128))
         signs = 2.0 * np.unpackbits(np.frombuffer(noise, np.uint8)) - 1
-        self.signs = (np.concatenate([signs, -signs]) / math.sqrt(folds)).astype(np.float32)
+        self.signs = (signs / math.sqrt(folds)).astype(np.float32)
 
     def of(self, x: np.ndarray) -> tuple[np.ndarray, float]:
         """The key and the norm of a whole array."""
