@@ -109,3 +109,11 @@ def test_a_missing_rank_is_named(tmp_path, rank, missing):
     meeting = ranks.cluster_of_ranks(tmp_path, ranks.Ranks(rank, 2), timeout=0.2)
     with pytest.raises(NearhitError, match=f"for {missing} in"), meeting:
         pass
+
+
+def test_a_rank_whose_node_cannot_start_stops_the_others(tmp_path, start, capfd):
+    Cluster.open(tmp_path, create=True)
+    (tmp_path / "nodes").mkdir()
+    (tmp_path / "nodes" / "node1").touch()
+    assert [process.wait(60) for process in srun(start, 3, tmp_path, "done")] == [1, 1, 1]
+    assert capfd.readouterr().err.count("rank 1: cannot use the data folder") == 2

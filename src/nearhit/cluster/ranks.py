@@ -17,7 +17,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from nearhit.cluster import launch, resources
+from nearhit.cluster import jobs, launch, resources
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.options import LOOPBACK, NodeOptions, Programs
 from nearhit.cluster.registry import RegistryUnavailable
@@ -75,18 +75,22 @@ def cluster_of_ranks(
         lock = stack.enter_context(launch.take_over(cluster, home)) if ranks.rank == 0 else None
         meeting = _Meeting(cluster, ranks, timeout)
         answers = meeting.convene() if ranks.rank == 0 else meeting.attend()
-        node = _node(cluster, answers, ranks.rank, memory, cache_memory, programs or Programs())
-        launcher = stack.enter_context(launch.tied_nodes(cluster, [node], lock))
+        call = answers[0].call
+        try:
+            node = _node(cluster, answers, ranks.rank, memory, cache_memory, programs or Programs())
+            stack.enter_context(launch.tied_nodes(cluster, [node], lock)).wait_until_ready()
+        except NearhitError as error:
+            cluster.registry.post("ranks/failed", call + f"rank {ranks.rank}: {error}".encode())
+            raise
+        meeting.await_nodes(call)
         if ranks.rank == 0:
-            stack.callback(meeting.adjourn, answers[0].call)
-        launcher.wait_until_ready()
-        meeting.await_nodes(answers[0].call)
-        if ranks.rank:
+            stack.callback(meeting.adjourn, call)
+        else:
             for number in (signal.SIGTERM, signal.SIGINT):
                 stack.callback(signal.signal, number, signal.signal(number, signal.SIG_IGN))
         yield cluster, ranks.rank
         if ranks.rank:
-            meeting.await_end(answers[0].call)
+            meeting.await_end(call)
 
 
 class _Meeting:
@@ -127,6 +131,8 @@ class _Meeting:
 
     def await_nodes(self, call: bytes) -> None:
         def all_up() -> bool | None:
+            if (failure := self._registry.peek("ranks/failed") or b"").startswith(call):
+                raise NearhitError(f"a node did not start; {failure.removeprefix(call).decode()}")
             up = {member.name for member in self._cluster.members() if member.up}
             ready = all(_name(rank) in up for rank in range(self._ranks.size))
             return ready or self._registry.peek("ranks/ready") == call or None
@@ -152,6 +158,8 @@ class _Meeting:
 
     def adjourn(self, call: bytes) -> None:
         """Let the other ranks go, and give their nodes time to stop using the folder."""
+        for job in jobs.active(self._cluster):  # or its workers would take this for a failure
+            jobs.deactivate(self._cluster, job)
         self._registry.post("ranks/end", call)
         others = set(map(_name, range(1, self._ranks.size)))
         deadline = time.monotonic() + _LEAVING
@@ -195,7 +203,8 @@ def _node(
     alone = len(here) == len(answers)
     data_dir = Path(cluster.spec, "nodes", _name(rank))
     if scratch := os.environ.get(DATA_VARIABLE):  # found again whichever rank the machine gets
-        data_dir = Path(scratch).resolve() / cluster.identity / f"disk{here.index(me)}"
+        place = f"{socket.gethostname()}-{here.index(me)}"
+        data_dir = Path(scratch).resolve() / cluster.identity / place
     return NodeOptions(
         name=_name(rank),
         data_dir=str(data_dir),
