@@ -4,8 +4,8 @@
 
 One process uses every core. It works in single precision on half the planes, keeps a plan for each
 plane, runs planes on separate threads, does the z transform with BLAS and TV with Numba. It borrows
-nearhit's reader, geometry, step size, TV scheme and margin fill, so both solve the same problem. It saves no
-state. The last line printed is JSON.
+nearhit's reader, geometry, step size, TV scheme and margin fill, so both solve the same problem.
+It saves no state. The last line printed is JSON.
 """
 
 import json

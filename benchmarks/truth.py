@@ -20,8 +20,9 @@ class Errors(NamedTuple):
     """The median share of their contrast that the faint features keep."""
 
     def matches(self, goal: "Errors") -> bool:
-        """Whether both errors are at most 1% above the goal's."""
-        return self.whole <= 1.01 * goal.whole and self.detail <= 1.01 * goal.detail
+        """Whether both errors are within 1% of the goal's, and faint contrast within 10%."""
+        close = self.whole <= 1.01 * goal.whole and self.detail <= 1.01 * goal.detail
+        return close and not self.faint < 0.9 * min(goal.faint, 1)
 
 
 class Truth:

@@ -19,6 +19,8 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.fista import momentum
 
 _VIEWS_PER_TASK = 12
+_RADII = 64
+_LAYER_STEPS = 3
 _SHORTEST_RAY = 0.1  # of the longest: grazing rays are not trusted more than this
 _LEAST_SEEN = 0.02  # of the best-seen voxel: bounds the step of those that few rays cross
 _NEGATIVE = 0.1  # of the peak: views below this are signed data, such as phase
@@ -108,7 +110,7 @@ def fit(
     iterations: int,
     pool: Executor | None,
 ) -> np.ndarray:
-    """The volume that explains `views`, by FISTA with SIRT's scaling, from a uniform slab.
+    """The volume that explains `views`, by FISTA with SIRT's scaling, from a fitted disc.
 
     It is kept non-negative unless the views are not. The work is cut in the same places whatever
     the pool, so the result does not depend on it.
@@ -132,8 +134,38 @@ def fit(
     seen = gradient(ones, np.zeros_like(views))
     step = 1 / np.maximum(seen, _LEAST_SEEN * seen.max())
     floor = 0 if views.min() >= -_NEGATIVE * views.max() else -np.inf
-    volume = ahead = ones * (views[lengths > 0].sum() / lengths.sum())
+    volume = ahead = _best_disc(projector, views.mean(axis=0))
     for iteration in range(iterations):
         previous, volume = volume, np.maximum(ahead - step * gradient(ahead, views), floor)
         ahead = volume + momentum(iteration) * (volume - previous)
     return volume
+
+
+def _best_disc(projector: Projector, mean_view: np.ndarray) -> np.ndarray:
+    """The disc of uniform layers whose shadow is most like the mean view.
+
+    Cut projections leave the density of the centre and the amount of material around it open to
+    trade, untilted ones above all. Starting at about the sample's real width settles that.
+    """
+    lateral, turn = projector.lateral, projector.turn(np.zeros(1))
+    distance = np.hypot.outer(lateral.centres, lateral.centres).reshape(-1, 1).astype(np.float32)
+    layers = np.ones(projector.depth.count, np.float32)
+
+    def disc(radius: float) -> np.ndarray:
+        return np.clip((radius - distance) / lateral.size + 0.5, 0, 1) * layers
+
+    def likeness(radius: float) -> float:
+        shadow = projector.forward(turn, disc(radius))[0]
+        return abs(float(np.vdot(shadow, mean_view))) / (float(np.linalg.norm(shadow)) or 1)
+
+    radii = np.geomspace(4 * lateral.size, math.sqrt(2) * lateral.stop, _RADII)
+    shape = disc(max(radii.tolist(), key=likeness))
+
+    def by_layer(view: np.ndarray) -> np.ndarray:
+        return (shape * projector.adjoint(turn, view)).sum(axis=0)
+
+    seen, density = by_layer(projector.forward(turn, shape)), 0 * layers
+    for _ in range(_LAYER_STEPS):
+        misfit = mean_view - projector.forward(turn, shape * density)
+        density += by_layer(misfit) / np.maximum(seen, _LEAST_SEEN * seen.max())
+    return shape * density

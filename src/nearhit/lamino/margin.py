@@ -24,10 +24,10 @@ class Effort(NamedTuple):
 
     columns: int = 32
     most_layers: int = 48
-    views: int = 48
+    views: int = 49  # odd: untilted, opposite views are the same view
     iterations: int = 40
     reach: float = 1.5  # detector widths from the axis
-    fade: float = 2.0  # coarse columns over which the misfit at the detector's edge dies away
+    fade: float = 4.0  # coarse columns over which the misfit at the detector's edge dies away
 
 
 class _Axis:
@@ -49,7 +49,7 @@ class _Axis:
 
 
 class Coarse(NamedTuple):
-    """A coarse volume, split at the edge of the solved grid."""
+    """A coarse volume, and the part of it that lies inside the solved grid."""
 
     inside: np.ndarray
     whole: np.ndarray
@@ -70,7 +70,7 @@ def solve_coarse(
     g = geometry
     sin, cos = abs(math.sin(g.tilt)), math.cos(g.tilt)
     u = np.arange(g.width) - g.axis
-    v = np.arange(g.height) - g.height // 2 - g.z_offset * cos
+    v = np.arange(g.height) - g.centre_row
     cell = max(g.width / effort.columns, 1)
     layer = max(cell / 2, g.nz / effort.most_layers, 1)
     cols = _Axis(u, g.column_offset, g.padded_width, cell, effort.fade * cell)
@@ -95,10 +95,21 @@ def solve_coarse(
     measuring = Projector(lateral, depth, cols.measured, rows.measured, g.tilt)
     whole = fit(measuring, every[chosen], views, effort.iterations, pool)
     edge = np.clip((g.n / 2 - 1 - abs(lateral.centres)) / lateral.size - 0.5, 0, 1).astype("f4")
-    inside = whole * np.outer(edge, edge).reshape(-1, 1)
+    window = np.outer(edge, edge).reshape(-1, 1)
+    inside = whole * window
+    # Few rays cross the outside, so the fit uses it to mimic detail that lies inside. Taking that
+    # from the data would harm the volume.
+    whole = inside + _blurred(whole, lateral.count) * (1 - window)
     return Coarse(
         inside, whole, Projector(lateral, depth, cols.cells, rows.cells, g.tilt), rows, cols
     )
+
+
+def _blurred(volume: np.ndarray, n: int) -> np.ndarray:
+    """Each slice of a coarse volume, smoothed by a Gaussian of one cell."""
+    bell = np.exp(-0.5 * np.subtract.outer(np.arange(n), np.arange(n)) ** 2)
+    bell = np.where(bell > 1e-4, bell / bell.sum(axis=1, keepdims=True), 0).astype(np.float32)
+    return (bell @ (bell @ volume.reshape(n, -1)).reshape(n, n, -1)).reshape(volume.shape)
 
 
 def fill(

@@ -1,0 +1,62 @@
+import numpy as np
+import pytest
+
+from nearhit.lamino import serial, spectra, survey
+from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.lipschitz import lipschitz
+from nearhit.lamino.simulation import Simulation, Simulator
+
+
+def surveyed(**options):
+    simulator = Simulator(Simulation(angles=survey.SURVEY_FRAMES, **options))
+    return survey.survey(simulator.attenuation(), simulator.angles, simulator.simulation.tilt)
+
+
+@pytest.mark.parametrize("phantom", ["chip", "tissue", "particles"])
+@pytest.mark.parametrize("dose", [100, 1e6])
+@pytest.mark.parametrize("tilt", [0, -20, 45])
+def test_a_sample_is_wide_only_if_the_detector_cuts_it(phantom, dose, tilt):
+    scan = {"phantom": phantom, "dose": dose, "tilt": tilt}
+    assert surveyed(**scan).grid is None
+    assert surveyed(**scan, sample_width=1.2).grid == 160
+
+
+def test_cut_rows_matter_only_when_tilted():
+    assert surveyed(tilt=0, height=8).grid is None
+    assert surveyed(tilt=20, height=40).grid == 160
+
+
+def test_a_sample_cut_on_one_side_is_wide():
+    assert surveyed(axis=50.5, sample_width=0.9).grid == 160
+
+
+def test_noise_is_measured_through_the_sample():
+    frames = np.random.default_rng(0).normal(0, 0.03, (16, 40, 90)) + np.hanning(90)
+    found = survey.survey(frames, np.zeros(16), 0)
+    assert found.noise == pytest.approx(0.03, rel=0.05)
+    assert found.peak == pytest.approx(1, rel=0.05)
+
+
+@pytest.mark.parametrize("shape", [(1, 1, 2), (16, 2, 3), (3, 50, 50)])
+def test_an_empty_scan_needs_no_grid_and_no_tv(shape):
+    found = survey.survey(np.zeros(shape, np.float32), np.zeros(shape[0]), 20)
+    geometry = make_geometry(np.zeros(shape[0]), 20, *shape[1:])
+    assert (found.grid, survey.tv_threshold(geometry, found, 1.0, 1.0)) == (None, 0)
+
+
+def test_the_default_tv_weight_follows_the_scale_of_the_data_and_removes_noise():
+    simulator = Simulator(Simulation(size=64, tilt=0, dose=1000))
+    scan, truth = simulator.attenuation(), simulator.truth_rows()
+    geometry = make_geometry(
+        simulator.angles, 0, *scan.shape[1:], weighting=survey.DEFAULT_WEIGHTING
+    )
+
+    def solve(data, weight):
+        found = survey.survey(data[::4], simulator.angles[::4], 0)
+        threshold = survey.tv_threshold(geometry, found, lipschitz(geometry), weight)
+        return serial.solve(geometry, spectra.pad(geometry, data), threshold)
+
+    volume = solve(scan, survey.DEFAULT_TV_WEIGHT)
+    scaled = solve(scan * 1000, survey.DEFAULT_TV_WEIGHT) / 1000
+    assert np.linalg.norm(scaled - volume) < 1e-3 * np.linalg.norm(volume)
+    assert np.linalg.norm(volume - truth) < 0.75 * np.linalg.norm(solve(scan, 0) - truth)
