@@ -1,4 +1,4 @@
-"""A sample wider than the detector: nearhit's margin fill against a slow reference and edge padding.
+"""A sample wider than the detector: the margin fill against a slow reference and edge padding.
 
     python -m benchmarks.wide_samples --size 96 --phantom tissue
 

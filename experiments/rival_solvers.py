@@ -118,7 +118,7 @@ def conjugate_gradient(problem: Problem, weight: float, weighting: float) -> Ite
 
 
 def race(iterates: Iterates, case: Case, goal: Errors, most: int) -> tuple[float, float, Errors]:
-    """Passes and seconds to match `goal`, infinite if that takes over `most`, and the last errors."""
+    """Passes and seconds to match `goal` (infinite after `most`), and the last errors."""
     errors, seconds, began = case.truth.errors(next(iterates)), 0.0, time.perf_counter()
     for passes, x in enumerate(islice(iterates, most), 1):
         seconds += time.perf_counter() - began

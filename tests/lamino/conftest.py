@@ -1,4 +1,5 @@
 import pytest
+from threadpoolctl import threadpool_limits
 
 from nearhit.lamino import native
 
@@ -7,3 +8,10 @@ from nearhit.lamino import native
 def each_width(request, monkeypatch):
     """Runs a test with every build of the native operators that this processor can run."""
     monkeypatch.setattr(native, "operators", lambda: native.build(request.param))
+
+
+@pytest.fixture(autouse=True)
+def one_blas_thread():
+    """As in a worker. On a busy machine BLAS's own threads make small products ten times slower."""
+    with threadpool_limits(1):
+        yield

@@ -7,8 +7,9 @@ import pytest
 
 from benchmarks import wide_samples
 from benchmarks.truth import Case, Truth
-from nearhit.lamino import margin, projector, serial
+from nearhit.lamino import projector, serial, survey
 from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.lipschitz import lipschitz
 from nearhit.lamino.simulation import Simulation, Simulator
 
 
@@ -60,9 +61,9 @@ def test_a_slab_off_the_detectors_centre_is_filled_in_its_place():
     raised[:, 3] += 7
     volumes = []
     for offset, phantom in [(0, None), (7, replace(centred.phantom, shapes=raised))]:
-        scan = Simulator(spec, phantom).attenuation()
+        case = Case(Simulator(spec, phantom))
         geometry = make_geometry(centred.angles, 20, 44, 48, None, 12, 0.5, 64, offset)
-        padded = margin.fill(geometry, margin.solve_coarse(geometry, scan), scan)
-        volumes.append(serial.solve(geometry, padded, 1e-5))
+        threshold = survey.tv_threshold(geometry, case.survey, lipschitz(geometry), 1)
+        volumes.append(serial.solve(geometry, case.padded(geometry), threshold))
     usual, moved = centre_errors(centred, *volumes)
     assert moved < 1.05 * usual < 0.3

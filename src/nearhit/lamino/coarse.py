@@ -5,18 +5,23 @@ different for each angle). Each column of that grid is then summed along the til
 dense matrix for every angle). Volumes are [y * x, z], so both steps are matrix products.
 """
 
+from __future__ import annotations
+
 import math
 import operator
 from collections.abc import Callable
 from concurrent.futures import Executor
 from dataclasses import dataclass
 from functools import reduce
+from typing import TYPE_CHECKING
 
 import numpy as np
-from scipy import sparse
 
 from nearhit.errors import NearhitError
 from nearhit.lamino.fista import momentum
+
+if TYPE_CHECKING:
+    from scipy import sparse
 
 _VIEWS_PER_TASK = 12
 _RADII = 64
@@ -35,7 +40,7 @@ class Cells:
     count: int
 
     @classmethod
-    def covering(cls, start: float, stop: float, size: float) -> "Cells":
+    def covering(cls, start: float, stop: float, size: float) -> Cells:
         return cls(start, stop, max(math.ceil((stop - start) / size - 1e-9), 1))
 
     @property
@@ -60,7 +65,7 @@ class Cells:
         )
         return (weights / weights.sum(axis=1, keepdims=True)).astype(np.float32)
 
-    def extended(self, start: float, stop: float) -> "Cells":
+    def extended(self, start: float, stop: float) -> Cells:
         """These cells and as many more as it takes to cover `start` to `stop`."""
         before = max(math.ceil((self.start - start) / self.size), 0)
         after = max(math.ceil((stop - self.stop) / self.size), 0)
@@ -83,6 +88,8 @@ class Projector:
 
     def turn(self, angles: np.ndarray) -> sparse.csr_array:
         """Bilinear resampling from [y * x] to [angle * col * along the beam]."""
+        from scipy import sparse  # slow to import, and only wide samples need it
+
         n = self.lateral.count
         beam = np.add.outer(self.cols.centres, 1j * self.lateral.centres)
         points = np.multiply.outer(np.exp(1j * angles), beam / self.lateral.size).ravel()
