@@ -89,11 +89,11 @@ class Rig(Cluster):
     def holders(self, pack: str) -> list[str]:
         return [name for name in self._running if pack in self.store(name).packs()]
 
-    def new_epoch(self, pager=None) -> list[Saver]:
+    def new_epoch(self, pager=None, memory=1 << 30) -> list[Saver]:
         """A saver for each node that is up; the first leads."""
         record = self.ledger.raise_epoch(self.ledger.read(), b"team")
         team = [node for node in self.nodes.values() if node.up]
-        savers = [Saver(self, JOB, record.epoch, node, team, pager) for node in team]
+        savers = [Saver(self, JOB, record.epoch, node, team, pager, memory) for node in team]
         self._savers += savers
         return savers
 

@@ -45,17 +45,17 @@ def test_passes_over_an_array_keep_its_values_and_little_of_it_in_memory(folder,
     np.testing.assert_array_equal(array.max(1), 2 * np.arange(40))
 
 
-def test_threads_may_page_strided_views_that_share_pages(folder):
+def test_threads_may_page_rows_that_share_pages(folder):
     with Pager(folder, 0) as pager, ThreadPoolExecutor(2) as pool:
-        array = pager.array("a", (30, 32, 10_000), np.float32, scattered=True)
+        array = pager.array("a", (60, ROW), np.uint16)
 
-        def fill(column):
-            with pager.using([], written=[array[:, column]]):
-                array[:, column] = column
+        def fill(y):
+            with pager.using([array[y]]):
+                array[y] = y
                 return in_memory(array)
 
-        assert max(pool.map(fill, range(32))) < array.nbytes / 2
-    assert (array == np.arange(32)[:, None]).all()
+        assert max(pool.map(fill, range(60))) < array.nbytes / 3
+    assert (array == np.arange(60)[:, None]).all()
 
 
 def test_memory_and_disk_come_back_when_the_last_view_is_gone(folder):

@@ -6,7 +6,6 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from nearhit.errors import NearhitError
 from nearhit.state.errors import SaveDelayed
@@ -34,19 +33,15 @@ def awkward_tiles():
 
 @pytest.mark.parametrize("limited", [False, True])
 def test_tiles_of_any_layout_come_back_on_a_node_without_a_copy(rig, tmp_path, limited):
-    if limited:
-        rig.nodes = {name: replace(node, memory=1 << 30) for name, node in rig.nodes.items()}
     tiles = awkward_tiles()
     with Pager(tmp_path / "pages", 0 if limited else None) as pager, ThreadPoolExecutor(3) as pool:
-        first, _, third = rig.new_epoch(pager)
+        first, _, third = rig.new_epoch(pager, 0 if limited else 1 << 30)
         staged = first.stage(5, {**tiles, "bytes": b"abc"}, pool)
         tiles["several extents"][:] = -1
         manifest = first.commit(5, first.secure(staged), b"")
         assert manifest.tiles[0].holders == ("n0", "n1")
 
-        into = {
-            name: pager.array(name, (*t.shape, 2), t.dtype)[..., 0] for name, t in tiles.items()
-        }
+        into = {name: pager.array("a", (*t.shape, 2), t.dtype)[..., 0] for name, t in tiles.items()}
         text = bytearray(3)
         third.load(third.open_saved(rig.ledger.read()), {**into, "bytes": text}, pool)
         assert text == b"abc"

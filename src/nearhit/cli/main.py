@@ -10,6 +10,7 @@ from nearhit.cli.compare import compare
 from nearhit.cli.demo import demo
 from nearhit.cli.info import info
 from nearhit.cli.node import node
+from nearhit.cli.plan import plan
 from nearhit.cli.recon import recon
 from nearhit.cli.report import report
 from nearhit.cli.simulate import simulate
@@ -28,6 +29,7 @@ app.command()(recon)
 app.add_typer(jobs.app, name="jobs")
 app.command()(simulate)
 app.command()(info)
+app.command()(plan)
 app.command()(compare)
 app.command()(report)
 app.command()(node)

@@ -19,6 +19,12 @@ class Group(Protocol):
     def allreduce(self, array: np.ndarray, /) -> np.ndarray: ...
 
 
+class Projections(Protocol):
+    """An array, or something that reads the few projections that are asked for."""
+
+    def __getitem__(self, index: int, /) -> np.ndarray: ...
+
+
 class Effort(NamedTuple):
     """The size of the coarse problem, which does not grow with the scan."""
 
@@ -60,7 +66,7 @@ class Coarse(NamedTuple):
 
 def solve_coarse(
     geometry: Geometry,
-    projections: np.ndarray,
+    projections: Projections,
     angles: slice = slice(None),
     group: Group | None = None,
     pool: Executor | None = None,

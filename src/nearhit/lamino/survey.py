@@ -50,7 +50,12 @@ def survey(
         for rim in rims
         for part in np.array_split(rim, min(_RIM_PARTS, rim.shape[1]), axis=1)
     )
-    return Survey(16 * fast_length(math.ceil(_WIDER * width / 16)) if cut else None, noise, peak)
+    return Survey(wide_grid(width) if cut else None, noise, peak)
+
+
+def wide_grid(width: int) -> int:
+    """The width to solve on for a sample that reaches past a detector of this width."""
+    return 16 * fast_length(math.ceil(_WIDER * width / 16))
 
 
 def tv_threshold(geometry: Geometry, survey: Survey, lipschitz: float, tv_weight: float) -> float:

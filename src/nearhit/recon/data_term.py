@@ -5,103 +5,103 @@ from collections.abc import Callable
 import numpy as np
 
 from nearhit.lamino import margin, spectra
+from nearhit.recon.needs import BATCH_BYTES
 from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.relay import Frames
 from nearhit.recon.share import Share
+from nearhit.recon.stacks import Stack
 from nearhit.recon.threads import run_all
 from nearhit.scans.prepare import Preparer
 from nearhit.scans.stripes import remove_stripes
 
-_BATCH_BYTES = 4 << 20
 
-Projections = Callable[[slice], np.ndarray]
-"""Gives a range of this node's prepared projections."""
+class _Projections:
+    """This node's prepared projections, numbered from its first."""
+
+    def __init__(self, share: Share, frames: Frames) -> None:
+        self._share, self._frames = share, frames
+        self._preparer = Preparer(share.spec.source, frames.references())
+        self.angles = share.partition.angles[share.mesh.rank]
+        self.repaired: dict[int, int] = {}
+
+    def __getitem__(self, index: int) -> np.ndarray:
+        return self._prepare(slice(index, index + 1))[0][0]
+
+    def read(self, batch: slice) -> np.ndarray:
+        prepared, self.repaired[batch.start] = self._prepare(batch)
+        return prepared
+
+    def _prepare(self, batch: slice) -> tuple[np.ndarray, int]:
+        self._share.mesh.check()
+        span = shifted(batch, self.angles.start)
+        return self._preparer.prepare(self._frames.read_raw(span.start, span.stop), span.start)
 
 
 def compute_data_term(share: Share, frames: Frames, data_term: np.ndarray) -> int:
     """Collective. Fills this node's rows, and returns how many of its pixels were repaired."""
-    geometry, source = share.geometry, share.spec.source
-    mine = share.partition.angles[share.mesh.rank]
-    preparer = Preparer(source, frames.references())
-    repaired: list[int] = []
-
-    def read(batch: slice) -> np.ndarray:
-        share.mesh.check()
-        span = shifted(batch, mine.start)
-        prepared, count = preparer.prepare(frames.read_raw(span.start, span.stop), span.start)
-        repaired.append(count)
-        return prepared
-
-    projections: Projections = read
-    coarse = None
-    if geometry.wide or source.remove_stripe_method != "none":
-        held = _hold(share, read)
-        projections = _paged(share, held)
-        if geometry.wide:
-            with share.timed("margin"):
-                coarse = margin.solve_coarse(geometry, held, mine, share.mesh, share.pool)
-
-    detector = share.exchange.spread(
-        "spectra", geometry.planes, share.partition.angles, (geometry.padded_width,), np.complex64
-    )
-
-    def transform(batch: slice) -> None:
-        if coarse is None:
-            padded = spectra.pad(geometry, projections(batch))
-        else:
-            padded = margin.fill(geometry, coarse, projections(batch), shifted(batch, mine.start))
-        out = [detector.local[:, batch]]
-        with share.pager.using(out, written=out):
-            spectra.to_spectra(geometry, padded, out[0])
-
+    projections = _Projections(share, frames)
     with share.timed("read"):
-        run_all(share.pool, transform, _batches(share))
+        detector = _spectra(share, projections)
     with share.timed("backproject"):
-        share.exchange.run(
-            range(geometry.planes), detector, share.operator.backproject, share.planes
-        )
-        share.each_tile(
-            lambda planes, out: share.z.adjoint(planes.swapaxes(0, 1), out),
-            [share.planes.local.swapaxes(0, 1)],
-            [data_term],
-        )
-    return sum(repaired)
+        share.each_plane(detector, share.operator.backproject, share.planes)
+        share.each_tile(share.z.adjoint, share.planes, [data_term], write=False)
+    return sum(projections.repaired.values())
 
 
-def _batches(share: Share) -> list[slice]:
-    frame = 4 * share.geometry.padded_height * share.geometry.padded_width
-    return batches(length(share.partition.angles[share.mesh.rank]), _BATCH_BYTES // frame)
+def _spectra(share: Share, projections: _Projections) -> Stack:
+    g, mine = share.geometry, projections.angles
+    coarse = None
+    if g.wide:
+        with share.timed("margin"):
+            coarse = margin.solve_coarse(g, projections, mine, share.mesh, share.pool)
+
+    stripes = share.spec.source.remove_stripe_method != "none"
+    each = 8 * g.planes * g.padded_width + stripes * 4 * g.height * g.width
+    cuts = share.windows(length(mine), each)
+    cleaned = _cleaned(share, projections, cuts).bands(read=True, write=False) if stripes else None
+    angles = share.partition.angles
+    detector = share.stack("spectra", g.planes, angles, cuts, (g.padded_width,), np.complex64)
+
+    def transform(batch: slice, out: np.ndarray, held: np.ndarray | None = None) -> None:
+        frames = projections.read(batch) if held is None else held.swapaxes(0, 1)
+        if coarse is None:
+            padded = spectra.pad(g, frames)
+        else:
+            padded = margin.fill(g, coarse, frames, shifted(batch, mine.start))
+        spectra.to_spectra(g, padded, out)
+
+    passes = [detector.bands(read=False, write=True), *([cleaned] if cleaned else [])]
+    for cut, *bands in zip(cuts, *passes, strict=True):
+        _each_batch(share, transform, cut, bands)
+    return detector
 
 
-def _hold(share: Share, read: Projections) -> np.ndarray:
-    """All of this node's projections, with stripes removed."""
-    geometry, angles = share.geometry, share.partition.angles
-    sinograms = share.exchange.spread(
-        "projections", geometry.height, angles, (geometry.width,), np.float32
+def _cleaned(share: Share, projections: _Projections, cuts: list[slice]) -> Stack:
+    """This node's projections as `[row, angle, column]`, with stripes removed."""
+    g = share.geometry
+    held = share.stack(
+        "projections", g.height, share.partition.angles, cuts, (g.width,), np.float32
     )
-    held = sinograms.local.swapaxes(0, 1)
 
-    def store(batch: slice) -> None:
-        out = [held[batch]]
-        with share.pager.using(out, written=out):
-            out[0][...] = read(batch)
+    def store(batch: slice, out: np.ndarray) -> None:
+        out[...] = projections.read(batch).swapaxes(0, 1)
 
     def clean(row: int, sinogram: np.ndarray, _: np.ndarray) -> None:
-        remove_stripes(
-            share.spec.source.remove_stripe_method, sinogram[:, None], np.array(geometry.angles)
-        )
+        method = share.spec.source.remove_stripe_method
+        remove_stripes(method, sinogram[:, None], np.array(g.angles))
 
-    with share.timed("read"):
-        run_all(share.pool, store, _batches(share))
-    if share.spec.source.remove_stripe_method != "none":
-        with share.timed("stripes"):
-            share.exchange.run(range(geometry.height), sinograms, clean, sinograms)
+    for cut, band in zip(cuts, held.bands(read=False, write=True), strict=True):
+        _each_batch(share, store, cut, [band])
+    with share.timed("stripes"):
+        share.each_plane(held, clean, held)
     return held
 
 
-def _paged(share: Share, held: np.ndarray) -> Projections:
-    def copy(batch: slice) -> np.ndarray:
-        with share.pager.using([held[batch]]):
-            return held[batch].copy()
+def _each_batch(share: Share, task: Callable[..., None], cut: slice, bands: list) -> None:
+    """Call `task` with each small range of the angles in `cut`, and its part of the bands."""
 
-    return copy
+    def run(batch: slice) -> None:
+        task(shifted(batch, cut.start), *(band[:, batch] for band in bands))
+
+    frame = 4 * share.geometry.padded_height * share.geometry.padded_width
+    run_all(share.pool, run, batches(length(cut), BATCH_BYTES // frame))

@@ -18,8 +18,8 @@ from nearhit.cluster.registry import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.recon import relay
 from nearhit.recon.board import Board, Orders, Progress, Settings
+from nearhit.recon.capacity import check_nodes
 from nearhit.recon.job import make_job
-from nearhit.recon.needs import check_nodes
 from nearhit.recon.options import Options
 from nearhit.recon.run_report import RunReport
 from nearhit.recon.spec import JobSpec
@@ -62,7 +62,7 @@ def drive(
                 raise NearhitError(f"the cluster {cluster.spec} has no node with a disk that is up")
             for volume in spec.gathered:
                 volumes.check(volume, source.files)
-            check_nodes(spec.problem, nodes[: options.nodes])
+            check_nodes(cluster, job, spec, nodes[: options.nodes])
             server = Server(_facing(nodes), cluster.secret, partial(relay.serve, spec, scan))
             stack.enter_context(server)
             stopping = stack.enter_context(_on_sigterm(catch=not options.cluster))

@@ -70,11 +70,11 @@ class Epoch:
             )
             saver = Saver(
                 self._cluster, self._job, self._record.epoch, self._node, self._team.members,
-                share.pager,
+                share.pager, share.budget.snapshot,
             )  # fmt: skip
             stack.callback(saver.close)
             cache = None
-            if problem.tolerance is not None:
+            if problem.tolerance is not None and share.budget.cached:
                 cache = stack.enter_context(
                     connect(
                         self._cluster,
@@ -82,6 +82,7 @@ class Epoch:
                         geometry=msgspec.to_builtins(problem.geometry),
                         tolerance=problem.tolerance,
                         node=self._node.name,
+                        memory=share.budget.spare,
                         iterations=range(self._first - 1, problem.iterations),
                     )
                 )
@@ -223,8 +224,13 @@ class Epoch:
             phases=dict(self._share.seconds),
             peak_memory=max(peak for peak, _, _ in usage),
             bytes_sent=sum(sent for _, sent, _ in usage),
-            notices=[self._saving.notice] if self._saving.notice else [],
+            notices=[text for text in (self._saving.notice, self._memory_notice()) if text],
         )
+
+    def _memory_notice(self) -> str:
+        if self._spec.problem.tolerance is None or self._share.budget.cached:
+            return ""
+        return "the cache is off, since its planes don't fit in memory"
 
     def _beat(self) -> None:
         while not self._mesh.ended.is_set():
@@ -238,6 +244,6 @@ class Epoch:
         with self._posting:
             progress.state = state or progress.state
             progress.saved_iteration = saved[-1] if saved else None
-            progress.notice = self._files.notice or self._saving.notice
+            progress.notice = self._files.notice or self._saving.notice or self._memory_notice()
             progress.beat += 1
             self._board.progress.post(progress)

@@ -5,11 +5,15 @@ one machine share its memory, so nothing moves. Otherwise the pieces go over soc
 """
 
 from collections.abc import Callable, Sequence
+from concurrent.futures import Executor
 from dataclasses import dataclass
 from typing import Protocol
 
 import numpy as np
 from numpy.typing import DTypeLike
+
+from nearhit.recon.mesh import Mesh
+from nearhit.recon.threads import run_all
 
 Work = Callable[[int, np.ndarray, np.ndarray], None]
 """Takes a plane's number, its source and its target, which may be the same array."""
@@ -29,12 +33,7 @@ class Exchange(Protocol):
     """Every method is collective."""
 
     def spread(
-        self,
-        name: str,
-        planes: int,
-        spans: Sequence[slice],
-        tail: tuple[int, ...],
-        dtype: DTypeLike,
+        self, planes: int, spans: Sequence[slice], tail: tuple[int, ...], dtype: DTypeLike
     ) -> Spread:
         """A zeroed array whose planes have the shape `(spans[-1].stop, *tail)`."""
 
@@ -51,3 +50,23 @@ class Exchange(Protocol):
         """Call `work` once for each of `planes`, on some node."""
 
     def close(self) -> None: ...
+
+
+def owned(planes: Sequence[int], rank: int, size: int) -> list[int]:
+    """A node's planes, where each has a fixed owner."""
+    return [plane for plane in planes if plane % size == rank]
+
+
+def owned_table(
+    mesh: Mesh,
+    pool: Executor,
+    allocate: Allocate,
+    name: str,
+    planes: int,
+    shape: tuple[int, ...],
+    fill: Callable[[int, np.ndarray], None],
+) -> dict[int, np.ndarray]:
+    mine = owned(range(planes), mesh.rank, mesh.size)
+    table = dict(zip(mine, allocate(name, (len(mine), *shape), np.float32), strict=True))
+    run_all(pool, lambda plane: fill(plane, table[plane]), mine)
+    return table

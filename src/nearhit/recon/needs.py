@@ -1,31 +1,162 @@
-"""How much memory and disk a job needs on each node."""
+"""How much memory and disk a job needs on each node, and how it lives within less."""
 
-from nearhit.cluster.member import Member
+import math
+from dataclasses import dataclass
+
 from nearhit.errors import NearhitError
-from nearhit.recon.spec import Problem
+from nearhit.lamino import tv
+from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.planes import Planes
+from nearhit.recon.partition import length, split, tile_count
 
-_PROCESSES = 200 << 20
-"""The agent, the cache process and a worker that holds no arrays."""
+BATCH_BYTES = 4 << 20
+"""How much of the scan one thread reads at a time, unless a frame is larger."""
+
+_PROCESSES = 150 << 20
+"""The agent, the cache process, and a worker that holds no arrays."""
+_SAVE_BUFFERS = 16 << 20
+"""For each core: blocks of a save on their way to or from the disk."""
 _PLANES_PER_CORE = 12
+"""The scratch of the 2-D transforms during set-up, and the planes being exchanged."""
+_FRAMES_PER_CORE = 6
+_ROWS_OF_HALOS = 6 * tv.HALO
+_WINDOWS = 4
+"""One being read, one in use, one being written, and one for their ragged ends."""
+_WINDOW_SHARE = 0.1
+_LARGEST_WINDOW = 512 << 20
 
 
-def array_budget(problem: Problem, node: Member) -> int | None:
-    """The bytes that a worker may keep in its large arrays. The rest goes to disk."""
-    if node.memory is None:
-        return None
-    plane = 8 * problem.geometry.n**2
-    fixed = _PROCESSES + node.cores * _PLANES_PER_CORE * plane
-    if problem.tolerance is not None:
-        fixed += node.cache_memory
-    if fixed > node.memory:
-        raise NearhitError(
-            f"node {node.name} needs at least {fixed >> 20} MiB for this job, "
-            f"but --memory is {node.memory >> 20} MiB"
+def size_text(size: float) -> str:
+    return f"{size / 2**30:.1f} GiB" if size >= 2**30 else f"{math.ceil(size / 2**20)} MiB"
+
+
+@dataclass(frozen=True)
+class Budget:
+    """How a worker spends its memory. Every worker of a team has the same."""
+
+    arrays: int | None = None
+    """For the arrays that may be offloaded. None if they all fit."""
+    window: int | None = None
+    """The most of them to work on at a time."""
+    planes_fit: bool = True
+    cached: bool = True
+    """Reuse needs the planes, and the volumes that they are made from, to stay in memory."""
+    snapshot: int = 0
+    """For a save's copy of the state. Without it the solver waits for a write to its own disk."""
+    spare: int = 0
+
+
+@dataclass(frozen=True)
+class Needs:
+    """Bytes on the node that has the most rows."""
+
+    volume: int
+    planes: int
+    kernels: int
+    spectra: int
+    frames: int
+    """The prepared projections, which are held only to remove stripes."""
+    solves: int
+    cached: bool
+    working: int
+    """What can't be offloaded: the processes, and each thread's scratch."""
+    least_window: int
+
+    @classmethod
+    def of(
+        cls,
+        geometry: Geometry,
+        nodes: int,
+        cores: int,
+        solves: int = 1,
+        cached: bool = True,
+        stripes: bool = False,
+    ) -> "Needs":
+        g, tiles = geometry, tile_count(geometry)
+        nodes = min(nodes, tiles)
+        bounds = split(g.n, tiles)
+        rows = max(sum(map(length, bounds[share])) for share in split(tiles, nodes))
+        angles = math.ceil(len(g.angles) / nodes)
+        row, plane = 4 * g.nz * g.n, 8 * g.n**2
+        spectrum = 8 * len(g.angles) * g.padded_width
+        frame = 4 * max(g.height, g.padded_height) * max(g.width, g.padded_width)
+        per_core = _SAVE_BUFFERS + max(
+            _PLANES_PER_CORE * plane + 2 * spectrum, _FRAMES_PER_CORE * max(frame, BATCH_BYTES)
         )
-    return node.memory - fixed
+        return cls(
+            volume=rows * row,
+            planes=g.planes * rows * 8 * g.n,
+            kernels=math.ceil(g.planes / nodes) * 4 * math.prod(Planes(g).kernel_shape),
+            spectra=g.planes * angles * 8 * g.padded_width,
+            frames=stripes * angles * 4 * g.height * g.width,
+            solves=solves,
+            cached=cached,
+            working=_PROCESSES + cores * per_core + _ROWS_OF_HALOS * state_bytes(row),
+            least_window=max(2 * cores * max(plane, spectrum, frame), 2 * tv.HALO * row_bytes(g)),
+        )
+
+    @property
+    def state(self) -> int:
+        """The arrays that iterations pass over."""
+        planes = self.planes * (self.solves if self.cached else 1)
+        return self.saved + planes + self.kernels
+
+    @property
+    def saved(self) -> int:
+        """One save, with the data term."""
+        return self.volume + self.solves * state_bytes(self.volume)
+
+    @property
+    def arrays(self) -> int:
+        """The most that is held at once, during set-up or while iterating."""
+        return max(self.state, self.spectra + max(self.frames, self.planes + self.volume))
+
+    @property
+    def memory(self) -> int:
+        """With this much, nothing is offloaded and saves are staged in memory."""
+        return self.working + max(self.arrays, self.state + self.saved)
+
+    @property
+    def least_memory(self) -> int:
+        return self.working + min(self.arrays, _WINDOWS * self.least_window)
+
+    @property
+    def saves_disk(self) -> int:
+        """Its own and a partner's copy of the data term and of two generations."""
+        return 2 * (2 * self.saved - self.volume)
+
+    def scratch_disk(self, budget: Budget) -> int:
+        if budget.arrays is None:
+            return 0
+        return max(self.state + self.spectra + self.frames - self.kernels, self.state)
+
+    def budget(self, limit: int, whose: str) -> Budget:
+        """How to run within `limit`. `whose` says where the limit comes from, for a refusal."""
+        room = limit - self.working
+        if room >= self.arrays:
+            snapshot = self.saved if room >= self.state + self.saved else 0
+            return Budget(cached=self.cached, snapshot=snapshot, spare=room - self.state - snapshot)
+        if limit < self.least_memory:
+            raise NearhitError(
+                f"this job needs at least {size_text(self.least_memory)} on each node, and {whose} "
+                f"is {size_text(limit)}. Allow more memory, use fewer cores, or bin the scan."
+            )
+        window = max(min(int(_WINDOW_SHARE * room), _LARGEST_WINDOW), self.least_window)
+        left = room - _WINDOWS * window
+        for_reuse = self.solves * (self.planes + self.volume)
+        if self.cached and left >= for_reuse:
+            return Budget(left - for_reuse, window)
+        if left >= self.planes:
+            return Budget(left - self.planes, window, cached=False)
+        return Budget(left, window, planes_fit=False, cached=False)
 
 
-def check_nodes(problem: Problem, nodes: list[Member]) -> None:
-    """Refuse now a job that these nodes cannot hold."""
-    for node in nodes:
-        array_budget(problem, node)
+def row_bytes(geometry: Geometry) -> int:
+    """What one row takes of the arrays that the larger of an iteration's passes uses."""
+    row = 4 * geometry.nz * geometry.n
+    return max(state_bytes(row), 2 * row + 8 * geometry.planes * geometry.n)
+
+
+def state_bytes(volume: int) -> int:
+    """Of a solve's two volumes and its dual, given the bytes of one volume."""
+    return 2 * volume + volume // 4 * 3 * tv.DUAL_DTYPE.itemsize

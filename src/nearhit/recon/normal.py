@@ -8,9 +8,9 @@ import msgspec
 import numpy as np
 
 from nearhit.cache.client import Cache
-from nearhit.recon.exchange import Spread
 from nearhit.recon.run_report import Tally
 from nearhit.recon.share import Share
+from nearhit.recon.stacks import InMemory, Stack
 
 _COUNTS = ("lookups", "hits_local", "hits_remote", "late", "bypassed", "seconds_saved")
 
@@ -37,7 +37,7 @@ class Normal:
                 streams=solves,
             )
 
-    def apply(self, rows: np.ndarray, solve: int) -> np.ndarray:
+    def apply(self, rows: np.ndarray, solve: int) -> Stack:
         """Collective. The normal operator of `rows`, short of its adjoint z transform."""
         share, planes = self._share, self._planes[solve]
 
@@ -45,12 +45,13 @@ class Normal:
             self._compute(rows, missed, planes)
 
         if self._cache:
+            assert isinstance(planes, InMemory)
             with share.timed("cache"):
                 keys = self._split.keys(rows, share.z.matrix, share.pool)
-                self._split.apply(keys, planes.local, compute, share.pool, solve)
+                self._split.apply(keys, planes.spread.local, compute, share.pool, solve)
         else:
             compute(np.arange(share.geometry.planes))
-        return planes.local
+        return planes
 
     def next_iteration(self) -> None:
         if self._cache:
@@ -78,16 +79,14 @@ class Normal:
             **{name: getattr(earlier, name) + stats[name] for name in _COUNTS},
         )
 
-    def _compute(self, rows: np.ndarray, chosen: np.ndarray, planes: Spread) -> None:
+    def _compute(self, rows: np.ndarray, chosen: np.ndarray, planes: Stack) -> None:
         share = self._share
         with share.timed("forward"):
             share.each_tile(
-                lambda tile, out: share.z.forward(tile, chosen, out.swapaxes(0, 1)),
-                [rows],
-                [planes.local.swapaxes(0, 1)],
+                lambda out, tile: share.z.forward(tile, chosen, out), planes, [rows], write=True
             )
         with share.timed("planes"):
-            share.exchange.run(chosen.tolist(), planes, self._convolve, planes)
+            share.each_plane(planes, self._convolve, planes, chosen.tolist(), self._kernels)
 
     def _convolve(self, plane: int, content: np.ndarray, _: np.ndarray) -> None:
         with self._share.pager.using([self._kernels[plane]]):
@@ -95,5 +94,5 @@ class Normal:
 
     def _make_kernel(self, plane: int, out: np.ndarray) -> None:
         self._share.mesh.check()
-        with self._share.pager.using([out], written=[out]):
+        with self._share.pager.using([out]):
             self._share.operator.kernel(plane, out)

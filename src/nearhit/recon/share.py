@@ -1,28 +1,33 @@
 """One worker's share of an epoch: its rows and planes, and the tools that every phase uses."""
 
+import math
 import os
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import numpy as np
+from numpy.typing import DTypeLike
 
 from nearhit.cache.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.member import Member
 from nearhit.lamino.device import make_planes
 from nearhit.lamino.ztransform import ZTransform
-from nearhit.recon.exchange import Exchange, Spread
+from nearhit.recon.capacity import agree_on_budget
+from nearhit.recon.exchange import Exchange, Work
 from nearhit.recon.mesh import Mesh
-from nearhit.recon.needs import array_budget
-from nearhit.recon.partition import Partition, length
+from nearhit.recon.needs import row_bytes
+from nearhit.recon.partition import Partition, batches, length, split
 from nearhit.recon.shared_exchange import SharedExchange
 from nearhit.recon.socket_exchange import SocketExchange
 from nearhit.recon.spec import JobSpec
+from nearhit.recon.stacks import InMemory, OnDisk, Stack
 from nearhit.recon.threads import run_all
-from nearhit.state.offload import Pager
+from nearhit.state.offload import Pager, in_memory
 
 
 class Share:
@@ -35,7 +40,10 @@ class Share:
         self.partition = Partition.of(geometry, spec.tiles, mesh.rank, mesh.size)
         self.rows = self.partition.rows[mesh.rank]
         self.pool = ThreadPoolExecutor(node.cores, "solver")
-        self.pager = Pager(scratch, array_budget(spec.problem, node))
+        self.budget = agree_on_budget(spec, team, mesh)
+        self.pager = Pager(scratch, self.budget.arrays)
+        self.cuts = self.windows(length(self.rows), row_bytes(geometry))
+        """The ranges of its rows that this node has in memory at a time."""
         self.exchange = self._choose_exchange(team)
         self.operator = make_planes(geometry, device)
         self.z = ZTransform(geometry)
@@ -47,29 +55,88 @@ class Share:
         self.exchange.close()
         self.pager.close()
 
-    def new_planes(self) -> Spread:
-        """Collective."""
-        planes, n = self.geometry.planes, self.geometry.n
-        return self.exchange.spread("planes", planes, self.partition.rows, (2, n), np.float32)
+    def windows(self, count: int, each: int) -> list[slice]:
+        """Ranges of `count` things of `each` bytes, to be worked on one range at a time."""
+        window = self.budget.window
+        return batches(count, window // each if window else count)
 
-    def volume(self, name: str) -> np.ndarray:
+    def volume(self, name: str, offload: bool = True) -> np.ndarray:
         """A zeroed array for this node's rows."""
         shape = (length(self.rows), self.geometry.nz, self.geometry.n)
-        return self.pager.array(name, shape, np.float32)
+        return (
+            self.pager.array(name, shape, np.float32) if offload else in_memory(shape, np.float32)
+        )
+
+    def new_planes(self) -> Stack:
+        """Collective."""
+        g, rows, offload = self.geometry, self.partition.rows, not self.budget.planes_fit
+        return self.stack("planes", g.planes, rows, self.cuts, (2, g.n), np.float32, offload)
+
+    def stack(
+        self,
+        name: str,
+        planes: int,
+        spans: Sequence[slice],
+        cuts: Sequence[slice],
+        tail: tuple[int, ...],
+        dtype: DTypeLike,
+        offload: bool = True,
+    ) -> Stack:
+        """Collective. This node holds its one of `spans`, and works on it in `cuts`."""
+        mesh, window = self.mesh, self.budget.window
+        if not (window and offload):
+            return InMemory(self.exchange.spread(planes, spans, tail, dtype), cuts)
+        plane = spans[-1].stop * math.prod(tail) * np.dtype(dtype).itemsize
+        room = self.exchange.spread(max(window // 2 // plane, 1) * mesh.size, spans, tail, dtype)
+        shape = (planes, length(spans[mesh.rank]), *tail)
+        return OnDisk(self.pager.banded(name, shape, dtype, cuts), room)
 
     def each_tile(
-        self, task: Callable[..., None], read: list[np.ndarray], written: list[np.ndarray]
+        self, task: Callable[..., None], planes: Stack, volumes: list[np.ndarray], *, write: bool
     ) -> None:
-        """Call `task` with each tile's rows of the arrays. Rows are their first axis."""
+        """Call `task` with each few rows of the planes and of the volumes.
 
-        def run(rows: slice) -> None:
+        It either reads the planes, or with `write` fills those that the exchange is to work on.
+        """
+
+        def run(parts: list[np.ndarray]) -> None:
             self.mesh.check()
-            changed = [array[rows] for array in written]
-            views = [array[rows] for array in read] + changed
-            with self.pager.using(views, written=changed):
-                task(*views)
+            task(*parts)
 
-        run_all(self.pool, run, self.partition.tiles.values())
+        streamed = self.pager.stream(self.cuts, lambda cut: [volume[cut] for volume in volumes])
+        for cut, band in zip(streamed, planes.bands(read=not write, write=write), strict=True):
+            count = length(cut)
+            tiles = (
+                split(count, min(count, self.node.cores))
+                if self.budget.window
+                else self.partition.tiles.values()
+            )
+            parts = [[band[:, tile], *(volume[cut][tile] for volume in volumes)] for tile in tiles]
+            run_all(self.pool, run, parts)
+
+    def each_plane(
+        self,
+        source: Stack,
+        work: Work,
+        target: Stack,
+        chosen: Sequence[int] | None = None,
+        table: dict[int, np.ndarray] | None = None,
+    ) -> None:
+        """Collective. Run the exchange, reading ahead what `work` needs of `table`."""
+        chosen = range(source.count) if chosen is None else chosen
+        if isinstance(source, InMemory) and isinstance(target, InMemory):
+            self.exchange.run(chosen, source.spread, work, target.spread)
+            return
+        # Groups start at multiples of the team's size, so planes keep their owners.
+        most, count, rows = min(source.most, target.most), source.count, table or {}
+        groups = [range(first, min(first + most, count)) for first in range(0, count, most)]
+        passes = [source.groups(groups, read=True, write=target is source)]
+        if target is not source:
+            passes.append(target.groups(groups, read=False, write=True))
+        streamed = self.pager.stream(groups, lambda group: [rows[p] for p in group if p in rows])
+        for group, *spreads in zip(streamed, *passes, strict=True):
+            within = [index for index, plane in enumerate(group) if plane in chosen]
+            self.exchange.run(within, spreads[0], partial(_from, group.start, work), spreads[-1])
 
     @contextmanager
     def timed(self, phase: str) -> Iterator[None]:
@@ -80,12 +147,17 @@ class Share:
         self.seconds[phase] += time.perf_counter() - began - inner
 
     def _choose_exchange(self, team: list[Member]) -> Exchange:
-        """Shared pages belong to no one node, so they aren't used under a memory limit."""
-        mesh = self.mesh
-        willing = self.node.memory is None and not os.environ.get(SOCKETS_ONLY_VARIABLE)
+        """Shared pages belong to no one node, so under a limit only a few planes are shared."""
+        mesh, few = self.mesh, not self.budget.planes_fit
+        unlimited = self.node.memory is None and self.budget.window is None
+        willing = (unlimited or few) and not os.environ.get(SOCKETS_ONLY_VARIABLE)
         together = willing and all(member.host == self.node.host for member in team)
-        shared = SharedExchange(mesh, self.pool)
+        shared = SharedExchange(mesh, self.pool, self.pager.array if few else None)
         if mesh.allreduce(np.array([int(together)]))[0] == mesh.size and shared.is_possible():
             return shared
         threads = min(member.cores for member in team)
         return SocketExchange(mesh, self.pool, threads, self.pager.array)
+
+
+def _from(first: int, work: Work, index: int, source: np.ndarray, target: np.ndarray) -> None:
+    work(first + index, source, target)

@@ -13,7 +13,7 @@ from concurrent.futures import Executor
 import numpy as np
 from numpy.typing import DTypeLike
 
-from nearhit.recon.exchange import Spread, Work
+from nearhit.recon.exchange import Allocate, Spread, Work, owned, owned_table
 from nearhit.recon.mesh import Mesh, MeshBroken
 from nearhit.recon.threads import run_all
 
@@ -22,20 +22,16 @@ _SKEW = 5 * 64
 
 
 class SharedExchange:
-    def __init__(self, mesh: Mesh, pool: Executor) -> None:
-        self._mesh, self._pool = mesh, pool
+    def __init__(self, mesh: Mesh, pool: Executor, allocate: Allocate | None = None) -> None:
+        """With `allocate`, planes have fixed owners, who keep their tables to themselves."""
+        self._mesh, self._pool, self._allocate = mesh, pool, allocate
 
     def is_possible(self) -> bool:
         """Collective. False if containers or users keep the workers apart."""
         return self._map(mmap.PAGESIZE) is not None
 
     def spread(
-        self,
-        name: str,
-        planes: int,
-        spans: Sequence[slice],
-        tail: tuple[int, ...],
-        dtype: DTypeLike,
+        self, planes: int, spans: Sequence[slice], tail: tuple[int, ...], dtype: DTypeLike
     ) -> Spread:
         whole = self._array(planes, (spans[-1].stop, *tail), np.dtype(dtype))
         return Spread(whole[:, spans[self._mesh.rank]], spans, whole)
@@ -47,6 +43,8 @@ class SharedExchange:
         shape: tuple[int, ...],
         fill: Callable[[int, np.ndarray], None],
     ) -> dict[int, np.ndarray]:
+        if self._allocate:
+            return owned_table(self._mesh, self._pool, self._allocate, name, planes, shape, fill)
         table = dict(enumerate(self._array(planes, shape, np.dtype(np.float32))))
         self._deal(range(planes), lambda plane: fill(plane, table[plane]))
         return table
@@ -62,7 +60,10 @@ class SharedExchange:
 
     def _deal(self, planes: Sequence[int], task: Callable[[int], None]) -> None:
         """Any node can take any plane, so misses are shared evenly wherever they bunch."""
-        run_all(self._pool, task, planes[self._mesh.rank :: self._mesh.size])
+        rank, size = self._mesh.rank, self._mesh.size
+        run_all(
+            self._pool, task, owned(planes, rank, size) if self._allocate else planes[rank::size]
+        )
         self._mesh.barrier()
 
     def _array(self, planes: int, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:

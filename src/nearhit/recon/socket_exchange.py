@@ -14,10 +14,11 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.lamino.scratch import release, scratch
-from nearhit.recon.exchange import Allocate, Spread, Work
+from nearhit.recon.exchange import Allocate, Spread, Work, owned, owned_table
 from nearhit.recon.mesh import Mesh, Tag
 from nearhit.recon.partition import batches, length
 from nearhit.recon.threads import run_all
+from nearhit.state.offload import in_memory
 
 GROUPS_AT_ONCE = 2
 _GROUP_BYTES = 24 << 20
@@ -40,15 +41,10 @@ class SocketExchange:
         mesh.on("want", self._answer)
 
     def spread(
-        self,
-        name: str,
-        planes: int,
-        spans: Sequence[slice],
-        tail: tuple[int, ...],
-        dtype: DTypeLike,
+        self, planes: int, spans: Sequence[slice], tail: tuple[int, ...], dtype: DTypeLike
     ) -> Spread:
         shape = (planes, length(spans[self._mesh.rank]), *tail)
-        return Spread(self._allocate(name, shape, dtype), spans)
+        return Spread(in_memory(shape, dtype), spans)
 
     def table(
         self,
@@ -57,12 +53,7 @@ class SocketExchange:
         shape: tuple[int, ...],
         fill: Callable[[int, np.ndarray], None],
     ) -> dict[int, np.ndarray]:
-        owned = range(self._mesh.rank, planes, self._mesh.size)
-        table = dict(
-            zip(owned, self._allocate(name, (len(owned), *shape), np.float32), strict=True)
-        )
-        run_all(self._pool, lambda plane: fill(plane, table[plane]), owned)
-        return table
+        return owned_table(self._mesh, self._pool, self._allocate, name, planes, shape, fill)
 
     def run(self, planes: Sequence[int], source: Spread, work: Work, target: Spread) -> None:
         mesh = self._mesh
@@ -93,8 +84,8 @@ class SocketExchange:
             pool.shutdown(cancel_futures=True)
 
     def _groups(self, planes: Sequence[int], rank: int, most: int) -> list[list[int]]:
-        owned = [plane for plane in planes if plane % self._mesh.size == rank]
-        return [owned[batch] for batch in batches(len(owned), most)]
+        theirs = owned(planes, rank, self._mesh.size)
+        return [theirs[batch] for batch in batches(len(theirs), most)]
 
     def _pull(self, tag: Tag, group: list[int], source: Spread, wholes: np.ndarray) -> None:
         mesh = self._mesh

@@ -3,10 +3,8 @@
 import ctypes
 import mmap
 import os
-import tempfile
 import weakref
 from collections.abc import Callable
-from pathlib import Path
 
 import numpy as np
 
@@ -37,13 +35,13 @@ def _check(result: int) -> None:
 class Mapping:
     """`size` zeroed bytes, of which those after the first `resident` are in a nameless file.
 
-    Offsets count from the start of the file. A mapping is paged in huge pages, which takes a fifth
-    of the CPU time, unless it is `scattered`: used in many pieces that are smaller than those.
-    For each huge page, `pins` counts its present users and `wanted` says that one is coming.
+    Offsets count from the start of the file. It is paged in huge pages, which takes a fifth of the
+    CPU time. For each, `pins` counts its present users and `wanted` says that one is coming.
     """
 
-    def __init__(self, folder: Path, size: int, resident: int, scattered: bool) -> None:
-        self.scattered = scattered
+    def __init__(self, file: int, size: int, resident: int) -> None:
+        self._file = file
+        weakref.finalize(self, os.close, file)
         self.size = size - resident
         self.pins = np.zeros(-(-self.size // HUGE_PAGE), np.int32)
         self.wanted = np.zeros(len(self.pins), bool)
@@ -54,34 +52,24 @@ class Mapping:
         start = base + self._lead
         self.address = start + resident
 
-        folder.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryFile(dir=folder) as file:
-            self._file = os.dup(file.fileno())
-        weakref.finalize(self, os.close, self._file)
-        os.posix_fallocate(self._file, 0, self.size)
         access = mmap.PROT_READ | mmap.PROT_WRITE
         _madvise(start, resident, mmap.MADV_HUGEPAGE)
         _check(_mmap(self.address, self.size, access, mmap.MAP_SHARED | _MAP_FIXED, self._file, 0))
         _madvise(self.address, self.size, mmap.MADV_RANDOM)  # no reading ahead but ours
-        _madvise(self.address, self.size, mmap.MADV_NOHUGEPAGE if scattered else mmap.MADV_HUGEPAGE)
+        _madvise(self.address, self.size, mmap.MADV_HUGEPAGE)
 
     def as_bytes(self) -> np.ndarray:
         """The whole mapping. Every view of it keeps this array, and the memory, alive."""
         return np.frombuffer(self._memory, np.uint8, self._length, self._lead)
 
-    def request(self, start: int, stop: int) -> None:
-        """Start reading small pages."""
-        for offset in range(start - start % mmap.PAGESIZE, stop, _READ_AHEAD):
-            size = min(_READ_AHEAD, stop - offset)
-            os.posix_fadvise(self._file, offset, size, os.POSIX_FADV_WILLNEED)
-
     def read(self, start: int, stop: int) -> None:
         """Bring pages in, unless their use is already over."""
         pages = slice(start // HUGE_PAGE, stop // HUGE_PAGE)
-        if not (self.pins[pages].any() or self.wanted[pages].any()):
+        if not (self.wanted[pages].any() or self.pins[pages].any()):
             return
         if _madvise(self.address + start, min(stop, self.size) - start, _MADV_POPULATE_READ):
-            self.request(start, stop)  # before Linux 5.14
+            for offset in range(start, stop, _READ_AHEAD):  # before Linux 5.14
+                os.posix_fadvise(self._file, offset, _READ_AHEAD, os.POSIX_FADV_WILLNEED)
 
     def evict(self, start: int, stop: int) -> None:
         """Write pages out and drop them from this process and from the page cache.

@@ -1,12 +1,13 @@
 """Arrays that live on local disk once a memory budget is spent."""
 
 import math
+import os
 import threading
 import weakref
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Self, TypeVar
 
@@ -15,7 +16,9 @@ from numpy.lib.array_utils import byte_bounds
 from numpy.typing import DTypeLike
 
 from nearhit.errors import NearhitError
+from nearhit.state.banded import Banded
 from nearhit.state.mapping import HUGE_PAGE, Mapping
+from nearhit.state.packs import PAGE, aligned_buffer, open_direct
 
 _PAGES_A_TASK = 4
 _QUEUE_DEPTH = 3
@@ -23,83 +26,87 @@ _QUEUE_DEPTH = 3
 Item = TypeVar("Item")
 
 
+def in_memory(shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
+    """A zeroed, aligned array that is never offloaded."""
+    count = math.prod(shape)
+    memory = aligned_buffer(max(count * np.dtype(dtype).itemsize, PAGE))
+    return np.frombuffer(memory, dtype, count).reshape(shape)
+
+
 class _Span(NamedTuple):
     """The huge pages of a file that a view touches."""
 
     mapping: Mapping
     pages: slice
-    view: np.ndarray
+
+    def ranges(self, chosen: np.ndarray) -> list[tuple[int, int]]:
+        """Byte ranges that cover the chosen ones."""
+        edges = np.flatnonzero(np.diff(chosen, prepend=False, append=False)) + self.pages.start
+        return [
+            (page * HUGE_PAGE, min(page + _PAGES_A_TASK, stop) * HUGE_PAGE)
+            for start, stop in edges.reshape(-1, 2).tolist()
+            for page in range(start, stop, _PAGES_A_TASK)
+        ]
 
 
 class Pager:
-    """Hands out arrays, and keeps the parts that are on disk out of memory except while in use.
+    """Hands out zeroed arrays, of which as much stays in memory as the budget has room for.
 
-    Such an array is an ordinary array, and is right to read and write at any time. But only what is
-    touched inside `using` is given back afterwards, and so counts as within the budget. On top of
-    the budget come the views in use, those named as upcoming, and those last used by each thread.
+    Those asked for first get the memory. Memory and disk come back when an array and its views are
+    gone. On top of the budget come the parts in use, being read ahead, and being written behind.
     """
 
     def __init__(self, folder: Path, budget: int | None) -> None:
         self._folder = Path(folder)
-        self._left = budget
+        self._left = (1 << 62) if budget is None else budget
         self._mappings: dict[int, Mapping] = {}
         self._lock = threading.RLock()  # the garbage collector may call `_forget` under it
         self._reads = ThreadPoolExecutor(_QUEUE_DEPTH, "prefetch")
         self._writes = ThreadPoolExecutor(_QUEUE_DEPTH, "write-behind")
-        self._local = threading.local()
+        self._writing: dict[int, list[Future[None]]] = {}  # by the thread that started them
 
-    def array(
-        self, name: str, shape: tuple[int, ...], dtype: DTypeLike, scattered: bool = False
-    ) -> np.ndarray:
-        """A zeroed array, of which as much stays in memory as the budget has room for.
+    def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
+        """An ordinary array, right to read and write at any time, for use in ranges of rows.
 
-        Say `scattered` if its views will be strided. Memory and disk are given back when the array
-        and its views are gone.
+        Only what is touched inside `using` or `stream` is taken out of memory afterwards.
         """
         size = math.prod(shape) * np.dtype(dtype).itemsize
-        if self._left is None:
-            return np.zeros(shape, dtype)
         with self._lock:
             resident = size if size <= self._left else self._left - self._left % HUGE_PAGE
             if resident == size:
-                whole = np.zeros(size, np.uint8)
+                whole = np.frombuffer(aligned_buffer(max(size, PAGE)), np.uint8, size)
             else:
-                try:
-                    mapping = Mapping(self._folder, size, resident, scattered)
-                except OSError as error:
-                    raise NearhitError(
-                        f"{self._folder} can't take {(size - resident) >> 20} MiB for {name}: "
-                        f"{error.strerror}"
-                    ) from None
+                mapping = Mapping(self._open(name, os.open, size - resident), size, resident)
                 whole = mapping.as_bytes()
                 self._mappings[id(whole)] = mapping
-            self._left -= resident
-        weakref.finalize(whole, self._forget, id(whole), resident)
+            self._charge(whole, resident)
         return whole.view(dtype).reshape(shape)
+
+    def banded(
+        self, name: str, shape: tuple[int, ...], dtype: DTypeLike, bands: Sequence[slice]
+    ) -> Banded:
+        """An array for use in `bands` of its second axis, and in groups along its first."""
+        with self._lock:
+            open_file = partial(self._open, name, open_direct)
+            array = Banded(shape, dtype, bands, self._left, open_file, self._reads)
+            self._charge(array, array.resident)
+        return array
 
     @contextmanager
     def using(
-        self,
-        views: Iterable[np.ndarray],
-        written: Iterable[np.ndarray] = (),
-        upcoming: Iterable[np.ndarray] = (),
+        self, views: Iterable[np.ndarray], upcoming: Iterable[np.ndarray] = ()
     ) -> Iterator[None]:
-        """Bracket work on `views` and `written`, while `upcoming` is read in the background."""
+        """Bracket work on `views`, while `upcoming` is read in the background. Thread-safe."""
         if not self._mappings:
             yield
             return
-        used, ahead = self._spans([*views, *written]), self._spans(upcoming)
+        used, ahead = self._spans(views), self._spans(upcoming)
         with self._lock:
-            for mapping, pages, _ in used:
+            reading = self._claim(used)
+            for mapping, pages in used:
                 mapping.pins[pages] += 1
-            unread = [self._tasks(span, ~span.mapping.wanted[span.pages]) for span in used]
-            for mapping, pages, _ in used:
                 mapping.wanted[pages] = False
-            for mapping, pages, _ in ahead:
-                mapping.wanted[pages] = True
-        reading = [f for pair in zip(used, unread, strict=True) for f in self._fetch(*pair)]
-        for span in ahead:
-            self._fetch(span, self._tasks(span, np.ones(len(span.mapping.pins[span.pages]), bool)))
+            self._claim(ahead)
         try:
             for future in reading:
                 future.result()
@@ -113,11 +120,11 @@ class Pager:
         """Each item in turn, with its views in use and the next one's being read."""
         for index, item in enumerate(items):
             upcoming = [view for n in items[index + 1 : index + 2] for view in views_of(n)]
-            with self.using(views_of(item), upcoming=upcoming):
+            with self.using(views_of(item), upcoming):
                 yield item
 
     def close(self) -> None:
-        self._reads.shutdown(cancel_futures=True)
+        self._reads.shutdown()
         self._writes.shutdown()
 
     def __enter__(self) -> Self:
@@ -126,10 +133,31 @@ class Pager:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _open(self, name: str, opener: Callable[[Path, int], int], size: int) -> int:
+        """A nameless file with its space reserved, so that the disk can't fill up under it."""
+        path = self._folder / f"{name}-{os.urandom(8).hex()}"
+        file = None
+        try:
+            self._folder.mkdir(parents=True, exist_ok=True)
+            file = opener(path, os.O_RDWR | os.O_CREAT)
+            path.unlink()
+            os.posix_fallocate(file, 0, max(size, PAGE))
+        except OSError as error:
+            if file is not None:
+                os.close(file)
+            raise NearhitError(
+                f"{self._folder} can't take {size >> 20} MiB for {name}: {error.strerror}"
+            ) from None
+        return file
+
+    def _charge(self, owner: object, resident: int) -> None:
+        self._left -= resident
+        weakref.finalize(owner, self._forget, id(owner), resident)
+
     def _forget(self, key: int, resident: int) -> None:
         with self._lock:
             self._mappings.pop(key, None)
-            self._left = (self._left or 0) + resident
+            self._left += resident
 
     def _spans(self, views: Iterable[np.ndarray]) -> list[_Span]:
         spans = []
@@ -137,52 +165,33 @@ class Pager:
             if view.size and (mapping := self._mappings.get(id(view.base))):
                 low, high = (max(at - mapping.address, 0) for at in byte_bounds(view))
                 if high:
-                    spans.append(
-                        _Span(mapping, slice(low // HUGE_PAGE, -(-high // HUGE_PAGE)), view)
-                    )
+                    spans.append(_Span(mapping, slice(low // HUGE_PAGE, -(-high // HUGE_PAGE))))
         return spans
 
-    def _tasks(self, span: _Span, chosen: np.ndarray) -> list[tuple[int, int]]:
-        """Byte ranges that cover the chosen pages of the span."""
-        edges = np.flatnonzero(np.diff(chosen, prepend=False, append=False)) + span.pages.start
-        most = len(chosen) if span.mapping.scattered else _PAGES_A_TASK
-        return [
-            (page * HUGE_PAGE, min(page + most, stop) * HUGE_PAGE)
-            for start, stop in edges.reshape(-1, 2).tolist()
-            for page in range(start, stop, most)
-        ]
-
-    def _fetch(self, span: _Span, tasks: list[tuple[int, int]]) -> list[Future[None]]:
-        mapping = span.mapping
-        if not mapping.scattered:
-            return [self._reads.submit(mapping.read, *task) for task in tasks]
-        for low, high in _pieces(span.view) if tasks else ():
-            mapping.request(max(low - mapping.address, 0), high - mapping.address)
-        return []
+    def _claim(self, spans: list[_Span]) -> list[Future[None]]:
+        """Start reading whatever nobody has asked for yet."""
+        reading = []
+        for span in spans:
+            mapping, pages = span
+            unread = span.ranges(~mapping.wanted[pages] & (mapping.pins[pages] == 0))
+            mapping.wanted[pages] = True
+            reading += [self._reads.submit(mapping.read, *part) for part in unread]
+        return reading
 
     def _release(self, used: list[_Span]) -> None:
-        """Start writing these out, once the writes that this thread started last are done."""
-        writing: deque[Future[None]] = self._local.__dict__.setdefault("writing", deque())
-        earlier = len(writing)
+        """Start writing these out, and wait for the writes that this thread started last."""
+        writing = []
         with self._lock:
             for span in used:
-                mapping, pages, _ = span
+                mapping, pages = span
                 mapping.pins[pages] -= 1
-                idle = (mapping.pins[pages] == 0) & ~mapping.wanted[pages]
-                for task in self._tasks(span, idle | mapping.scattered):
-                    writing.append(self._writes.submit(mapping.evict, *task))
-        for _ in range(earlier):
-            try:
-                writing.popleft().result()
-            except OSError as error:
-                raise NearhitError(f"cannot write to {self._folder}: {error.strerror}") from None
-
-
-def _pieces(view: np.ndarray) -> Iterator[tuple[int, int]]:
-    """Address ranges that cover a view without its large gaps."""
-    low, high = byte_bounds(view)
-    if view.ndim < 2 or high - low <= 2 * view.nbytes:
-        yield low, high
-    else:
-        for part in np.moveaxis(view, int(np.argmax(np.abs(view.strides))), 0):
-            yield from _pieces(part)
+                idle = span.ranges((mapping.pins[pages] == 0) & ~mapping.wanted[pages])
+                with suppress(RuntimeError):  # closed, by a failure that abandoned a `stream`
+                    writing += [self._writes.submit(mapping.evict, *part) for part in idle]
+            earlier = self._writing.get(threading.get_ident(), [])
+            self._writing[threading.get_ident()] = writing
+        try:
+            for future in earlier:
+                future.result()
+        except OSError as error:
+            raise NearhitError(f"cannot write to {self._folder}: {error.strerror}") from None

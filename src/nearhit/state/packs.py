@@ -86,7 +86,7 @@ def aligned_buffer(size: int = BLOCK_SIZE) -> memoryview:
     return memoryview(memory)
 
 
-def _open_direct(path: Path, flags: int) -> int:
+def open_direct(path: Path, flags: int) -> int:
     try:
         return os.open(path, flags | os.O_DIRECT, 0o600)
     except OSError as error:
@@ -98,7 +98,7 @@ def _open_direct(path: Path, flags: int) -> int:
 class PackReader:
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._file = _open_direct(path, os.O_RDONLY)
+        self._file = open_direct(path, os.O_RDONLY)
         try:
             page = aligned_buffer(PAGE)
             self.read(0, page)
@@ -133,7 +133,7 @@ class PackWriter:
         self.partial = partial
         self._path = path
         self._details = {"folder": str(path.parent), "pack": path.name}
-        self._file: int | None = _open_direct(partial, os.O_WRONLY | os.O_CREAT)
+        self._file: int | None = open_direct(partial, os.O_WRONLY | os.O_CREAT)
         try:
             reached("pack.opened", **self._details)
             self._reserve(size)

@@ -89,7 +89,16 @@ class Relay(_Message, frozen=True):
     onward: list[Disk]
 
 
-Operation = Put | Read | Verify | Restore | Relay
+class Measure(_Message, frozen=True):
+    """Answered by `Done` with the disk's space."""
+
+
+Operation = Put | Read | Verify | Restore | Relay | Measure
+
+
+class Space(msgspec.Struct, frozen=True):
+    device: int
+    free: int
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -107,6 +116,7 @@ class Working(_Message, frozen=True):
 
 class Done(_Message, frozen=True):
     packs: dict[str, list[str]] = {}  # by disk id
+    space: Space | None = None
 
 
 class Refused(_Message, frozen=True):

@@ -20,7 +20,6 @@ from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.registry import RegistryUnavailable
-from nearhit.cluster.resources import machine_memory
 from nearhit.errors import NearhitError
 from nearhit.state import protocol
 from nearhit.state.copies import Copies, lost
@@ -28,7 +27,7 @@ from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.ledger import Ledger
 from nearhit.state.offload import Pager
 from nearhit.state.packs import Block, aligned_buffer, blocks
-from nearhit.state.peers import Peers, cause, in_parallel
+from nearhit.state.peers import CONNECT_SECONDS, Peers, cause, in_parallel
 from nearhit.state.placement import Placement, disk_of, live_disks
 from nearhit.state.protocol import Disk
 from nearhit.state.records import JobRecord, Manifest, PackContents, Saved, Tile, by_pack
@@ -38,11 +37,13 @@ from nearhit.state.store import Store, handoff_store, new_pack_name, shared_stor
 
 _BLOCKS_A_READER = 8
 _LOOK_SECONDS = 5.0
-_SNAPSHOT_SHARE = 0.15  # of a host's memory, for all its nodes together
 
 
 class Saver:
-    """One node's part in the saves of one epoch."""
+    """One node's part in the saves of one epoch.
+
+    Tiles are staged in memory if they fit in `snapshot_memory`, and otherwise on this node's disk.
+    """
 
     def __init__(
         self,
@@ -52,6 +53,7 @@ class Saver:
         me: Member,
         team: list[Member],
         pager: Pager | None = None,
+        snapshot_memory: int = 0,
     ) -> None:
         self._cluster = cluster
         self._ledger = Ledger(cluster.registry, job)
@@ -66,7 +68,7 @@ class Saver:
         self._store = Store(Path(me.data_dir), record.run)
         self._peers = Peers(cluster.secret, record.run, epoch)
         self._pager = pager
-        self._snapshots = Snapshots(_snapshot_limit(me, team))
+        self._snapshots = Snapshots(snapshot_memory)
         self._placement = Placement([*self._team, self._me])
         self._failures: Counter[str] = Counter()
         self._waits: list[str] = []
@@ -300,6 +302,19 @@ def available(cluster: Cluster, job: str, record: JobRecord, reachable: list[Mem
         return [PackContents(record.saved.manifest.pack, [record.saved.manifest]).describe()]
 
 
+def free_space(cluster: Cluster, members: list[Member]) -> list[tuple[Member, protocol.Space]]:
+    """The space on the disks of those members that answer."""
+    peers = Peers(cluster.secret, "any.0", None)
+
+    def ask(member: Member) -> protocol.Space | None:
+        with suppress(OSError):
+            return peers.call(disk_of(member), protocol.Measure(), CONNECT_SECONDS).space
+        return None
+
+    answers = zip(members, in_parallel(ask, members), strict=True)
+    return [(member, space) for member, space in answers if space]
+
+
 def discard(cluster: Cluster, job: str) -> None:
     """Delete a job's state, ending the job if it is unfinished. Nodes that are down do so later."""
     record = Ledger(cluster.registry, job).mark_discarded()
@@ -307,10 +322,3 @@ def discard(cluster: Cluster, job: str) -> None:
     peers.broadcast(protocol.Sweep(), live_disks(cluster.members()))
     for store in shared_stores(cluster.folder, record.run):
         store.discard()
-
-
-def _snapshot_limit(me: Member, team: list[Member]) -> int:
-    """A node with a memory limit has none to spare, and stages straight to its disk."""
-    if me.memory is not None:
-        return 0
-    return int(machine_memory() * _SNAPSHOT_SHARE / max(1, sum(m.host == me.host for m in team)))

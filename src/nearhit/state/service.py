@@ -1,6 +1,7 @@
 """The state service of a node's agent: takes, serves, checks, restores and deletes packs."""
 
 import logging
+import shutil
 import threading
 from pathlib import Path
 
@@ -80,6 +81,11 @@ class StateService:
                 return
             case protocol.Relay() as relay:
                 protocol.send(connection, Done(self._relay(relay, store, peers)))
+                return
+            case protocol.Measure():
+                free = shutil.disk_usage(self._data_dir).free
+                space = protocol.Space(self._data_dir.stat().st_dev, free)
+                protocol.send(connection, Done(space=space))
                 return
             case protocol.Put() as put:
                 _take(connection, put, store, _epoch(peers), buffer)

@@ -73,8 +73,7 @@ class Arrays:
     def copy(self, block: Block, data: memoryview, *, to_arrays: bool) -> None:
         pairs = list(self._pairs(block, data))
         views = [view for view, _ in pairs]
-        written = views if to_arrays else []
-        with self._pager.using(views, written=written) if self._pager else nullcontext():
+        with self._pager.using(views) if self._pager else nullcontext():
             for view, packed in pairs:
                 np.copyto(*((view, packed) if to_arrays else (packed, view)))
 
@@ -98,12 +97,13 @@ class Snapshots:
         self._spare: memoryview | None = None
         self._lock = threading.Lock()
 
-    def borrow(self, size: int) -> memoryview | None:
+    def borrow(self, size: int, padding: int) -> memoryview | None:
+        """The `padding` within `size` is not held against the limit."""
         with self._lock:
             memory = self._spare
             if memory is not None and len(memory) >= size:
                 self._spare = None
-            elif self._lent + size <= self._limit:
+            elif self._lent + size - padding <= self._limit:
                 memory, self._spare = aligned_buffer(size), None
             else:
                 return None
@@ -149,7 +149,8 @@ class Staged:
             places[name] = (self.size, array := as_array(buffer))
             self.size += whole_pages(array.nbytes)
         arrays = Arrays({offset: a for offset, a in places.values() if a.size}, pager)
-        self._snapshots, self._memory = snapshots, snapshots.borrow(self.size)
+        padding = self.size - sum(array.nbytes for _, array in places.values())
+        self._snapshots, self._memory = snapshots, snapshots.borrow(self.size, padding)
         if self._memory is None:
             self._writer = self._store.writer(self.pack, self.size, self._epoch)
             self._reader = PackReader(self._writer.partial)

@@ -1,0 +1,74 @@
+"""`nearhit plan`: the memory and disk that a job needs, from the shape of its scan."""
+
+import json
+from typing import Annotated
+
+from typer import Option
+
+from nearhit.errors import NearhitError
+
+_MOST = 1 << 16
+
+
+def plan(
+    shape: Annotated[
+        tuple[int, int, int],
+        Option(metavar="ANGLES ROWS COLUMNS", help="The scan's shape, after binning."),
+    ],
+    lamino_angle: Annotated[float, Option(metavar="DEG", help="Tilt; 0 is plain tomography.")],
+    nodes: Annotated[int, Option(min=1, max=_MOST, help="Nodes to solve on.")],
+    cores: Annotated[int, Option(min=1, max=_MOST, help="Cores of each node.")] = 8,
+    slices: Annotated[
+        int | None, Option(min=1, max=_MOST, help="Thickness of the volume, as for recon.")
+    ] = None,
+    memory: Annotated[
+        str | None, Option(metavar="SIZE", help="Show how the job runs within this limit.")
+    ] = None,
+    fits: Annotated[
+        bool, Option("--sample-fits", help="The sample is narrower than the detector.")
+    ] = False,
+    tv_weights: Annotated[int, Option(min=1, max=16, help="How many weights a sweep has.")] = 1,
+    stripes: Annotated[bool, Option("--stripes", help="Stripes are to be removed.")] = False,
+    no_cache: Annotated[bool, Option("--no-cache", help="The exact solve.")] = False,
+    as_json: Annotated[bool, Option("--json", help="Print JSON, in bytes.")] = False,
+) -> None:
+    """Say how much memory and disk each node needs. `recon` makes the same check."""
+    if not 1 <= min(shape) <= max(shape) <= _MOST:
+        raise NearhitError(f"each number of --shape must be 1 to {_MOST}")
+
+    import numpy as np
+
+    from nearhit.cluster.resources import parse_size
+    from nearhit.lamino.geometry import make_geometry
+    from nearhit.lamino.survey import wide_grid
+    from nearhit.recon.needs import Needs, size_text
+
+    count, height, width = shape
+    angles = np.linspace(0, 2 * np.pi, count, endpoint=False)
+    grid = None if fits else wide_grid(width)
+    geometry = make_geometry(angles, lamino_angle, height, width, slices=slices, grid=grid)
+    if geometry.planes > _MOST:
+        raise NearhitError(f"a tilt of {lamino_angle:g}° needs more than {_MOST} planes")
+    needs = Needs.of(geometry, nodes, cores, tv_weights, not no_cache, stripes)
+    budget = needs.budget(parse_size(memory) if memory else needs.memory, "--memory")
+    side = geometry.crop.stop - geometry.crop.start
+    rows = [
+        ("state", needs.state, "solver state"),
+        ("memory", needs.memory, "memory for full speed"),
+        ("least_memory", needs.least_memory, "least --memory"),
+        ("saves_disk", needs.saves_disk if nodes > 1 else 0, "disk for saves"),
+        ("scratch_disk", needs.scratch_disk(budget), "disk for offloaded state"),
+    ]
+    output = tv_weights * 4 * side**2 * geometry.nz
+    if as_json:
+        facts = {"grid": [geometry.nz, geometry.n, geometry.n], "output": output}
+        print(json.dumps(facts | {key: size for key, size, _ in rows} | {"cache": budget.cached}))
+        return
+    print(f"Solved grid {geometry.n}×{geometry.n}×{geometry.nz}, output {size_text(output)}.")
+    print(f"On each of {nodes} nodes with {cores} cores:")
+    for _, size, label in rows:
+        print(f"  {label:26}{size_text(size):>10}")
+    if needs.cached and not budget.cached:
+        print("With so little memory the cache is off.")
+    if nodes == 1:
+        print("With one node nothing is saved.")

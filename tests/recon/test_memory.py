@@ -1,0 +1,103 @@
+"""Jobs under `--memory`, and `nearhit plan`."""
+
+import json
+import os
+import subprocess
+
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit.errors import NearhitError
+from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.survey import wide_grid
+from nearhit.recon import capacity
+from nearhit.recon.needs import Needs
+from nearhit.state.protocol import Space
+from tests.recon.jobs import TILT, command, distance, read, simulate
+
+NODES, SLICES = 3, 40
+
+
+@pytest.fixture
+def one_core_a_node():
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[os.getpid() % len(cores) :][:NODES])
+    yield
+    os.sched_setaffinity(0, cores)
+
+
+def needs_of(simulator, wide=False, **job):
+    shape = simulator.angles, TILT, simulator.height, simulator.width
+    grid = wide_grid(simulator.width) if wide else None
+    return Needs.of(make_geometry(*shape, slices=SLICES, grid=grid), NODES, 1, **job)
+
+
+def solve(folder, name, **options):
+    common = {"lamino_angle": TILT, "slices": SLICES, "iterations": 12, "nodes": NODES}
+    return nearhit.reconstruct(folder / "scan.h5", out=folder / name, **common | options)
+
+
+@pytest.mark.parametrize("sockets", ["", "1"])
+def test_the_least_memory_gives_the_same_volumes(tmp_path, one_core_a_node, monkeypatch, sockets):
+    """A wide sample, stripe removal and a sweep, so that every kind of array is offloaded."""
+    pytest.importorskip("algotom")
+    monkeypatch.setenv("NEARHIT_SOCKETS_ONLY", sockets)
+    simulator = simulate(tmp_path / "scan.h5", size=98, slices=SLICES, sample_width=2.0)
+    needs = needs_of(simulator, wide=True, solves=2, stripes=True)
+    assert not needs.budget(needs.least_memory, "").planes_fit
+    job = {"tv_weight": [1, 2], "remove_stripe_method": "ti"}
+    exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
+    limited = solve(tmp_path, "limited.h5", memory=needs.least_memory, **job)
+    assert limited.notices == ["the cache is off, since its planes don't fit in memory"]
+    assert len(limited.saved) >= 2
+    for volume, expected in zip(limited.volumes, exact.volumes, strict=True):
+        assert distance(read(volume), read(expected)) < 1e-5
+
+
+def test_the_cache_stays_on_while_its_planes_fit(tmp_path, one_core_a_node):
+    needs = needs_of(simulate(tmp_path / "scan.h5", size=160, slices=SLICES))
+    limit = needs.working + needs.state - 1
+    assert needs.budget(limit, "").cached and needs.budget(limit, "").window
+    solve(tmp_path, "exact.h5", no_cache=True, iterations=40)
+    assert solve(tmp_path, "limited.h5", memory=limit, iterations=40).hits_local
+    assert distance(read(tmp_path / "limited.h5"), read(tmp_path / "exact.h5")) < 0.01
+
+
+def test_too_little_memory_or_disk_is_refused_before_the_solve(tmp_path, monkeypatch):
+    simulate(tmp_path / "scan.h5")
+    with pytest.raises(NearhitError, match=r"at least \d+ MiB on each node.*--memory is 100 MiB"):
+        solve(tmp_path, "volume.h5", memory="100M")
+    monkeypatch.setattr(capacity, "free_space", lambda _, team: [(team[0], Space(1, 1 << 10))])
+    with pytest.raises(NearhitError, match=r"on the disk of .*node0.*1 MiB free"):
+        solve(tmp_path, "volume.h5")
+    assert os.listdir(tmp_path) == ["scan.h5"]
+
+
+@pytest.mark.parametrize("solves", [1, 4])
+def test_no_budget_promises_more_than_its_limit(solves):
+    geometry = make_geometry(np.linspace(0, 6, 1500), 20, 1000, 2048, slices=600, grid=2560)
+    needs = Needs.of(geometry, 4, 16, solves)
+    for limit in np.linspace(needs.least_memory, 1.2 * needs.memory, 200).astype(int):
+        budget = needs.budget(limit, "")
+        if budget.window:
+            assert budget.arrays >= 0
+            held = budget.arrays + 4 * budget.window + budget.planes_fit * needs.planes
+            held += budget.cached * (solves * (needs.planes + needs.volume) - needs.planes)
+        else:
+            held = max(needs.arrays, needs.state + budget.snapshot + budget.spare)
+        assert needs.working + held <= limit
+
+
+def test_plan_divides_the_state_among_the_nodes():
+    def plan(*words):
+        line = command("plan", "--shape", 1500, 1000, 2048, "--lamino-angle", 20, "--slices", 600)
+        return subprocess.run([*line, *words], capture_output=True, text=True)
+
+    one, eight = (json.loads(plan("--nodes", n, "--json").stdout) for n in "18")
+    assert one["grid"] == [600, 2560, 2560]
+    assert one["state"] > 18 * 600 * 2560**2
+    assert eight["state"] == pytest.approx(one["state"] / 8, rel=0.02)
+    assert (one["saves_disk"], eight["scratch_disk"]) == (0, 0)
+    assert "the cache is off" in plan("--nodes", "1", "--memory", "30G").stdout
+    assert "needs at least" in plan("--nodes", "1", "--memory", "1G").stderr
