@@ -59,5 +59,7 @@ def _write(
         with share.pager.using([rows[batch]]):
             write(first + batch.start, rows[batch])
 
-    most = min(_ROWS_AT_ONCE, _BYTES_AT_ONCE // rows[0].nbytes)
+    window = share.budget.window
+    size = min(_BYTES_AT_ONCE, window // share.node.cores) if window else _BYTES_AT_ONCE
+    most = min(_ROWS_AT_ONCE, size // rows.strides[0])
     run_all(share.pool, write_batch, batches(len(rows), most))
