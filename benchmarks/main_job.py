@@ -1,6 +1,6 @@
 """The main job, from command to finished volume: seconds, drift, peak memory and three ratios.
 
-    python benchmarks/main_job.py --size 512 --slices 128 --nodes 8
+    python -m benchmarks.main_job --size 512 --slices 128 --nodes 8
 
 The cached and the exact command take turns. Every cached volume is checked against the drift
 limits, and the exit status is 1 if one breaks them.
@@ -41,7 +41,7 @@ class Job:
         self.geometry = ["--lamino-angle", TILT, "--slices", arguments.slices]
         self.words = ["--nodes", arguments.nodes, *arguments.more]
         if arguments.weighting is not None:
-            self.words += ["--weighting", arguments.weighting]
+            self.geometry += ["--weighting", arguments.weighting]
 
     def path(self, name):
         return self.folder / f"{name}.h5"
@@ -62,6 +62,14 @@ class Job:
             found = drift.measure_drift(volume, exact)
             contrasts = map(self.simulator.phantom.contrasts, (volume, exact))
             return found.whole, found.sample, drift.contrast_change(*contrasts)
+
+    def outside_baseline(self, *words):
+        """Run to the cached volume's error from the truth, after a run that fills Numba's cache."""
+        line = [sys.executable, "-m", "benchmarks.finufft_baseline", self.scan, *self.geometry]
+        line += ["--out", self.path("outside"), *words]
+        if not words:
+            run(*line, "--iterations", 1)
+        return json.loads(run(*line, "--target", self.path("cached")).splitlines()[-1])
 
     def first_as_close(self, distance, iterations):
         """The fewest exact iterations that come within `distance` of the last, and their time."""
@@ -128,6 +136,13 @@ def main():
             count, seconds = job.first_as_close(worst[0], exact_runs[0]["iterations"])
             ratio = (seconds or exact) / cached
             print(f"2. against --no-cache stopped at iteration {count}: {ratio:.2f}x")
+            for name, words in (("FINUFFT", []), ("its Toeplitz variant", ["--toeplitz"])):
+                found = job.outside_baseline(*words)
+                outcome = "reached" if found["reached"] else "did not reach"
+                print(
+                    f"3. against {name}, which {outcome} the same error in {found['iterations']} "
+                    f"iterations and {found['seconds']:.1f} s: {found['seconds'] / cached:.1f}x"
+                )
     limits = drift.DRIFT_LIMIT, drift.SAMPLE_DRIFT_LIMIT, drift.CONTRAST_LIMIT
     if any(found > limit for found, limit in zip(worst, limits, strict=True)):
         sys.exit("the drift is over its limit")
