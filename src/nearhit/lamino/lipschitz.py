@@ -20,12 +20,10 @@ _CYCLES = 5  # its highest frequency, in cycles across it
 _PLANES = 12
 _ANGLES = 48
 _POWER_STEPS = 12
-_CROSSING_BEAMS = 4  # under a tilt, distant angles also share frequencies; measured
-_SAFETY = 1.03
 
 
 def lipschitz(geometry: Geometry) -> float:
-    """A close upper estimate, rounded so that different processors agree on it."""
+    """An estimate, rounded so that different processors agree on it."""
     sin, cos = abs(math.sin(geometry.tilt)), math.cos(geometry.tilt)
     path = geometry.nz / max(sin, 1e-9)
     smooth = _smooth_norm(geometry)
@@ -34,11 +32,13 @@ def lipschitz(geometry: Geometry) -> float:
         period = window * sin + geometry.nz * cos
         part = msgspec.structs.replace(geometry, n=window, period=period, padded_width=window + 1)
         smooth = max(smooth, _smooth_norm(part))
-    if geometry.tilt:  # the steepest weightings lift frequencies that no coarse grid holds
-        smooth *= 1 + max(0, geometry.weighting - 0.5)
     ripple = _ripple_norm(geometry, min(path, geometry.n * math.sqrt(2) / cos))
     # The two kinds of volume overlap a little, so they add up when their norms are close.
-    return float(f"{_SAFETY * (smooth**3 + ripple**3) ** (1 / 3):.3g}")
+    estimate = (smooth**3 + ripple**3) ** (1 / 3)
+    safety = 1.03 + 0.5 * sin**6  # at steep tilts much of a line's length is aliased
+    if geometry.tilt:  # the steepest weightings lift frequencies that no coarse grid holds
+        safety += max(0, geometry.weighting - 0.5)
+    return float(f"{safety * estimate:.3g}")
 
 
 def _smooth_norm(geometry: Geometry) -> float:
@@ -80,11 +80,14 @@ def _ripple_norm(geometry: Geometry, path: float) -> float:
     half_turn = np.sort(np.mod(geometry.angles, np.pi))
     twice = np.concatenate([half_turn, half_turn + np.pi])
     reach = min(geometry.n, path * math.cos(geometry.tilt))
-    crossing = _CROSSING_BEAMS if geometry.tilt else 0
+    # Under a tilt, distant angles share frequencies too: more of them if it is steep or the slab
+    # is thin. The count is fitted to power iterations on the whole operator.
+    overlap = max(abs(math.sin(geometry.tilt)), 1 - path / geometry.n)
+    crossing = 0.5 + 3.5 * overlap + 3 * overlap**4 if geometry.tilt else 0
     norm = 0.0
     for cycles in np.geomspace(min(_CYCLES, reach / 2), reach / 2, 12):
         ends = np.searchsorted(twice, half_turn + min(1 / cycles, np.pi))
-        beams = int((ends - np.arange(len(half_turn))).max())
-        beams = min(beams + crossing, len(half_turn))
+        near = int((ends - np.arange(len(half_turn))).max())
+        beams = min(near + crossing, 2 * len(half_turn))  # a folded pixel holds two beams
         norm = max(norm, beams * (2 * cycles / reach) ** geometry.weighting)
     return norm * path
