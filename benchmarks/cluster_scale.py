@@ -12,16 +12,21 @@ Counts are the agents' own, for each node: the mean, and in brackets the largest
 
 import argparse
 import gc
+import json
 import os
 import pkgutil
 import random
+import re
 import signal
 import statistics
+import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from functools import partial
+from http.client import HTTPConnection
 from pathlib import Path
 
 import psutil
@@ -36,6 +41,7 @@ COUNTERS = {
     "messages answered": "requests_total",
     "connections opened": "connections_accepted_total",
 }
+QUIET = {"check": True, "stdout": subprocess.DEVNULL}
 
 Counts = dict[str, dict[str, int]]
 
@@ -136,6 +142,43 @@ def cpu_seconds(processes: list[psutil.Process]) -> float:
     return total / 1e9
 
 
+def measure_job(cluster: Cluster, folder: Path) -> None:
+    """A short and a longer job that save every iteration; they differ by the cost of the saves."""
+    nearhit = [sys.executable, "-m", "nearhit"]
+    scan, volume, figures = (str(folder / name) for name in ("scan.h5", "volume.h5", "run.json"))
+    subprocess.run([*nearhit, "simulate", scan, "--size=256", "--slices=16"], **QUIET)
+    for iterations in (10, 30):
+        command = [*nearhit, "recon", scan, f"--out={volume}", "--overwrite", f"--report={figures}"]
+        command += [
+            f"--cluster={cluster.spec}",
+            "--lamino-angle=20",
+            "--slices=16",
+            "--save-every=1",
+        ]
+        before, calls = read_counts(cluster), etcd_calls(cluster)
+        subprocess.run([*command, f"--iterations={iterations}"], **QUIET)
+        calls, run = etcd_calls(cluster) - calls, json.loads(Path(figures).read_text())
+        assert not run["resumed_from"], "the job took a healthy node for dead"
+        title = f"job with {len(run['saved'])} saves in {run['seconds']:.1f} s"
+        if calls:
+            title += f", {calls / len(before):.1f} etcd calls a node from all processes"
+        report(title, before, read_counts(cluster))
+
+
+def etcd_calls(cluster: Cluster) -> int:
+    """The transactions that etcd's members have handled, by their own metrics."""
+    if cluster.folder:
+        return 0
+    total = 0
+    for member in cluster.spec.removeprefix("etcd://").partition("/")[0].split(","):
+        with closing(HTTPConnection(member, timeout=30)) as connection:
+            connection.request("GET", "/metrics")
+            text = connection.getresponse().read().decode()
+        pattern = r'^grpc_server_handled_total\{.*grpc_method="Txn".*\} (\S+)$'
+        total += sum(int(float(count)) for count in re.findall(pattern, text, re.MULTILINE))
+    return total
+
+
 def measure_failures(cluster: Cluster, rng: random.Random) -> None:
     for label, number in (("killed", signal.SIGKILL), ("paused", signal.SIGSTOP)):
         live = [member for member in cluster.members() if member.up]
@@ -173,6 +216,8 @@ def run(nodes: int, cache_nodes: int, arguments: argparse.Namespace) -> None:
             report("start", {}, read_counts(cluster))
             time.sleep(arguments.settle)
             measure_idle(cluster, arguments.idle)
+            if nodes and arguments.job:
+                measure_job(cluster, folder)
             verdicts = sum(counts["verdicts_total"] for counts in read_counts(cluster).values())
             assert verdicts == 0, "a healthy node was found dead"
             assert all(m.up and m.cache for m in cluster.members()), "a node or a cache is down"
@@ -186,6 +231,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, nargs="*", default=[])
     parser.add_argument("--cache-nodes", type=int, nargs="*", default=[])
     parser.add_argument("--alone", action="store_true", help="each node joins by itself")
+    parser.add_argument("--job", action="store_true", help="also run a job on the full nodes")
     parser.add_argument("--etcd", metavar="URL", help="each node joins this etcd by itself")
     parser.add_argument(
         "--settle", type=float, default=12, help="seconds before idling is measured"
