@@ -63,6 +63,7 @@ def bursts(team: lockstep.Team, options: argparse.Namespace, design: str, job: s
             results = operator.lookup_many(xs, locations)
             seconds = time.perf_counter() - submitted
             time.sleep(0.02)  # checking must not take a core from those still looking up
+            cache.next_iteration()
             hit = np.array([result is not None for result in results])
             wrong = sum(
                 not match or not np.array_equal(result, np.resize(inputs[i], floats))

@@ -1,56 +1,81 @@
 """What one hit costs after encoding, by size and by where its payload is.
 
-    python -m benchmarks.cache.hit
+    python -m benchmarks.cache.hit [--sockets]
+    python -m benchmarks.cache.hit --cluster etcd://HOST:PORT --run NAME --rank 0|1    two machines
 
 The time runs from the finished key to the verified payload. Lookups go round 256 MB of entries, so
-payloads come from memory and not from the CPU's caches. The last size is a 2560² plane.
+payloads come from memory and not from the CPU's caches. The last size is a 2560² plane. Another
+node's entries are also searched for and fetched with no deadline, to show what each step takes,
+and under the cost rule, to show how many it chooses to fetch when recomputing takes 2 or 20 ms.
 """
 
-import os
+import argparse
 import time
 
 import numpy as np
 
 from benchmarks.cache import lockstep
-from nearhit.cache.fetch import SOCKETS_ONLY_VARIABLE
-from nearhit.cache.store import DEADLINE, Store
+from nearhit.cache.store import DEADLINE, Store, Traits
 
 SIZES = (64 << 10, 512 << 10, 4 << 20, 2560 * 2560 * 8)
-_LOOKUPS = 300
 
 
-def measure(store: Store, scopes: list[bytes], keys: np.ndarray, payloads: np.ndarray) -> str:
-    out, seconds = np.ones_like(payloads[0]), []
-    for i in np.arange(_LOOKUPS if out.nbytes < 1e7 else 30) % len(scopes):
-        began = time.monotonic()
-        found = store.find(scopes[i], keys[i], 0.1, 1, began + DEADLINE)
-        good = found and store.read(found[0], out, began + DEADLINE)
-        seconds.append(time.monotonic() - began if good else np.nan)
-        assert not good or np.array_equal(out, payloads[i])
-        time.sleep(0 if good else 0.05)
-    hits = np.isfinite(seconds).mean()
-    p50, p99 = np.nanpercentile(seconds, [50, 99]) * 1e3 if hits else (np.nan, np.nan)
-    return f"{p50:.2f} / {p99:.2f} ms, {hits:.0%} hit"
+class Results:
+    def __init__(self, size: int, owner: int) -> None:
+        random = np.random.default_rng([size, owner])
+        self.payloads = random.integers(0, 1 << 62, ((256 << 20) // size, size // 8))
+        self.keys = random.standard_normal((len(self.payloads), 512), np.float32)
+        self.scopes = [random.bytes(16) for _ in self.keys]
+
+    def look_up(self, store: Store, patience: float = DEADLINE, cost: float = 0.0) -> np.ndarray:
+        """The seconds of each search and each whole lookup; NaN for a miss."""
+        out, seconds, traits = np.ones_like(self.payloads[0]), [], Traits(cost=cost)
+        for i in np.arange(200 if out.nbytes < 1e7 else 15) % len(self.scopes):
+            began = time.monotonic()
+            deadline = began + patience
+            found = store.find(self.scopes[i], self.keys[i], 0.1, 1, deadline, traits, "paying")
+            searched = time.monotonic() - began
+            good = found and store.read(found[0], out, deadline, traits)
+            seconds.append((searched, time.monotonic() - began if good else np.nan))
+            assert not good or np.array_equal(out, self.payloads[i])
+            time.sleep(0 if good else cost or 0.01)
+        return np.array(seconds)
+
+
+def summary(seconds: np.ndarray) -> str:
+    hits = seconds[np.isfinite(seconds[:, 1]), 1] * 1e3
+    times = "{:.2f}/{:.2f} ms".format(*np.percentile(hits, [50, 99])) if len(hits) else "-"
+    return f"{times} {len(hits) / len(seconds):.0%} hit"
+
+
+def client(team: lockstep.Team, options: argparse.Namespace) -> None:
+    def reader() -> Store:
+        return Store(team.cluster, options.run, team.node, memory=0)  # keeps nothing it fetches
+
+    for size in SIZES:
+        mine, store = Results(size, team.rank), Store(team.cluster, options.run, team.node)
+        store.put_many(mine.scopes, mine.keys, mine.payloads)
+        store.flush(30)
+        team.meet()
+        if team.rank == 0:
+            theirs, own, other = Results(size, 1), mine.look_up(store), reader()
+            search, whole = np.nanmedian(theirs.look_up(other, patience=2.0), 0) * 1e3
+            line = f"own {summary(own)}; other node {summary(theirs.look_up(other))}"
+            line += f" (unhurried: search {search:.2f}, fetch {whole - search:.2f} ms); cost rule"
+            for cost in (0.002, 0.02):
+                other.close()
+                hits = np.isfinite(theirs.look_up(other := reader(), cost=cost)[:, 1])
+                line += f" {hits.mean():.0%}"
+            other.close()
+            print(f"{size / 2**20:.2f} MB, p50/p99: {line}", flush=True)
+        team.meet()
+        store.close()
 
 
 def main() -> None:
-    random = np.random.default_rng(0)
-    with lockstep.cluster_for(lockstep.parser(__doc__, nodes=2).parse_args()) as cluster:
-        first, second = (member.name for member in cluster.members()[:2])
-        for size in SIZES:
-            payloads = random.integers(0, 1 << 62, ((256 << 20) // size, size // 8))
-            keys = random.standard_normal((len(payloads), 512), np.float32)
-            scopes, maker = [random.bytes(16) for _ in keys], Store(cluster, "hit", first)
-            maker.put_many(scopes, keys, payloads)
-            maker.flush()
-            figures = [f"own {measure(maker, scopes, keys, payloads)}"]
-            for name, sockets in (("other node", ""), ("by socket", "1")):
-                os.environ[SOCKETS_ONLY_VARIABLE] = sockets
-                reader = Store(cluster, "hit", second, memory=0)
-                figures.append(f"{name} {measure(reader, scopes, keys, payloads)}")
-                reader.close()
-            maker.close()
-            print(f"{size / 2**20:.2f} MB, p50 / p99:", "; ".join(figures), flush=True)
+    options = lockstep.parser(__doc__, clients=2, nodes=2).parse_args()
+    with lockstep.cluster_for(options) as cluster:
+        lockstep.run(client, options, cluster)
 
 
 if __name__ == "__main__":

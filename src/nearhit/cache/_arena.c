@@ -21,7 +21,9 @@ typedef struct {
     PyObject *fields[FIELDS];
     char *data[FIELDS];
     Py_ssize_t sizes[FIELDS];
-    Py_buffer copy; /* the payload, if it is not in the arena */
+    Py_buffer copy; /* the payload if it is not in the arena, or another arena that it is in */
+    int scattered;
+    char *arena;
     double weight;
     char *at;
     size_t left, next_extent;
@@ -53,17 +55,19 @@ static Extent extent_of(const Part *part, size_t index)
 }
 
 /* Check that the part holds `size` bytes within bounds, and go to its start. */
-static int rewind_part(Part *part, size_t size, size_t arena_size)
+static int rewind_part(Part *part, size_t size, const Py_buffer *arena)
 {
     part->seed = size;
     for (int field = SCOPE; field <= NOTE; field++)
         part->seed = checksum_of(part->seed, part->data[field], part->sizes[field]);
-    if (part->copy.obj) {
+    if (part->copy.obj && !part->scattered) {
         part->at = part->copy.buf;
         part->left = part->copy.len;
         return part->left == size;
     }
-    size_t total = 0;
+    arena = part->scattered ? &part->copy : arena;
+    part->arena = arena->buf;
+    size_t total = 0, arena_size = arena->len;
     for (size_t i = 0; i < part->sizes[EXTENTS] / sizeof(Extent); i++) {
         Extent extent = extent_of(part, i);
         if (extent.offset > arena_size || extent.size > arena_size - extent.offset ||
@@ -74,11 +78,11 @@ static int rewind_part(Part *part, size_t size, size_t arena_size)
     return total >= size;
 }
 
-static size_t contiguous(Part *part, char *arena)
+static size_t contiguous(Part *part)
 {
     while (!part->left) {
         Extent extent = extent_of(part, part->next_extent++);
-        part->at = arena + extent.offset;
+        part->at = part->arena + extent.offset;
         part->left = extent.size;
     }
     return part->left;
@@ -107,7 +111,7 @@ static void write_task(Task *task, Py_buffer *arena, char *resident, char *sums)
     for (size_t piece = 0; piece < count_pieces(size); piece++) {
         checksum_start(&part->checksum, mix(part->seed + piece));
         for (size_t end = least(size, done + PIECE), run; done < end; done += run) {
-            run = least(end - done, contiguous(part, arena->buf));
+            run = least(end - done, contiguous(part));
             size_t start = part->at - (char *)arena->buf;
             make_resident(arena->buf, arena->len, resident, start, start + run);
             consume(&part->checksum, (char *)task->buffer.buf + done, run, COPY, 0, NULL,
@@ -144,7 +148,7 @@ static int read_task(Task *task, Py_buffer *arena, double deadline, double allow
     if (deadline && now() > deadline)
         return LATE;
     for (part = parts; part < beyond; part++)
-        if (!rewind_part(part, size, arena->len) ||
+        if (!rewind_part(part, size, arena) ||
             (size_t)part->sizes[SUMS] != pieces * sizeof(uint64_t))
             return CORRUPT;
     for (size_t piece = 0; piece < pieces; piece++) {
@@ -154,7 +158,7 @@ static int read_task(Task *task, Py_buffer *arena, double deadline, double allow
         for (size_t end = least(size, done + PIECE), run; done < end; done += run) {
             run = least(end - done, task->depth > 1 ? BLOCK : PIECE);
             for (part = parts; part < beyond; part++)
-                run = least(run, contiguous(part, arena->buf));
+                run = least(run, contiguous(part));
             read_run(task, (char *)task->buffer.buf + done, run, bypass);
         }
         for (part = parts; part < beyond; part++) {
@@ -168,13 +172,13 @@ static int read_task(Task *task, Py_buffer *arena, double deadline, double allow
     return GOOD;
 }
 
-/* `item` is an entry, or a pair of an entry and a copy of its payload. */
+/* `item` is an entry, (entry, a copy of its payload), or (entry, its arena, True). */
 static int open_part(Part *part, PyObject *item)
 {
     PyObject *copy = NULL;
     if (!PyTuple_Check(item))
         copy = PyObject_GetAttr(item, payload_name);
-    else if (PyArg_ParseTuple(item, "OO", &item, &copy))
+    else if (PyArg_ParseTuple(item, "OO|p", &item, &copy, &part->scattered))
         Py_INCREF(copy);
     int ok = copy && (copy == Py_None || !PyObject_GetBuffer(copy, &part->copy, PyBUF_SIMPLE));
     Py_XDECREF(copy);
@@ -236,7 +240,7 @@ static PyObject *write_entries(PyObject *module, PyObject *args)
         ok = payload && open_task(tasks + i, payload, PyBUF_SIMPLE, 1) &&
              open_part(tasks[i].parts, PyList_GetItem(entries, i));
         if (ok && (tasks[i].parts->copy.obj ||
-                   !rewind_part(tasks[i].parts, tasks[i].buffer.len, arena.len)))
+                   !rewind_part(tasks[i].parts, tasks[i].buffer.len, &arena)))
             ok = !!PyErr_Format(PyExc_ValueError, "the extents do not hold the payload");
         if (ok)
             sum = PyBytes_FromStringAndSize(NULL, 8 * count_pieces(tasks[i].buffer.len));

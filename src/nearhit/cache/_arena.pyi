@@ -25,8 +25,8 @@ def read(
 ) -> bytes:
     """Verify each set and blend it into its output. Returns GOOD, CORRUPT or LATE for each.
 
-    A set holds entries that are in the arena or carry their payload, or pairs of an entry and a
-    copy of its payload.
+    A set holds entries that are in the arena or carry their payload, tuples of an entry and a
+    copy of its payload, or tuples of an entry, the other arena that it is in, and True.
     Its weights are a list, or None to copy a single entry bit for bit.
     """
 

@@ -17,8 +17,7 @@ static const double SHELL = 24;         /* thickness of a shell of lengths, in a
 static const double NEGLIGIBLE = 0.004; /* odds of holding a match below which a cell is skipped */
 static const uint64_t MASK = UINT64_MAX >> 1;
 
-typedef double axes __attribute__((vector_size(AXES * sizeof(double))));
-static axes signs[256];
+static double signs[256][AXES];
 
 typedef struct {
     double odds; /* that a match lies beyond the nearest grid line, against it lying before */
@@ -28,17 +27,24 @@ typedef struct {
 /* Project onto axes of random signs, which spread even a change in one float over all of them. */
 CLONED static double project(const float *key, size_t width, double *along)
 {
-    axes sums[2] = {{0}};
-    double squares[2] = {0};
-    uint64_t bits = 0;
-    for (size_t i = 0; i < width; i++, bits >>= 8) {
-        bits = i % 8 ? bits : mix(i + 1);
-        sums[i % 2] += signs[bits & 255] * (double)key[i];
-        squares[i % 2] += (double)key[i] * key[i];
+    double sums[8][AXES] = {{0}}, squares[8] = {0}, total = 0;
+    for (size_t start = 0; start < width; start += 8) {
+        uint64_t bits = mix(start + 1);
+        for (size_t i = 0; i < 8 && start + i < width; i++, bits >>= 8) {
+            double value = key[start + i];
+            squares[i] += value * value;
+#pragma omp simd
+            for (int axis = 0; axis < AXES; axis++)
+                sums[i][axis] += signs[bits & 255][axis] * value;
+        }
     }
-    for (int axis = 0; axis < AXES; axis++)
-        along[axis] = sums[0][axis] + sums[1][axis];
-    return sqrt(squares[0] + squares[1]);
+    memset(along, 0, AXES * sizeof *along);
+    for (int i = 0; i < 8; i++) {
+        total += squares[i];
+        for (int axis = 0; axis < AXES; axis++)
+            along[axis] += sums[i][axis];
+    }
+    return sqrt(total);
 }
 
 static int likelier_first(const void *a, const void *b)

@@ -23,23 +23,34 @@ def footprint(size: int) -> int:
     return max(size + -size % GRANULE, GRANULE)
 
 
-def open_arena(holder: Holder) -> int | None:
-    """A read-only descriptor of an arena whose client is running on this machine."""
-    path = f"/proc/{holder.pid}/fd/{holder.file}"
-    name = f"/memfd:nearhit-{holder.arena:x} (deleted)"
-    with contextlib.suppress(OSError):
-        if os.readlink(path) == name:
-            return os.open(path, os.O_RDONLY | os.O_NONBLOCK)
-    return None
+def is_open_here(holder: Holder) -> bool:
+    """Whether the arena's client is running on this machine."""
+    try:
+        return os.readlink(_path(holder)) == f"/memfd:nearhit-{holder.arena:x} (deleted)"
+    except OSError:
+        return False
 
 
-def map_arena(file: int, protection: int) -> tuple[mmap.mmap, int]:
+def _path(holder: Holder) -> str:
+    return f"/proc/{holder.pid}/fd/{holder.file}"
+
+
+def _map(file: int, protection: int) -> tuple[mmap.mmap, int]:
     """A mapping, and the offset in it at which the arena starts, aligned for huge pages.
 
     The file is a huge page longer than the arena, so mapping it reserves enough addresses.
     """
     mapping = mmap.mmap(file, 0, prot=protection)
     return mapping, _arena.map_aligned(mapping, file, protection)
+
+
+def view_arena(holder: Holder) -> memoryview | None:
+    """A read-only view of an arena whose client is running on this machine."""
+    if is_open_here(holder):
+        with contextlib.suppress(OSError, ValueError), open(_path(holder), "rb", 0) as file:
+            mapping, start = _map(file.fileno(), mmap.PROT_READ)
+            return memoryview(mapping)[start:]
+    return None
 
 
 class Space:
@@ -120,7 +131,7 @@ class Arena:
         self._file = open(os.memfd_create(f"nearhit-{identity:x}"), "rb", 0)  # noqa: SIM115
         self.holder = Holder(node, identity, os.getpid(), self._file.fileno())
         os.ftruncate(self.holder.file, size + HUGE_PAGE)
-        self._mapping, self._start = map_arena(self.holder.file, mmap.PROT_READ | mmap.PROT_WRITE)
+        self._mapping, self._start = _map(self.holder.file, mmap.PROT_READ | mmap.PROT_WRITE)
         self.memory = memoryview(self._mapping)[self._start : self._start + size]
         self.resident = bytearray(-(-size // HUGE_PAGE))
         self._wanted = 0

@@ -10,16 +10,13 @@
 #include "native.h"
 
 #if defined(__x86_64__)
-#include <emmintrin.h>
+#include <immintrin.h>
 #endif
 
 enum { STRIPE = 64, LANES = 8 };
-typedef uint64_t words __attribute__((vector_size(STRIPE), aligned(1), may_alias));
-typedef float singles __attribute__((vector_size(STRIPE), aligned(1), may_alias));
-typedef double doubles __attribute__((vector_size(STRIPE), aligned(1), may_alias));
 
 typedef struct {
-    words mask, step, sum, products;
+    uint64_t mask[LANES], step[LANES], sum[LANES], products[LANES];
 } Checksum;
 
 typedef enum { VERIFY, COPY, SINGLES, DOUBLES } Action;
@@ -41,67 +38,39 @@ static uint64_t checksum_end(const Checksum *checksum, uint64_t size)
     return result;
 }
 
-/* A write that bypasses the CPU caches saves reading the line that it replaces. */
-INLINE void store(char *to, const words *value, int bypass)
-{
+#define NAME baseline_stripes
+#define TARGET
+#define BYTES 16
 #if defined(__x86_64__)
-    if (bypass) {
-        for (int i = 0; i < STRIPE / 16; i++)
-            _mm_stream_si128((__m128i *)to + i, (__m128i){(*value)[2 * i], (*value)[2 * i + 1]});
-        return;
-    }
+#define MULTIPLY(a, b) (words) _mm_mul_epu32((__m128i)(a), (__m128i)(b))
+#define STREAM(to, value) _mm_stream_si128((__m128i *)(to), (__m128i)(value))
+#include "stripes.h"
+
+#define NAME avx2_stripes
+#define TARGET __attribute__((target("avx2")))
+#define BYTES 32
+#define MULTIPLY(a, b) (words) _mm256_mul_epu32((__m256i)(a), (__m256i)(b))
+#define STREAM(to, value) stream_halves((__m128i *)(to), (__m256i)(value))
+TARGET INLINE void stream_halves(__m128i *to, __m256i value) /* needs only 16-byte alignment */
+{
+    _mm_stream_si128(to, _mm256_castsi256_si128(value));
+    _mm_stream_si128(to + 1, _mm256_extracti128_si256(value, 1));
+}
+#include "stripes.h"
+
+#define whole_stripes (__builtin_cpu_supports("avx2") ? avx2_stripes : baseline_stripes)
+INLINE void finish_stores(void) { _mm_sfence(); }
+#else
+#define MULTIPLY(a, b) (((a) & 0xffffffffu) * (b))
+#define STREAM(to, value) (*(words *)(to) = (value))
+#include "stripes.h"
+
+#define whole_stripes baseline_stripes
+INLINE void finish_stores(void) {}
 #endif
-    *(words *)to = *value;
-}
-
-static void finish_stores(void)
-{
-#if defined(__x86_64__)
-    _mm_sfence();
-#endif
-}
-
-INLINE void stripes(Checksum *checksum, const char *from, size_t size, Action action,
-                    double weight, const char *base, char *to, int bypass)
-{
-    Checksum c = *checksum;
-    for (size_t at = 0; at < size; at += STRIPE) {
-        words value = *(const volatile words *)(from + at), masked = value ^ c.mask;
-        __builtin_prefetch(from + at + 2048);
-        c.sum += value;
-        c.products += (masked & 0xffffffffu) * (masked >> 32);
-        c.mask += c.step;
-        if (action == SINGLES) {
-            singles term = (singles)value * (float)weight;
-            if (base)
-                term += *(const singles *)(base + at);
-            value = (words)term;
-        } else if (action == DOUBLES) {
-            doubles term = (doubles)value * weight;
-            if (base)
-                term += *(const doubles *)(base + at);
-            value = (words)term;
-        }
-        if (action != VERIFY)
-            store(to + at, &value, bypass);
-    }
-    *checksum = c;
-}
-
-CLONED static void whole_stripes(Checksum *checksum, const char *from, size_t size, Action action,
-                                 double weight, const char *base, char *to, int bypass)
-{
-    if (action == VERIFY)
-        stripes(checksum, from, size, VERIFY, 0, NULL, NULL, 0);
-    else if (action == COPY)
-        stripes(checksum, from, size, COPY, 0, NULL, to, bypass);
-    else if (action == SINGLES)
-        stripes(checksum, from, size, SINGLES, weight, base, to, bypass);
-    else
-        stripes(checksum, from, size, DOUBLES, weight, base, to, bypass);
-}
 
 /* Add `from` to the checksum and, unless verifying, set to = weight * from + base (if any).
+ * With `bypass`, writes go past the CPU caches, which saves reading the lines that they replace.
  * Only the last call for a checksum may have a size that is no multiple of the stripe. */
 static void consume(Checksum *checksum, const char *from, size_t size, Action action,
                     double weight, const char *base, char *to, int bypass)

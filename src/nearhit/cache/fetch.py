@@ -1,6 +1,6 @@
-"""Copies payloads out of other clients' arenas, and learns what that costs.
+"""Reaches the payloads in other clients' arenas, and learns what that costs.
 
-An arena on this machine is read directly, so its readers need nothing of its node's cache process
+An arena on this machine is mapped, so its readers need nothing of its node's cache process
 and never queue. Any other is read over a socket. Neither way verifies: the caller does.
 """
 
@@ -9,11 +9,10 @@ import time
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import partial
-from io import FileIO
 
 from nearhit.cache import protocol
-from nearhit.cache.arena import open_arena
-from nearhit.cache.entry import DEADLINE, EXTENT, Entry, Holder, spans
+from nearhit.cache.arena import is_open_here, view_arena
+from nearhit.cache.entry import DEADLINE, Entry, Holder
 from nearhit.cache.peers import Call, Peer, exchange
 from nearhit.cache.placement import Placement
 
@@ -53,16 +52,34 @@ class Fetcher:
         self._node = node
         self._placement = placement
         self._sockets_only = bool(os.environ.get(SOCKETS_ONLY_VARIABLE))
-        self._arenas: dict[Holder, FileIO | None] = {}
+        self._arenas: dict[Holder, memoryview | None] = {}
 
     def is_direct(self, entry: Entry) -> bool:
-        return entry.payload is not None or self._open(entry.holder) is not None
+        return entry.payload is not None or self.arena(entry.holder) is not None
 
     def can_reach(self, entry: Entry, patient: bool = False) -> bool:
         if self.is_direct(entry):
             return True
         peer = self._placement.peers.get(entry.node)
         return peer is not None and peer.ready(patient)
+
+    def forget_departed(self) -> None:
+        """A mapped arena cannot be freed, so let go of those whose clients have left."""
+        for holder, arena in self._arenas.copy().items():
+            if len(self._arenas) > 4096 if arena is None else not is_open_here(holder):
+                self._arenas.pop(holder, None)
+
+    def close(self) -> None:
+        self._arenas.clear()
+
+    def arena(self, holder: Holder) -> memoryview | None:
+        """The holder's arena, if it can be read directly."""
+        try:
+            return self._arenas[holder]
+        except KeyError:
+            allowed = holder.node == self._node or not self._sockets_only
+            arena = self._arenas[holder] = view_arena(holder) if allowed else None
+            return arena
 
     def fetch(
         self,
@@ -75,47 +92,16 @@ class Fetcher:
         outcomes: list[bool | None] = [None] * len(entries)
         distant: dict[Peer, list[int]] = defaultdict(list)
         for i, entry in enumerate(entries):
-            if (arena := self._open(entry.holder)) is None:
-                if (peer := self._placement.peers.get(entry.node)) is not None:
-                    distant[peer].append(i)
-            elif (started := time.monotonic()) < deadline:
-                outcomes[i] = _read_directly(arena, entry, buffers[i])
-                self.costs.record(entry, time.monotonic() - started)
-        if distant:
-            self._fetch_distant(distant, entries, buffers, outcomes, deadline, patient)
-        return outcomes
-
-    def forget_departed(self) -> None:
-        """An open arena cannot be freed, so close those whose clients have left."""
-        for holder, arena in list(self._arenas.items()):
-            if arena is not None and (file := open_arena(holder)) is not None:
-                os.close(file)
-            elif arena is not None or len(self._arenas) > 4096:
-                del self._arenas[holder]
-
-    def close(self) -> None:
-        self._arenas.clear()
-
-    def _open(self, holder: Holder) -> FileIO | None:
-        try:
-            return self._arenas[holder]
-        except KeyError:
-            allowed = holder.node == self._node or not self._sockets_only
-            file = open_arena(holder) if allowed else None
-            arena = self._arenas[holder] = None if file is None else _ArenaFile(file)
-            return arena
-
-    def _fetch_distant(
-        self,
-        distant: dict[Peer, list[int]],
-        entries: Sequence[Entry],
-        buffers: Sequence[memoryview],
-        outcomes: list[bool | None],
-        deadline: float,
-        patient: bool,
-    ) -> None:
+            if (peer := self._placement.peers.get(entry.node)) is not None:
+                distant[peer].append(i)
+        if not distant:
+            return outcomes
         grace = max(entry.grace for entry in entries)
-        deadline -= min(sum(entry.size for entry in entries) / _VERIFY_RATE, DEADLINE / 5)
+        verifying = sum(entry.size for entry in entries) / _VERIFY_RATE
+        if grace > verifying:
+            grace -= verifying
+        else:
+            deadline -= min(verifying, DEADLINE / 5)
         calls, rows_of = [], []
         for peer, all_rows in distant.items():
             rows = all_rows[: protocol.MOST_KEYS]
@@ -133,28 +119,10 @@ class Fetcher:
             if call.seconds and not patient:
                 finished = outcomes[rows[-1]] is not None
                 self.costs.record(entries[rows[0]], call.seconds / len(rows) * (2 - finished))
-
-
-class _ArenaFile(FileIO):
-    """Closed when the last reader lets go of it, so never under a read."""
-
-    def __del__(self) -> None:
-        self.close()
+        return outcomes
 
 
 def _sinks(buffers: list[memoryview], reply: protocol.Reply) -> list[memoryview]:
     if not isinstance(reply, protocol.Payloads):
         return []
     return [buffer for buffer, present in zip(buffers, reply.present, strict=False) if present]
-
-
-def _read_directly(arena: FileIO, entry: Entry, buffer: memoryview) -> bool:
-    if len(entry.extents) % EXTENT.size:
-        return False
-    done = 0
-    try:
-        for offset, length in spans(entry.extents, entry.size):
-            done += os.preadv(arena.fileno(), [buffer[done : done + length]], offset)
-    except (OSError, OverflowError):
-        return False
-    return done == entry.size

@@ -209,6 +209,7 @@ def exchange(
         for call, link, was_fresh in waiting.values():
             call.seconds = 0.0 if was_fresh else time.monotonic() - started
             call.peer.failed(link)
+            call.peer.tend()  # the answer may be there, if it was this process that was held up
 
 
 def _broke(call: Call, link: Link | None) -> None:

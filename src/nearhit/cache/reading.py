@@ -109,7 +109,7 @@ class Reader:
     def _gather(
         self, sets: list[list[Entry]], weights: list[Any], outs: list[Any], deadline: float
     ) -> tuple[list[list[Any]], dict[int, int]]:
-        """Pair other clients' entries with private copies; also says which sets lack one."""
+        """Pair other clients' entries with their arena or a copy; also says which sets lack one."""
         holder = self._shelf.arena.holder
         sources = [list[Any](entries) for entries in sets]
         missing: dict[int, int] = {}
@@ -120,6 +120,9 @@ class Reader:
                     continue
                 if entry.size != (out := memoryview(outs[i])).nbytes or self.remote is None:
                     missing[i] = CORRUPT
+                    continue
+                if (arena := self.remote.fetcher.arena(entry.holder)) is not None:
+                    source[j] = entry, arena, True
                     continue
                 if weights[i] is None and entry.size:
                     buffer = np.frombuffer(out, np.uint8).data
@@ -176,11 +179,9 @@ class Reader:
                 self.remote.publisher.remove(entry)
 
     def _adopt_distant(self, hits: Iterable[list[Any]], started: float, traits: Traits) -> None:
-        assert self.remote is not None
         for source in hits:
             for part in source:
-                entry, payload = part if isinstance(part, tuple) else (part, part.payload)
-                far = payload is entry.payload or not self.remote.fetcher.is_direct(entry)
+                entry, payload, *mapped = part if isinstance(part, tuple) else (part, part.payload)
                 in_time = time.monotonic() - started < DEADLINE / 2
-                if payload is not None and far and in_time and entry.size <= PIECE:
+                if payload is not None and not mapped and in_time and entry.size <= PIECE:
                     self._adopt(entry, payload, traits)

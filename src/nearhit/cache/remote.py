@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -20,7 +21,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 
 _TICK = 0.25
-_SPARE_CANDIDATES = 2  # the index may propose entries that are this client's own, or out of reach
+_SPARE_CANDIDATES = 3  # some may be this client's own, out of reach, or copies of one another
 _MOST_ASIDE = 64 << 20  # for mirrors, and again for prefetched payloads
 _PROBING = 0.01  # the share of the recompute time that may go on searches that find nothing
 _MOST_CREDIT = 20  # recomputes
@@ -71,13 +72,15 @@ class Remote:
         own = self._holder.arena
         return [
             entries
-            and [
-                entry
-                for entry in entries
-                if entry.scope == scope
-                and entry.holder.arena != own
-                and (entry.payload is not None or self._affordable(entry, budget))
-            ][:limit]
+            and self._nearby_first(
+                [
+                    entry
+                    for entry in entries
+                    if entry.scope == scope
+                    and entry.holder.arena != own
+                    and (entry.payload is not None or self._affordable(entry, budget))
+                ]
+            )[:limit]
             for scope, entries in zip(lookups.scopes, found, strict=True)
         ]
 
@@ -108,7 +111,21 @@ class Remote:
                 part.close()
             self.placement.close()
 
+    def _nearby_first(self, entries: list[Entry]) -> list[Entry]:
+        """Of copies of one result, keep one that needs no fetch, or else any: the load spreads."""
+        if len(entries) < 2 or entries[0].payload is not None:
+            return entries
+        copies: dict[bytes, list[Entry]] = defaultdict(list)
+        for entry in entries:
+            copies[entry.key_bytes + entry.sums].append(entry)
+        return [
+            next(filter(self.fetcher.is_direct, each), each[self._holder.arena % len(each)])
+            for each in copies.values()
+        ]
+
     def _affordable(self, entry: Entry, budget: float) -> bool:
+        if self.fetcher.is_direct(entry):
+            return True
         return self.fetcher.can_reach(entry) and (
             budget == float("inf")
             or self.fetcher.costs.within(entry, min(budget, DEADLINE + entry.grace))

@@ -14,7 +14,6 @@ import uvloop
 
 from nearhit.cache import protocol
 from nearhit.cache.entry import Entry
-from nearhit.cache.metrics import Snapshot
 from nearhit.cache.scheduler import FairScheduler
 from nearhit.cache.shard import Shard, Topic
 from nearhit.cache.tenants import Tenants
@@ -69,6 +68,8 @@ class CacheService:
             )
 
     def metrics(self) -> bytes:
+        from nearhit.cache.metrics import Snapshot  # a node that is never scraped stays small
+
         totals = {
             **self.totals,
             **{f"client_{name}": count for name, count in self.tenants.counters.items()},

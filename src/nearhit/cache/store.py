@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 
 from nearhit.cache import _arena, _cells
+from nearhit.cache._index import distance
 from nearhit.cache.entry import DEADLINE, Entry, Traits
 from nearhit.cache.reading import Reader, in_tasks
 from nearhit.cache.remote import Remote
@@ -23,7 +24,7 @@ from nearhit.errors import NearhitError
 __all__ = ["DEADLINE", "Entry", "Store", "Traits"]
 
 DEFAULT_MEMORY = 1 << 30
-Reach = Literal["local", "near", "paying"]
+Reach = Literal["local", "near", "paying", "all"]
 
 
 class Store:
@@ -136,7 +137,8 @@ class Store:
         """As `find`, with None where the index was asked and gave no answer in time.
 
         `reach` is "local" for this client's entries alone; "near" to ask the index where those
-        give nothing; "paying" to do so only while it saves time.
+        give nothing; "paying" to do so only while it saves time; "all" to ask it, while it saves
+        time, even where there are entries here.
         """
         traits = traits or self._plain
         keys = np.ascontiguousarray(keys, np.float32)
@@ -148,14 +150,14 @@ class Store:
                 found[i] = [entry for entry in entries if entry.scope == scopes[i]]
         if self._remote is None or reach == "local":
             return found
-        rows = [i for i, entries in enumerate(found) if not entries]
+        rows = [i for i, entries in enumerate(found) if not entries or reach == "all"]
         if rows:
             lookups = Lookups(scopes, keys, probes, bounds, traits.spread is not None)
             others = self._remote.find(
-                lookups.select(rows), limit, deadline, traits, frugal=reach == "paying"
+                lookups.select(rows), limit, deadline, traits, frugal=reach != "near"
             )
             for i, entries in zip(rows, others, strict=True):
-                found[i] = entries
+                found[i] = _merged(found[i], entries or [], keys[i], limit) if found[i] else entries
             self._reader.counts["late"] += found.count(None)
         return found
 
@@ -286,6 +288,12 @@ def _home(cluster: Cluster, node: str | None) -> Member | None:
         known = ", ".join(list(members)[:8]) + (", ..." if len(members) > 8 else "")
         raise NearhitError(f"the cluster has no node {node!r}; it has {known or 'none'}")
     return members[node]
+
+
+def _merged(own: list[Entry], others: list[Entry], key: np.ndarray, limit: int) -> list[Entry]:
+    held = {entry.key_bytes for entry in own}
+    entries = own + [entry for entry in others if entry.key_bytes not in held]
+    return sorted(entries, key=lambda entry: distance(key, entry.key_bytes))[:limit]
 
 
 def _listed(values: float | Sequence[float] | np.ndarray, count: int) -> list[float]:

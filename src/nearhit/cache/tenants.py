@@ -1,13 +1,11 @@
 """The arenas of a node's clients: how the node's memory is shared, and what is served from them."""
 
-import mmap
-import os
 import time
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from nearhit.cache.arena import map_arena, open_arena
+from nearhit.cache.arena import is_open_here, view_arena
 from nearhit.cache.entry import EXTENT, spans
 from nearhit.cache.protocol import Report
 
@@ -46,12 +44,7 @@ class Tenants:
         if tenant is not None:
             self.counters.subtract(tenant.report.counters)
             tenant.report = report
-        elif (file := open_arena(report.holder)) is not None:
-            try:
-                mapping, start = map_arena(file, mmap.PROT_READ)
-                memory = memoryview(mapping)[start:]
-            finally:
-                os.close(file)
+        elif (memory := view_arena(report.holder)) is not None:
             tenant = self._arenas[report.holder.arena] = _Tenant(report, memory)
         else:
             return report.wanted  # it is on another machine, so it uses none of this one's memory
@@ -69,11 +62,8 @@ class Tenants:
     def sweep(self, budget: int) -> None:
         """Notice the clients that ended without a word."""
         for tenant in self._arenas.values():
-            if tenant.left_at is None:
-                if (file := open_arena(tenant.report.holder)) is None:
-                    tenant.left_at = time.monotonic()
-                else:
-                    os.close(file)
+            if tenant.left_at is None and not is_open_here(tenant.report.holder):
+                tenant.left_at = time.monotonic()
         self._make_room(budget)
 
     def payload(self, job: str, arena: int, extents: bytes, size: int) -> list[memoryview] | None:
