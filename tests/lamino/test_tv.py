@@ -38,8 +38,8 @@ def test_result_does_not_depend_on_blocks_or_threads(cuts, threads):
             tv.prox_step(*whole, None, None, 0.2, 0.7, True)
             old = [part.copy() for part in split]
             for y0, y1 in pairwise(cuts):
-                above, below = slice(max(0, y0 - tv.HALO), y0), slice(y1, y1 + tv.HALO)
-                halos = [tuple(part[rows] for part in old) for rows in (above, below)]
+                before = tv.halo_before(*(part[:y0] for part in old))
+                halos = before, tv.halo_after(*(part[y1:] for part in old))
                 tv.prox_step(*(part[y0:y1] for part in split), *halos, 0.2, 0.7, True, pool)
     for expected, found in zip(whole, split, strict=True):
         np.testing.assert_array_equal(found, expected)

@@ -44,7 +44,8 @@ INLINE Line block_line(Block b, idx y, idx z) {
 /* Where the state of a line before this step is. */
 static Line old_line(const Tile *t, idx y, idx z) {
     if (in_tile(t, y, z)) return block_line(t->own, y, z);
-    if (y < 0) return block_line(t->before, y + t->before.v->shape[0], z);
+    if (y < 0) /* v and x have only row -1, the only one of theirs that is read */
+        return (Line){at(t->before.v, 0, z), at(t->before.x, 0, z), at(t->before.dual, y + t->before.dual->shape[0], z)};
     if (y >= t->rows) return block_line(t->after, y - t->rows, z);
     idx height = t->y1 - t->y0, depth = t->z1 - t->z0, j = y - t->y0, k = z - t->z0, slot;
     if (j >= 0 && j < height) slot = j * SIDES + (k < 0 ? k : k - depth) + BEFORE;
@@ -139,7 +140,7 @@ NOT_INLINED void update(Step s, idx n, Line line, Line ahead, const float *const
 
 static void step_tile(const Tile *t, Step s, float *work, double sums[2]) {
     idx n = t->n, pitch = line_floats(n);
-    idx y_first = MAX(t->y0 - 1, -t->before.v->shape[0]), y_end = t->rows + t->after.v->shape[0];
+    idx y_first = MAX(t->y0 - 1, -t->before.dual->shape[0]), y_end = t->rows + t->after.v->shape[0];
     idx z_first = MAX(t->z0 - 1, 0), depth = MIN(t->z1 + 1, t->nz) - z_first;
     memset(work, 0, work_floats(t->z1 - t->z0, n) * sizeof(float));
     /* u is a ring of one line more than a row has: the new line takes the place of a used one. */
@@ -150,7 +151,7 @@ static void step_tile(const Tile *t, Step s, float *work, double sums[2]) {
         for (idx k = 0, z = z_first; k < depth; k++, z++, turn++) {
             if (y < y_end)
                 trial(s, n, old_line(t, y, z),
-                      y > -t->before.v->shape[0] ? old_line(t, y - 1, z).dual + Y * n : (int16_t *)zero,
+                      y > -t->before.dual->shape[0] ? old_line(t, y - 1, z).dual + Y * n : (int16_t *)zero,
                       z > 0 ? old_line(t, y, z - 1).dual + Z * n : (int16_t *)zero, RING_LINE(0));
             if (y == y_first || z == t->z1) continue;
             const float *u[3] = {RING_LINE(depth), RING_LINE(y < y_end ? 0 : depth),
@@ -162,15 +163,17 @@ static void step_tile(const Tile *t, Step s, float *work, double sums[2]) {
     }
 }
 
-/* Reads (v, x, dual) for rows like those of `like`, or with no such block for any rows. */
-static Block take_block(Arrays *a, PyObject *arrays, const Block *like) {
+/* Reads (v, x, dual): the block itself, or with `own` a halo, which has at most one row of v. */
+static Block take_block(Arrays *a, PyObject *arrays, const Block *own, int before) {
     PyObject *v = NULL, *x = NULL, *dual = NULL;
     a->failed = a->failed || !PyArg_ParseTuple(arrays, "OOO", &v, &x, &dual);
-    int access = like ? READ : WRITE;
-    Py_buffer *first = TAKE(a, v, access, "f", 1, ANY, like ? like->v->shape[1] : ANY, like ? like->v->shape[2] : ANY);
-    idx *shape = first->shape;
-    return (Block){first, TAKE(a, x, access, "f", 1, shape[0], shape[1], shape[2]),
-                   TAKE(a, dual, access, "h", 2, shape[0], shape[1], 3, shape[2])};
+    int access = own ? READ : WRITE;
+    Block b = {TAKE(a, v, access, "f", 1, ANY, own ? own->v->shape[1] : ANY, own ? own->v->shape[2] : ANY)};
+    idx *shape = b.v->shape;
+    b.x = TAKE(a, x, access, "f", 1, shape[0], shape[1], shape[2]);
+    b.dual = TAKE(a, dual, access, "h", 2, before ? ANY : shape[0], shape[1], 3, shape[2]);
+    require(a, !own || shape[0] == MIN(1, b.dual->shape[0]), "halo");
+    return b;
 }
 
 /* Reads ((block, before, after), (y0, y1, z0, z1), rim). */
@@ -178,8 +181,8 @@ static Tile take_tile(Arrays *a, PyObject *description) {
     PyObject *own = NULL, *before = NULL, *after = NULL, *rim = NULL;
     Tile t = {0};
     a->failed = !PyArg_ParseTuple(description, "(OOO)(nnnn)O", &own, &before, &after, &t.y0, &t.y1, &t.z0, &t.z1, &rim);
-    t.own = take_block(a, own, NULL);
-    t.before = take_block(a, before, &t.own), t.after = take_block(a, after, &t.own);
+    t.own = take_block(a, own, NULL, 0);
+    t.before = take_block(a, before, &t.own, 1), t.after = take_block(a, after, &t.own, 0);
     t.rows = t.own.v->shape[0], t.nz = t.own.v->shape[1], t.n = t.own.v->shape[2];
     Py_buffer *space = TAKE(a, rim, WRITE, "B", 1, ANY);
     t.rim = space->buf;

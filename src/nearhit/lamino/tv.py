@@ -21,11 +21,11 @@ from nearhit.lamino import native
 from nearhit.lamino.scratch import scratch
 
 HALO = 2
-"""How many rows a block needs from each neighbour."""
+"""The most rows that a block needs from a neighbour."""
 DUAL_DTYPE = np.dtype(np.int16)
 
 Halo = tuple[np.ndarray, ...]
-"""A neighbour's nearest rows of `v`, `x` and the dual. Fewer than `HALO` means the volume ends."""
+"""A neighbour's nearest rows of `v`, `x` and the dual, from `halo_before` or `halo_after`."""
 
 _TILE_AREA = 16384  # z by x; what the wavefront carries for this many voxels fits a core's cache
 _LEAST_SIDE = 16
@@ -34,6 +34,16 @@ _LEAST_SIDE = 16
 def dual_shape(rows: int, nz: int, n: int) -> tuple[int, ...]:
     """The shape of the dual for a block of rows. It starts as zeros."""
     return rows, nz, 3, n
+
+
+def halo_before(v: np.ndarray, x: np.ndarray, dual: np.ndarray) -> Halo:
+    """What a block needs of the rows before it. A single row is taken to be the volume's first."""
+    return v[-1:], x[-1:], dual[-HALO:]
+
+
+def halo_after(v: np.ndarray, x: np.ndarray, dual: np.ndarray) -> Halo:
+    """What a block needs of the rows after it."""
+    return v[:1], x[:1], dual[:1]
 
 
 def prox_step(

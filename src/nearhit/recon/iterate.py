@@ -1,5 +1,7 @@
 """One node's rows of one FISTA solve, and the step that advances them."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 
 from nearhit.lamino import fista, tv
@@ -7,6 +9,8 @@ from nearhit.lamino.survey import tv_threshold
 from nearhit.recon.partition import length
 from nearhit.recon.share import Share
 from nearhit.recon.stacks import Stack
+
+_AHEAD, _VOLUME, _DUAL = _PARTS = range(3)
 
 
 class Iterate:
@@ -30,28 +34,34 @@ class Iterate:
         """Collective. Takes the planes that `Normal` gave, and returns |step|² and |volume|²."""
         share = self._share
         size = 1 / share.operator.lipschitz
-        with share.timed("descend"):
-            share.each_tile(
-                lambda part, data, rows: share.z.descend(part, data, rows, size),
-                planes,
-                [data_term, self.ahead],
-                write=False,
-            )
-        with share.timed("halo"):
-            before, beyond = self._swap_halos()
+        call, edges = share.mesh.next_call(), self._edges()
+        # Descending changes only `ahead`, so the rest of the halos can travel meanwhile.
+        with ThreadPoolExecutor(1, "halo") as sender:
+            sending = sender.submit(self._send, call, edges, _VOLUME, _DUAL)
+            with share.timed("descend"):
+                share.each_tile(
+                    lambda part, data, rows: share.z.descend(part, data, rows, size),
+                    planes,
+                    [data_term, self.ahead],
+                    write=False,
+                )
+            with share.timed("halo"):
+                sending.result()
+                self._send(call, edges, _AHEAD)
+                before, beyond = (self._receive(call, share.mesh.rank + side) for side in (-1, 1))
         sums = np.zeros(2)
         with share.timed("tv"):
             for rows in share.pager.stream(share.cuts, self._rows):
                 last = rows is share.cuts[-1]
                 # The next window needs these rows as they were before this one's step.
-                following = None if last else tuple(map(np.copy, self._edge(rows.stop - tv.HALO)))
+                following = None if last else tuple(map(np.copy, self._before(rows.stop)))
                 ahead, volume, dual = self._rows(rows)
                 sums += tv.prox_step(
                     ahead,
                     volume,
                     dual,
                     before,
-                    beyond if last else tuple(self._edge(rows.stop)),
+                    beyond if last else self._after(rows.stop),
                     self._threshold,
                     fista.momentum(iteration),
                     share.spec.problem.nonnegative,
@@ -63,22 +73,29 @@ class Iterate:
     def _rows(self, rows: slice) -> list[np.ndarray]:
         return [array[rows] for array in self.arrays().values()]
 
-    def _edge(self, first: int) -> list[np.ndarray]:
-        return self._rows(slice(first, first + tv.HALO))
+    def _before(self, row: int) -> tv.Halo:
+        return tv.halo_before(*self._rows(slice(row)))
 
-    def _swap_halos(self) -> tuple[tv.Halo | None, tv.Halo | None]:
+    def _after(self, row: int) -> tv.Halo:
+        return tv.halo_after(*self._rows(slice(row, None)))
+
+    def _edges(self) -> dict[int, tv.Halo]:
+        """What each neighbour needs of this node's rows."""
         mesh = self._share.mesh
-        call = mesh.next_call()
-        edges = {mesh.rank - 1: self._edge(0), mesh.rank + 1: self._edge(len(self.ahead) - tv.HALO)}
-        edges = {peer: edge for peer, edge in edges.items() if peer in mesh.peers}
+        edges = {mesh.rank - 1: self._after(0), mesh.rank + 1: self._before(len(self.ahead))}
+        return {peer: edge for peer, edge in edges.items() if peer in mesh.peers}
+
+    def _send(self, call: int, edges: dict[int, tv.Halo], *parts: int) -> None:
         for peer, edge in edges.items():
-            with self._share.pager.using(edge):
-                for part, array in enumerate(edge):
-                    mesh.send(peer, ("halo", call, part), array)
+            with self._share.pager.using([edge[part] for part in parts]):
+                for part in parts:
+                    self._share.mesh.send(peer, ("halo", call, part), edge[part])
 
-        def receive(peer: int, part: int) -> np.ndarray:
-            like = edges[peer][part]
-            return mesh.receive(peer, ("halo", call, part)).view(like.dtype).reshape(like.shape)
-
-        halos = {peer: tuple(receive(peer, part) for part in range(3)) for peer in edges}
-        return halos.get(mesh.rank - 1), halos.get(mesh.rank + 1)
+    def _receive(self, call: int, peer: int) -> tv.Halo | None:
+        mesh = self._share.mesh
+        if peer not in mesh.peers:
+            return None
+        return tuple(
+            mesh.receive(peer, ("halo", call, part)).view(like.dtype).reshape(-1, *like.shape[1:])
+            for part, like in zip(_PARTS, self.arrays().values(), strict=True)
+        )
