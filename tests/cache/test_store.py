@@ -170,7 +170,7 @@ def test_memory_stays_within_the_limit_under_mixed_sizes():
 def test_superseded_memory_is_used_again_before_fresh_memory(store):
     for i in range(100):
         store.supersede(store.put(scope(i), floats(i), np.zeros(MB, np.uint8)))
-    assert resident(store) <= 2 * MB
+    assert resident(store) <= 6 * MB
 
 
 def test_shrinking_returns_memory_to_the_system(store):

@@ -135,14 +135,19 @@ class Link:
         return received
 
 
-def wait(links: Iterable[Link], deadline: float) -> set[int]:
-    """The descriptors of the links that can advance; empty once the deadline has passed."""
+def wait(links: Iterable[Link], deadline: float, spin: float = 0.0) -> set[int]:
+    """The descriptors of the links that can advance; empty once the deadline has passed.
+
+    For `spin` seconds it keeps its core: on a busy machine, getting one back takes milliseconds.
+    """
+    sleep_from = time.monotonic() + spin
     poll = select.poll()
     for link in links:
         poll.register(link.socket, link.events)
     while (left := deadline - time.monotonic()) > 0:
-        if ready := poll.poll(int(left * 1000)):  # rounded down: a timer must not overshoot
+        # Milliseconds are rounded down, since a timer must not overshoot.
+        if ready := poll.poll(int(left * 1000) if time.monotonic() >= sleep_from else 0):
             return {file for file, _ in ready}
-        if left < 0.001:
+        if left < 0.001 and time.monotonic() >= sleep_from:
             time.sleep(0.00005)
     return set()

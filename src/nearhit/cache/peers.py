@@ -24,6 +24,7 @@ _FORGIVEN = 3  # late answers in a row before a pause
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 4.0
 _RETRY = 3.0  # seconds after which an unanswered link is replaced
 _IDLE = 60.0
+_SPIN = 0.0004
 _SPARE_LINKS = 4
 _WORTH_DRAINING = 1 << 20
 
@@ -189,9 +190,9 @@ def exchange(
                 waiting[link.socket.fileno()] = call, link, link.fresh
             except OSError:
                 _broke(call, link)
-    until = deadline
+    until, spin = deadline, 0.0 if patient else _SPIN
     try:
-        while waiting and (ready := links.wait((each[1] for each in waiting.values()), until)):
+        while waiting and (ready := links.wait([w[1] for w in waiting.values()], until, spin)):
             for file in ready:
                 call, link, was_fresh = waiting[file]
                 try:

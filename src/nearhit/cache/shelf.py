@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 
+from nearhit.cache._arena import HUGE_PAGE
 from nearhit.cache._index import Index
 from nearhit.cache.arena import GRANULE, Arena, Space, footprint
 from nearhit.cache.entry import EXTENT, Entry
@@ -41,7 +42,8 @@ class Shelf:
                 self._trimming = self._trimming or self._trim()
             self._go_on_trimming()
         self.refused += admitted.count(False)
-        self.arena.reserve(top + min(top // 8, _AHEAD, self.capacity - self.used))
+        ahead = max(top // 8, min(4 * top, 3 * HUGE_PAGE))
+        self.arena.reserve(top + min(ahead, _AHEAD, self.capacity - self.used))
         return admitted
 
     def shelve(self, entries: Sequence[Entry]) -> None:
