@@ -12,6 +12,7 @@ from nearhit.wire.connection import Connection
 from nearhit.wire.server import Server
 
 _PROBE_SECONDS = 1.5
+_SECONDS_PER_PEER = 0.1
 
 
 class _Knock(msgspec.Struct):
@@ -54,9 +55,11 @@ class Door:
             self._epoch, self._mesh = epoch, mesh
             self._changed.notify_all()
 
+        patience = SILENCE + _SECONDS_PER_PEER * mesh.size
+
         def call(peer: int) -> None:
             try:
-                link = Connection.open(seats[peer].address, self._secret, SILENCE)
+                link = Connection.open(seats[peer].address, self._secret, patience)
                 link.send(_Knock(seats[peer].incarnation, epoch, mesh.rank))
             except OSError as error:
                 mesh.end(f"cannot reach node {mesh.names[peer]}: {error}")
@@ -65,7 +68,7 @@ class Door:
 
         for peer in range(mesh.rank):
             threading.Thread(target=call, args=(peer,), daemon=True).start()
-        mesh.wait_for_peers(SILENCE)
+        mesh.wait_for_peers(patience)
 
     def _admit(self, link: Connection) -> None:
         knock, _ = link.receive(_Knock)
@@ -74,7 +77,7 @@ class Door:
             link.send(_Answer(right))
             return
         with self._changed:
-            self._changed.wait_for(lambda: self._epoch >= knock.epoch, SILENCE)
+            self._changed.wait_for(lambda: self._epoch >= knock.epoch, 4 * SILENCE)
             mesh = self._mesh if right and self._epoch == knock.epoch else None
         if mesh:
             mesh.serve(knock.rank, link)

@@ -7,8 +7,8 @@ old epoch has nowhere to arrive.
 
 import threading
 import time
-from collections.abc import Callable, Hashable, Sequence
-from concurrent.futures import Future
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import count
 from typing import Any
 
@@ -16,13 +16,15 @@ import msgspec
 import numpy as np
 
 from nearhit.wire.connection import Connection
+from nearhit.wire.frames import byte_views
 
-PULSE = 0.5
+PULSE = 1.0
 SILENCE = 5.0
 """Seconds without a frame after which a peer counts as lost."""
 PATIENCE = 3600.0
 """The longest wait for a peer that still answers."""
 _FAN_OUT = 8
+_PART_BYTES = 2 << 20
 
 Tag = tuple[str, int, int]
 _PULSE_TAG: Tag = ("pulse", 0, 0)
@@ -48,6 +50,19 @@ def _encode(value: Any) -> np.ndarray:
     return np.frombuffer(msgspec.msgpack.encode(value), np.uint8)
 
 
+def _parts(buffers: Sequence[np.ndarray]) -> Iterator[list[memoryview]]:
+    """The buffers in runs of a few megabytes, so that a long message still shows life."""
+    part, size = [], 0
+    for view in byte_views(buffers):
+        for start in range(0, len(view), _PART_BYTES):
+            part.append(view[start : start + _PART_BYTES])
+            if (size := size + len(part[-1])) >= _PART_BYTES:
+                yield part
+                part, size = [], 0
+    if part:
+        yield part
+
+
 class Mesh:
     def __init__(self, rank: int, names: Sequence[str]) -> None:
         self.rank, self.size, self.names = rank, len(names), names
@@ -57,7 +72,7 @@ class Mesh:
         self._reason = ""
         self._lock = threading.Lock()
         self._links: dict[int, Connection] = {}
-        self._sending = {peer: threading.Lock() for peer in self.peers}
+        self._outboxes = {peer: ThreadPoolExecutor(1, "outbox") for peer in self.peers}
         self._heard: dict[int, float] = {}
         self._slots: dict[Hashable, _Slot] = {}
         self._handlers: dict[str, Callable[[int, Tag], None]] = {}
@@ -111,12 +126,15 @@ class Mesh:
 
     def send(self, peer: int, tag: Tag, *payload: np.ndarray) -> None:
         try:
-            with self._sending[peer]:
-                self._links[peer].send(_Header(tag), *payload)
+            self._links[peer].send(_Header(tag), *payload)
         except OSError as error:
             self.end(f"lost node {self.names[peer]}: {error}")
         self.bytes_sent += sum(part.nbytes for part in payload)
         self.check()
+
+    def post(self, peer: int, tag: Tag, *payload: np.ndarray) -> Future[None]:
+        """Send in the background. One connection alone rarely fills a node's link."""
+        return self._outboxes[peer].submit(self.send, peer, tag, *payload)
 
     def expect(self, peer: int, tag: Tag, into: Sequence[np.ndarray]) -> None:
         """Have a message land in `into`. Call this before the peer can send it."""
@@ -201,8 +219,9 @@ class Mesh:
         with self._lock:
             slot = self._slots.setdefault((peer, tag), _Slot())
         message = np.empty(0 if slot.into else size, np.uint8)
-        if size:
-            link.receive_into(*(slot.into or [message]))
+        for part in _parts(slot.into or [message]):
+            link.receive_into(*part)
+            self._heard[peer] = time.monotonic()
         with self._lock:
             if not slot.filled.done():
                 slot.filled.set_result(message)
@@ -210,14 +229,10 @@ class Mesh:
     def _pulse(self) -> None:
         while not self.ended.wait(PULSE):
             for peer in list(self._links):
-                if not self._sending[peer].locked():
-                    try:
-                        self.send(peer, _PULSE_TAG)
-                    except MeshBroken:
-                        return
+                self.post(peer, _PULSE_TAG)
 
     def _watch(self) -> None:
-        while not self.ended.wait(PULSE / 2):
+        while not self.ended.wait(PULSE / 4):
             for peer, heard in list(self._heard.items()):
                 if time.monotonic() - heard > SILENCE:
                     self.end(f"node {self.names[peer]} was silent for {SILENCE:.0f} s")

@@ -34,7 +34,6 @@ class SocketExchange:
         """`threads` must be the same on every node."""
         self._mesh, self._pool, self._threads, self._allocate = mesh, pool, threads, allocate
         self._owners = ThreadPoolExecutor(GROUPS_AT_ONCE, "owner")
-        self._senders = ThreadPoolExecutor(max(threads // 2, 2), "sender")
         self._offered: dict[tuple[int, int], list[np.ndarray]] = {}
         # Each node starts with its own neighbour, so that they don't all ask one node first.
         self._order = sorted(mesh.peers, key=lambda peer: (peer - mesh.rank) % mesh.size)
@@ -80,8 +79,7 @@ class SocketExchange:
             mesh.receive(peer, ("result", call, number))
 
     def close(self) -> None:
-        for pool in (self._owners, self._senders):
-            pool.shutdown(cancel_futures=True)
+        self._owners.shutdown(cancel_futures=True)
 
     def _groups(self, planes: Sequence[int], rank: int, most: int) -> list[list[int]]:
         theirs = owned(planes, rank, self._mesh.size)
@@ -91,7 +89,7 @@ class SocketExchange:
         mesh = self._mesh
         for peer in self._order:
             mesh.expect(peer, tag, list(wholes[:, source.spans[peer]]))
-            mesh.send(peer, ("want", *tag[1:]))
+            mesh.post(peer, ("want", *tag[1:]))
         for plane, whole in zip(group, wholes, strict=True):
             whole[source.spans[mesh.rank]] = source.local[plane]
         for peer in self._order:
@@ -99,15 +97,14 @@ class SocketExchange:
 
     def _push(self, tag: Tag, group: list[int], target: Spread, wholes: np.ndarray) -> None:
         mesh = self._mesh
-        for peer in self._order:
-            mesh.send(peer, tag, *wholes[:, target.spans[peer]])
+        sends = [mesh.post(peer, tag, *wholes[:, target.spans[peer]]) for peer in self._order]
         for plane, whole in zip(group, wholes, strict=True):
             target.local[plane] = whole[target.spans[mesh.rank]]
+        for send in sends:
+            send.result()
 
     def _answer(self, peer: int, tag: Tag) -> None:
-        pieces = self._offered.pop((peer, tag[2]))
-        if not self._mesh.ended.is_set():
-            self._senders.submit(self._mesh.send, peer, ("piece", *tag[1:]), *pieces)
+        self._mesh.post(peer, ("piece", *tag[1:]), *self._offered.pop((peer, tag[2])))
 
 
 def _plane_bytes(spread: Spread) -> int:

@@ -5,6 +5,7 @@ here only make it likely that the best-connected worker is the one whose swap su
 """
 
 import logging
+import math
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -17,6 +18,7 @@ from nearhit.cluster.registry import RegistryUnavailable
 from nearhit.recon.board import Board, Progress, Seat
 from nearhit.recon.door import Door
 from nearhit.recon.run_report import Recovery
+from nearhit.recon.spec import JobSpec
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
@@ -29,6 +31,8 @@ _LEADER_SILENCE = 10.0
 _GATHER_AT_START = 15.0
 _GATHER_AFTER_FAILURE = 1.5
 """How long to wait for the worker of a node that is up, which its agent is starting."""
+_TURN = 0.8
+"""Workers take turns to propose, so that they don't all probe each other at once."""
 _MINORITY_DELAY = 5.0
 _LOST_AFTER = 30.0
 """How long saved tiles may be out of reach before the job refuses to go on."""
@@ -49,9 +53,9 @@ class Team(msgspec.Struct):
 
 
 class Election:
-    def __init__(self, cluster: Cluster, job: str, door: Door, iterations: int, most: int) -> None:
+    def __init__(self, cluster: Cluster, job: str, name: str, door: Door, spec: JobSpec) -> None:
         self._cluster, self._job, self._door = cluster, job, door
-        self._iterations, self._most = iterations, most
+        self._name, self._iterations, self._most = name, spec.problem.iterations, spec.tiles
         self._ledger = Ledger(cluster.registry, job)
         self._board = Board(cluster.registry, job)
         self._probes = ThreadPoolExecutor(64, "probe")
@@ -105,7 +109,9 @@ class Election:
         waited = time.monotonic() - self._over_at
         nodes = [node for node in self._cluster.members() if node.up and not node.cache_only]
         veteran = self._door.seat in old.seats
-        if not veteran and waited < _GATHER_AFTER_FAILURE and not self._is_first(nodes):
+        names = [node.name for node in (old.members if veteran else nodes)]
+        place = names.index(self._name) if self._name in names else len(names)
+        if waited < _TURN * math.sqrt(place):
             return False
 
         seats = list(self._probes.map(lambda node: self._board.seat(node.name).peek(), nodes))
@@ -135,9 +141,6 @@ class Election:
             message = f"the job failed {_FUTILE} times without a new save, last because {reason}"
             self._fail(record.epoch + 1, message)
         return True
-
-    def _is_first(self, nodes: list[Member]) -> bool:
-        return bool(nodes) and self._board.seat(nodes[0].name).peek() == self._door.seat
 
     def _wait_for_tiles(self, record: JobRecord, missing: list[str]) -> None:
         assert record.saved

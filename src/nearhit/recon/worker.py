@@ -25,7 +25,7 @@ def serve(assignment: jobs.Assignment) -> None:
     spec = read_spec(Ledger(cluster.registry, job).spec())
     door = Door(assignment.host, node.agent[0], cluster.secret)
     Board(cluster.registry, job).seat(node.name).post(door.seat)
-    election = Election(cluster, job, door, spec.problem.iterations, spec.tiles)
+    election = Election(cluster, job, node.name, door, spec)
     reason, lost = "", None
     while elected := election.next_epoch(reason):
         record, team = elected
