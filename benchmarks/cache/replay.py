@@ -74,7 +74,7 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
         seconds = time.perf_counter() - started
         stats = cache.stats()
     counts.update({each: stats.get(each, 0) for each in ("hits_remote", "late", "bypassed")})
-    counts["connections"] = stats.get("store", {}).get("connections", 0)
+    counts.update({n: stats.get("store", {}).get(n, 0) for n in ("connections", "prefetched")})
     everyone = team.meet((counts, waits))
     for pid in sticky:
         with suppress(ProcessLookupError):
@@ -105,6 +105,7 @@ def show(
             f"; hits {run['hits'] / lookups:.1%} ({run['hits_remote'] / max(run['hits'], 1):.1%}"
             f" remote), late (>{DEADLINE * 1e3:.0f} ms) {run['late'] / lookups:.2%},"
             f" bypassed {run['bypassed'] / lookups:.0%},"
+            f" prefetched {run['prefetched'] / lookups:.1%},"
             f" links/client {run['connections'] / run['clients']:.0f}"
         )
     line += f"; wrong {run['wrong']} of {run['lookups']}"

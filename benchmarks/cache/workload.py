@@ -32,14 +32,17 @@ def add_options(options: argparse.ArgumentParser) -> None:
     add("--smallest", type=parse_size, default="64K", help="input and result")
     add("--largest", type=parse_size, default="4M")
     add("--recompute", type=float, default=0.002, help="seconds of CPU time")
+    add("--follow", action="store_true", help="odd clients repeat even ones, an iteration behind")
     add("--seed", type=int, default=0)
 
 
 class Workload:
     def __init__(self, options: argparse.Namespace, rank: int) -> None:
+        pair = 1 + options.follow
+        (rank, self._lag), clients = divmod(rank, pair), options.clients // pair
         self.job, self._place = rank % options.jobs, rank // options.jobs
         self._options = options
-        self._clients = len(range(self.job, options.clients, options.jobs))
+        self._clients = len(range(self.job, clients, options.jobs))
         self._random = random = np.random.default_rng([options.seed, self.job])
         chunks = options.lookups * self._clients // options.clients
         if options.zipf:
@@ -72,6 +75,7 @@ class Workload:
 
     def input(self, location: int, iteration: int) -> np.ndarray:
         """Valid until the next call."""
+        iteration += 1 - self._lag
         if self._useless[location]:  # differs from client to client and call to call
             iteration += 1000 * ((self._checks * self._clients + self._place) % 16000)
         self._asked = location, iteration

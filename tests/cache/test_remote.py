@@ -223,15 +223,23 @@ def test_a_partitioned_scope_spreads_and_near_keys_are_found(join, shared_cluste
         assert sum(map(bool, found)) >= 0.95 * 1500
 
 
-def test_the_cycle_is_prefetched(join):
+def test_what_the_cycle_will_need_next_is_prefetched(join):
     maker, user = join(0), join(1)
-    assert hits(user, range(20)) == 0
-    fill(maker, range(20))
-    user.next_iteration()
+
+    def key(location, iteration):
+        return floats(location) + iteration * floats(99)
+
+    for i in range(20):
+        maker.put(scope(i), key(i, 2), floats(i, COUNT))
+    assert maker.flush(20)
+    for iteration in range(2):
+        assert all(get(user, scope(i), key(i, iteration), COUNT, 1.0) is None for i in range(20))
+        user.next_iteration()
     eventually(lambda: len(user._remote.prefetcher._round.staged) == 20)
     for peer in user._remote.placement.peers.values():
         peer._paused_until = soon(60)
-    assert hits(user, range(20)) == 20
+    for i in range(20):
+        assert np.array_equal(get(user, scope(i), key(i, 2), COUNT, 1.0), floats(i, COUNT))
     assert user.stats()["prefetched"] == 20
 
 

@@ -51,7 +51,8 @@ class Entry(msgspec.Struct, array_like=True, gc=False, eq=False):
     payload: bytes | None = None
     """Set where the payload travels with the key: small results, and prefetched ones."""
 
-    # The rest has meaning only to the store that holds the entry.
+    # The rest has meaning only within one store.
+    prefetched: bool = False
     stored: bool = False
     published: bool = False
     site: int = 0

@@ -1,9 +1,10 @@
 """Fetches, ahead of time, what the cycle says will be looked up next.
 
 A solver asks for the same locations in the same order in every iteration, with inputs that change
-slowly. So the lookups that this client could not answer itself are repeated in the background when
-the next iteration starts, and what they find is staged until its turn comes. Nobody waits for that,
-so it also works over a network too slow for the deadline.
+smoothly. So when an iteration starts, each location's next key is extrapolated from its last two.
+Those that this client could not answer itself are searched for in the background, and what is found
+is staged until its turn comes. Nobody waits for that, so it also works over a network too slow for
+the deadline. A guess decides only what is staged: the lookup itself is checked like any other.
 """
 
 import threading
@@ -19,11 +20,11 @@ from nearhit.cache.fetch import Fetcher
 from nearhit.cache.search import Lookups, Search
 
 _MOST = 2048  # lookups remembered from one iteration
-_WIDENING = 1.5  # the next key will be near the last, not equal to it
+_WIDENING = 1.5  # the next key is only guessed
 _BATCH = 32
 _BATCH_BYTES = 1 << 20
 _PATIENCE = 0.5
-_USEFUL = 0.2  # the share of staged entries, or a tenth of that of lookups, that must give hits
+_USEFUL = 0.2  # the share of staged entries, or a tenth of that of searches, that must give hits
 _LONGEST_REST = 16  # iterations
 
 _Wish = tuple[bytes, bytes, float]  # scope, key, radius
@@ -34,6 +35,7 @@ class Prefetcher:
 
     def __init__(
         self,
+        own: Index,
         search: Search,
         fetcher: Fetcher,
         room: Callable[[], int],
@@ -41,22 +43,26 @@ class Prefetcher:
     ) -> None:
         self.hits = 0
         self.used = False
+        self._own = own
         self._search = search
         self._fetcher = fetcher
         self._room = room
         self._wanted = wanted
         self._wishes: dict[int, _Wish] = {}
-        self._round = _Round({})
+        self._earlier: dict[int, _Wish] = {}
+        self._round = _Round({}, {})
         self._rest = self._next_rest = 0
 
-    def take(self, lookups: Lookups, limit: int) -> list[list[Entry]] | None:
-        """The staged candidates for these lookups, which are remembered for the next iteration."""
-        buckets = [probes[0] for probes in lookups.probes]
-        if not self._rest and len(self._wishes) < _MOST:
-            for i, bucket in enumerate(buckets):
+    def note(self, lookups: Lookups) -> None:
+        """Remember these lookups for the next iteration."""
+        if self._rest < 2 and len(self._wishes) < _MOST:
+            for i, (bucket,) in enumerate(lookups.probes):
                 if bucket not in self._wishes:
                     key = lookups.keys[i].tobytes()
                     self._wishes[bucket] = lookups.scopes[i], key, lookups.radii[i]
+
+    def take(self, lookups: Lookups, limit: int) -> list[list[Entry]] | None:
+        """The staged candidates for these lookups."""
         current = self._round
         if not current.wishes:
             return None
@@ -64,19 +70,20 @@ class Prefetcher:
         hits = len(found) - found.count([])
         current.hits += hits
         self.hits += hits
-        current.passed(buckets)
+        current.passed([probes[0] for probes in lookups.probes])
         return found
 
     def next_iteration(self) -> None:
-        last, wishes, self._wishes = self._round, self._wishes, {}
+        last, earlier = self._round, self._earlier
+        self._earlier, self._wishes = self._wishes, {}
         last.end()
-        if last.wishes:
-            paid = last.hits >= _USEFUL * max(last.fetched, len(last.wishes) / 10)
+        if last.wishes and last.earlier:  # a first guess, from one key, proves nothing
+            paid = last.hits >= _USEFUL * max(last.fetched, last.asked / 10)
             self._next_rest = 0 if paid else min(2 * self._next_rest + 1, _LONGEST_REST)
             self._rest = self._next_rest
         elif self._rest:
             self._rest -= 1
-        self._round = _Round({} if self._rest else wishes)
+        self._round = _Round({} if self._rest else self._earlier, earlier)
         if self._round.wishes:
             threading.Thread(target=self._stage, args=(self._round,), daemon=True).start()
 
@@ -97,13 +104,17 @@ class Prefetcher:
         width = len(current.wishes[buckets[0]][1])
         buckets = [bucket for bucket in buckets if len(current.wishes[bucket][1]) == width]
         scopes, keys, radii = zip(*(current.wishes[bucket] for bucket in buckets), strict=True)
-        lookups = Lookups(
-            list(scopes),
-            np.frombuffer(b"".join(keys), np.float32).reshape(len(keys), -1),
-            [[bucket] for bucket in buckets],
-            [_WIDENING * radius for radius in radii],
-            partitioned=False,
-        )
+        before = [current.earlier.get(bucket, current.wishes[bucket])[1] for bucket in buckets]
+        before = [old if len(old) == width else new for old, new in zip(before, keys, strict=True)]
+        now, then = (np.frombuffer(b"".join(each), np.float32) for each in (keys, before))
+        guesses = (2 * now - then).reshape(len(keys), -1)
+        probes = [[bucket] for bucket in buckets]
+        held = self._own.find(probes, guesses, list(radii), 1)
+        if not (rows := [row for row, entries in enumerate(held) if not entries]):
+            return []
+        current.asked += len(rows)
+        wider = [_WIDENING * radius for radius in radii]
+        lookups = Lookups(list(scopes), guesses, probes, wider, partitioned=False).select(rows)
         proposed = self._search.propose(lookups, 4, time.monotonic() + _PATIENCE, patient=True)
         best = (next(filter(self._wanted, entries), None) for entries in proposed if entries)
         return [entry for entry in best if entry is not None and 0 <= entry.size <= self._room()]
@@ -112,7 +123,7 @@ class Prefetcher:
         distant = []
         for entry in entries:
             if self._fetcher.is_direct(entry):
-                current.stage(entry)  # only the search is worth saving
+                current.stage(msgspec.structs.replace(entry))  # only the search is worth saving
             else:
                 distant.append(entry)
         buffers = [np.empty(entry.size, np.uint8).data for entry in distant]
@@ -127,17 +138,19 @@ class Prefetcher:
 class _Round:
     """One iteration's prefetching."""
 
-    def __init__(self, wishes: dict[int, _Wish]) -> None:
+    def __init__(self, wishes: dict[int, _Wish], earlier: dict[int, _Wish]) -> None:
         self.wishes = wishes
+        self.earlier = earlier
         self.staged = Index()
         self.done: set[int] = set()
-        self.hits = self.fetched = 0
+        self.hits = self.asked = self.fetched = 0
         self.ended = False
         self._places = {bucket: place for place, bucket in enumerate(wishes)}
         self._size = 0
         self._changed = threading.Condition()
 
     def stage(self, entry: Entry) -> None:
+        entry.prefetched = True
         with self._changed:
             if self.staged.add(entry.id, entry.bucket, entry.key_bytes, entry):
                 self._size += entry.overhead

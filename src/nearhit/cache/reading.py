@@ -77,8 +77,9 @@ class Reader:
         if self.remote is not None:
             if foreign[0].size > INLINE:
                 self._adopt_distant(compress(sources, good), started, traits)
-            hits = sum(entries[0].holder is not holder for entries in compress(sets, good))
-            self.remote.earn(traits, hits * traits.cost - (time.monotonic() - started))
+            if traits.cost and not foreign[0].prefetched:  # which is no credit to searching
+                hits = sum(entries[0].holder is not holder for entries in compress(sets, good))
+                self.remote.earn(traits, hits * traits.cost - (time.monotonic() - started))
         return good
 
     def _verify(

@@ -43,7 +43,9 @@ class Remote:
         self.fetcher = Fetcher(job, self._holder.node, self.placement)
         self._mirrors = Mirrors(job, self.placement, self._aside)
         self.search = Search(job, self.placement, self._mirrors)
-        self.prefetcher = Prefetcher(self.search, self.fetcher, self._aside, self._worth_staging)
+        self.prefetcher = Prefetcher(
+            shelf.index, self.search, self.fetcher, self._aside, self._worth_staging
+        )
         self._attached_to: object = None
         self._closed = threading.Event()
         threading.Thread(target=self._watch, name="cache watcher", daemon=True).start()

@@ -151,8 +151,10 @@ class Store:
         if self._remote is None or reach == "local":
             return found
         rows = [i for i, entries in enumerate(found) if not entries or reach == "all"]
+        lookups = Lookups(scopes, keys, probes, bounds, traits.spread is not None)
+        if not lookups.partitioned:
+            self._remote.prefetcher.note(lookups)
         if rows:
-            lookups = Lookups(scopes, keys, probes, bounds, traits.spread is not None)
             others = self._remote.find(
                 lookups.select(rows), limit, deadline, traits, frugal=reach != "near"
             )
@@ -249,7 +251,12 @@ class Store:
         if any(e.key_bytes == entry.key_bytes for e in shelf.index.items(entry.bucket, 8)):
             return
         copy = msgspec.structs.replace(
-            entry, id=next(shelf.ids), holder=shelf.arena.holder, payload=None, published=False
+            entry,
+            id=next(shelf.ids),
+            holder=shelf.arena.holder,
+            payload=None,
+            published=False,
+            prefetched=False,
         )
         self._keep([copy], [payload], traits, None)
 
