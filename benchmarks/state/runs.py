@@ -1,6 +1,7 @@
 """What the benchmarks of saving, recovery and offloading share: a scan, and runs of `recon`."""
 
 import argparse
+import os
 import subprocess
 import sys
 import tempfile
@@ -9,6 +10,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import h5py
 import msgspec
 
 from nearhit.cluster import launch
@@ -25,9 +27,10 @@ def options(description: str | None, size: int, nodes: int, iterations: int):
     parser = argparse.ArgumentParser(
         description=description, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--size", type=int, default=size, help="the volume is size² by size/4")
+    parser.add_argument("--size", type=int, default=size, help="the output is size² by size/4")
     parser.add_argument("--nodes", type=int, default=nodes)
     parser.add_argument("--iterations", type=int, default=iterations)
+    parser.add_argument("--wide", action="store_true", help="the sample exceeds the detector")
     parser.add_argument("--folder", help="a place on the disk to be measured")
     return parser
 
@@ -38,11 +41,21 @@ class Bench:
         self.scan = folder / "scan.h5"
         self.geometry = ["--lamino-angle", "20", "--slices", str(arguments.size // 4)]
         size = ["--size", str(arguments.size), "--phantom", "chip"]
+        size += ["--sample-width", "2.5"] * arguments.wide
+        self.cores = -(-len(os.sched_getaffinity(0)) // arguments.nodes)
         subprocess.run(
             [*NEARHIT, "simulate", self.scan, *size, *self.geometry],
             check=True,
             stdout=subprocess.DEVNULL,
         )
+
+    def plan(self, *flags: str) -> dict:
+        with h5py.File(self.scan) as file:
+            shape = file["/exchange/data"].shape
+        command = [*NEARHIT, "plan", "--shape", *shape, *self.geometry, "--json", *flags]
+        command += ["--nodes", self.arguments.nodes, "--cores", self.cores]
+        command += ["--sample-fits"] * (not self.arguments.wide)
+        return msgspec.json.decode(subprocess.check_output(list(map(str, command))))
 
     @contextmanager
     def cluster(self, memory: int | None = None) -> Iterator[Cluster]:

@@ -56,7 +56,7 @@ def plan(
         ("state", needs.state, "solver state"),
         ("memory", needs.memory, "memory for full speed"),
         ("least_memory", needs.least_memory, "least --memory"),
-        ("saves_disk", needs.saves_disk if nodes > 1 else 0, "disk for saves"),
+        ("saves_disk", needs.saves_disk, "disk for saves"),
         ("scratch_disk", needs.scratch_disk(budget), "disk for offloaded state"),
     ]
     output = tv_weights * 4 * side**2 * geometry.nz
@@ -70,5 +70,5 @@ def plan(
         print(f"  {label:26}{size_text(size):>10}")
     if needs.cached and not budget.cached:
         print("With so little memory the cache is off.")
-    if nodes == 1:
+    if not needs.saves:
         print("With one node nothing is saved.")

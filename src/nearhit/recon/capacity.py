@@ -43,7 +43,7 @@ def check_nodes(cluster: Cluster, job: str, spec: JobSpec, team: list[Member]) -
     """Refuse now a job that these nodes cannot hold."""
     team = team[: spec.tiles]
     needs = needs_of(spec, team)
-    disk = needs.saves_disk if len(team) > 1 else 0
+    disk = needs.saves_disk
     if limited := [(node.memory, node) for node in team if node.memory]:
         limit, node = min(limited, key=lambda pair: pair[0])
         disk += needs.scratch_disk(_budget(needs, node, limit))

@@ -57,6 +57,7 @@ class Needs:
     frames: int
     """The prepared projections, which are held only to remove stripes."""
     solves: int
+    saves: bool
     cached: bool
     working: int
     """What can't be offloaded: the processes, and each thread's scratch."""
@@ -90,6 +91,7 @@ class Needs:
             spectra=g.planes * angles * 8 * g.padded_width,
             frames=stripes * angles * 4 * g.height * g.width,
             solves=solves,
+            saves=nodes > 1,
             cached=cached,
             working=_PROCESSES + cores * per_core + _ROWS_OF_HALOS * state_bytes(row),
             least_window=max(2 * cores * max(plane, spectrum, frame), 2 * tv.HALO * row_bytes(g)),
@@ -99,12 +101,12 @@ class Needs:
     def state(self) -> int:
         """The arrays that iterations pass over."""
         planes = self.planes * (self.solves if self.cached else 1)
-        return self.saved + planes + self.kernels
+        return self.volume + self.solves * state_bytes(self.volume) + planes + self.kernels
 
     @property
     def saved(self) -> int:
         """One save, with the data term."""
-        return self.volume + self.solves * state_bytes(self.volume)
+        return self.saves * (self.volume + self.solves * state_bytes(self.volume))
 
     @property
     def arrays(self) -> int:
@@ -123,7 +125,7 @@ class Needs:
     @property
     def saves_disk(self) -> int:
         """Its own and a partner's copy of the data term and of two generations."""
-        return 2 * (2 * self.saved - self.volume)
+        return self.saves * 2 * (2 * self.saved - self.volume)
 
     def scratch_disk(self, budget: Budget) -> int:
         if budget.arrays is None:

@@ -40,6 +40,7 @@ class Share:
         self.partition = Partition.of(geometry, spec.tiles, mesh.rank, mesh.size)
         self.rows = self.partition.rows[mesh.rank]
         self.pool = ThreadPoolExecutor(node.cores, "solver")
+        self._most_cores = max(member.cores for member in team)
         self.budget = agree_on_budget(spec, team, mesh)
         self.pager = Pager(scratch, self.budget.arrays)
         self.cuts = self.windows(length(self.rows), row_bytes(geometry))
@@ -87,9 +88,10 @@ class Share:
         if not (window and offload):
             return InMemory(self.exchange.spread(planes, spans, tail, dtype), cuts)
         plane = spans[-1].stop * math.prod(tail) * np.dtype(dtype).itemsize
-        room = self.exchange.spread(max(window // 2 // plane, 1) * mesh.size, spans, tail, dtype)
+        each = max(window // 2 // plane // self._most_cores, 1) * self._most_cores
+        room = self.exchange.spread(each * mesh.size, spans, tail, dtype)
         shape = (planes, length(spans[mesh.rank]), *tail)
-        return OnDisk(self.pager.banded(name, shape, dtype, cuts), room)
+        return OnDisk(self.pager.banded(name, shape, dtype, cuts), room, self.pool)
 
     def each_tile(
         self, task: Callable[..., None], planes: Stack, volumes: list[np.ndarray], *, write: bool

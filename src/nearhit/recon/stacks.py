@@ -5,6 +5,7 @@ exchange, a *group* of planes at a time. In memory these are just views.
 """
 
 from collections.abc import Iterator, Sequence
+from concurrent.futures import Executor
 
 import numpy as np
 
@@ -27,15 +28,16 @@ class InMemory:
 class OnDisk:
     """Groups are copied to and from `room`, so none may have more planes than it."""
 
-    def __init__(self, array: Banded, room: Spread) -> None:
-        self._array, self._room, self.cuts = array, room, array.cuts
+    def __init__(self, array: Banded, room: Spread, pool: Executor) -> None:
+        self._array, self._room, self._pool, self.cuts = array, room, pool, array.cuts
         self.count, self.most = array.shape[0], len(room.local)
 
     def bands(self, *, read: bool, write: bool) -> Iterator[np.ndarray]:
         yield from self._array.bands(read=read, write=write)
 
     def groups(self, groups: Sequence[range], *, read: bool, write: bool) -> Iterator[Spread]:
-        for copy in self._array.layers(groups, self._room.local, read=read, write=write):
+        room = self._room.local
+        for copy in self._array.layers(groups, room, self._pool, read=read, write=write):
             yield _part(self._room, slice(len(copy)))
 
 

@@ -11,6 +11,7 @@ import os
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future
+from functools import partial
 from itertools import accumulate
 
 import numpy as np
@@ -24,6 +25,7 @@ _TRANSFER = 8 << 20
 
 _Extents = list[tuple[int, int]]
 """Offsets and sizes in the file, which lie one after another in a buffer."""
+_Task = list[tuple[int, memoryview]]
 
 
 class Banded:
@@ -61,19 +63,23 @@ class Banded:
             yield from self._views([band], every, buffer)
 
     def layers(
-        self, groups: Sequence[range], room: np.ndarray, *, read: bool, write: bool
+        self, groups: Sequence[range], room: np.ndarray, pool: Executor, *, read: bool, write: bool
     ) -> Iterator[np.ndarray]:
         """A copy of `array[group]` at the start of `room`, for each group in turn."""
+
+        def copy(parts: list[np.ndarray], into_room: bool, index: int) -> None:
+            pair = room[: len(parts[index]), self.cuts[index]], parts[index]
+            np.copyto(*pair if into_room else pair[::-1])
+
         every = range(len(self.cuts))
         steps = [self._extents(every, group) for group in groups]
         for buffer, group in zip(self._pass(steps, read, write), groups, strict=True):
-            whole = room[: len(group)]
-            parts = list(zip(self.cuts, self._views(every, group, buffer), strict=True))
-            for band, part in parts if read else ():
-                whole[:, band] = part
-            yield whole
-            for band, part in parts if write else ():
-                part[...] = whole[:, band]
+            parts = list(self._views(every, group, buffer))
+            if read:
+                list(pool.map(partial(copy, parts, True), every))
+            yield room[: len(group)]
+            if write:
+                list(pool.map(partial(copy, parts, False), every))
 
     def _place(self, band: int, layers: range) -> tuple[int, int]:
         pitch = self._pitches[band]
@@ -108,12 +114,8 @@ class Banded:
         def start(move: Callable[..., int], step: int) -> None:
             slot = step % BUFFERS
             settle(slot)
-            rest = buffers[slot]
-            for offset, size in steps[step]:
-                for done in range(0, size, _TRANSFER):
-                    part = rest[done : min(done + _TRANSFER, size)]
-                    busy[slot].append(self._disk.submit(self._move, move, part, offset + done))
-                rest = rest[size:]
+            for task in _tasks(steps[step], buffers[slot]):
+                busy[slot].append(self._disk.submit(self._move, move, task))
 
         for step in range(len(steps)):
             for ahead in (0, 1) if step == 0 else (step + 1,):
@@ -126,9 +128,26 @@ class Banded:
         for slot in range(BUFFERS):
             settle(slot)
 
-    def _move(self, move: Callable[..., int], part: memoryview, offset: int) -> None:
+    def _move(self, move: Callable[..., int], task: _Task) -> None:
         try:
-            if move(self._file, [part], offset) != len(part):
-                raise OSError(errno.EIO, "a transfer was cut short")
+            for offset, part in task:
+                if move(self._file, [part], offset) != len(part):
+                    raise OSError(errno.EIO, "a transfer was cut short")
         except OSError as error:
             raise NearhitError(f"the disk of offloaded state failed: {error.strerror}") from None
+
+
+def _tasks(extents: _Extents, buffer: memoryview) -> Iterator[_Task]:
+    """Transfers of `_TRANSFER` bytes each: long extents are cut, and short ones share a task."""
+    task: _Task = []
+    room = _TRANSFER
+    for offset, size in extents:
+        while size:
+            part = min(size, room)
+            task.append((offset, buffer[:part]))
+            buffer, offset, size, room = buffer[part:], offset + part, size - part, room - part
+            if not room:
+                yield task
+                task, room = [], _TRANSFER
+    if task:
+        yield task
