@@ -99,7 +99,7 @@ def main():
     options = parser.parse_args()
     options.nodes = options.nodes or max(1, len(os.sched_getaffinity(0)) // options.threads)
     n = options.size
-    angles = (np.arange(n) + 0.3 * options.uneven) * 2 * np.pi / n
+    angles = (np.arange(n) + 0.3 * options.uneven * np.arange(n) / n) * 2 * np.pi / n
     geometry = make_geometry(angles, 20, n, n, slices=options.slices or n // 4, weighting=0.5)
     print(f"{n}²x{geometry.nz}, {geometry.planes} planes", end=", ")
     print(f"{options.nodes} nodes x {options.threads} threads", flush=True)

@@ -117,12 +117,12 @@ def compare(n, p=20):
     plane = np.random.default_rng(0).standard_normal((n, 2, n), np.float32)
     out = np.empty_like(plane)
     widest = native.widths()[-1]
-    for lanes, start in [(widest, 0.3), *((lanes, 0) for lanes in native.widths())]:
+    for lanes, stretch in [(widest, 0.01), *((lanes, 0) for lanes in native.widths())]:
         native.operators = lambda lanes=lanes: native.build(lanes)
-        geometry = make_geometry((np.arange(n) + start) * 2 * np.pi / n, 20, n, n, slices=n // 4)
+        geometry = make_geometry(np.arange(n) * (2 * np.pi + stretch) / n, 20, n, n, slices=n // 4)
         planes = Planes(geometry)
         kernel, spectrum = np.empty(planes.kernel_shape, np.float32), planes.project(p, plane)
-        name = f"native, {lanes} lanes{', no symmetry' * bool(start)}"
+        name = f"native, {lanes} lanes{', no symmetry' * bool(stretch)}"
         report(f"kernel, {name}", lambda: planes.kernel(p, kernel))  # noqa: B023
         report(f"backproject, {name}", lambda: planes.backproject(p, spectrum, out))  # noqa: B023
         report(f"apply, {name}", lambda: planes.apply(kernel, out))  # noqa: B023

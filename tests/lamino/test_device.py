@@ -23,7 +23,9 @@ def device(request):
 
 @pytest.mark.usefixtures("each_width")
 @pytest.mark.parametrize("n", [22, 38, 64])
-@pytest.mark.parametrize("angles", [np.arange(12) * np.pi / 6, np.arange(9) / 3])
+@pytest.mark.parametrize(
+    "angles", [np.arange(12) * np.pi / 6, np.arange(12) * np.pi / 6 + 0.1, np.arange(9) / 3]
+)
 def test_planes_from_many_threads(device, n, angles):
     geometry = make_geometry(angles, 30, 20, n, slices=8, weighting=0.5)
     host, planes = serial.Operator(geometry), DevicePlanes(geometry, device)

@@ -17,7 +17,15 @@ def assert_close(found, expected, tolerance):
 
 @pytest.mark.parametrize("n", [2, 16, 22, 38, 46, 56, 64, 74, 112, 130])
 @pytest.mark.parametrize(
-    "angles", [np.arange(6) * np.pi / 3, np.arange(5) * np.pi / 5, np.array([5.0, 0.3, -2.0])]
+    "angles",
+    [
+        np.arange(6) * np.pi / 3,
+        np.arange(5) * np.pi / 5,
+        np.arange(4) * np.pi / 2 + 0.2,
+        np.arange(3) * np.pi / 1.5,
+        np.arange(8) * np.pi / 2,
+        np.array([5.0, 0.3, -2.0]),
+    ],
 )
 @pytest.mark.parametrize("tilt", [50, 0])
 def test_planes(n, angles, tilt):
@@ -51,7 +59,9 @@ def test_only_symmetric_angles_get_the_small_kernel():
 
     even = np.linspace(0, 360, 250, endpoint=False, dtype=np.float32)
     assert floats(even) == floats(even[::-1] - 180) < 1.1 * 256**2
-    assert floats(even + 0.01) == floats(even[1:]) == floats(even / 2) == 4 * 256**2
+    assert 2 * 256**2 < floats(even + 0.01) < 2.2 * 256**2
+    assert 2 * 256**2 < floats(np.linspace(0, 360, 251)) < 2.2 * 256**2
+    assert floats(even[2:]) == floats(even / 2) == 4 * 256**2
 
 
 @pytest.mark.parametrize(

@@ -143,15 +143,16 @@ static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *
     return p;
 }
 
-/* A kernel is [block, column, lane]. One that is even in y holds only the first half of the blocks. */
+/* A kernel is [block, column, lane]. An even one holds only the first half of the blocks. */
 static PyObject *with_kernel(PyObject *args, int making) {
-    PyObject *tables, *plane, *work, *kernel, *columns;
-    if (!PyArg_ParseTuple(args, "O!OOOO", &PyTuple_Type, &tables, &plane, &work, &kernel, &columns))
+    PyObject *tables, *plane, *work, *kernel, *columns, *opposite;
+    if (!PyArg_ParseTuple(args, "O!OOOOO", &PyTuple_Type, &tables, &plane, &work, &kernel, &columns, &opposite))
         return NULL;
     Arrays a = {0};
     Plane p = take_plane(&a, tables, plane, work);
     Py_buffer *gains = TAKE(&a, kernel, making ? WRITE : READ, "f", 2, ANY, ANY, LANES);
     const int32_t *column = take_indices(&a, columns, 2 * p.m, gains->shape[1])->buf;
+    const int32_t *negated = take_indices(&a, opposite, 2 * p.m, gains->shape[1])->buf;
     require(&a, gains->shape[1] <= 2 * p.m, "kernel");
     idx blocks = 2 * p.m / LANES, stored = gains->shape[0];
     require(&a, stored == blocks || stored == blocks / 2 + 1, "kernel");
@@ -175,7 +176,7 @@ static PyObject *with_kernel(PyObject *args, int making) {
             expect_block(&p, sign > 0 && mirrored ? -b : MIN(b + 1, stored - 1));
             if (sign < 0 || !mirrored) expect(p.upcoming, at(gains, MIN(b + 1, stored - 1), 0), gains->shape[1] * LANES);
             pace(p.upcoming, 2 * p.m * (2 * p.fft.levels - 1));
-            transform_panel(&p, (Task){FILTER_LANES, NULL, block, column}, p.panel);
+            transform_panel(&p, (Task){FILTER_LANES, NULL, block, sign > 0 ? column : negated}, p.panel);
             store_block(&p, sign * b);
         }
     }

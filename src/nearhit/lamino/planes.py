@@ -11,8 +11,9 @@ so each angle samples one straight line. `backproject(project(.))` depends only 
     T(d) = sum over t and ku of weight(ku) exp(i k.d) / Wp
 
 Since T(-d) is the conjugate of T(d), two quadrants of `d` give all of T, and its spectrum is real.
-If the angles are symmetric in both axes, as an even number of equal steps from 0 are, T is real and
-even in both: one quadrant and half the angles make it, and a quarter of its spectrum is stored.
+Two symmetries of the angles each halve a kernel's memory and the time to make it. If they come in
+opposite pairs, T is real and even. If `-t` is an angle whenever `t` is, T is even in X. An even
+number of equal steps over a full turn has the first, and if it starts at 0, both.
 """
 
 import math
@@ -45,7 +46,10 @@ class Planes:
         self._weights = (misfit_weights(geometry) / math.sqrt(width)).astype(np.float32)
         # Untilted, opposite angles sample the same line, so half a turn is as good as a whole one.
         turn = self._angles if geometry.tilt else np.r_[self._angles, self._angles + np.pi]
-        self._half_turn = _symmetric_half(turn, _SYMMETRY_PIXELS / n)
+        self._paired = _same_angles(turn, turn + np.pi, _SYMMETRY_PIXELS / n)
+        self._mirrored = _same_angles(turn, -turn, _SYMMETRY_PIXELS / n)
+        # Sorted round the circle, any half of paired angles in a row has one of each pair.
+        self._kernel_angles = np.sort(turn % (2 * np.pi))[: len(turn) // (1 + self._paired)]
         self._convolution = plane_tables(fft, np.ones(n), origin=0)
         # Each quadrant has half of the axes. The factor 2 adds the opposite quadrant.
         shares = np.r_[0.5, np.ones(n - 1)] * math.sqrt(2) / (2 * fft.length)
@@ -55,12 +59,13 @@ class Planes:
         positions = self._convolution[2]
         self._opposite = np.empty(size, np.int32)  # the position of each position's negative
         self._opposite[positions] = positions[-np.arange(size)]
-        self._columns = np.arange(size, dtype=np.int32)
-        self.kernel_shape = (size // lanes, size, lanes)
-        if self._half_turn is not None:
-            first = np.minimum(self._columns, self._opposite)
-            self._columns = (np.cumsum(first == self._columns, dtype=np.int32) - 1)[first]
-            self.kernel_shape = (fft.length // lanes + 1, fft.length + 1, lanes)
+        columns = np.arange(size, dtype=np.int32)
+        if self._mirrored:
+            first = np.minimum(columns, self._opposite)
+            columns = (np.cumsum(first == columns, dtype=np.int32) - 1)[first]
+        self._columns = columns, columns[self._opposite]  # where a gain is, and that of -kX
+        blocks = fft.length // lanes + 1 if self._paired else size // lanes
+        self.kernel_shape = (blocks, int(columns.max()) + 1, lanes)
 
     @cached_property
     def lipschitz(self) -> float:
@@ -85,17 +90,19 @@ class Planes:
     def kernel_layout(self) -> np.ndarray:
         """For each `[y, x]` frequency of a plain FFT, the flat index of its gain in a kernel."""
         stored, columns, lanes = self.kernel_shape
-        size = len(self._columns)
+        positions = self._convolution[2]
+        size = len(positions)
         blocks, frequency = size // lanes, -np.arange(size, dtype=np.int32) % size  # y runs down
-        frequency = np.where(frequency % blocks < stored, frequency, size - frequency)
+        negated = frequency % blocks >= stored
+        frequency[negated] = size - frequency[negated]
         rows = frequency % blocks * columns * lanes + frequency // blocks
-        return rows[:, None] + lanes * self._columns[self._convolution[2]]
+        return rows[:, None] + lanes * np.array(self._columns)[:, positions][negated.astype(int)]
 
     def apply(self, kernel: np.ndarray, plane: np.ndarray) -> None:
         """Replace `plane` by `backproject(project(plane))`."""
         release("grid", "quadrant")  # set-up is over, and they are five times a plane's size
         work = plane_work(self.geometry.n, self._fft)
-        self._native.convolve(self._convolution, plane[::-1], work, kernel, self._columns)
+        self._native.convolve(self._convolution, plane[::-1], work, kernel, *self._columns)
 
     def backproject(self, p: int, spectrum: np.ndarray, out: np.ndarray) -> None:
         """Weight plane `p`'s `[angle, column]` spectrum and apply the adjoint of `project`."""
@@ -125,37 +132,36 @@ class Planes:
             self._gridding.from_lines(
                 angles, self._offsets[p], phases, self._weights, quadrant, shifts
             )
-            if self._half_turn is not None:
+            if self._paired:
                 quadrant[:, 1] = 0
-            self._native.add_to_kernel(self._quadrant, quadrant, work, out, columns)
-        if self._half_turn is not None:
-            out[:, self._columns[self._opposite == np.arange(len(self._opposite))]] *= 2
+            self._native.add_to_kernel(self._quadrant, quadrant, work, out, columns, columns)
+        if self._mirrored:  # the other columns have had a share from each of kX and -kX
+            out[:, self._columns[0][self._opposite == np.arange(len(self._opposite))]] *= 2
 
     @cached_property
     def _quadrants(self) -> list[tuple[np.ndarray, np.ndarray, np.ndarray]]:
         """For each quadrant: angles, the samples that bring it into view, and kernel columns."""
+        scale = len(self._angles) / len(self._kernel_angles) / math.sqrt(self.geometry.padded_width)
 
-        def phases(angles: np.ndarray, scale: float) -> np.ndarray:
+        def phases(angles: np.ndarray) -> np.ndarray:
             reach = self.geometry.n / 2 * (np.cos(angles) + np.sin(angles))
             turns = np.outer(reach, column_frequencies(self.geometry) / (2 * np.pi))
             radians = (2 * np.pi * (turns - np.rint(turns))).astype(np.float32)
             waves = np.stack([np.cos(radians), np.sin(radians)], axis=-1).view(np.complex64)
-            return waves[..., 0] * (scale / math.sqrt(self.geometry.padded_width))
+            return waves[..., 0] * scale
 
-        if self._half_turn is not None:
-            scale = len(self._angles) / len(self._half_turn)
-            return [(self._half_turn, phases(self._half_turn, scale), self._columns)]
         # Reversing the rotation mirrors T in X.
-        both = (self._angles, self._columns), (-self._angles, self._opposite)
-        return [(angles, phases(angles, 1), columns) for angles, columns in both]
+        both = zip((self._kernel_angles, -self._kernel_angles), self._columns, strict=True)
+        return [
+            (angles, phases(angles), columns)
+            for angles, columns in list(both)[: 2 - self._mirrored]
+        ]
 
 
-def _symmetric_half(angles: np.ndarray, tolerance: float) -> np.ndarray | None:
-    """One of each opposite pair of angles, if `-t` and `t + pi` are angles whenever `t` is."""
-
-    def arranged(some: np.ndarray) -> np.ndarray:
-        return np.sort(np.mod(some + 2 * tolerance, 2 * np.pi)) - 2 * tolerance
-
-    turn = arranged(angles)
-    error = max(np.abs(arranged(image) - turn).max() for image in (-angles, angles + np.pi))
-    return turn[: len(turn) // 2] if error <= tolerance else None
+def _same_angles(some: np.ndarray, others: np.ndarray, tolerance: float) -> bool:
+    # The circle is cut where no angle is, so that rounding can't move one to the far end.
+    turn = np.sort(some % (2 * np.pi))
+    gaps = np.diff(turn, append=turn[0] + 2 * np.pi)
+    cut = turn[gaps.argmax()] + gaps.max() / 2
+    first, second = (np.sort((angles - cut) % (2 * np.pi)) for angles in (some, others))
+    return bool(np.abs(first - second).max() <= tolerance)
