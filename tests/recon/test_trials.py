@@ -8,6 +8,7 @@ import scipy.ndimage
 import tifffile
 from PIL import Image
 
+import nearhit
 from nearhit.errors import NearhitError
 from nearhit.lamino.trial_slices import Candidate, TrialSlices, angle_weights, rows_needed
 from nearhit.recon import trial_folder
@@ -112,6 +113,19 @@ def test_the_axis_and_tilt_of_simulated_scans_are_found(tmp_path, phantom, tilt,
         source, TrialOptions("try_lamino", tilt + 2, axis.suggestion), tmp_path / "t"
     )
     assert (found.suggestion, found.doubt) == (pytest.approx(tilt, abs=0.5), None)
+
+
+def test_from_python(tmp_path):
+    scan = bead_scan(tmp_path / "s.h5", 36, 20, (3, 4, 0))
+    options = {
+        "lamino_angle": np.float32(20),
+        "out": tmp_path / "v.h5",
+        "normalised": "attenuation",
+    }
+    result = nearhit.find_geometry(scan, "try", center_search_width=6, **options)
+    assert (result.suggestion, result.folder) == (36, str(tmp_path / "v_try_center"))
+    with pytest.raises(NearhitError, match="colour"):
+        nearhit.find_geometry(scan, "try", colour="red", **options)
 
 
 def test_a_peak_outside_the_range_or_no_peak_is_doubted(tmp_path):

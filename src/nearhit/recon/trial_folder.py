@@ -1,5 +1,6 @@
 """What a geometry trial leaves behind: labelled slices, a contact sheet and their scores."""
 
+import os
 import re
 import shutil
 import tempfile
@@ -38,7 +39,7 @@ class Trials(msgspec.Struct, frozen=True):
     parameters: dict[str, Any]
 
 
-def folder_beside(out: str | Path, options: TrialOptions) -> Path:
+def folder_beside(out: str | os.PathLike[str], options: TrialOptions) -> Path:
     """Where trials go, given the path that the full volume will have."""
     out = Path(out).absolute()
     return out.with_name(f"{out.stem}_{'try_center' if options.varies_axis else 'try_lamino'}")

@@ -13,7 +13,7 @@ MOST_CANDIDATES = 2001
 FINEST_STEP = 0.01
 
 
-class TrialOptions(msgspec.Struct, frozen=True):
+class TrialOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Named as on the command line. Axes are unbinned detector columns, and tilts degrees."""
 
     reconstruction_type: TrialType

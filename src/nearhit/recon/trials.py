@@ -5,6 +5,7 @@ import os
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -21,8 +22,8 @@ from nearhit.lamino.trial_slices import (
     rows_needed,
 )
 from nearhit.recon.synthetic import open_any
-from nearhit.recon.trial_folder import Trial, TrialFolder, Trials
-from nearhit.recon.trial_options import TrialOptions
+from nearhit.recon.trial_folder import Trial, TrialFolder, Trials, folder_beside
+from nearhit.recon.trial_options import TrialOptions, TrialType
 from nearhit.scans.prepare import Preparer
 from nearhit.scans.scan import Scan
 from nearhit.scans.slab import choose_slab
@@ -33,6 +34,28 @@ _BATCH_BYTES = 128 << 20
 _SCORED_FIELD = 0.95  # of the radius that the detector sees from every angle
 
 Progress = Callable[[float], None]
+
+
+def find_geometry(
+    scan: str | os.PathLike[str],
+    reconstruction_type: TrialType,
+    *,
+    lamino_angle: float,
+    out: str | os.PathLike[str],
+    **options: Any,
+) -> Trials:
+    """What `recon --reconstruction-type try|try_lamino` does. Options have underscores."""
+    options |= {"reconstruction_type": reconstruction_type, "lamino_angle": lamino_angle}
+    plain = msgspec.to_builtins(
+        options | {"path": scan},
+        enc_hook=lambda value: value.tolist() if hasattr(value, "tolist") else os.fspath(value),
+    )
+    reading = {name: plain.pop(name) for name in plain.keys() & ScanSource.__struct_fields__}
+    try:
+        trial = msgspec.convert(plain, TrialOptions)
+    except msgspec.ValidationError as error:
+        raise NearhitError(f"bad option: {error}") from None
+    return run_trials(ScanSource(**reading).checked(), trial, folder_beside(out, trial))
 
 
 def run_trials(
