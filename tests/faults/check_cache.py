@@ -1,0 +1,78 @@
+"""Promises 1 to 3, checked against a history. Imports nothing of nearhit."""
+
+import math
+from collections import Counter
+
+from tests.faults.history import Violation
+
+DEADLINE = 5000
+"""Microseconds, from the finished key to the verified result."""
+AROUND_DEADLINE = 1000
+"""The recorder's clock also covers making the key and returning."""
+OVERDUE_SHARE = 0.01
+STALL = 50_000
+BLEND_ROUNDING = 1e-5
+
+
+def check(history, figures):
+    yield from _answers(history, figures)
+    yield from _times(history, figures)
+    for event in history.of("load failed"):
+        yield Violation("failures are misses", f"client {event.rank} raised {event.error}")
+    for event in history.of("reuse"):
+        figures["solver hits"] += len(event.misfits)
+        if wrong := [misfit for misfit in event.misfits if not misfit <= BLEND_ROUNDING]:
+            what = f"{len(wrong)} planes on {event.node} are no blend of computed results"
+            yield Violation("intact hit", f"{what}: off by {max(wrong):.2g} at {event.t:.3f}")
+
+
+def _answers(history, figures):
+    """A producer whose history was lost with its machine is taken at its result's word."""
+    puts = {tuple(put[:2]): put for event in history.of("puts") for put in event.puts}
+    producers = {producer for producer, _ in puts}
+    tolerances = {event.rank: event.tolerance for event in history.of("load started")}
+    figures["puts"] += len(puts)
+    for event in history.of("lookups"):
+        for tenant, _, _, answers in event.calls:
+            figures["lookups"] += len(answers)
+            for location, a, b, answer in answers:
+                if answer is None:
+                    continue
+                *story, claimed, found = answer
+                producer, number, its_tenant, its_location, its_a, its_b = story
+                figures["hits"] += 1
+                figures["hits from other clients"] += producer >> 12 != event.rank
+                hit = f"client {event.rank} at {event.t:.3f} got put {producer}/{number}"
+                distance = math.hypot(a - its_a, b - its_b) / math.hypot(a, b)
+                if claimed != found:
+                    yield Violation("intact hit", f"{hit}, damaged")
+                elif producer in producers and puts.get((producer, number)) != [*story, found]:
+                    yield Violation("intact hit", f"{hit}, which nobody put")
+                elif its_tenant != tenant:
+                    yield Violation("isolation", f"{hit} of tenant {its_tenant}, not {tenant}")
+                elif its_location != location:
+                    yield Violation("near hit", f"{hit} of location {its_location}, not {location}")
+                elif distance > tolerances[event.rank]:
+                    yield Violation("near hit", f"{hit}, whose input is {distance:.4f} away")
+
+
+def _times(history, figures):
+    """Time spent waiting for a core is the machine's, and is taken off."""
+    counts = Counter()
+    for event in history.of("lookups"):
+        for _, whole, without_core, answers in event.calls:
+            own = whole - without_core
+            counts["lookup calls"] += 1
+            counts["calls over 5 ms by the wall clock"] += whole > DEADLINE
+            counts["calls that waited out the deadline"] += own > 0.8 * DEADLINE
+            if own > DEADLINE + AROUND_DEADLINE:
+                counts["overdue calls"] += 1
+                counts["overdue calls with a hit"] += any(answer[-1] for answer in answers)
+            if own > STALL:
+                yield Violation(
+                    "deadline", f"a lookup of client {event.rank} took {own} µs at {event.t:.3f}"
+                )
+    figures.update(counts)
+    overdue, calls = counts["overdue calls"], counts["lookup calls"]
+    if overdue > math.ceil(OVERDUE_SHARE * calls):
+        yield Violation("deadline", f"{overdue} of {calls} lookups took over 6 ms")

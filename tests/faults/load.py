@@ -1,0 +1,188 @@
+"""A cache client that records every put and lookup. Start one on each machine:
+
+    python -m tests.faults.load --cluster URL --rank I --ranks N --out HISTORY --seconds 60
+
+Clients keep in lockstep by the wall clock, so the loss of one holds up no other. They use only the
+public interface. Every input is a point (a, b) of one plane through the origin, which lets the
+checker work out true distances. Every result starts with the story of its put and a checksum.
+"""
+
+import argparse
+import math
+import os
+import random
+import signal
+import struct
+import threading
+import time
+import traceback
+import zlib
+from contextlib import ExitStack, suppress
+from itertools import count
+
+import numpy as np
+
+import nearhit
+from tests.faults.history import Writer
+
+TOLERANCE = 0.01
+TENANTS = [("first", 20.0), ("second", 20.0), ("first", 30.0)]
+"""Jobs and tilts. All ask for the same inputs."""
+_STORY = struct.Struct("<IIIidd")  # producer, number, tenant, location (-1 if any), a, b
+_SUM = struct.Struct("<I")
+_INPUT_SIZE = 1024
+_TURN = 0.1 * TOLERANCE  # by which the inputs move in each iteration
+_SCATTER = 0.7 * TOLERANCE
+
+
+class Waiting:
+    """Seconds that this process's threads have spent ready to run but without a core."""
+
+    def __init__(self):
+        self._files = {}
+
+    def follow_threads(self):
+        for thread in os.listdir("/proc/self/task"):
+            if thread not in self._files:
+                with suppress(OSError):
+                    self._files[thread] = os.open(f"/proc/self/task/{thread}/schedstat", 0)
+
+    def mark(self):
+        marks = {}
+        for thread, file in list(self._files.items()):
+            try:
+                marks[thread] = int(os.pread(file, 100, 0).split()[1])
+            except (OSError, IndexError):
+                os.close(self._files.pop(thread))
+        return marks
+
+    def since(self, before):
+        return sum(now - before[thread] for thread, now in self.mark().items()) / 1e9
+
+
+class Client:
+    def __init__(self, options, note, caches):
+        self._options, self._note, self._caches = options, note, caches
+        self._operators = [
+            (cache.operator("here"), cache.operator("anywhere", per_location=False))
+            for cache in caches
+        ]
+        shared = np.random.default_rng(options.seed)
+        self._plane = np.linalg.qr(shared.standard_normal((_INPUT_SIZE, 2)))[0]
+        self._noise = shared.integers(256, size=max(options.sizes), dtype=np.uint8)
+        self._chance = random.Random(f"{options.seed} {options.rank}")
+        self._producer = options.rank << 12 | os.getpid() & 0xFFF
+        self._numbers = count()
+        self._waiting = Waiting()
+
+    def iterate(self, iteration):
+        """Look up, record, then put what was missed."""
+        options, chance, calls, puts = self._options, self._chance, [], []
+        self._waiting.follow_threads()
+        left = options.lookups
+        while left:
+            tenant, anywhere = chance.randrange(len(self._caches)), chance.random() < 0.25
+            batch = min(left, chance.choice((1, 1, 1, 4)))
+            left -= batch
+            sites = [chance.randrange(options.locations) for _ in range(batch)]
+            asked = [self._point(iteration, site, anywhere) for site in sites]
+            call = self._lookup(self._operators[tenant][anywhere], asked)
+            calls.append([tenant, *call])
+            for site, (location, a, b, answer) in zip(sites, call[-1], strict=True):
+                if answer is None:
+                    story = [self._producer, next(self._numbers), tenant, location, a, b]
+                    puts.append((story, self._result(story, site)))
+        self._note("lookups", rank=options.rank, calls=calls)
+        self._note("puts", puts=[[*story, zlib.crc32(y[_SUM.size :])] for story, y in puts])
+        for (_, _, tenant, location, a, b), y in puts:
+            self._operators[tenant][location < 0].put(self._input(a, b), y, location)
+        for cache in self._caches:
+            cache.next_iteration()
+
+    def _point(self, iteration, site, anywhere):
+        """Inputs are alike at all locations, so an answer from the wrong one would be served."""
+        turn = _TURN * iteration + (2.4 * site if anywhere else 0)
+        a, b = (f(turn) + self._chance.uniform(-_SCATTER, _SCATTER) for f in (math.cos, math.sin))
+        return -1 if anywhere else site, round(a, 4), round(b, 4)
+
+    def _input(self, a, b):
+        return (self._plane @ (a, b)).astype(np.float32)
+
+    def _result(self, story, site):
+        y = self._noise[: self._options.sizes[site % len(self._options.sizes)]].copy()
+        y ^= story[1] % 251
+        _STORY.pack_into(y, _SUM.size, *story)
+        _SUM.pack_into(y, 0, zlib.crc32(y[_SUM.size :]))
+        return y
+
+    def _lookup(self, operator, asked):
+        """Microseconds in all and without a core, then each input with its answer."""
+        xs = [self._input(a, b) for _, a, b in asked]
+        mark, began = self._waiting.mark(), time.perf_counter()
+        results = operator.lookup_many(xs, [location for location, _, _ in asked])
+        seconds = time.perf_counter() - began
+        waited = self._waiting.since(mark) if seconds > 0.002 else 0
+        answers = [[*point, _describe(y)] for point, y in zip(asked, results, strict=True)]
+        return round(seconds * 1e6), round(waited * 1e6), answers
+
+
+def _describe(y):
+    """The story that a result tells, the checksum that it claims, and the one that it has."""
+    if y is None:
+        return None
+    data = y.tobytes().ljust(_SUM.size + _STORY.size, b"?")
+    return [*_STORY.unpack_from(data, _SUM.size), *_SUM.unpack_from(data), zlib.crc32(data[4:])]
+
+
+def run(options, note, stopping):
+    with ExitStack() as stack:
+        caches = [
+            stack.enter_context(
+                nearhit.connect(
+                    options.cluster,
+                    job=f"load-{options.seed}-{job}",
+                    geometry={"tilt": tilt},
+                    tolerance=TOLERANCE,
+                    node=options.node,
+                    memory=options.memory,
+                )
+            )
+            for job, tilt in TENANTS[: options.tenants]
+        ]
+        client = Client(options, note, caches)
+        note("load started", rank=options.rank, tolerance=TOLERANCE)
+        end = time.monotonic() + options.seconds
+        while not stopping.wait(-time.time() % options.period) and time.monotonic() < end:
+            client.iterate(round(time.time() / options.period))
+    note("load ended", rank=options.rank)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    add = parser.add_argument
+    add("--cluster", required=True, help="a folder or an etcd URL")
+    add("--rank", type=int, required=True)
+    add("--ranks", type=int, required=True)
+    add("--out", required=True, help="the history's folder")
+    add("--seconds", type=float, default=60.0, help="SIGTERM ends it sooner")
+    add("--period", type=float, default=1.0, help="seconds from one iteration to the next")
+    add("--lookups", type=int, default=30, help="for each client and iteration")
+    add("--locations", type=int, help="by default four for each rank")
+    add("--sizes", type=int, nargs="+", default=[1000, 16 << 10, 64 << 10, 256 << 10])
+    add("--tenants", type=int, choices=(1, 2, 3), default=3, help="3 tests isolation fully")
+    add("--memory", type=int, default=32 << 20, help="bytes for each tenant")
+    add("--node", help="by default one on this machine")
+    add("--seed", type=int, default=0)
+    options = parser.parse_args()
+    options.locations = options.locations or 4 * options.ranks
+    note, stopping = Writer(options.out), threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stopping.set())
+    try:
+        run(options, note, stopping)
+    except Exception:
+        note("load failed", rank=options.rank, error=traceback.format_exc())
+        raise
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,90 @@
+"""Bugs that are planted in a cluster's processes, to show that the checker catches them."""
+
+import os
+import threading
+
+from tests.faults.recorder import around, on_import
+
+PLANTS = {}
+
+
+def plant(module):
+    """Decorates a function that breaks `module`."""
+
+    def register(patch):
+        PLANTS[patch.__name__] = lambda: on_import(module)(patch)
+
+    return register
+
+
+def _on_partner():
+    return "NEARHIT_NODE" not in os.environ
+
+
+@plant("nearhit.state.packs")
+def early_acknowledgement(module):
+    """The partner answers at once, and syncs a minute later."""
+
+    @around(module.PackWriter, "finish")
+    def _(finish, self):
+        if not _on_partner():
+            return finish(self)
+        os.replace(self.partial, self._path)
+        threading.Timer(60, os.fsync, [os.dup(self._descriptor())]).start()
+
+
+@plant("nearhit.state.packs")
+def unsynced_folder(module):
+    module.sync_folder = lambda folder: None
+
+
+@plant("nearhit.state.ledger")
+def old_epoch_commit(module):
+    def commit(self, run, saved):
+        return self._change(lambda record: module.replace(record, saved=saved))
+
+    module.Ledger.commit = commit
+
+
+@plant("nearhit.state.saves")
+def early_collection(module):
+    """The previous generation goes before the swap, not after it."""
+
+    @around(module.Saver, "_store_manifest")
+    def _(store, self, manifest):
+        self._collect(manifest.iteration, frozenset(tile.pack for tile in manifest.tiles))
+        return store(self, manifest)
+
+
+@plant("nearhit.state.packs")
+def skipped_tile_checksum(module):
+    module.Block.damaged = lambda self, data: []
+
+
+@plant("nearhit.cache.reading")
+def skipped_entry_checksum(module):
+    @around(module._arena, "read")
+    def _(read, *arguments):
+        return read(*arguments).replace(bytes([module.CORRUPT]), bytes([module.GOOD]))
+
+
+@plant("nearhit.cache.client")
+def scope_without_job(module):
+    around(module, "connect")(lambda connect, *a, **k: connect(*a, **k | {"job": "any"}))
+
+
+@plant("nearhit.cache.client")
+def scope_without_geometry(module):
+    around(module, "connect")(lambda connect, *a, **k: connect(*a, **k | {"geometry": None}))
+
+
+@plant("nearhit.cache.client")
+def loose_tolerance(module):
+    @around(module, "connect")
+    def _(connect, *arguments, tolerance, **options):
+        return connect(*arguments, tolerance=3 * tolerance, **options)
+
+
+@plant("nearhit.cache.operator")
+def no_deadline(module):
+    module.DEADLINE = 1.0

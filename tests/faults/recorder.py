@@ -1,0 +1,233 @@
+"""Records what a real node or `recon` command does, from inside its process.
+
+    python -m tests.faults.recorder HISTORY nearhit node ...
+
+It listens as low as it can: fsyncs, renames and deletions at the `os` module, and the job's record
+at the registry. Tiles get checksums of the recorder's own as they enter and leave the system.
+"""
+
+import functools
+import json
+import os
+import sys
+import time
+import zlib
+from collections import deque
+from importlib.machinery import PathFinder
+from pathlib import Path
+
+from tests.faults import history
+
+RIG = "FAULTS_RIG"
+"""A folder through which a rig on this machine paces the job and sets traps. Optional."""
+
+_after_import = {}
+note = None
+reach = None
+
+
+def environment(folder):
+    """The variables that put a command and its children under the recorder."""
+    here = Path(__file__).resolve().parent
+    paths = [str(here / "site"), str(here.parents[1]), os.environ.get("PYTHONPATH")]
+    return {history.FOLDER: str(folder), "PYTHONPATH": os.pathsep.join(filter(None, paths))}
+
+
+def on_import(name):
+    """Decorates a function that is to be given a module once it has been imported."""
+    return lambda patch: _after_import.setdefault(name, []).append(patch)
+
+
+def around(owner, name):
+    """Decorates `f(original, *arguments)`, which then stands in for `owner.name`."""
+
+    def replace(function):
+        original = getattr(owner, name)
+        setattr(owner, name, functools.wraps(original)(lambda *a, **k: function(original, *a, **k)))
+
+    return replace
+
+
+class _Finder:
+    @staticmethod
+    def find_spec(name, path, target=None):
+        if name not in _after_import:
+            return None
+        spec = PathFinder.find_spec(name, path)
+
+        @around(spec.loader, "exec_module")
+        def _(execute, module):
+            execute(module)
+            for patch in _after_import[name]:
+                patch(module)
+
+        return spec
+
+
+def install():
+    global note, reach
+    note, reach = history.Writer(os.environ[history.FOLDER]), lambda step, subject=None: None
+    sys.meta_path.insert(0, _Finder)
+    if RIG in os.environ:
+        from tests.faults import traps
+
+        reach = traps.install(Path(os.environ[RIG]), note)
+    sys.addaudithook(_audited)
+    for name in ("fsync", "fdatasync"):
+        around(os, name)(_sync)
+
+
+def _audited(event, arguments):
+    if event == "nearhit.state":
+        step, details = arguments
+        if step.startswith(("save.", "repair.")):
+            note(step, **details)
+        reach(step)
+    elif event == "os.rename" and str(arguments[1]).endswith(".pack"):
+        note("rename", source=str(arguments[0]), path=str(arguments[1]))
+    elif event == "os.remove" and str(arguments[0]).endswith(".pack") and "/" in str(arguments[0]):
+        note("delete", path=str(arguments[0]))
+    elif event == "shutil.rmtree" and Path(arguments[0]).parent.name == "state":
+        note("delete all", path=str(arguments[0]))
+
+
+def _sync(sync, file):
+    began = time.time()
+    sync(file)
+    descriptor = file if isinstance(file, int) else file.fileno()
+    note("fsync", path=os.readlink(f"/proc/self/fd/{descriptor}"), began=began)
+
+
+def _ledger_entry(value):
+    """The documented JSON of a job's record, cut down to what the promises speak of."""
+    record = json.loads(value)
+    saved = record["saved"]
+    return {name: record[name] for name in ("run", "epoch", "status", "discarded")} | {
+        "saved": saved and [saved["iteration"], saved["epoch"], saved["manifest"][2]],
+        "sum": zlib.crc32(value),
+    }
+
+
+def _watch_registry(registry):
+    seen = {}
+
+    @around(registry, "get")
+    def _(get, self, key):
+        began = time.time()
+        found = get(self, key)
+        if found and key.startswith("ledger/") and seen.get(key) != found:
+            note("read", version=found.version, began=began, **_ledger_entry(found.value))
+            seen[key] = found
+        return found
+
+    @around(registry, "swap")
+    def _(swap, self, key, version, value):
+        if not key.startswith("ledger/"):
+            return swap(self, key, version, value)
+        entry, began = _ledger_entry(value) | {"version": version + 1}, time.time()
+        note("swap", **entry)
+        if won := swap(self, key, version, value):
+            note("swapped", began=began, registry=registry.__name__, **entry)
+        return won
+
+    @around(registry, "peek")
+    def _(peek, self, key):
+        value = peek(self, key)
+        if key.startswith("orders/") and b'"suspend":true' in (value or b""):
+            note("stop order")
+        return value
+
+    @around(registry, "post")
+    def _(post, self, key, value):
+        if key.startswith("progress/"):
+            progress = json.loads(value)
+            told = progress["saved_iteration"], progress["notice"]
+            if seen.get(key) != told:
+                note("told", job=progress["id"], saved=told[0], notice=told[1])
+                seen[key] = told
+        post(self, key, value)
+
+
+on_import("nearhit.cluster.folder_registry")(lambda module: _watch_registry(module.FolderRegistry))
+on_import("nearhit.cluster.etcd_registry")(lambda module: _watch_registry(module.EtcdRegistry))
+
+
+def _sums(tiles):
+    return {name: zlib.crc32(memoryview(tile).tobytes()) for name, tile in tiles.items()}
+
+
+@on_import("nearhit.state.saves")
+def _(module):
+    @around(module.Saver, "__init__")
+    def _(create, self, cluster, job, epoch, me, team, *more, **options):
+        self.recorded_as = {"job": job, "epoch": epoch}
+        create(self, cluster, job, epoch, me, team, *more, **options)
+        note("epoch", team=[member.name for member in team], **self.recorded_as)
+
+    @around(module.Saver, "stage")
+    def _(stage, self, iteration, tiles, *more):
+        sums = _sums(tiles)
+        staged = stage(self, iteration, tiles, *more)
+        note("stage", iteration=iteration, pack=staged.pack, tiles=sums, **self.recorded_as)
+        return staged
+
+    @around(module.Saver, "commit")
+    def _(commit, self, iteration, tiles, *more):
+        places = {tile.name: [tile.pack, tile.offset, tile.size] for tile in tiles}
+        note("commit", iteration=iteration, tiles=places, **self.recorded_as)
+        try:
+            return commit(self, iteration, tiles, *more)
+        finally:
+            note("commit ended", **self.recorded_as)
+
+    @around(module.Saver, "load")
+    def _(load, self, manifest, into, *more):
+        load(self, manifest, into, *more)
+        note("load", iteration=manifest.iteration, tiles=_sums(into), **self.recorded_as)
+
+
+@on_import("nearhit.recon.saving")
+def _(module):
+    @around(module.Saving, "decide")
+    def _(decide, self, iteration, *more):
+        note("iteration", iteration=iteration, **self._saver.recorded_as)
+        reach("iteration", (iteration, self._mesh.ended))
+        return decide(self, iteration, *more)
+
+
+@on_import("nearhit.cache.split")
+def _(module):
+    @around(module.SplitOperator, "apply")
+    def _(apply, self, keys, out, compute, *more):
+        """A hit must be an earlier result of its plane, or a blend of the last few."""
+        if RIG not in os.environ:  # the copies suit only small jobs
+            return apply(self, keys, out, compute, *more)
+        results = vars(self).setdefault("recorded", [deque(maxlen=6) for _ in out])
+        missed = set()
+
+        def computing(planes):
+            compute(planes)
+            missed.update(planes.tolist())
+            for plane in missed:
+                results[plane].append(out[plane].astype(float).ravel())
+
+        reach("reuse", out)
+        apply(self, keys, out, computing, *more)
+        hits = [plane for plane in range(len(out)) if plane not in missed]
+        note("reuse", misfits=[_misfit(out[plane].ravel(), results[plane]) for plane in hits])
+
+
+def _misfit(answer, results):
+    import numpy as np
+
+    if any(np.array_equal(answer, result) for result in results):
+        return 0
+    if not results or not np.isfinite(answer).all():
+        return 1
+    basis, answer = np.array(results).T, answer.astype(float)
+    left = answer - basis @ np.linalg.lstsq(basis, answer, rcond=None)[0]
+    return float(np.linalg.norm(left) / np.linalg.norm(basis, axis=0).max())
+
+
+if __name__ == "__main__":
+    os.execvpe(sys.argv[2], sys.argv[2:], os.environ | environment(Path(sys.argv[1]).resolve()))

@@ -1,0 +1,88 @@
+"""One scenario from start to verdict."""
+
+import json
+import random
+import subprocess
+import time
+from collections import Counter
+from dataclasses import dataclass
+
+from nearhit.scans.drift import measure_drift
+from tests.faults import check_saves, faults
+from tests.faults.check import check
+from tests.faults.history import Violation
+from tests.faults.rig import ITERATIONS, NEARHIT, Broken, Rig
+from tests.faults.scenarios import SCANS
+from tests.recon.jobs import distance, read
+
+ROUNDING = 1e-5
+DRIFT, SAMPLE_DRIFT = 0.01, 0.02
+_GEOMETRY = ["--lamino-angle", "20", "--slices", "16"]
+
+
+@dataclass
+class Outcome:
+    violations: list
+    figures: Counter
+    seconds: float
+    distance: float | None
+    """From the uninterrupted `--no-cache` volume."""
+
+
+def prepare(folder, scan):
+    """Simulate a scan and solve it undisturbed, without the recorder."""
+    path, volume = folder / f"{scan}.h5", folder / f"{scan}-volume.h5"
+    if not volume.exists():
+        for words in (
+            ["simulate", path, *SCANS[scan]],
+            ["recon", path, "--out", volume, "--no-cache", "--nodes", "2"],
+        ):
+            subprocess.run([*NEARHIT, *words, *_GEOMETRY], check=True, stdout=subprocess.DEVNULL)
+    return path, volume
+
+
+def run(scenario, folder, scans):
+    scan, reference = prepare(scans, scenario.scan)
+    began, chance, found, off = time.monotonic(), random.Random(scenario.seed), [], None
+    with Rig(folder, scenario, [scan, *_GEOMETRY]) as rig:
+        try:
+            rig.start()
+            for name, *arguments in scenario.faults:
+                rig.note("fault", what=[name, *arguments])
+                getattr(faults, name)(rig, chance, *arguments)
+            if not scenario.plant:
+                _finish(rig)
+                off = distance(read(rig.volume), read(reference))
+                found += _judge(rig, off, reference)
+        except Broken as broken:
+            during = [event.what for event in rig.history.refresh().of("fault")][-1:]
+            found.append(Violation(broken.args[0], f"{broken.args[1]} (after {during})"))
+    violations, figures = check(rig.history.refresh())
+    figures["faults"] = len(rig.history.of("fault"))
+    return Outcome(found + violations, figures, time.monotonic() - began, off)
+
+
+def _finish(rig):
+    rig.release(ITERATIONS)
+    if rig.command_ends():
+        raise Broken("job survives", rig.said())
+    clients = [name for name in rig.processes if name.startswith("client")]
+    for name in clients:
+        rig.processes[name].terminate()
+    rig.wait(lambda: not any(map(rig.family, clients)), "the cache clients to close")
+    rig.wait(lambda: not any(map(rig.packs, rig.names)), "its packs to go", rule="clean-up")
+
+
+def _judge(rig, off, reference):
+    if not rig.scenario.cached and not off <= ROUNDING:
+        yield Violation("same volume", f"{off:.2g} from the uninterrupted volume")
+    if rig.scenario.cached:
+        sample = measure_drift(read(rig.volume), read(reference)).sample
+        if not (off <= DRIFT and sample <= SAMPLE_DRIFT):
+            yield Violation("drift", f"{off:.2%} in all and {sample:.2%} over the sample")
+    report = json.loads(rig.report.read_text())
+    saves = {save.iteration for record in check_saves.records(rig.history) for save in record.saves}
+    resumed = {event.iteration for event in rig.history.of("load")}
+    if not {*report["saved"]} <= saves or not resumed <= {*report["resumed_from"]} <= saves | {0}:
+        said = f"saved {report['saved']} and resumed from {report['resumed_from']}"
+        yield Violation("honest progress", f"the report has {said}, not {saves} and {resumed}")

@@ -1,0 +1,121 @@
+"""What each seed stands for: a cluster, a job and three faults.
+
+Seeds take the entries of `CATALOGUE` in turn as their first fault, so any `len(CATALOGUE)` seeds
+in a row cover them all. Everything else is drawn from the seed. The seed doesn't fix the timing.
+"""
+
+import random
+from dataclasses import dataclass
+from typing import get_args
+
+from nearhit.state.steps import Step
+
+SCANS = {
+    "chip": ["--phantom", "chip", "--size", "64"],
+    "tissue": ["--phantom", "tissue", "--size", "56", "--seed", "1"],
+    "wide": ["--phantom", "particles", "--size", "48", "--sample-width", "2.5", "--seed", "2"],
+}
+
+
+@dataclass(frozen=True)
+class Scenario:
+    faults: tuple
+    """Each is the name of a function in `faults`, then its arguments."""
+    seed: int = 0
+    venue: str = "loopback"
+    """Or `machines`, each with its own network stack, or `private`, started by the command."""
+    nodes: int = 3
+    spare: bool = False
+    cache_node: bool = False
+    paired: bool = False
+    """Two nodes to a host."""
+    etcd: bool = False
+    sockets: bool = False
+    memory: str | None = None
+    scan: str = "chip"
+    cached: bool = False
+    blend: bool = False
+    save_every: int | None = 3
+    clients: int = 2
+    plant: str | None = None
+
+
+def _both(*faults):
+    return [(*fault, who) for fault in faults for who in ("leader", "member")]
+
+
+def _crashes():
+    for step in (*get_args(Step), "commit.swapping"):
+        if step.startswith("pack."):
+            yield from (("crash_at", step, role, "kill node") for role in ("worker", "agent"))
+        elif step.startswith("discard."):
+            yield "crash_at_the_end", step, "agent"
+        else:
+            yield "crash_at", step, None, "kill node"
+        if step.startswith(("commit.", "recover.")):
+            yield "crash_at", step, "worker", "pause process"
+    yield from (("crash_at_the_end", f"volume.{s}", "worker") for s in ("rows_written", "finished"))
+
+
+_ANYWHERE = [
+    *_both(*(("kill", what) for what in ("worker", "agent", "node"))),
+    *_both(*(("pause", what) for what in ("worker", "agent", "node"))),
+    *_both(("wipe", "stopped"), ("wipe", "running"), ("old_disk",), ("flip_tiles",)),
+    *_both(*(("bad_disk", how) for how in ("ENOSPC", "EIO", "stall"))),
+    *(("fail_cache", how) for how in ("kill", "pause")),
+    *(("flip_wire", what) for what in ("tile", "message")),
+    ("flip_arenas",),
+    ("late_commit",),
+]
+_PARTITIONS = _both(*(("partition", how) for how in ("both", "deaf", "mute", "link")))
+_ETCD = [("fail_etcd", how, members) for how in ("kill", "pause") for members in (1, 2)]
+_STOPS = [*(("end_command", how) for how in ("SIGKILL", "SIGTERM", "SIGINT")), ("power_loss",)]
+_CRASHES = list(_crashes())
+CATALOGUE = [
+    *_ANYWHERE,
+    *_PARTITIONS,
+    *_ETCD,
+    *_STOPS,
+    *_CRASHES,
+    ("flip_cache_wire",),
+    *(("lose_both_copies", how) for how in ("away", "damaged")),
+]
+_WITH_DEFAULT_SAVING = {"kill", "pause", "partition", "fail_cache", "flip_tiles", "flip_arenas"}
+
+
+def scenario(seed):
+    chance = random.Random(seed)
+    first = CATALOGUE[seed % len(CATALOGUE)]
+    venue = "machines" if first in _PARTITIONS or chance.random() < 0.25 else "loopback"
+    if first in _STOPS and seed // len(CATALOGUE) % 2 == 0:
+        venue = "private"
+    etcd = venue != "private" and (first in _ETCD or chance.random() < 0.25)
+    sockets = first == ("flip_cache_wire",) or chance.random() < 0.4
+    nodes = chance.choice((3, 4, 4, 5))
+    later = _ANYWHERE + _STOPS + _PARTITIONS * 2 * (venue == "machines") + _ETCD * 2 * etcd
+    faults = [first, *chance.sample(_STOPS if venue == "private" else later, 2)]
+    if first[0] == "crash_at":  # a second crash, once recovery has finished
+        faults[1] = chance.choice(_both(("kill", "node"), ("wipe", "stopped")))
+    if first[0] == "crash_at_the_end":
+        faults.reverse()
+    if first[0] == "bad_disk" and first[-1] == "member":  # no other partner to turn to
+        faults, nodes, venue, etcd = [first, ("kill", "worker", "leader")], 2, "loopback", False
+    kinds = {fault[0] for fault in faults}
+    default_saving = kinds <= _WITH_DEFAULT_SAVING and chance.random() < 0.6
+    return Scenario(
+        tuple(faults),
+        seed,
+        venue,
+        nodes,
+        spare=nodes > 3 and chance.random() < 0.4,
+        cache_node=venue != "private" and chance.random() < 0.3,
+        paired=venue == "loopback" and nodes == 5 and "power_loss" not in kinds,
+        etcd=etcd,
+        sockets=sockets,
+        memory="1G" if venue != "private" and chance.random() < 0.15 else None,
+        scan=chance.choice(list(SCANS)),
+        cached="flip_arenas" in kinds or chance.random() < 0.5,
+        blend=chance.random() < 0.5,
+        save_every=None if default_saving else chance.randint(1, 4),
+        clients=0 if venue == "private" else min(nodes, 3),
+    )

@@ -1,0 +1,161 @@
+"""Faults that fire inside a process, at a named step. A rig sets them by writing files.
+
+RIG/settings.json   how to run the cache, and a bug to plant
+RIG/gate            the leader waits at this iteration, so a short job outlasts its faults
+RIG/traps/NAME      one trap: step, action, and optionally node, role and times
+"""
+
+import errno
+import json
+import os
+import random
+import signal
+import socket
+import sys
+import threading
+import time
+import zlib
+from contextlib import suppress
+from pathlib import Path
+
+from tests.faults import history, plants
+from tests.faults.recorder import around, on_import
+
+_EXPONENT = 1 << 29  # of a float32
+
+
+def install(rig, note):
+    """Returns the function to call at each step."""
+    settings = json.loads((rig / "settings.json").read_text())
+    chance = random.Random(settings["seed"])
+
+    def reach(step, subject=None):
+        if step == "iteration":
+            iteration, ended = subject
+            while iteration >= int((rig / "gate").read_text()) and not ended.wait(0.005):
+                pass
+        for name in os.listdir(rig / "traps"):
+            if trap := _claim(rig / "traps" / name, step):
+                note("trap", name=name, step=step, action=trap["action"])
+                _act(trap["action"], rig / "traps" / name, subject, chance)
+
+    _add_steps(rig, reach, note)
+    _insist_on_reuse(settings["blend"])
+    if settings["plant"]:
+        plants.PLANTS[settings["plant"]]()
+    return reach
+
+
+def _claim(path, step):
+    """The trap, if it is for this step in this process and has a firing left."""
+    try:
+        trap = json.loads(path.read_text())
+    except FileNotFoundError:
+        return None
+    if trap["step"] != step or trap["node"] not in (None, history.node()):
+        return None
+    if trap["role"] not in (None, history.role()):
+        return None
+    for firing in range(trap["times"] or 0):
+        with suppress(FileExistsError):
+            (path.parents[1] / "fired" / f"{path.name}-{firing}").touch(exist_ok=False)
+            return trap
+    return None if trap["times"] else trap
+
+
+def _act(action, trap, subject, chance):
+    match action:
+        case "kill process":
+            signal.pthread_kill(threading.get_ident(), signal.SIGKILL)
+        case "kill node":
+            os.killpg(0, signal.SIGKILL)
+        case "pause process":
+            signal.pthread_kill(threading.get_ident(), signal.SIGSTOP)
+        case "stall":
+            while trap.exists():
+                time.sleep(0.01)
+        case "ENOSPC" | "EIO":
+            raise OSError(getattr(errno, action), os.strerror(getattr(errno, action)))
+        case "flip":
+            subject[chance.randrange(len(subject))] ^= 1 << chance.randrange(8)
+        case "flip planes":
+            for plane in subject:
+                plane.view("u4").flat[chance.randrange(plane.size)] ^= _EXPONENT
+
+
+def _add_steps(rig, reach, note):
+    """Steps beyond those that the product announces."""
+
+    def caller():
+        return sys._getframe(3).f_globals["__name__"]
+
+    @around(socket.socket, "recv_into")
+    def _(receive, self, buffer, *more):
+        if (count := receive(self, buffer, *more)) and caller() == "nearhit.cache.link":
+            reach("wire.cache", memoryview(buffer).cast("B")[:count])
+        return count
+
+    @around(socket.socket, "recv")
+    def _(receive, self, *more):
+        if (data := receive(self, *more)) and caller() == "nearhit.cache.link":
+            reach("wire.cache", data := bytearray(data))
+        return bytes(data)
+
+    @on_import("nearhit.wire.connection")
+    def _(module):
+        @around(module.Connection, "receive_into")
+        def _(receive, self, *buffers):
+            receive(self, *buffers)
+            if caller().startswith("nearhit.state.") and len(buffers[0]):
+                is_message = caller() == "nearhit.state.protocol"
+                reach("wire.message" if is_message else "wire.tile", memoryview(buffers[0]))
+
+    @on_import("nearhit.scans.volumes")
+    def _(module):
+        for name, step in (("write_rows", "volume.rows_written"), ("finish", "volume.finished")):
+
+            @around(module, name)
+            def _(call, *arguments, step=step):
+                call(*arguments)
+                reach(step)
+
+    @on_import("nearhit.state.saves")
+    def _(module):
+        listed = threading.local()
+
+        @around(module.Saver, "commit")
+        def _(commit, self, iteration, tiles, *more):
+            listed.tiles = tiles
+            return commit(self, iteration, tiles, *more)
+
+        @around(module.Ledger, "commit")
+        def _(commit, self, run, saved):
+            note("sight", manifest=saved.manifest.pack, copies=_look(rig, run, listed.tiles))
+            reach("commit.swapping")
+            return commit(self, run, saved)
+
+
+def _look(rig, run, tiles):
+    """What the disks really hold as a commit begins: {path: {tile: checksum}}."""
+    copies = {}
+    for pack in {tile.pack for tile in tiles}:
+        for path in Path(rig).glob(f"*/nodes/*/state/{run}/{pack}"):
+            with suppress(FileNotFoundError):
+                content = path.read_bytes()
+                copies[str(path)] = {
+                    tile.name: zlib.crc32(content[tile.offset : tile.offset + tile.size])
+                    for tile in tiles
+                    if tile.pack == pack
+                }
+    return copies
+
+
+def _insist_on_reuse(blend):
+    """At these sizes the cost rule would step aside, and leave the cache untested."""
+
+    @on_import("nearhit.cache.client")
+    def _(module):
+        around(module, "connect")(lambda connect, *a, **k: connect(*a, **k | {"cost_rule": False}))
+        around(module.Cache, "split_operator")(
+            lambda make, *a, **k: make(*a, **k | {"blend": blend})
+        )
