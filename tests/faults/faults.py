@@ -57,10 +57,20 @@ def _force_recovery(rig, chance):
     rig.signal(rig.family(_victim(rig, chance, "member"), "worker"), signal.SIGKILL)
 
 
-def nothing(rig, chance):
-    with _no_rollback(rig, "nothing"):
-        rig.advance(_TWO_SAVES)
-        _some_lookups(rig, 10)
+def saves(rig, chance):
+    """No fault: two saves go by."""
+    rig.advance(_TWO_SAVES)
+    rig.wait(lambda: len(rig.history.of("commit ended")) > 1, "two saves")
+
+
+def lookups(rig, chance):
+    """No fault: the clients get many hits."""
+
+    def hits():
+        calls = [call for event in rig.history.of("lookups") for call in event.calls]
+        return sum(bool(answer[-1]) for call in calls for answer in call[-1])
+
+    rig.wait(lambda: hits() > 150, "150 hits")
 
 
 def kill(rig, chance, what, who):
@@ -194,8 +204,9 @@ def flip_cache_wire(rig, chance):
 def flip_arenas(rig, chance):
     """In every arena of the clients and the workers, and in results that are reused in place."""
     with _no_rollback(rig, "a damaged entry"):
-        for _ in range(8):
-            _some_lookups(rig, 3)
+        rig.advance(8)  # the first steps are too long for hits
+        for _ in range(6):
+            _some_lookups(rig, 2)
             for name in rig.processes:
                 for process in rig.family(name):
                     _flip_arenas_of(process.pid, chance)

@@ -56,9 +56,25 @@ def early_collection(module):
         return store(self, manifest)
 
 
+@plant("nearhit.state.ledger")
+def older_save_resumed(module):
+    """A new epoch forgets the last save, and starts from the beginning."""
+
+    @around(module.Ledger, "raise_epoch")
+    def _(advance, self, seen, team):
+        self._change(lambda record: module.replace(record, saved=None))
+        return advance(self, seen, team)
+
+
+@plant("nearhit.cache.keepers")
+def skipped_plane_checksum(module):
+    module.InPlace.fetch = lambda self, places, *_: places >= 0
+
+
 @plant("nearhit.state.packs")
 def skipped_tile_checksum(module):
-    module.Block.damaged = lambda self, data: []
+    """The manifest, which is one extent, is still checked: damage to it is too easy to notice."""
+    around(module.Block, "damaged")(lambda f, self, data: [] if self.extents[1:] else f(self, data))
 
 
 @plant("nearhit.cache.reading")

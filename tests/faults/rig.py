@@ -78,7 +78,7 @@ class Rig(ExitStack):
         prefix = self.network.on(machine) if self.network else []
         with open(self.log(name), "ab") as log:
             self.processes[name] = subprocess.Popen(
-                [*prefix, *map(str, command)],
+                ["env", "--default-signal", *prefix, *map(str, command)],
                 env=os.environ | self._environment | variables,
                 stdin=subprocess.DEVNULL,
                 stdout=log,

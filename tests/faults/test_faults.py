@@ -1,0 +1,64 @@
+"""The short set: one run for each kind of fault. `campaign` has the long one."""
+
+import shutil
+
+import pytest
+
+from tests.faults.check import summary
+from tests.faults.scenarios import CATALOGUE, Scenario, scenario
+
+SHORT = {
+    "undisturbed": Scenario((("saves",), ("lookups",)), cached=True),
+    "leader killed twice": Scenario(
+        (("kill", "node", "leader"), ("kill", "worker", "leader")), cached=True, blend=True
+    ),
+    "leader paused": Scenario((("pause", "node", "leader"),), sockets=True, scan="wide"),
+    "late commit": Scenario((("late_commit",),), clients=0),
+    "one-way partition": Scenario((("partition", "mute", "leader"),), venue="machines"),
+    "two-way partition": Scenario((("partition", "both", "member"),), venue="machines"),
+    "wiped and old disks": Scenario(
+        (("wipe", "stopped", "member"), ("old_disk", "leader")), nodes=4, spare=True, clients=0
+    ),
+    "flipped tiles": Scenario((("flip_tiles", "leader"), ("flip_wire", "tile")), clients=0),
+    "flipped entries": Scenario(
+        (("flip_arenas",), ("flip_cache_wire",)), cached=True, sockets=True
+    ),
+    "cache paused and killed": Scenario((("fail_cache", "pause"), ("fail_cache", "kill"))),
+    "full disk": Scenario((("bad_disk", "ENOSPC", "member"),), nodes=2, clients=0),
+    "etcd member lost": Scenario((("fail_etcd", "kill", 1),), etcd=True, clients=0),
+    "crashes in saving": Scenario(
+        (
+            ("crash_at", "pack.renamed", "agent", "kill node"),
+            ("crash_at", "commit.swapped", None, "kill node"),
+            ("crash_at", "collect.deleting", None, "kill node"),
+        ),
+        nodes=4,
+        clients=0,
+    ),
+    "crashes in recovery": Scenario(
+        (("crash_at", "repair.copied", None, "kill node"), ("wipe", "stopped", "leader")),
+        nodes=4,
+        clients=0,
+    ),
+    "power loss": Scenario(
+        (("power_loss",), ("end_command", "SIGTERM")), venue="private", clients=0
+    ),
+    "both copies damaged": Scenario((("lose_both_copies", "damaged"),), clients=0),
+}
+
+
+@pytest.mark.parametrize("name", SHORT)
+def test_no_promise_is_broken(play, name):
+    if SHORT[name].etcd and not shutil.which("etcd"):
+        pytest.skip("etcd is not installed (Debian: etcd-server)")
+    outcome = play(SHORT[name])
+    assert not outcome.violations, summary(outcome.violations)
+    assert outcome.distance is not None and outcome.figures["commits"] > 1
+    assert outcome.figures["hits"] > 0 or not SHORT[name].clients
+    assert outcome.figures["solver hits"] > 0 or not SHORT[name].cached
+
+
+def test_a_campaign_covers_the_catalogue_and_its_seeds_repeat():
+    scenarios = [scenario(seed) for seed in range(200)]
+    assert {fault for one in scenarios for fault in one.faults} >= {*CATALOGUE}
+    assert scenarios == [scenario(seed) for seed in range(200)]
