@@ -85,6 +85,14 @@ def kill(rig, chance, what, who):
     rig.start_nodes(name)
 
 
+def kill_workers(rig, chance):
+    """The whole team at once, so that nobody is left who knows of the epoch."""
+    targets = [process for name in rig.team() for process in rig.family(name, "worker")]
+    _in_flight(rig, chance)
+    rig.signal(targets, signal.SIGKILL)
+    _goes_on(rig)
+
+
 def pause(rig, chance, what, who):
     name = _victim(rig, chance, who)
     targets = rig.family(name, None if what == "node" else what)
@@ -179,10 +187,14 @@ def flip_tiles(rig, chance, who):
 
 
 def flip_wire(rig, chance, what):
-    """In tiles or messages of the state store, as they are saved and as they are read back."""
+    """In the state store's traffic, while saving and then while recovering.
+
+    `what` is `tile`, `message`, or a field of a message: its `epoch`, or the packs to `keep`.
+    """
     _with_a_save(rig)
     for recovering in (False, True):
-        trap = rig.trap(f"wire.{what}", "flip")
+        rig.wait_until_idle()
+        trap = rig.trap(f"wire.{what}", "flip" if what in ("tile", "message") else "flip bit 6")
         if recovering:
             _force_recovery(rig, chance)
         rig.release(5)
@@ -229,25 +241,52 @@ def _flip_arenas_of(pid, chance):
                             os.pwrite(arena.fileno(), bytes(b ^ 0x20 for b in byte), place)
 
 
+def _saved_since(rig, when):
+    return (save := rig.last_save()) and save.began > when
+
+
+def _saved_or_told(rig, name, since):
+    notices = [event.notice for event in rig.history.of("told") if event.t > since]
+    return _saved_since(rig, since) or any(name in notice for notice in notices)
+
+
+def stalled_first_save(rig, chance, who):
+    """Under default saving, a disk that never answers must not end all saving in silence."""
+    name = _victim(rig, chance, who)
+    trap = rig.trap("pack.writing", "stall", node=name, times=None)
+    rig.release(2)
+    began, steps = rig.sprung(trap).t, iter(range(LENGTH - 2))
+
+    def slowly():
+        if time.time() - rig.history.of("iteration")[-1].t > 3 and next(steps, None) is not None:
+            rig.release(1)
+        return _saved_or_told(rig, name, began)
+
+    rig.wait(slowly, f"a save, or a notice that names {name}", rule="user is told")
+    rig.clear(trap)
+    rig.advance(1)
+
+
 def bad_disk(rig, chance, how, who):
-    """A disk that is full, fails its syncs or stalls. With no third disk, the user must be told."""
+    """A disk that is full, fails its syncs or stalls. Saves go elsewhere, or the user is told."""
     name = _victim(rig, chance, who)
     step = "pack.written" if how == "EIO" else chance.choice(["pack.opened", "pack.writing"])
+    rig.wait_until_idle()
     with _no_rollback(rig, f"the disk of {name}"):
         trap = rig.trap(step, how, node=name, times=None)
         rig.release(5)
         began = rig.sprung(trap).t
         rig.advance(5)
-        if len(rig.names) == 2:
-            rig.wait(
-                lambda: any(e.t > began and name in e.notice for e in rig.history.of("told")),
-                f"a notice that names {name}",
-                rule="user is told",
-            )
+        rig.wait(
+            lambda: _saved_or_told(rig, name, began),
+            f"a save, or a notice that names {name}",
+            rule="user is told",
+        )
         rig.clear(trap)
+        rig.wait_until_idle()
         healed = time.time()
         rig.advance(_TWO_SAVES)
-        rig.wait(lambda: rig.last_save().known > healed, "a save", rule="saves resume")
+        rig.wait(lambda: _saved_since(rig, healed), "a save", rule="saves resume")
 
 
 def fail_etcd(rig, chance, how, members):
@@ -272,6 +311,7 @@ def crash_at(rig, chance, step, role, action):
     recovering = step.startswith(("recover.", "repair."))
     if recovering or chance.random() < 0.7:  # or else during the first save
         _with_a_save(rig)
+    rig.wait_until_idle()
     trap = rig.trap(step, action, role=role)
     if recovering:
         holders = rig.holders(min(rig.last_save().packs))
@@ -303,6 +343,7 @@ def crash_at_the_end(rig, chance, step, role):
 
 def late_commit(rig, chance):
     """A leader's commit is held up until a later epoch has saved, and then reaches the registry."""
+    rig.wait_until_idle()
     trap = rig.trap("commit.swapping", "stall")
     rig.release(5)
     leader = rig.sprung(trap).node
@@ -320,7 +361,7 @@ def late_commit(rig, chance):
     rig.advance(2)
 
 
-def end_command(rig, chance, how):
+def end_command(rig, chance, how, keep_disks=True):
     """A standing cluster goes on without it. A private one ends, and resumes on other nodes."""
     _in_flight(rig, chance)
     family, since = rig.family("command"), time.time()
@@ -335,8 +376,15 @@ def end_command(rig, chance, how):
         rig.wait(lambda: not rig.alive(family), "its nodes to end", rule="no process is left")
     else:
         rig.advance(4)
+    for folder in [] if keep_disks else list(rig.data_dir("any").parent.iterdir()):
+        rig.replace_disk(folder.name)
     rig.start_command(nodes=chance.randint(2, 5))
     _goes_on(rig)
+
+
+def move_to_other_machines(rig, chance):
+    """After SIGTERM, the work folder alone must be enough to resume."""
+    end_command(rig, chance, "SIGTERM", keep_disks=False)
 
 
 def power_loss(rig, chance):

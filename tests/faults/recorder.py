@@ -194,6 +194,17 @@ def _(module):
         reach("iteration", (iteration, self._mesh.ended))
         return decide(self, iteration, *more)
 
+    @around(module.Saving, "_in_background")
+    def _(start, self, task):
+        def recorded():
+            try:
+                task()
+            finally:
+                note("idle", **self._saver.recorded_as)
+
+        note("busy", **self._saver.recorded_as)
+        start(self, recorded)
+
 
 @on_import("nearhit.cache.split")
 def _(module):

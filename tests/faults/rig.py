@@ -232,6 +232,16 @@ class Rig(ExitStack):
         """The nodes of the latest epoch, its leader first."""
         return max(self.history.refresh().of("epoch"), key=lambda event: event.epoch).team
 
+    def wait_until_idle(self):
+        """Until no save or repair is running, so that the next one starts when it is due."""
+
+        def idle():
+            leader = self.team()[0], self.epoch()
+            kinds = [e.kind for e in self.history.of("busy", "idle") if (e.node, e.epoch) == leader]
+            return kinds.count("busy") == kinds.count("idle")
+
+        self.wait(idle, "the running save to end")
+
     def trap(self, step, action, node=None, role=None, times=1):
         name = str(next(self._trap_numbers))
         trap = {"step": step, "action": action, "node": node, "role": role, "times": times}

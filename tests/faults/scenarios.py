@@ -79,6 +79,10 @@ CATALOGUE = [
     *_CRASHES,
     ("flip_cache_wire",),
     *(("lose_both_copies", how) for how in ("away", "damaged")),
+    *(("flip_wire", field) for field in ("epoch", "keep")),
+    *_both(("stalled_first_save",)),
+    ("move_to_other_machines",),
+    ("kill_workers",),
 ]
 _WITH_DEFAULT_SAVING = {"kill", "pause", "partition", "fail_cache", "flip_tiles", "flip_arenas"}
 
@@ -87,7 +91,7 @@ def scenario(seed):
     chance = random.Random(seed)
     first = CATALOGUE[seed % len(CATALOGUE)]
     venue = "machines" if first in _PARTITIONS or chance.random() < 0.25 else "loopback"
-    if first in _STOPS and seed // len(CATALOGUE) % 2 == 0:
+    if first == ("move_to_other_machines",) or (first in _STOPS and seed < len(CATALOGUE)):
         venue = "private"
     etcd = venue != "private" and (first in _ETCD or chance.random() < 0.25)
     sockets = first == ("flip_cache_wire",) or chance.random() < 0.4
@@ -100,8 +104,11 @@ def scenario(seed):
         faults.reverse()
     if first[0] == "bad_disk" and first[-1] == "member":  # no other partner to turn to
         faults, nodes, venue, etcd = [first, ("kill", "worker", "leader")], 2, "loopback", False
+    if first[0] == "stalled_first_save":
+        faults[1:] = [("kill", "node", "leader")]
     kinds = {fault[0] for fault in faults}
     default_saving = kinds <= _WITH_DEFAULT_SAVING and chance.random() < 0.6
+    default_saving |= "stalled_first_save" in kinds
     return Scenario(
         tuple(faults),
         seed,

@@ -9,6 +9,7 @@ import errno
 import json
 import os
 import random
+import re
 import signal
 import socket
 import sys
@@ -22,6 +23,8 @@ from tests.faults import history, plants
 from tests.faults.recorder import around, on_import
 
 _EXPONENT = 1 << 29  # of a float32
+_FIELDS = {"epoch": rb"\xa5epoch(?=[\x01-\x3f])", "keep": rb"(?s)\xa4keep..\d+-\d+-"}
+"""What precedes a number or a pack's name in MessagePack."""
 
 
 def install(rig, note):
@@ -32,7 +35,7 @@ def install(rig, note):
     def reach(step, subject=None):
         if step == "iteration":
             iteration, ended = subject
-            while iteration >= int((rig / "gate").read_text()) and not ended.wait(0.005):
+            while iteration >= int((rig / "gate").read_text()) and not ended.wait(0.02):
                 pass
         for name in os.listdir(rig / "traps"):
             if trap := _claim(rig / "traps" / name, step):
@@ -78,6 +81,8 @@ def _act(action, trap, subject, chance):
             raise OSError(getattr(errno, action), os.strerror(getattr(errno, action)))
         case "flip":
             subject[chance.randrange(len(subject))] ^= 1 << chance.randrange(8)
+        case "flip bit 6":
+            subject[0] ^= 64
         case "flip planes":
             for plane in subject:
                 plane.view("u4").flat[chance.randrange(plane.size)] ^= _EXPONENT
@@ -106,9 +111,14 @@ def _add_steps(rig, reach, note):
         @around(module.Connection, "receive_into")
         def _(receive, self, *buffers):
             receive(self, *buffers)
-            if caller().startswith("nearhit.state.") and len(buffers[0]):
-                is_message = caller() == "nearhit.state.protocol"
-                reach("wire.message" if is_message else "wire.tile", memoryview(buffers[0]))
+            if caller() == "nearhit.state.protocol":
+                message = memoryview(buffers[0])
+                reach("wire.message", message)
+                for field, pattern in _FIELDS.items():
+                    if found := re.search(pattern, message):
+                        reach(f"wire.{field}", message[found.end() :])
+            elif caller().startswith("nearhit.state."):
+                reach("wire.tile", memoryview(buffers[0]))
 
     @on_import("nearhit.scans.volumes")
     def _(module):
