@@ -1,5 +1,6 @@
 """Holding a job's needs against the nodes that are to run it."""
 
+import ctypes
 from collections import Counter
 
 import numpy as np
@@ -16,6 +17,7 @@ from nearhit.state.saves import free_space
 
 _OF_THE_MACHINE = 0.9
 """Without `--memory`, the nodes on a machine divide this much of its memory between them."""
+_M_MMAP_THRESHOLD = -3
 
 
 def needs_of(spec: JobSpec, team: list[Member]) -> Needs:
@@ -36,6 +38,9 @@ def agree_on_budget(spec: JobSpec, team: list[Member], mesh: Mesh) -> Budget:
     limits = np.zeros(mesh.size, np.int64)
     limits[mesh.rank] = me.memory or _OF_THE_MACHINE * machine_memory() / neighbours
     limits = mesh.allreduce(limits)
+    if me.memory:
+        # Or each thread's heap would keep tens of megabytes of the arrays that it has freed.
+        ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 1 << 20)
     return _budget(needs_of(spec, team), team[limits.argmin()], int(limits.min()))
 
 

@@ -12,8 +12,9 @@ from nearhit.recon.partition import length, split, tile_count
 BATCH_BYTES = 4 << 20
 """How much of the scan one thread reads at a time, unless a frame is larger."""
 
-_PROCESSES = 150 << 20
-"""The agent, the cache process, and a worker that holds no arrays."""
+_PROCESSES = 180 << 20
+"""The agent, the cache process, and a worker with its exchange's buffers but no arrays."""
+_STRIPE_LIBRARIES = 250 << 20
 _SAVE_BUFFERS = 16 << 20
 """For each core: blocks of a save on their way to or from the disk."""
 _PLANES_PER_CORE = 12
@@ -81,8 +82,11 @@ class Needs:
         row, plane = 4 * g.nz * g.n, 8 * g.n**2
         spectrum = 8 * len(g.angles) * g.padded_width
         frame = 4 * max(g.height, g.padded_height) * max(g.width, g.padded_width)
+        filtering = 48 * g.width * (len(g.angles) + g.width)
         per_core = _SAVE_BUFFERS + max(
-            _PLANES_PER_CORE * plane + 2 * spectrum, _FRAMES_PER_CORE * max(frame, BATCH_BYTES)
+            stripes * filtering,
+            _PLANES_PER_CORE * plane + 2 * spectrum,
+            _FRAMES_PER_CORE * max(frame, BATCH_BYTES),
         )
         return cls(
             volume=rows * row,
@@ -93,7 +97,10 @@ class Needs:
             solves=solves,
             saves=nodes > 1,
             cached=cached,
-            working=_PROCESSES + cores * per_core + _ROWS_OF_HALOS * state_bytes(row),
+            working=_PROCESSES
+            + stripes * _STRIPE_LIBRARIES
+            + cores * per_core
+            + _ROWS_OF_HALOS * state_bytes(row),
             least_window=max(2 * cores * max(plane, spectrum, frame), 2 * tv.HALO * row_bytes(g)),
         )
 
