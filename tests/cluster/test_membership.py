@@ -72,3 +72,20 @@ def test_sizes():
 def test_cores_are_shared_evenly_and_nobody_gets_none():
     assert resources.share_cores(32, 5) == [7, 7, 6, 6, 6]
     assert resources.share_cores(2, 3) == [1, 1, 1]
+
+
+def test_limits_of_enclosing_control_groups_count(tmp_path, monkeypatch):
+    (tmp_path / "job" / "step").mkdir(parents=True)
+    files = {
+        "own": "0::/job/step\n",
+        "job/memory.max": "1000000\n",
+        "job/cpu.max": "50000 100000\n",
+        "job/step/memory.max": "max\n",
+        "job/step/cpu.max": "max 100000\n",
+    }
+    for name, text in files.items():
+        (tmp_path / name).write_text(text)
+    monkeypatch.setattr(resources, "_GROUPS", tmp_path)
+    monkeypatch.setattr(resources, "_OWN_GROUPS", tmp_path / "own")
+    assert (resources.machine_cores(), resources.machine_memory()) == (1, 1000000)
+    assert resources.choose_cache_memory(None, None, nodes_here=2) == 125000

@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import BinaryIO
+from typing import Any, BinaryIO
 
 from nearhit.cluster import control, data_folder, home, resources, roster
 from nearhit.cluster.data_folder import ClusterBusy
@@ -47,22 +47,9 @@ def up(
 
 
 @contextmanager
-def private(
-    folder: Place,
-    nodes: int,
-    memory: int | None = None,
-    cache_memory: int | None = None,
-    *,
-    cache_nodes: int = 0,
-    programs: Programs | None = None,
-) -> Iterator[Cluster]:
-    """A cluster that ends with the block or with this process, however that ends.
-
-    Ctrl-C and SIGTERM do not stop its nodes, so the caller can save first. Data folders stay.
-    """
-    with starting(
-        folder, nodes, memory, cache_memory, cache_nodes=cache_nodes, programs=programs
-    ) as ready:
+def private(folder: Place, nodes: int, *limits: int | None, **options: Any) -> Iterator[Cluster]:
+    """`starting`, with the same arguments, entered once the nodes are ready."""
+    with starting(folder, nodes, *limits, **options) as ready:
         yield ready()
 
 
@@ -76,7 +63,11 @@ def starting(
     cache_nodes: int = 0,
     programs: Programs | None = None,
 ) -> Iterator[Callable[[], Cluster]]:
-    """Like `private`, but enters at once, with a function that waits until the nodes are ready."""
+    """A cluster that ends with the block or with this process, however that ends.
+
+    It enters at once, with a function that waits until the nodes are ready. Ctrl-C and SIGTERM do
+    not stop the nodes, so the caller can save first. Data folders stay.
+    """
     wanted = _local_nodes(folder, nodes, cache_nodes, memory, cache_memory, programs)
     cluster, path = open_folder(folder)
 

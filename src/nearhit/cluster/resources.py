@@ -1,15 +1,19 @@
 """What this machine has, and how its nodes share it."""
 
 import hashlib
+import math
 import os
 import re
 import socket
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
 from nearhit.errors import NearhitError
 
 MACHINE_VARIABLE = "NEARHIT_MACHINE"
+_GROUPS = Path("/sys/fs/cgroup")
+_OWN_GROUPS = Path("/proc/self/cgroup")
 _CACHE_SHARE = 0.25
 _SIZE = re.compile(r"\s*(\d+\.?\d*|\.\d+)\s*(?:([kmgt])i?)?b?\s*", re.IGNORECASE | re.ASCII)
 
@@ -37,24 +41,28 @@ def may_share_loopback(one: str, other: str) -> bool:
 
 
 def machine_cores() -> int:
-    return len(os.sched_getaffinity(0))
+    """The cores that this process may run on, or fewer under a container's CPU quota."""
+    quotas = (limit for limit in _group_limits({"": "cpu.max"}) if len(limit) == 2)
+    return min([len(os.sched_getaffinity(0)), *(math.ceil(use / period) for use, period in quotas)])
 
 
 def machine_memory() -> int:
     """Physical memory, or less if a control group (a container, a Slurm job) limits it."""
-    limits = [os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")]
+    limits = _group_limits({"": "memory.max", "memory": "memory.limit_in_bytes"})
+    physical = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    return min([physical, *(limit[0] for limit in limits if limit)])
+
+
+def _group_limits(files: dict[str, str]) -> Iterator[list[int]]:
+    """The numbers in a file, by controller, of this process's control group and those above it."""
     groups: list[str] = []
     with suppress(OSError):
-        groups = Path("/proc/self/cgroup").read_text().splitlines()
-    for line in groups:
-        _, controller, group = line.split(":", 2)
-        if file := {"": "memory.max", "memory": "memory.limit_in_bytes"}.get(controller):
-            for level in (Path(group), *Path(group).parents):
-                with suppress(OSError, ValueError):
-                    limits.append(
-                        int(Path(f"/sys/fs/cgroup/{controller}/{level}/{file}").read_text())
-                    )
-    return min(limits)
+        groups = _OWN_GROUPS.read_text().splitlines()
+    for _, controller, group in (line.split(":", 2) for line in groups):
+        for level in (Path(group), *Path(group).parents) if controller in files else ():
+            with suppress(OSError, ValueError):  # absent, or "max"
+                text = Path(f"{_GROUPS}/{controller}/{level}/{files[controller]}").read_text()
+                yield [int(word) for word in text.split()]
 
 
 def share_cores(cores: int, nodes: int) -> list[int]:

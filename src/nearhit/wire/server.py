@@ -86,7 +86,16 @@ class Server:
                     oldest = next(iter(self._strangers))
                     del self._strangers[oldest]
                     oldest.close()
-            threading.Thread(target=self._serve, args=(connection,), daemon=True).start()
+            try:
+                threading.Thread(target=self._serve, args=(connection,), daemon=True).start()
+            except RuntimeError:  # out of threads for now
+                self._drop(connection)
+
+    def _drop(self, connection: Connection) -> None:
+        connection.close()
+        with self._lock:
+            self._connections.discard(connection)
+            self._strangers.pop(connection, None)
 
     def _serve(self, connection: Connection) -> None:
         try:
@@ -95,9 +104,7 @@ class Server:
         except WireError:
             pass
         finally:
-            connection.close()
-            with self._lock:
-                self._connections.discard(connection)
+            self._drop(connection)
 
     def _admit(self, connection: Connection) -> bool:
         admitted = False
