@@ -132,6 +132,22 @@ def measure_idle(cluster: Cluster, seconds: float) -> None:
         assert resident <= MEMORY_TARGET, "an idle cache node takes too much memory"
 
 
+def measure_command(cluster: Cluster, folder: Path) -> None:
+    """One more cache node from the real command, which shares no parent with the others."""
+    options = [f"--cluster={cluster.spec}", "--name=late", f"--data-dir={folder / 'late'}"]
+    command = [sys.executable, "-m", "nearhit", "node", "--cache-only", *options]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as agent:
+        try:
+            wait_until(lambda: "late" in cluster.roster.refresh().members, "`nearhit node`")
+            time.sleep(2 * cluster.poll_interval)
+            processes = local.processes_of([cluster.roster.view.members["late"]])
+            resident = sum(process.memory_info().rss for process in processes)
+        finally:
+            agent.terminate()
+    print(f"  one more from `nearhit node`: {resident / 1e6:.1f} MB resident")
+    assert len(processes) == 2 and resident <= MEMORY_TARGET
+
+
 def cpu_seconds(processes: list[psutil.Process]) -> float:
     """From the scheduler's nanoseconds; clock ticks are too coarse for an idle process."""
     threads = (t for process in processes for t in Path(f"/proc/{process.pid}/task").iterdir())
@@ -222,6 +238,7 @@ def run(nodes: int, cache_nodes: int, arguments: argparse.Namespace) -> None:
             assert verdicts == 0, "a healthy node was found dead"
             assert all(m.up and m.cache for m in cluster.members()), "a node or a cache is down"
             measure_failures(cluster, random.Random(0))
+            measure_command(cluster, folder)
             started = time.monotonic()
         print(f"  down in {time.monotonic() - started:.2f} s", flush=True)
 
