@@ -1,5 +1,6 @@
 """The `nearhit` command."""
 
+import os
 import sys
 
 import typer
@@ -37,6 +38,8 @@ app.add_typer(cluster_app, name="cluster")
 
 
 def main() -> None:
+    # Commands run their own threads. Starting one for each core would also slow NumPy's import.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
         app()
     except NearhitError as error:

@@ -4,7 +4,7 @@ import resource
 import threading
 import time
 from collections.abc import Mapping
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
@@ -60,14 +60,11 @@ class Epoch:
         """Returns once the job is done or suspended. Raises if the epoch ends first."""
         problem, mesh = self._spec.problem, self._mesh
         with ExitStack() as stack:
+            stack.push(self._end_on_failure)
             scratch = Path(self._node.data_dir) / "scratch" / self._job
-            self._share = share = stack.enter_context(
-                closing(
-                    Share(
-                        self._spec, mesh, self._team.members, scratch, self._orders.settings.device
-                    )
-                )
-            )
+            device = self._orders.settings.device
+            self._share = share = Share(self._spec, mesh, self._team.members, scratch, device)
+            stack.callback(share.close)
             saver = Saver(
                 self._cluster, self._job, self._record.epoch, self._node, self._team.members,
                 share.pager, share.budget.snapshot,
@@ -86,7 +83,7 @@ class Epoch:
                         iterations=range(self._first - 1, problem.iterations),
                     )
                 )
-            # Unblocks every thread before the callbacks above wait for them.
+            # Again, to unblock every thread before the callbacks above wait for them.
             stack.push(self._end_on_failure)
             self._iterates = [Iterate(share, n) for n in range(len(problem.tv_weights))]
             self._data_term = share.volume(CONSTANT)

@@ -69,6 +69,8 @@ class Mesh:
         self.peers = [peer for peer in range(self.size) if peer != rank]
         self.ended = threading.Event()
         self.bytes_sent = 0
+        self.shortcut: Callable[[np.ndarray], np.ndarray | None] | None = None
+        """A faster `allreduce`, which declines on every rank or on none."""
         self._reason = ""
         self._lock = threading.Lock()
         self._links: dict[int, Connection] = {}
@@ -166,6 +168,8 @@ class Mesh:
 
     def allreduce(self, values: np.ndarray) -> np.ndarray:
         """The sum over ranks, with the same bits on all of them."""
+        if self.shortcut and (total := self.shortcut(values)) is not None:
+            return total
         tag = ("sum", self.next_call(), 0)
         total = np.array(values, order="C")
         for child in self._children():

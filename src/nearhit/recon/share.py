@@ -155,7 +155,7 @@ class Share:
         willing = (unlimited or few) and not os.environ.get(SOCKETS_ONLY_VARIABLE)
         together = willing and all(member.host == self.node.host for member in team)
         shared = SharedExchange(mesh, self.pool, self.pager.array if few else None)
-        if mesh.allreduce(np.array([int(together)]))[0] == mesh.size and shared.is_possible():
+        if mesh.allreduce(np.array([int(together)]))[0] == mesh.size and shared.start():
             return shared
         threads = min(member.cores for member in team)
         return SocketExchange(mesh, self.pool, threads, self.pager.array)

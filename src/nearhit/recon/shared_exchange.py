@@ -15,6 +15,7 @@ from numpy.typing import DTypeLike
 
 from nearhit.recon.exchange import Allocate, Spread, Work, owned, owned_table
 from nearhit.recon.mesh import Mesh, MeshBroken
+from nearhit.recon.shared_sums import SharedSums
 from nearhit.recon.threads import run_all
 
 _SKEW = 5 * 64
@@ -26,9 +27,12 @@ class SharedExchange:
         """With `allocate`, planes have fixed owners, who keep their tables to themselves."""
         self._mesh, self._pool, self._allocate = mesh, pool, allocate
 
-    def is_possible(self) -> bool:
+    def start(self) -> bool:
         """Collective. False if containers or users keep the workers apart."""
-        return self._map(mmap.PAGESIZE) is not None
+        memory = self._map(SharedSums.size(self._mesh.size))
+        if memory is not None:
+            self._mesh.shortcut = SharedSums(self._mesh, memory)
+        return memory is not None
 
     def spread(
         self, planes: int, spans: Sequence[slice], tail: tuple[int, ...], dtype: DTypeLike
@@ -56,7 +60,7 @@ class SharedExchange:
         self._deal(planes, lambda plane: work(plane, sources[plane], targets[plane]))
 
     def close(self) -> None:
-        pass
+        self._mesh.shortcut = None
 
     def _deal(self, planes: Sequence[int], task: Callable[[int], None]) -> None:
         """Any node can take any plane, so misses are shared evenly wherever they bunch."""
