@@ -23,8 +23,11 @@ class _Knock(msgspec.Struct):
     rank: int = 0
 
 
-class _Answer(msgspec.Struct):
-    right: bool
+class Answer(msgspec.Struct):
+    alive: bool
+    """False if that worker is certainly gone."""
+    unreached: set[str] = set()
+    """The nodes with which it could not connect in its last epoch."""
 
 
 class Door:
@@ -36,18 +39,19 @@ class Door:
         self._server = Server(host, secret, self._admit)
         self.seat = Seat((advertised, self._server.address[1]), secrets.token_hex(8))
 
-    def probe(self, seat: Seat) -> bool | None:
-        """True if that worker answers, False if it is certainly gone, and None if it is silent."""
+    def probe(self, seat: Seat) -> Answer | None:
+        """None if that worker is silent."""
         try:
             link = Connection.open(seat.address, self._secret, _PROBE_SECONDS)
             try:
                 link.send(_Knock(seat.incarnation))
-                return bool(link.receive(_Answer)[0].right)
+                answer: Answer = link.receive(Answer)[0]
+                return answer
             finally:
                 link.close()
         except OSError as error:
             refused = isinstance(error.__context__, ConnectionRefusedError)
-            return False if refused else None
+            return Answer(False) if refused else None
 
     def open_mesh(self, epoch: int, mesh: Mesh, seats: Sequence[Seat]) -> None:
         """Call the lower ranks, and wait for the higher ones to call."""
@@ -62,6 +66,7 @@ class Door:
                 link = Connection.open(seats[peer].address, self._secret, patience)
                 link.send(_Knock(seats[peer].incarnation, epoch, mesh.rank))
             except OSError as error:
+                mesh.unreached.add(mesh.names[peer])
                 mesh.end(f"cannot reach node {mesh.names[peer]}: {error}")
             else:
                 mesh.serve(peer, link)
@@ -74,7 +79,7 @@ class Door:
         knock, _ = link.receive(_Knock)
         right = knock.incarnation == self.seat.incarnation
         if not knock.epoch:
-            link.send(_Answer(right))
+            link.send(Answer(right, set(self._mesh.unreached if self._mesh else ())))
             return
         with self._changed:
             self._changed.wait_for(lambda: self._epoch >= knock.epoch, 4 * SILENCE)

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import msgspec
 
-from nearhit.cluster import jobs
+from nearhit.cluster import control, jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.member import Member
 from nearhit.cluster.registry import RegistryUnavailable
@@ -31,6 +31,8 @@ from nearhit.state.saves import discard
 from nearhit.wire.server import Server
 
 _POLL = 0.02
+_CHECK_AFTER = 2.0
+_CRASHES = 5
 _SILENCE = 120.0
 """How long the command waits while no worker shows a sign of life."""
 
@@ -102,7 +104,7 @@ class _Run:
         jobs.activate(self._cluster, self._job)
 
     def watch(self, watcher: Watcher, stopping: threading.Event) -> RunReport:
-        last, seen_at = None, time.monotonic()
+        last, seen_at, checked_at = None, time.monotonic(), 0.0
         while time.monotonic() - seen_at < _SILENCE:
             with suppress(RegistryUnavailable):
                 if stopping.is_set() and not self._orders.suspend:
@@ -121,14 +123,30 @@ class _Run:
                     raise NearhitError(record.message or f"job {self._job} was {record.status}")
                 if progress and progress.state == "suspended":
                     raise Suspended(_stopped(progress))
-                if time.monotonic() - seen_at > 1 and self._job not in jobs.active(self._cluster):
-                    # A worker of the previous run can deactivate the job just as this one starts.
-                    jobs.activate(self._cluster, self._job)
+                if time.monotonic() - max(seen_at, checked_at) > _CHECK_AFTER:
+                    self._check_workers()
+                    checked_at = time.monotonic()
             time.sleep(_POLL)
         raise NearhitError(
             f"no worker of job {self._job} has been heard from for {_SILENCE:.0f} s; see the logs "
             "in the nodes' data folders. Running the command again resumes the job."
         )
+
+    def _check_workers(self) -> None:
+        cluster = self._cluster
+        if self._job not in jobs.active(cluster):
+            # A worker of the previous run can deactivate the job just as this one starts.
+            jobs.activate(cluster, self._job)
+        nodes = [node for node in cluster.members() if node.up and not node.cache_only]
+        healths = control.for_each(nodes, lambda node: control.probe(node, cluster.secret))
+        workers = [health and health.workers.get(self._job) for health in healths]
+        if (first := next(iter(workers), None)) and all(
+            w and w.crashes >= _CRASHES for w in workers
+        ):
+            raise NearhitError(
+                f"the workers keep ending with status {first.last_exit}; "
+                f"see {first.log} on node {nodes[0].name}"
+            )
 
     def clean_up(self) -> None:
         self._board.report.post(None)

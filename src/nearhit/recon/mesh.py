@@ -7,7 +7,7 @@ old epoch has nowhere to arrive.
 
 import threading
 import time
-from collections.abc import Callable, Hashable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import count
 from typing import Any
@@ -68,6 +68,8 @@ class Mesh:
         self.rank, self.size, self.names = rank, len(names), names
         self.peers = [peer for peer in range(self.size) if peer != rank]
         self.ended = threading.Event()
+        self.unreached: set[str] = set()
+        """The nodes with which no connection could be made."""
         self.bytes_sent = 0
         self.shortcut: Callable[[np.ndarray], np.ndarray | None] | None = None
         """A faster `allreduce`, which declines on every rank or on none."""
@@ -76,7 +78,7 @@ class Mesh:
         self._links: dict[int, Connection] = {}
         self._outboxes = {peer: ThreadPoolExecutor(1, "outbox") for peer in self.peers}
         self._heard: dict[int, float] = {}
-        self._slots: dict[Hashable, _Slot] = {}
+        self._slots: dict[tuple[int, Tag], _Slot] = {}
         self._handlers: dict[str, Callable[[int, Tag], None]] = {}
         self._calls = count()
         self._joined = threading.Semaphore(0)
@@ -106,6 +108,7 @@ class Mesh:
             while not self._joined.acquire(timeout=0.05):
                 if time.monotonic() > deadline:
                     absent = [self.names[peer] for peer in self.peers if peer not in self._links]
+                    self.unreached.update(absent)
                     self.end(f"no connection from {', '.join(absent)}")
                 self.check()
 
@@ -157,6 +160,14 @@ class Mesh:
         finally:
             with self._lock:
                 del self._slots[peer, tag]
+
+    def awaited(self, kind: str) -> list[str]:
+        """The nodes from which a message of this kind is being waited for."""
+        with self._lock:
+            slots = self._slots.items()
+            return [
+                self.names[p] for (p, tag), s in slots if tag[0] == kind and not s.filled.done()
+            ]
 
     def on(self, kind: str, handler: Callable[[int, Tag], None]) -> None:
         """Call `handler`, which must not block, for each empty message of this kind."""

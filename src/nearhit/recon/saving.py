@@ -79,7 +79,7 @@ class Saving:
         elif last:
             due = len(self.saved) < LEAST and self.wait() and len(self.saved) < LEAST
         else:
-            due = self._idle.is_set() and self._fits(iteration)
+            due = self._is_idle() and self._fits(iteration)
         if not due:
             return Order.NONE
         return Order.STATE if self._constant else Order.EVERYTHING
@@ -90,9 +90,17 @@ class Saving:
 
     def wait(self) -> bool:
         """Wait for the running save, unless it has been much slower than saves should be."""
-        if self._idle.wait(max(self._began + self._patience - time.monotonic(), 0)):
+        self._idle.wait(max(self._began + self._patience - time.monotonic(), 0))
+        return self._is_idle()
+
+    def _is_idle(self) -> bool:
+        """Tells the user what an overdue save is waiting for."""
+        if self._idle.is_set():
             return True
-        self.notice = f"saves are delayed, waiting for {self._saver.waiting_for or 'a slow disk'}"
+        if time.monotonic() >= self._began + self._patience:
+            others = [f"node {name} or its partner" for name in self._mesh.awaited("saved")]
+            cause = self._saver.waiting_for or ", ".join(others) or "the registry"
+            self.notice = f"saves are delayed, waiting for {cause}"
         return False
 
     def start(

@@ -7,6 +7,7 @@ here only make it likely that the best-connected worker is the one whose swap su
 import logging
 import math
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -16,7 +17,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.member import Member
 from nearhit.cluster.registry import RegistryUnavailable
 from nearhit.recon.board import Board, Progress, Seat
-from nearhit.recon.door import Door
+from nearhit.recon.door import Answer, Door
 from nearhit.recon.run_report import Recovery
 from nearhit.recon.spec import JobSpec
 from nearhit.state.errors import Fenced
@@ -99,7 +100,7 @@ class Election:
             self._beat, self._beat_at = (progress.epoch, progress.beat), time.monotonic()
         if time.monotonic() - self._beat_at > _LEADER_SILENCE:
             return True
-        if all(self._door.probe(seat) is False for seat in team.seats):
+        if all(map(_gone, map(self._door.probe, team.seats))):
             return True
         self._over_at = None
         return False
@@ -115,10 +116,14 @@ class Election:
             return False
 
         seats = list(self._probes.map(lambda node: self._board.seat(node.name).peek(), nodes))
-        answers = list(self._probes.map(lambda seat: bool(seat) and self._door.probe(seat), seats))
-        found = [(n, s) for n, s, ok in zip(nodes, seats, answers, strict=True) if ok and s]
-        if False in answers and waited < (_GATHER_AFTER_FAILURE if veteran else _GATHER_AT_START):
+        answers = list(
+            self._probes.map(lambda s: self._door.probe(s) if s else Answer(False), seats)
+        )
+        patience = _GATHER_AFTER_FAILURE if veteran else _GATHER_AT_START
+        if any(map(_gone, answers)) and waited < patience:
             return False
+        alive = {n.name: a.unreached for n, a in zip(nodes, answers, strict=True) if a and a.alive}
+        found = [(n, s) for n, s in zip(nodes, seats, strict=True) if s and n.name in alive]
         minority = 2 * len(found) < len(old.seats) or (len(found) == 1 and len(old.seats) > 1)
         if not found or (minority and waited < _MINORITY_DELAY):
             return False
@@ -128,6 +133,8 @@ class Election:
             return False
 
         orders = self._board.orders.peek()
+        connected = fully_connected(alive)
+        found = [pair for pair in found if pair[0].name in connected]
         veterans = {node.name for node in old.members}
         found.sort(key=lambda pair: pair[0].name not in veterans)
         chosen = found[: min(self._most, (orders and orders.settings.nodes) or self._most)]
@@ -166,6 +173,19 @@ class Election:
     def _fail(self, epoch: int, message: str) -> None:
         with suppress(Fenced):
             self._ledger.set_status(epoch, "failed", message)
+
+
+def fully_connected(unreached: dict[str, set[str]]) -> set[str]:
+    """Leave out one end of each broken link, the nodes with most of them first."""
+    kept = set(unreached)
+    links = {frozenset((node, other)) for node in kept for other in unreached[node] & kept}
+    while broken := Counter(node for link in links if link <= kept for node in link):
+        kept.remove(max(sorted(broken), key=broken.__getitem__))
+    return kept
+
+
+def _gone(answer: Answer | None) -> bool:
+    return answer is not None and not answer.alive
 
 
 def _saved_iteration(record: JobRecord) -> int:
