@@ -62,7 +62,7 @@ def drive(
             nodes = [node for node in cluster.members() if node.up and not node.cache_only]
             if not nodes:
                 raise NearhitError(f"the cluster {cluster.spec} has no node with a disk that is up")
-            for volume in spec.gathered:
+            for volume in run.unwritten():
                 volumes.check(volume, source.files)
             check_nodes(cluster, job, spec, nodes[: options.nodes])
             server = Server(_facing(nodes), cluster.secret, partial(relay.serve, spec, scan))
@@ -91,10 +91,16 @@ class _Run:
             return self._board.report.peek()
         return None
 
+    def unwritten(self) -> list[volumes.VolumeSpec]:
+        """The volumes, less any that the job published just before it was interrupted."""
+        record = self._ledger.read()
+        resumes = record and record.needs_state and not self._options.restart
+        return [v for v in self._spec.gathered if not (resumes and relay.is_published(v))]
+
     def submit(self, settings: Settings, server: Server) -> None:
         if self._options.restart and self._ledger.read():
             cancel(self._cluster, self._job)
-        for volume in self._spec.gathered:
+        for volume in self.unwritten():
             volumes.create(volume)
         self._orders = Orders(settings, server.address)
         self._board.orders.post(self._orders)

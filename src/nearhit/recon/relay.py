@@ -3,7 +3,7 @@
 A node that shares no file system with the command gets raw frames from it, and sends it rows.
 """
 
-import logging
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, Protocol
@@ -21,8 +21,6 @@ from nearhit.scans import volumes
 from nearhit.scans.references import References
 from nearhit.wire import WireError
 from nearhit.wire.connection import Connection
-
-log = logging.getLogger(__name__)
 
 _ANSWER_SECONDS = 120.0
 _RETRY_SECONDS = 0.5
@@ -61,6 +59,17 @@ class _Answer(msgspec.Struct):
 _Request = _References | _Read | _Write | _Finish
 
 
+def is_published(volume: volumes.VolumeSpec) -> bool:
+    """Whether this job has given the volume its name already. It may have failed just after."""
+    if volumes.is_staged(volume) or not os.path.exists(volume.path):
+        return False
+    try:
+        with volumes.open_volume(volume.path) as found:
+            return bool(found.parameters.get("job") == volume.parameters["job"])
+    except NearhitError:
+        return False
+
+
 def serve(spec: JobSpec, scan: Frames, link: Connection) -> None:
     """The command's side: answer one request."""
     request, _ = link.receive(_Request)
@@ -73,7 +82,8 @@ def serve(spec: JobSpec, scan: Frames, link: Connection) -> None:
                 result = np.ascontiguousarray(scan.read_raw(start, stop))
             case _Write(volume, y0, shape):
                 rows = np.frombuffer(link.receive_bytes(), np.float32).reshape(shape)
-                volumes.write_rows(spec.volumes[volume], y0, rows)
+                if not is_published(spec.volumes[volume]):
+                    volumes.write_rows(spec.volumes[volume], y0, rows)
             case _Finish(volume):
                 volumes.finish(spec.volumes[volume])
     except NearhitError as error:
@@ -106,12 +116,13 @@ class Files:
     def write_rows(self, volume: int, y0: int, rows: np.ndarray) -> None:
         if volumes.is_staged(self._spec.volumes[volume]):
             volumes.write_rows(self._spec.volumes[volume], y0, rows)
-        else:
+        elif not is_published(self._spec.volumes[volume]):
             self._ask(_Write(volume, y0, rows.shape), np.ascontiguousarray(rows))
 
     def finish(self, volume: int) -> None:
-        if volumes.is_staged(self._spec.volumes[volume]):
-            volumes.finish(self._spec.volumes[volume])
+        spec = self._spec.volumes[volume]
+        if volumes.is_staged(spec) or is_published(spec):
+            volumes.finish(spec)
         else:
             self._ask(_Finish(volume))
 
