@@ -36,8 +36,8 @@ def lipschitz(geometry: Geometry) -> float:
     # The two kinds of volume overlap a little, so they add up when their norms are close.
     estimate = (smooth**3 + ripple**3) ** (1 / 3)
     safety = 1.03 + 0.5 * sin**6  # at steep tilts much of a line's length is aliased
-    if geometry.tilt:  # the steepest weightings lift frequencies that no coarse grid holds
-        safety += max(0, geometry.weighting - 0.5)
+    if geometry.tilt:  # steep weightings and the thinnest slabs lift what no coarse grid holds
+        safety += max(0, geometry.weighting - 0.5) + 0.3 / geometry.nz**2
     return float(f"{safety * estimate:.3g}")
 
 
