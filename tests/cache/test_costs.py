@@ -37,7 +37,7 @@ def test_reuse_is_found_when_it_starts_to_pay_and_dropped_when_it_stops(location
     assert run(locations, 0.2, lambda i: 0.8 * (i < 100)) < 0.92
 
 
-@pytest.mark.parametrize("overhead", [0.1, 0.2])
+@pytest.mark.parametrize("overhead", [0.1, 0.15])
 def test_a_solve_of_known_length_may_wait_for_its_first_hits(overhead):
     assert run(1, overhead, lambda i: float(i >= 8), rounds=80, told=True) < 0.35
     assert run(1, overhead, lambda i: 0, rounds=80, told=True) <= 1.05

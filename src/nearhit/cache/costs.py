@@ -6,7 +6,8 @@ cost `PROBE_BUDGET` of the compute time. A probe lasts `STINT` rounds, since a l
 seen several times before it can hit. Clients with like costs probe the same locations.
 """
 
-PROBE_BUDGET = 0.02
+PROBE_BUDGET = 0.015
+_LOSS_LIMIT = 0.02  # of the compute time; probes stop while more has been lost
 STINT = 6
 _GOLDEN = 0.6180339887498949
 
@@ -21,11 +22,11 @@ class CostRule:
         The share `sure` of them uses the cache whatever it costs.
         """
         self._expected_rounds = len(iterations or ())
-        self._sure_rounds = max(sure * self._expected_rounds, bool(iterations))
+        self._sure_rounds = sure * self._expected_rounds
         self.rounds = 0
         self.saved = 0.0
         self.spent = 0.0
-        self._least_grace = self._grace = grace
+        self._grace = grace
         self._work = 0.0  # what every call so far would have cost without the cache
         self._work_tried = 0.0  # the same, of the calls that used the cache
         self._net = [0.0, 0.0]  # of the last round and this one
@@ -42,10 +43,8 @@ class CostRule:
             self._net[1] += saved - spent
 
     def next_round(self) -> None:
+        in_debt = self.spent - self.saved > max(self._advance, _LOSS_LIMIT * self._work)
         self.rounds += 1
-        budget = 1.25 * PROBE_BUDGET * self._work
-        self._grace = max(self._least_grace, budget * self._expected_rounds / self.rounds)
-        in_debt = self.spent - self.saved > max(self._grace, budget)
         if self._net[1] > 0 and sum(self._net) > 0:
             # Long enough for locations that were not being probed to warm up.
             self._paying_until = self.rounds + (1 if in_debt else STINT)
@@ -54,9 +53,15 @@ class CostRule:
         self._net = [self._net[1], 0.0]
 
     @property
+    def _advance(self) -> float:
+        """The seconds that may be spent before any have been saved."""
+        expected_work = self._work * self._expected_rounds / (self.rounds + 1)
+        return max(self._grace, _LOSS_LIMIT * expected_work)
+
+    @property
     def share(self) -> float:
         """The share of locations that use the cache now."""
-        starting = self.spent <= self._grace or self.rounds < self._sure_rounds
+        starting = self.spent <= self._advance or self.rounds < self._sure_rounds
         if starting or self.rounds < self._paying_until:
             return 1.0
         if self._in_debt:
