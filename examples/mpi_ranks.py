@@ -1,7 +1,7 @@
 """An mpi4py solver whose slices move between ranks, which then reuse each other's results.
 
 nearhit cluster up /tmp/cache --nodes 3
-mpirun -n 3 python examples/mpi_ranks.py /tmp/cache [SIZE]
+mpirun -n 3 python -m mpi4py examples/mpi_ranks.py /tmp/cache [SIZE]
 nearhit cluster down /tmp/cache
 """
 

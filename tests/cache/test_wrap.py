@@ -134,7 +134,7 @@ def test_non_finite_values_and_errors_pass_through_and_are_not_stored():
         assert wrapped(np.ones(3)).all()
         assert not wrapped(np.full(3, np.nan)).any()
         assert cache.stats()["bypassed"] == 1
-        with pytest.raises(NearhitError, match="must return an array"):
+        with pytest.raises(NearhitError, match="must return one NumPy array"):
             cache.operator("g").wrap(lambda x: (x, x))(np.ones(3))
 
 
@@ -152,3 +152,17 @@ def test_with_fresh_directions_the_cache_steps_aside_and_says_why(monkeypatch, c
     assert stats["bypassed"] > 3 * stats["lookups"]
     assert "fresh direction" in stats["operators"]["A"]["stepped_aside"]
     assert "stepping aside for A" in caplog.text
+
+
+def test_cupy_arrays_are_reused_and_stay_on_the_gpu():
+    cupy = pytest.importorskip("cupy")
+
+    def on_gpu(x, location):
+        return x * cupy.asarray(np.roll(SPECTRUM, location) / (1 + location))
+
+    with connect() as cache:
+        wrapped = cache.operator("n", linear=True).wrap(on_gpu)
+        x = fista(lambda v, p: wrapped(cupy.asarray(v), p).get(), cache.next_iteration)
+        stats = cache.stats()
+    assert drift(x, fista(normal)) < 0.01
+    assert stats["hits_local"] > 0.4 * stats["lookups"]

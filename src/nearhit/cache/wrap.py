@@ -17,6 +17,7 @@ from nearhit.cache.costs import STINT, CostRule
 from nearhit.cache.course import Course, follow
 from nearhit.cache.entry import Entry
 from nearhit.cache.gates import Fit, fit_blends, inner_products, squared_errors
+from nearhit.cache.gpu_arrays import beside, finish, on_gpu, to_host
 from nearhit.cache.key import ROUNDING, Encoded
 from nearhit.cache.note import read_note
 from nearhit.cache.scope import digest
@@ -115,12 +116,14 @@ class Reuser:
     def _call(
         self, compute: Callable[..., Any], x: Any, location: Hashable, scale: float | None
     ) -> Any:
-        started = time.perf_counter()
         operator, tally = self._operator, self._operator.tally
         with self._lock:
             trail = self._trail(location)
             allowed = self._costs.allows(trail.lot)
-        found = operator.encode(np.asarray(x), location, scale) if allowed else None
+        if allowed:
+            finish(x)
+        started = time.perf_counter()
+        found = operator.encode(to_host(x), location, scale) if allowed else None
         if found is None:
             y = compute(x, location)
             with self._lock:
@@ -138,6 +141,7 @@ class Reuser:
             self._follow(trail, encoded)
             passed, audited = self._admit(trail, offer) if offer else (False, False)
         if offer and passed and not audited and (y := self._read(offer, deadline)) is not None:
+            y = beside(y, x)
             remote = any(entry.node != self._context.store.node for entry in offer.entries)
             worth = trail.seconds or operator.traits.cost or offer.entries[0].cost
             with self._lock:
@@ -148,13 +152,15 @@ class Reuser:
 
         before = time.perf_counter()
         y = compute(x, location)
+        finish(y)
         trail.seconds = seconds = time.perf_counter() - before
-        if not isinstance(y, np.ndarray | np.generic):
-            raise NearhitError(f"{operator.name} must return an array, not {type(y).__name__}")
+        if not (on_gpu(y) if on_gpu(x) else isinstance(y, np.ndarray | np.generic)):
+            kind = "CuPy" if on_gpu(x) else "NumPy"
+            raise NearhitError(f"{operator.name} must return one {kind} array, not {type(y)}")
         operator.traits.cost += (seconds - operator.traits.cost) * (
             0.1 if operator.traits.cost else 1.0
         )
-        self._keep(trail, scope, encoded, np.asarray(y), offer, audited)
+        self._keep(trail, scope, encoded, to_host(y), offer, audited)
         with self._lock:
             self._costs.record(seconds, time.perf_counter() - started - seconds)
         return y
@@ -208,9 +214,16 @@ class Reuser:
     def _find(self, scope: bytes, x: Encoded, deadline: float, moved: bool) -> _Offer | None:
         operator = self._operator
         limit = self._context.gates.depth if operator.linear else 1
-        entries = self._context.store.find(
-            scope, x.key, x.radius, limit, deadline, operator.traits, "all" if moved else "paying"
-        )
+
+        def within(radius: float) -> list[Entry]:
+            store = self._context.store
+            return store.find(scope, x.key, radius, limit, deadline, operator.traits, "paying")
+
+        entries = within(x.radius)
+        if moved and entries and entries[0].stored:
+            # Other clients are asked only for what this one lacks: here, something nearer.
+            nearer = within(0.99 * float(np.linalg.norm(x.key - entries[0].key)))
+            entries = [*(entry for entry in nearer if not entry.stored), *entries][:limit]
         if not entries:
             return None
         notes = [read_note(entry.note) for entry in entries]
