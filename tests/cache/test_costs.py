@@ -16,7 +16,7 @@ def run(locations, overhead, hit_chance, rounds=400, told=False):
             used = rule.allows(lot)
             hit = used and warmth[p] >= 2 and rng.random() < hit_chance(i)
             warmth[p] = warmth[p] + 1 if used else 0
-            rule.record(1.0, overhead if used else None, float(hit))
+            rule.record(1.0, overhead if used else None, float(hit), warmth[p] == 1)
             total += used * overhead + (not hit)
         rule.next_round()
     return total / (rounds * locations)

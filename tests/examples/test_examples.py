@@ -12,10 +12,11 @@ import pytest
 from nearhit.cluster import launch
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
+MPIRUN = ["mpirun", "-n", "2", sys.executable, "-m", "mpi4py"]
 
 
 def run(script, *arguments, launcher=()):
-    command = [*launcher, sys.executable, EXAMPLES / script, *map(str, arguments)]
+    command = [*(launcher or [sys.executable]), EXAMPLES / script, *map(str, arguments)]
     open_mpi = {
         "OMPI_ALLOW_RUN_AS_ROOT": "1",
         "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
@@ -52,6 +53,6 @@ def test_mpi_ranks_reuse_each_others_results(tmp_path):
     if not shutil.which("mpirun"):
         pytest.skip("mpirun is not installed")
     with launch.private(tmp_path, 2):
-        said = run("mpi_ranks.py", tmp_path, 80, launcher=["mpirun", "-n", "2"])
+        said = run("mpi_ranks.py", tmp_path, 80, launcher=MPIRUN)
     assert number("# remote hits", said) > 0
     assert number("drift #%", said) < 1

@@ -6,9 +6,13 @@ cost `PROBE_BUDGET` of the compute time. A probe lasts `STINT` rounds, since a l
 seen several times before it can hit. Clients with like costs probe the same locations.
 """
 
+import math
+
 PROBE_BUDGET = 0.015
-_LOSS_LIMIT = 0.02  # of the compute time; probes stop while more has been lost
+_LOSS_LIMIT = 0.02  # of the compute time; probes are rarer while more has been lost
+_FADE = 0.9
 STINT = 6
+_CONVINCING_CALLS, _CONVINCING_RATIO = 6, 2.0  # enough to act on before the round ends
 _GOLDEN = 0.6180339887498949
 
 
@@ -28,29 +32,57 @@ class CostRule:
         self.spent = 0.0
         self._grace = grace
         self._work = 0.0  # what every call so far would have cost without the cache
-        self._work_tried = 0.0  # the same, of the calls that used the cache
-        self._net = [0.0, 0.0]  # of the last round and this one
+        self._recent_work = self._recent_spent = 0.0  # fading sums, of calls that used the cache
+        # This round's calls, and what they saved and spent, warming up aside.
+        self._evidence = [0, 0.0, 0.0]
+        self._last_gain = 0.0
         self._paying_until = 0
+        self._gain_on_opening = -math.inf
         self._in_debt = False
 
-    def record(self, work: float, spent: float | None, saved: float = 0.0) -> None:
-        """Count a call that is worth `work` seconds. `spent` is None if it bypassed the cache."""
+    def record(
+        self, work: float, spent: float | None, saved: float = 0.0, warming: bool = False
+    ) -> None:
+        """Count a call that is worth `work` seconds. `spent` is None if it bypassed the cache.
+
+        A miss while `warming` a location up is paid for, but says nothing of what is to come.
+        """
         self._work += work
-        if spent is not None:
-            self._work_tried += work
-            self.spent += spent
-            self.saved += saved
-            self._net[1] += saved - spent
+        if spent is None:
+            return
+        self._recent_work = _FADE * self._recent_work + work
+        self._recent_spent = _FADE * self._recent_spent + spent
+        self.spent += spent
+        self.saved += saved
+        if not warming:
+            calls, all_saved, all_spent = self._evidence
+            self._evidence = [calls + 1, all_saved + saved, all_spent + spent]
+            if calls >= _CONVINCING_CALLS and all_saved > _CONVINCING_RATIO * all_spent:
+                self._open()
 
     def next_round(self) -> None:
-        in_debt = self.spent - self.saved > max(self._advance, _LOSS_LIMIT * self._work)
+        in_debt = self._owes()
         self.rounds += 1
-        if self._net[1] > 0 and sum(self._net) > 0:
-            # Long enough for locations that were not being probed to warm up.
-            self._paying_until = self.rounds + (1 if in_debt else STINT)
+        gain = self._evidence[1] - self._evidence[2]
+        if gain > max(0, -self._last_gain):
+            self._open()
         if self.rounds % STINT == 0 or self._expected_rounds:
             self._in_debt = in_debt
-        self._net = [self._net[1], 0.0]
+        self._evidence, self._last_gain = [0, 0.0, 0.0], gain
+
+    def _owes(self) -> bool:
+        return self.spent - self.saved > max(self._advance, _LOSS_LIMIT * self._work)
+
+    def _open(self) -> None:
+        """Use the cache everywhere, for long enough that all locations warm up.
+
+        In debt, that is risked only if it has gained time since it was last risked.
+        """
+        gain = self.saved - self.spent
+        if gain > self._gain_on_opening or not self._owes():
+            if self.rounds >= self._paying_until:
+                self._gain_on_opening = gain
+            self._paying_until = self.rounds + STINT
 
     @property
     def _advance(self) -> float:
@@ -64,9 +96,8 @@ class CostRule:
         starting = self.spent <= self._advance or self.rounds < self._sure_rounds
         if starting or self.rounds < self._paying_until:
             return 1.0
-        if self._in_debt:
-            return 0.0
-        return min(1.0, PROBE_BUDGET * self._work_tried / self.spent)
+        budget = PROBE_BUDGET / 3 if self._in_debt else PROBE_BUDGET
+        return min(1.0, budget * self._recent_work / self._recent_spent)
 
     def allows(self, lot: float) -> bool:
         """Whether a location uses the cache now. `lot` is its own fixed number in [0, 1)."""

@@ -3,7 +3,6 @@
 import threading
 import time
 from collections.abc import Callable, Hashable, Sequence
-from functools import lru_cache
 from typing import Any
 
 import msgspec
@@ -20,12 +19,7 @@ from nearhit.cache.tally import Tally
 from nearhit.cache.wrap import Reuser
 from nearhit.errors import NearhitError
 
-
-@lru_cache(1 << 14, typed=True)
-def _scope(
-    identity: bytes, name: str, shape: tuple, dtype: np.dtype, location: Hashable, exact: bool
-) -> bytes:
-    return digest(identity, name, shape, dtype.str, location, exact)
+_SCOPES_KEPT = 1 << 14
 
 
 class Operator:
@@ -39,6 +33,7 @@ class Operator:
         self.traits = Traits(spread=None if per_location else MARGIN * context.tolerance)
         self.tally = Tally()
         self.lock = threading.Lock()
+        self._scopes: dict[tuple[object, ...], bytes] = {}
         self._wrapped: Reuser | None = None
 
     def wrap(self, function: Callable[..., np.ndarray]) -> Callable[..., np.ndarray]:
@@ -114,7 +109,13 @@ class Operator:
 
     def _scope(self, x: np.ndarray, location: Hashable, encoded: Encoded) -> bytes:
         where = location if self.per_location else None
-        return _scope(self.context.identity, self.name, x.shape, x.dtype, where, encoded.exact)
+        # Flat and of plain values, so that the garbage collector need not track it.
+        parts = (x.dtype.str, encoded.exact, where, *x.shape)
+        if (scope := self._scopes.get(parts)) is None:
+            if len(self._scopes) >= _SCOPES_KEPT:
+                self._scopes.clear()
+            scope = self._scopes[parts] = digest(self.context.identity, self.name, *parts)
+        return scope
 
     def store(
         self, scope: bytes, x: Encoded, y: np.ndarray, result_key: bytes = b""

@@ -30,6 +30,7 @@ if TYPE_CHECKING:
 log = logging.getLogger("nearhit.cache")
 
 _GRACE = 0.02
+_SETTLING_CALLS = 2  # these also pay, once, for connections and first use of memory
 _MAX_LOCATIONS = 1 << 15
 # Calls without a location may interleave several sequences of inputs.
 _UNPLACED_HISTORY = 32
@@ -118,7 +119,9 @@ class Reuser:
     ) -> Any:
         operator, tally = self._operator, self._operator.tally
         with self._lock:
+            expected = location in self._trails or not self._costs.rounds
             trail = self._trail(location)
+            warming = expected and not trail.entries
             allowed = self._costs.allows(trail.lot)
         if allowed:
             finish(x)
@@ -162,7 +165,10 @@ class Reuser:
         )
         self._keep(trail, scope, encoded, to_host(y), offer, audited)
         with self._lock:
-            self._costs.record(seconds, time.perf_counter() - started - seconds)
+            spent = time.perf_counter() - started - seconds
+            if tally.lookups <= _SETTLING_CALLS:
+                spent = min(spent, seconds)
+            self._costs.record(seconds, spent, 0.0, warming)
         return y
 
     def _trail(self, location: Hashable) -> _Trail:
@@ -220,10 +226,11 @@ class Reuser:
             return store.find(scope, x.key, radius, limit, deadline, operator.traits, "paying")
 
         entries = within(x.radius)
-        if moved and entries and entries[0].stored:
+        if moved and entries and entries[0].node == self._context.store.node:
             # Other clients are asked only for what this one lacks: here, something nearer.
-            nearer = within(0.99 * float(np.linalg.norm(x.key - entries[0].key)))
-            entries = [*(entry for entry in nearer if not entry.stored), *entries][:limit]
+            distance = float(np.linalg.norm(x.key - entries[0].key))
+            nearer = within(0.99 * distance) if distance > ROUNDING * x.norm else []
+            entries = [*nearer, *entries][:limit]
         if not entries:
             return None
         notes = [read_note(entry.note) for entry in entries]
