@@ -106,10 +106,10 @@ INLINE void butterflies(cvec *data, idx span, const float *roots, idx stride, Up
 static void pass(cvec *data, idx span, const float *roots, idx stride, Upcoming *upcoming,
                  int radix, int inverse) {
     Upcoming u = *upcoming;
-#define RADIX(r)                                                     \
-    case r:                                                          \
-        if (inverse) butterflies(data, span, roots, stride, &u, r, 1);   \
-        else butterflies(data, span, roots, stride, &u, r, 0);           \
+#define RADIX(r)                                                       \
+    case r:                                                            \
+        if (inverse) butterflies(data, span, roots, stride, &u, r, 1); \
+        else butterflies(data, span, roots, stride, &u, r, 0);         \
         break;
     switch (radix) { RADIX(2) RADIX(3) RADIX(4) RADIX(5) RADIX(7) RADIX(8) }
     upcoming->next = u.next;
@@ -121,7 +121,7 @@ typedef enum { FORWARD, INVERSE, FILTER_LANES, FILTER_COMPLEX } Mode;
 typedef struct {
     Mode mode;
     Upcoming *upcoming;
-    const float *gains;     /* one complex number for each position, or one real vector for each... */
+    const float *gains; /* one complex number for each position, or one real vector for each... */
     const int32_t *columns; /* ...column, and the column of each position */
 } Task;
 
@@ -151,7 +151,8 @@ static void descend_levels(const Fft *fft, const Task *task, cvec *data, idx sta
                            idx stride, int level) {
     int radix = fft->radices[level];
     idx span = length / radix, stop = start + length;
-    if (task->mode != INVERSE) pass(data + start, span, fft->roots, stride, task->upcoming, radix, 0);
+    if (task->mode != INVERSE)
+        pass(data + start, span, fft->roots, stride, task->upcoming, radix, 0);
     if (level + 2 < fft->levels)
         for (idx part = start; part < stop; part += span)
             descend_levels(fft, task, data, part, span, stride * radix, level + 1);
@@ -159,7 +160,8 @@ static void descend_levels(const Fft *fft, const Task *task, cvec *data, idx sta
     else if (task->mode == INVERSE) innermost(data, start, stop, task, INVERSE);
     else if (task->mode == FILTER_LANES) innermost(data, start, stop, task, FILTER_LANES);
     else innermost(data, start, stop, task, FILTER_COMPLEX);
-    if (task->mode != FORWARD) pass(data + start, span, fft->roots, stride, task->upcoming, radix, 1);
+    if (task->mode != FORWARD)
+        pass(data + start, span, fft->roots, stride, task->upcoming, radix, 1);
 }
 
 /* Transforms `data[start : start + length]`. The inverse is not normalised. */

@@ -38,7 +38,8 @@ INLINE vec taps_between(const float *row, float beyond) {
 }
 
 /* Reads one sample from the grid (FORWARD) or adds it, times `re + i im` or its conjugate. */
-INLINE void visit(const Grid *g, const Stretch *s, int i, float *value, float re, float im, const Mode mode) {
+INLINE void visit(const Grid *g, const Stretch *s, int i, float *value, float re, float im,
+                  const Mode mode) {
 #define BOTH(i, first) first, first + 1
     idx shift = 2 * s->cell[0][i] & (LANES - 1);
     float *patch = g->cells + s->cell[1][i] * g->pitch + 2 * s->cell[0][i] - shift;
@@ -49,13 +50,12 @@ INLINE void visit(const Grid *g, const Stretch *s, int i, float *value, float re
         down[v] = taps_between(g->taps + s->row[1][i] + v * LANES, s->beyond[1][i]);
         if (mode == INVERSE) along[v] *= SHUFFLE(sample, sample, EACH_PAIR(BOTH, 0));
     }
-    UNROLLED for (int row = 0; row < TAPS; row++)
-        UNROLLED for (int v = 0; v < PATCH_VECTORS; v++) {
-            vec *cells = (vec *)(patch + row * g->pitch) + v;
-            float weight = down[2 * row / LANES][2 * row % LANES];
-            if (mode == INVERSE) *cells += along[v] * weight;
-            else sums[v] += *cells * weight;
-        }
+    UNROLLED for (int row = 0; row < TAPS; row++) UNROLLED for (int v = 0; v < PATCH_VECTORS; v++) {
+        vec *cells = (vec *)(patch + row * g->pitch) + v;
+        float weight = down[2 * row / LANES][2 * row % LANES];
+        if (mode == INVERSE) *cells += along[v] * weight;
+        else sums[v] += *cells * weight;
+    }
     if (mode == INVERSE) return;
     vec sum = {0};
     float sum_re = 0, sum_im = 0;
@@ -84,7 +84,8 @@ INLINE void visit_lines(const Grid grid, const double *lines, const int32_t *tur
                 const float *ahead = g->cells + next->cell[1][i] * g->pitch + 2 * next->cell[0][i];
                 UNROLLED for (int row = 0; row < TAPS; row++)
                     __builtin_prefetch(ahead + row * g->pitch + i % 2 * 16);
-                visit(g, now, i, value + 2 * i, re * weights[start + i], im * weights[start + i], mode);
+                visit(g, now, i, value + 2 * i, re * weights[start + i], im * weights[start + i],
+                      mode);
             }
         }
     }
@@ -114,10 +115,9 @@ INLINE void move_grid_block(const Plane *p, const Grid *g, idx block, const Mode
             else tile[i] = load(first + i * stride + 2 * x);
         }
         transpose(tile);
-        UNROLLED for (int i = 0; i < LANES; i++)
-            if (mode == FORWARD) store(first + i * stride + 2 * x, tile[i]);
-            else ((vec *)(p->panel + p->order[x + i / 2]))[i % 2] = tile[i];
-    }
+        UNROLLED for (int i = 0; i < LANES; i++) if (mode == FORWARD)
+            store(first + i * stride + 2 * x, tile[i]);
+        else((vec *)(p->panel + p->order[x + i / 2]))[i % 2] = tile[i]; }
 }
 
 INLINE PyObject *with_grid(PyObject *args, const Mode mode) {
@@ -137,7 +137,8 @@ INLINE PyObject *with_grid(PyObject *args, const Mode mode) {
     const int32_t *turn = take_indices(&a, order, count, count)->buf;
     const float *weight = TAKE(&a, weights, READ, "f", 1, length)->buf;
     for (idx i = 0; i < 6 * count && !a.failed; i++)
-        if (i % 6 < 2) require(&a, fabs(line[i]) + length / 2 * fabs(line[i + 2]) < g.size - TAPS, "lines");
+        if (i % 6 < 2)
+            require(&a, fabs(line[i]) + length / 2 * fabs(line[i + 2]) < g.size - TAPS, "lines");
     if (a.failed) return finish(&a);
 
     PyThreadState *thread = PyEval_SaveThread();

@@ -53,9 +53,9 @@ static inline Py_buffer *take(Arrays *arrays, PyObject *object, const char *name
     require(arrays, fits, name);
     return fits ? view : &none;
 }
-#define TAKE(arrays, object, access, format, dense, ...)                                        \
-    take(arrays, object, #object, access, format, dense, sizeof((idx[]){__VA_ARGS__}) / sizeof(idx), \
-         (idx[]){__VA_ARGS__})
+#define TAKE(arrays, object, access, format, dense, ...) \
+    take(arrays, object, #object, access, format, dense, \
+         sizeof((idx[]){__VA_ARGS__}) / sizeof(idx), (idx[]){__VA_ARGS__})
 
 /* Borrows `count` integers, each from 0 up to `limit`. */
 static inline Py_buffer *take_indices(Arrays *arrays, PyObject *indices, idx count, idx limit) {
@@ -77,8 +77,8 @@ static inline PyObject *finish(Arrays *arrays) {
     return arrays->failed ? NULL : Py_NewRef(Py_None);
 }
 
-#define MODULE(name, ...)                                                      \
-    static PyMethodDef methods[] = {__VA_ARGS__, {NULL}};                      \
+#define MODULE(name, ...)                                                         \
+    static PyMethodDef methods[] = {__VA_ARGS__, {NULL}};                         \
     static PyModuleDef module = {PyModuleDef_HEAD_INIT, #name, NULL, 0, methods}; \
     PyMODINIT_FUNC PyInit_##name(void) { return PyModuleDef_Init(&module); }
 #define METHOD(name) {#name, py_##name, METH_VARARGS, NULL}

@@ -1,4 +1,4 @@
-/* The module that `_lanes*.c` each build for one vector width. */
+/* The module that `_lanes*.c` each build for one vector width. Each header uses those above. */
 #include "fft.h"
 #include "planes.h"
 #include "gridding.h"
@@ -18,7 +18,7 @@ static PyObject *py_most_lanes(PyObject *self, PyObject *args) {
     return PyLong_FromLong(4);
 }
 
-#define VECTOR_MODULE(name)                                                                    \
-    MODULE(name, METHOD(lanes), METHOD(most_lanes), METHOD(convolve), METHOD(add_to_kernel),   \
+#define VECTOR_MODULE(name)                                                                  \
+    MODULE(name, METHOD(lanes), METHOD(most_lanes), METHOD(convolve), METHOD(add_to_kernel), \
            METHOD(to_lines), METHOD(from_lines), METHOD(dft_forward), METHOD(dft_adjoint),   \
            METHOD(tv_sizes), METHOD(tv_save_rim), METHOD(tv_step))

@@ -10,7 +10,7 @@ enum { STRIP_GROUP = 64 / LANES, PANEL_GAP = 3, ROWS_AHEAD = 8 };
 typedef struct {
     Fft fft;
     const int32_t *order; /* the position of each frequency in a panel */
-    const float *factors; /* for each sample: the real one for even frequencies, the complex for odd */
+    const float *factors; /* of each sample: real for even frequencies, complex for odd */
     idx n, m, origin, strips, pitch;
     Py_buffer *plane;
     cvec *work, *panel;
@@ -36,7 +36,8 @@ INLINE cvec get_sample(const Plane *p, const cvec *panel, idx sample) {
 static void transform_panel(const Plane *p, Task task, cvec *panel) {
     task.upcoming = p->upcoming;
     for (idx half = 0; half < 2 * p->m; half += p->m) {
-        if (task.mode != INVERSE) memset(panel + half + p->n - p->origin, 0, (p->m - p->n) * sizeof(cvec));
+        if (task.mode != INVERSE)
+            memset(panel + half + p->n - p->origin, 0, (p->m - p->n) * sizeof(cvec));
         transform(&p->fft, task, panel, half);
     }
 }
@@ -89,13 +90,12 @@ INLINE void move_block(const Plane *plane, idx block, const Mode mode) {
         idx count = MIN(LANES, p->n - s * LANES);
         vec re[LANES], im[LANES];
         if (mode == FORWARD) {
-            UNROLLED for (int i = 0; i < LANES; i++) {
-                re[i] = strip[rows[i]].re;
-            }
+            UNROLLED for (int i = 0; i < LANES; i++) re[i] = strip[rows[i]].re;
             transpose(re);
             UNROLLED for (int i = 0; i < LANES; i++) im[i] = strip[rows[i]].im;
             transpose(im);
-            for (int i = 0; i < count; i++) put_sample(p, p->panel, s * LANES + i, (cvec){re[i], im[i]});
+            for (int i = 0; i < count; i++)
+                put_sample(p, p->panel, s * LANES + i, (cvec){re[i], im[i]});
         } else {
             for (int i = 0; i < LANES; i++) {
                 cvec value = i < count ? get_sample(p, p->panel, s * LANES + i) : (cvec){{0}, {0}};
@@ -112,7 +112,8 @@ INLINE void move_block(const Plane *plane, idx block, const Mode mode) {
 static void expect_block(const Plane *p, idx block) {
     for (int lane = 0; lane < LANES; lane++) {
         const cvec *row = p->work + p->order[frequency(p, block, lane)];
-        for (idx s = 0; s < p->strips; s++) p->upcoming->chunks[s * LANES + lane] = (float *)(row + s * p->pitch);
+        for (idx s = 0; s < p->strips; s++)
+            p->upcoming->chunks[s * LANES + lane] = (float *)(row + s * p->pitch);
     }
     p->upcoming->count = p->strips * LANES;
 }
@@ -146,7 +147,8 @@ static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *
 /* A kernel is [block, column, lane]. An even one holds only the first half of the blocks. */
 static PyObject *with_kernel(PyObject *args, int making) {
     PyObject *tables, *plane, *work, *kernel, *columns, *opposite;
-    if (!PyArg_ParseTuple(args, "O!OOOOO", &PyTuple_Type, &tables, &plane, &work, &kernel, &columns, &opposite))
+    if (!PyArg_ParseTuple(args, "O!OOOOO", &PyTuple_Type, &tables, &plane, &work, &kernel, &columns,
+                          &opposite))
         return NULL;
     Arrays a = {0};
     Plane p = take_plane(&a, tables, plane, work);
@@ -174,9 +176,11 @@ static PyObject *with_kernel(PyObject *args, int making) {
         for (int mirrored = b && blocks - b >= stored, sign = 1; sign >= -mirrored; sign -= 2) {
             load_block(&p, sign * b);
             expect_block(&p, sign > 0 && mirrored ? -b : MIN(b + 1, stored - 1));
-            if (sign < 0 || !mirrored) expect(p.upcoming, at(gains, MIN(b + 1, stored - 1), 0), gains->shape[1] * LANES);
+            if (sign < 0 || !mirrored)
+                expect(p.upcoming, at(gains, MIN(b + 1, stored - 1), 0), gains->shape[1] * LANES);
             pace(p.upcoming, 2 * p.m * (2 * p.fft.levels - 1));
-            transform_panel(&p, (Task){FILTER_LANES, NULL, block, sign > 0 ? column : negated}, p.panel);
+            transform_panel(&p, (Task){FILTER_LANES, NULL, block, sign > 0 ? column : negated},
+                            p.panel);
             store_block(&p, sign * b);
         }
     }

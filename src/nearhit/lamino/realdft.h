@@ -1,5 +1,5 @@
-/* The transform along z or along a detector's rows, and its adjoint: a product, an FFT and a product.
- * For a chirp-z transform, a convolution takes the FFT's place.
+/* The transform along z or along a detector's rows, and its adjoint: a product, an FFT and a
+ * product. For a chirp-z transform, a convolution takes the FFT's place.
  *
  * Two real columns travel as one complex column, whose frequencies -p and p give plane p of both.
  */
@@ -7,10 +7,11 @@ enum { PAIR = 2 * LANES, GROUP = 128, PAIR_GROUP = GROUP / PAIR };
 
 typedef struct {
     Fft fft;
-    const float *gains;          /* of the convolution, if there is one */
-    const float *before, *after; /* the factor of each slice, and of each frequency from the lowest */
-    const int32_t *positions;    /* of those frequencies in a panel */
-    Py_buffer *unused;           /* the other positions */
+    const float *gains; /* of the convolution, if there is one */
+    const float *before,
+        *after;               /* the factor of each slice, and of each frequency from the lowest */
+    const int32_t *positions; /* of those frequencies in a panel */
+    Py_buffer *unused;        /* the other positions */
     Py_buffer *rows, *planes;
     cvec *work;
     const float **chunks;
@@ -18,15 +19,18 @@ typedef struct {
 } Dft;
 
 /* Reads (radices, roots, before, after, positions, unused, gains) and the arrays. */
-static Dft take_dft(Arrays *a, PyObject *tables, PyObject *work, PyObject *rows, PyObject *planes, Mode mode) {
+static Dft take_dft(Arrays *a, PyObject *tables, PyObject *work, PyObject *rows, PyObject *planes,
+                    Mode mode) {
     PyObject *radices, *roots, *before, *after, *positions, *unused, *gains;
     Dft z = {0};
-    a->failed = !PyArg_ParseTuple(tables, "OOOOOOO", &radices, &roots, &before, &after, &positions, &unused, &gains);
+    a->failed = !PyArg_ParseTuple(tables, "OOOOOOO", &radices, &roots, &before, &after, &positions,
+                                  &unused, &gains);
     if (a->failed) return z;
     z.fft = take_fft(a, radices, roots);
     z.rows = TAKE(a, rows, mode == FORWARD ? READ : WRITE, "f", 1, ANY, ANY, ANY);
     z.nz = z.rows->shape[1], z.n = z.rows->shape[2], z.pitch = z.fft.length + PANEL_GAP;
-    z.planes = TAKE(a, planes, mode == FORWARD ? WRITE : READ, "f", 2, ANY, z.rows->shape[0], 2, z.n);
+    z.planes =
+        TAKE(a, planes, mode == FORWARD ? WRITE : READ, "f", 2, ANY, z.rows->shape[0], 2, z.n);
     z.count = z.planes->shape[0];
     z.before = TAKE(a, before, READ, "Zf", 1, z.nz)->buf;
     z.after = TAKE(a, after, READ, "Zf", 1, 2 * z.count - 1)->buf;
@@ -42,8 +46,8 @@ static Dft take_dft(Arrays *a, PyObject *tables, PyObject *work, PyObject *rows,
 }
 
 /* Runs over the pairs of vectors from column `first` on: `x` is the column, `panel` its panel. */
-#define EACH_PANEL(z, first)                                                          \
-    for (cvec *panel = (z).work; panel; panel = NULL)                                 \
+#define EACH_PANEL(z, first)                          \
+    for (cvec *panel = (z).work; panel; panel = NULL) \
         for (idx x = first; x < MIN(first + GROUP, (z).n); x += PAIR, panel += (z).pitch)
 
 INLINE cvec load_pair(const float *line, idx x, idx n) {
@@ -54,8 +58,10 @@ INLINE void store_pair(float *line, idx x, idx n, cvec value) {
     store_clipped(line, x, n, value.re), store_clipped(line, x + LANES, n, value.im);
 }
 
-/* Asks for the group of columns after the one at (y, first), in each of `count` lines of an array. */
-INLINE void expect_next(Upcoming *u, const Dft *z, const Py_buffer *array, int y_axis, idx y, idx first) {
+/* Asks for the group of columns after the one at (y, first), in each of `count` lines of an array.
+ */
+INLINE void expect_next(Upcoming *u, const Dft *z, const Py_buffer *array, int y_axis, idx y,
+                        idx first) {
     first += GROUP;
     if (first >= z->n) first = 0, y++;
     for (idx line = 0; line < array->shape[!y_axis] && y < array->shape[y_axis]; line++) {
@@ -66,9 +72,11 @@ INLINE void expect_next(Upcoming *u, const Dft *z, const Py_buffer *array, int y
 
 static void transform_panels(const Dft *z, idx first, Mode mode, Upcoming *upcoming) {
     pace(upcoming, PAIR_GROUP * z->fft.length * (z->gains ? 2 * z->fft.levels - 1 : z->fft.levels));
-    EACH_PANEL(*z, first) {
+    EACH_PANEL (*z, first) {
         if (mode == FORWARD) memset(panel + z->nz, 0, (z->fft.length - z->nz) * sizeof(cvec));
-        else for (idx i = 0; i < z->unused->shape[0]; i++) panel[((int32_t *)z->unused->buf)[i]] = (cvec){{0}, {0}};
+        else
+            for (idx i = 0; i < z->unused->shape[0]; i++)
+                panel[((int32_t *)z->unused->buf)[i]] = (cvec){{0}, {0}};
         transform(&z->fft, (Task){z->gains ? FILTER_COMPLEX : mode, upcoming, z->gains}, panel, 0);
     }
 }
@@ -76,7 +84,7 @@ static void transform_panels(const Dft *z, idx first, Mode mode, Upcoming *upcom
 static void forward_group(const Dft z, idx y, idx first, const int32_t *wanted, idx count) {
     for (idx k = 0; k < z.nz; k++) {
         const float *line = at(z.rows, y, k);
-        EACH_PANEL(z, first) panel[k] = times(load_pair(line, x, z.n), z.before + 2 * k);
+        EACH_PANEL (z, first) panel[k] = times(load_pair(line, x, z.n), z.before + 2 * k);
     }
     Upcoming upcoming = {z.chunks};
     for (idx i = 0; i < MIN(count, z.count); i++)
@@ -87,7 +95,7 @@ static void forward_group(const Dft z, idx y, idx first, const int32_t *wanted, 
     for (idx i = 0; i < count; i++) {
         idx up = z.count - 1 + wanted[i], down = z.count - 1 - wanted[i];
         float *re = at(z.planes, wanted[i], y), *im = re + z.n;
-        EACH_PANEL(z, first) {
+        EACH_PANEL (z, first) {
             cvec a = times(panel[z.positions[up]], z.after + 2 * up);
             cvec b = times(panel[z.positions[down]], z.after + 2 * down);
             store_pair(re, x, z.n, add(a, b));
@@ -101,7 +109,7 @@ static void adjoint_group(const Dft z, idx y, idx first, const Py_buffer *data_t
     for (idx p = 0; p < z.count; p++) {
         idx up = z.count - 1 + p, down = z.count - 1 - p;
         const float *re = at(z.planes, p, y), *im = re + z.n;
-        EACH_PANEL(z, first) {
+        EACH_PANEL (z, first) {
             cvec a = load_pair(re, x, z.n), b = load_pair(im, x, z.n);
             cvec low = times_conjugate(sub_i(a, b), z.after + 2 * down);
             cvec high = times_conjugate(add_i(a, b), z.after + 2 * up);
@@ -118,10 +126,11 @@ static void adjoint_group(const Dft z, idx y, idx first, const Py_buffer *data_t
     transform_panels(&z, first, INVERSE, &upcoming);
     for (idx k = 0; k < z.nz; k++) {
         float *line = at(z.rows, y, k), *data = data_term ? at(data_term, y, k) : NULL;
-        EACH_PANEL(z, first) {
+        EACH_PANEL (z, first) {
             cvec value = times_conjugate(panel[k], z.before + 2 * k);
             if (data)
-                value = sub(load_pair(line, x, z.n), scaled(sub(value, load_pair(data, x, z.n)), step));
+                value =
+                    sub(load_pair(line, x, z.n), scaled(sub(value, load_pair(data, x, z.n)), step));
             store_pair(line, x, z.n, value);
         }
     }
@@ -146,12 +155,14 @@ static PyObject *py_dft_forward(PyObject *self, PyObject *args) {
 static PyObject *py_dft_adjoint(PyObject *self, PyObject *args) {
     PyObject *tables, *work, *rows, *planes, *data_term = NULL;
     float step = 0;
-    if (!PyArg_ParseTuple(args, "O!OOO|Of", &PyTuple_Type, &tables, &work, &rows, &planes, &data_term, &step))
+    if (!PyArg_ParseTuple(args, "O!OOO|Of", &PyTuple_Type, &tables, &work, &rows, &planes,
+                          &data_term, &step))
         return NULL;
     Arrays a = {0};
     Dft z = take_dft(&a, tables, work, rows, planes, INVERSE);
     if (a.failed) return finish(&a);
-    Py_buffer *data = data_term ? TAKE(&a, data_term, READ, "f", 1, z.rows->shape[0], z.nz, z.n) : NULL;
+    Py_buffer *data =
+        data_term ? TAKE(&a, data_term, READ, "f", 1, z.rows->shape[0], z.nz, z.n) : NULL;
     if (a.failed) return finish(&a);
     PyThreadState *thread = PyEval_SaveThread();
     for (idx y = 0; y < z.rows->shape[0]; y++)

@@ -30,7 +30,9 @@ typedef struct {
 
 static idx line_floats(idx n) { return (n + 15) / 16 * 16 + 16; }
 static idx line_bytes(idx n) { return (14 * n + 63) / 64 * 64; }
-static idx rim_bytes(idx rows, idx depth, idx n) { return SIDES * (rows + depth + SIDES) * line_bytes(n); }
+static idx rim_bytes(idx rows, idx depth, idx n) {
+    return SIDES * (rows + depth + SIDES) * line_bytes(n);
+}
 static idx work_floats(idx depth, idx n) { return (2 * (depth + 2) + 3) * line_floats(n); }
 
 INLINE int in_tile(const Tile *t, idx y, idx z) {
@@ -45,7 +47,8 @@ INLINE Line block_line(Block b, idx y, idx z) {
 static Line old_line(const Tile *t, idx y, idx z) {
     if (in_tile(t, y, z)) return block_line(t->own, y, z);
     if (y < 0) /* v and x have only row -1, the only one of theirs that is read */
-        return (Line){at(t->before.v, 0, z), at(t->before.x, 0, z), at(t->before.dual, y + t->before.dual->shape[0], z)};
+        return (Line){at(t->before.v, 0, z), at(t->before.x, 0, z),
+                      at(t->before.dual, y + t->before.dual->shape[0], z)};
     if (y >= t->rows) return block_line(t->after, y - t->rows, z);
     idx height = t->y1 - t->y0, depth = t->z1 - t->z0, j = y - t->y0, k = z - t->z0, slot;
     if (j >= 0 && j < height) slot = j * SIDES + (k < 0 ? k : k - depth) + BEFORE;
@@ -88,14 +91,19 @@ INLINE vec shifted(vec *before, vec now) {
     return result;
 }
 
-/* Runs `body` on each vector of a line. `count`, its number of values, is a constant but at the end. */
-#define EACH_VECTOR(n, ...)                                                              \
-    idx i = 0;                                                                           \
-    for (const idx count = LANES; i + LANES <= n; i += LANES) { __VA_ARGS__ }            \
-    for (const idx count = n - i; i < n; i += LANES) { __VA_ARGS__ }
+/* Runs a body on each vector of a line, at `i`, of `count` values: a constant, but for the last. */
+#define EACH_VECTOR(n, ...)                                     \
+    idx i = 0;                                                  \
+    for (const idx count = LANES; i + LANES <= n; i += LANES) { \
+        __VA_ARGS__                                             \
+    }                                                           \
+    for (const idx count = n - i; i < n; i += LANES) {          \
+        __VA_ARGS__                                             \
+    }
 
 /* u = max(v + weight div p, floor) - momentum x, with u[n] repeating u[n - 1] */
-NOT_INLINED void trial(Step s, idx n, Line old, const int16_t *py_before, const int16_t *pz_before, float *u) {
+NOT_INLINED void trial(Step s, idx n, Line old, const int16_t *py_before, const int16_t *pz_before,
+                       float *u) {
     vec px_before = {0};
     EACH_VECTOR(n,
         vec px = load_dual(old.dual + X * n + i, count), divergence = px - shifted(&px_before, px);
@@ -107,10 +115,11 @@ NOT_INLINED void trial(Step s, idx n, Line old, const int16_t *py_before, const 
     u[n] = u[n - 1];
 }
 
-/* p = shorten(p + gain grad u), and in the tile the new x and v. `py` and `pz` hold those components
- * of the lines before this one, and are given this line's. `lines` is u on this line, then the next in y, z. */
-NOT_INLINED void update(Step s, idx n, Line line, Line ahead, const float *const lines[3], float *py,
-                        float *pz, double sums[2], int inside) {
+/* p = shorten(p + gain grad u), and in the tile the new x and v. `py` and `pz` hold those
+ * components of the lines before this one, and are given this line's. `lines` is u on this line,
+ * then the next in y, z. */
+NOT_INLINED void update(Step s, idx n, Line line, Line ahead, const float *const lines[3],
+                        float *py, float *pz, double sums[2], int inside) {
     const float *u[3] = {lines[0], lines[1], lines[2]};
     vec px_before = {0}, change = {0}, size = {0};
     EACH_VECTOR(n,
@@ -124,7 +133,8 @@ NOT_INLINED void update(Step s, idx n, Line line, Line ahead, const float *const
         }
         vec shrink = over_root(UNIT, at_least(-at_least(negative, -1e37f), UNIT * UNIT));
         UNROLLED for (int c = 0; c < 3; c++) p[c] *= shrink;
-        vec divergence = p[X] - shifted(&px_before, p[X]) + (p[Y] - load(py + i)) + (p[Z] - load(pz + i));
+        vec divergence = p[X] - shifted(&px_before, p[X]);
+        divergence += (p[Y] - load(py + i)) + (p[Z] - load(pz + i));
         store(py + i, p[Y]), store(pz + i, p[Z]);
         if (!inside) continue;
         vec value = at_least(load_clipped(line.v + i, 0, count) + s.weight * divergence, s.floor);
@@ -151,13 +161,15 @@ static void step_tile(const Tile *t, Step s, float *work, double sums[2]) {
         for (idx k = 0, z = z_first; k < depth; k++, z++, turn++) {
             if (y < y_end)
                 trial(s, n, old_line(t, y, z),
-                      y > -t->before.dual->shape[0] ? old_line(t, y - 1, z).dual + Y * n : (int16_t *)zero,
+                      y > -t->before.dual->shape[0] ? old_line(t, y - 1, z).dual + Y * n
+                                                    : (int16_t *)zero,
                       z > 0 ? old_line(t, y, z - 1).dual + Z * n : (int16_t *)zero, RING_LINE(0));
             if (y == y_first || z == t->z1) continue;
             const float *u[3] = {RING_LINE(depth), RING_LINE(y < y_end ? 0 : depth),
                                  RING_LINE(z + 1 < t->nz ? depth - 1 : depth)};
             idx y_ahead = MIN(y + (k + 2) / depth, MIN(t->y1, y_end - 1));
-            Line line = old_line(t, y - 1, z), ahead = old_line(t, y_ahead, z_first + (k + 2) % depth);
+            Line line = old_line(t, y - 1, z),
+                 ahead = old_line(t, y_ahead, z_first + (k + 2) % depth);
             update(s, n, line, ahead, u, py + k * pitch, pz, sums, in_tile(t, y - 1, z));
         }
     }
@@ -168,7 +180,8 @@ static Block take_block(Arrays *a, PyObject *arrays, const Block *own, int befor
     PyObject *v = NULL, *x = NULL, *dual = NULL;
     a->failed = a->failed || !PyArg_ParseTuple(arrays, "OOO", &v, &x, &dual);
     int access = own ? READ : WRITE;
-    Block b = {TAKE(a, v, access, "f", 1, ANY, own ? own->v->shape[1] : ANY, own ? own->v->shape[2] : ANY)};
+    Block b = {TAKE(a, v, access, "f", 1, ANY, own ? own->v->shape[1] : ANY,
+                    own ? own->v->shape[2] : ANY)};
     idx *shape = b.v->shape;
     b.x = TAKE(a, x, access, "f", 1, shape[0], shape[1], shape[2]);
     b.dual = TAKE(a, dual, access, "h", 2, before ? ANY : shape[0], shape[1], 3, shape[2]);
@@ -180,7 +193,8 @@ static Block take_block(Arrays *a, PyObject *arrays, const Block *own, int befor
 static Tile take_tile(Arrays *a, PyObject *description) {
     PyObject *own = NULL, *before = NULL, *after = NULL, *rim = NULL;
     Tile t = {0};
-    a->failed = !PyArg_ParseTuple(description, "(OOO)(nnnn)O", &own, &before, &after, &t.y0, &t.y1, &t.z0, &t.z1, &rim);
+    a->failed = !PyArg_ParseTuple(description, "(OOO)(nnnn)O", &own, &before, &after, &t.y0, &t.y1,
+                                  &t.z0, &t.z1, &rim);
     t.own = take_block(a, own, NULL, 0);
     t.before = take_block(a, before, &t.own, 1), t.after = take_block(a, after, &t.own, 0);
     t.rows = t.own.v->shape[0], t.nz = t.own.v->shape[1], t.n = t.own.v->shape[2];
@@ -212,12 +226,14 @@ static PyObject *py_tv_step(PyObject *self, PyObject *args) {
     PyObject *tile, *work;
     double weight, momentum, sums[2] = {0, 0};
     int nonnegative;
-    if (!PyArg_ParseTuple(args, "OOddp", &tile, &work, &weight, &momentum, &nonnegative)) return NULL;
+    if (!PyArg_ParseTuple(args, "OOddp", &tile, &work, &weight, &momentum, &nonnegative))
+        return NULL;
     Arrays a = {0};
     Tile t = take_tile(&a, tile);
     float *space = take_work(&a, work, work_floats(t.z1 - t.z0, t.n));
     if (a.failed) return finish(&a);
-    Step s = {weight / UNIT, weight > 1e-25 ? DUAL_STEP * UNIT / weight : 0, nonnegative ? 0 : -INFINITY, momentum};
+    Step s = {weight / UNIT, weight > 1e-25 ? DUAL_STEP * UNIT / weight : 0,
+              nonnegative ? 0 : -INFINITY, momentum};
     PyThreadState *thread = PyEval_SaveThread();
     step_tile(&t, s, space, sums);
     PyEval_RestoreThread(thread);

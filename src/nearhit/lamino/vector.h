@@ -59,7 +59,8 @@ INLINE void transpose(vec rows[LANES]) {
     }
 }
 
-/* Four operations that compilers don't find x86's single instructions for. `at_least` keeps a NaN. */
+/* Four operations that compilers don't find x86's single instructions for. `at_least` keeps a NaN.
+ */
 #if defined(__x86_64__) && !defined(__clang__) && LANES > 4
 #include <immintrin.h>
 #if LANES == 16
@@ -71,7 +72,8 @@ INLINE vec rough_inverse_root(vec v) { return _mm512_rsqrt14_ps(v); }
 INLINE vec widened(shorts s) { return _mm256_cvtepi32_ps(_mm256_cvtepi16_epi32((__m128i)s)); }
 INLINE shorts rounded(vec v) {
     __m256i whole = _mm256_cvtps_epi32(v);
-    return (shorts)_mm_packs_epi32(_mm256_castsi256_si128(whole), _mm256_extracti128_si256(whole, 1));
+    return (shorts)_mm_packs_epi32(_mm256_castsi256_si128(whole),
+                                   _mm256_extracti128_si256(whole, 1));
 }
 INLINE vec at_least(vec v, float floor) { return _mm256_max_ps(_mm256_set1_ps(floor), v); }
 INLINE vec rough_inverse_root(vec v) { return _mm256_rsqrt_ps(v); }
@@ -81,9 +83,11 @@ INLINE vec over_root(float top, vec v) {
     return root * (1.5f * top - (0.5f * top * root) * (root * v));
 }
 #else
-INLINE vec widened(shorts s) { return __builtin_convertvector(__builtin_convertvector(s, ivec), vec); }
+INLINE vec widened(shorts s) {
+    return __builtin_convertvector(__builtin_convertvector(s, ivec), vec);
+}
 INLINE shorts rounded(vec v) {
-    return __builtin_convertvector(__builtin_convertvector(v + 32768.5f, ivec) - 32768, shorts);
+    return __builtin_convertvector(__builtin_convertvector(v + 32768.5f, ivec) ^ 0x8000, shorts);
 }
 INLINE vec at_least(vec v, float floor) {
     ivec below = v < floor;
