@@ -37,7 +37,8 @@ class Disks:
             syncs.sort()
         self.copies = defaultdict(list)
         self._made = defaultdict(float)
-        for event in history.of("rename", "delete", "delete all", "disk replaced", "disk damaged"):
+        faults = "disk replaced", "disk damaged", "disk mended"
+        for event in history.of("rename", "delete", "delete all", *faults):
             getattr(self, "_" + event.kind.replace(" ", "_"))(event)
 
     def holders(self, pack, at, since=None):
@@ -87,6 +88,11 @@ class Disks:
         for copy in self._under(event.path):
             if copy.path.name in event.packs:
                 copy.damaged = min(copy.damaged, event.began)
+
+    def _disk_mended(self, event):
+        for copy in self._under(event.path):
+            if copy.path.name in event.packs:
+                copy.damaged = NEVER
 
     def _under(self, folder):
         copies = [copy for copies in self.copies.values() for copy in copies]

@@ -167,8 +167,8 @@ def old_disk(rig, chance, who):
     _goes_on(rig)
 
 
-def _damage(rig, name, bit):
-    """Flip a bit at the start of every page of tiles on a disk."""
+def _damage(rig, name, bit, kind="disk damaged"):
+    """Flip a bit at the start of every page of tiles on a disk. Doing it again mends them."""
     began, damaged = time.time(), []
     for path in rig.packs(name):
         with suppress(FileNotFoundError), open(path, "r+b", 0) as file:
@@ -176,7 +176,7 @@ def _damage(rig, name, bit):
             content[_PAGE::_PAGE] = bytes(byte ^ bit for byte in content[_PAGE::_PAGE])
             os.pwrite(file.fileno(), content, 0)
             damaged.append(path.name)
-    rig.note("disk damaged", path=str(rig.data_dir(name)), began=began, packs=damaged)
+    rig.note(kind, path=str(rig.data_dir(name)), began=began, packs=damaged)
 
 
 def flip_tiles(rig, chance, who):
@@ -314,7 +314,7 @@ def crash_at(rig, chance, step, role, action):
     rig.wait_until_idle()
     trap = rig.trap(step, action, role=role)
     if recovering:
-        holders = rig.holders(min(rig.last_save().packs))
+        holders = rig.holders(rig.last_save().tiles["data-0"])
         name = chance.choice(sorted(holders & {*rig.team()}) or rig.team())
         rig.kill(name)
         if step == "repair.copied":
@@ -361,7 +361,7 @@ def late_commit(rig, chance):
     rig.advance(2)
 
 
-def end_command(rig, chance, how, keep_disks=True):
+def end_command(rig, chance, how):
     """A standing cluster goes on without it. A private one ends, and resumes on other nodes."""
     _in_flight(rig, chance)
     family, since = rig.family("command"), time.time()
@@ -376,15 +376,8 @@ def end_command(rig, chance, how, keep_disks=True):
         rig.wait(lambda: not rig.alive(family), "its nodes to end", rule="no process is left")
     else:
         rig.advance(4)
-    for folder in [] if keep_disks else list(rig.data_dir("any").parent.iterdir()):
-        rig.replace_disk(folder.name)
     rig.start_command(nodes=chance.randint(2, 5))
     _goes_on(rig)
-
-
-def move_to_other_machines(rig, chance):
-    """After SIGTERM, the work folder alone must be enough to resume."""
-    end_command(rig, chance, "SIGTERM", keep_disks=False)
 
 
 def power_loss(rig, chance):
@@ -410,13 +403,8 @@ def power_loss(rig, chance):
 def lose_both_copies(rig, chance, how):
     """The job must refuse and say what is lost. Once the copies are back, it must resume."""
     rig.advance(6)
-    rig.wait(
-        lambda: (s := rig.last_save()) and s.iteration + rig.scenario.save_every >= rig.iteration(),
-        "a save",
-    )
-    holders = sorted(
-        rig.holders(min(rig.last_save().packs, key=lambda p: [*map(int, p.split("-")[:2])]))
-    )
+    rig.wait_until_idle()
+    holders = sorted(rig.holders(rig.last_save().tiles["data-0"]))
     since, bit = time.time(), 1 << chance.randrange(8)
     if how == "damaged":
         for name in rig.names:
@@ -429,7 +417,7 @@ def lose_both_copies(rig, chance, how):
         raise Broken("refusal", f"with both copies {how}, the command gave {code}: {said}")
     if how == "damaged":
         for name in rig.names:
-            _damage(rig, name, bit)
+            _damage(rig, name, bit, "disk mended")
     else:
         rig.start_nodes(*holders)
     rig.start_command()

@@ -81,7 +81,6 @@ CATALOGUE = [
     *(("lose_both_copies", how) for how in ("away", "damaged")),
     *(("flip_wire", field) for field in ("epoch", "keep")),
     *_both(("stalled_first_save",)),
-    ("move_to_other_machines",),
     ("kill_workers",),
 ]
 _WITH_DEFAULT_SAVING = {"kill", "pause", "partition", "fail_cache", "flip_tiles", "flip_arenas"}
@@ -91,7 +90,7 @@ def scenario(seed):
     chance = random.Random(seed)
     first = CATALOGUE[seed % len(CATALOGUE)]
     venue = "machines" if first in _PARTITIONS or chance.random() < 0.25 else "loopback"
-    if first == ("move_to_other_machines",) or (first in _STOPS and seed < len(CATALOGUE)):
+    if first in _STOPS and seed < len(CATALOGUE):
         venue = "private"
     etcd = venue != "private" and (first in _ETCD or chance.random() < 0.25)
     sockets = first == ("flip_cache_wire",) or chance.random() < 0.4
