@@ -293,6 +293,50 @@ def test_a_stalled_partner_is_replaced(stalled, monkeypatch):
     assert future.result(30)[0].holders == ("n0", "n2")
 
 
+@pytest.mark.parametrize("step", ["pack.writing", "pack.written"])
+def test_a_stalled_own_disk_is_passed_by_and_never_keeps_a_wrong_copy(
+    rig, hooks, monkeypatch, step
+):
+    monkeypatch.setattr(peers, "STALL_SECONDS", 2.0)
+    released, stalls = threading.Event(), itertools.count()
+    passed = itertools.count(-1 if step == "pack.writing" else 0)  # the header gets through
+
+    def stall():
+        if next(passed) >= 0 and not released.is_set():
+            next(stalls), released.wait()
+
+    hooks.append(on_disk(rig, "n0", step, stall))
+    (saver, *_) = rig.new_epoch()
+    first = rig.secure([saver], 1)
+    assert rig.secure([saver], 2)[0].holders in [("n1", "n2"), ("n2", "n1")]
+    assert next(stalls) == 1
+    released.set()
+    while list(rig.store("n0").folder.glob("*.part")):
+        time.sleep(0.01)
+    saver.commit(1, first, b"meta 1")
+    assert ("n0" in rig.holders(first[0].pack)) == (step == "pack.written")
+    rig.resume()
+
+
+@pytest.mark.parametrize("noticed", [False, True])
+def test_a_silent_agent_is_not_waited_for_at_every_commit(rig, monkeypatch, noticed):
+    savers = rig.new_epoch()
+    rig.stop("n2", noticed)
+    called = []
+    call = peers.Peers.call
+
+    def counted(self, disk, *arguments):
+        called.append(disk.node)
+        return call(self, disk, *arguments)
+
+    monkeypatch.setattr(peers.Peers, "call", counted)
+    for iteration in (1, 2, 3):
+        rig.save(savers, iteration)
+    assert called.count("n2") == (0 if noticed else 1)
+    rig.wipe("n0")
+    assert rig.resume(repair=False)[1].iteration == 3
+
+
 def test_a_stalled_save_says_what_it_waits_for_and_can_be_cancelled(stalled, monkeypatch):
     monkeypatch.setattr(peers, "STALL_SECONDS", 600.0)
     saver, future = stalled()

@@ -26,6 +26,7 @@ LONGEST_GAP = 600.0
 _RETRY_GAP = 2.0
 _SLOWEST_DISK = 20e6
 """Bytes a second. The solve stops waiting for a first save that runs slower than this."""
+_ONE_DISK = "only one node has a disk, so nothing counts as saved"
 CONSTANT = "data"
 """The prefix of tiles that are saved once."""
 
@@ -50,9 +51,7 @@ class Saving:
         self._iterations, self._every = iterations, every
         self.saved = list(saved)
         self.seconds: list[float] = []
-        self.notice = ""
-        if not saver.can_save:
-            self.notice = "only one node has a disk, so nothing counts as saved"
+        self.notice = "" if saver.can_save else _ONE_DISK
         self._constant: list[Tile] = []
         self._manifest: Manifest | None = None
         self._idle = threading.Event()
@@ -70,6 +69,7 @@ class Saving:
     def decide(self, iteration: int, urgent: bool) -> Order:
         """The leader's choice after `iteration`."""
         if not self._saver.can_save:
+            self.notice = _ONE_DISK
             return Order.NONE
         last = iteration == self._iterations
         if urgent or (self._every and iteration % self._every == 0):

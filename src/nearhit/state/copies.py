@@ -84,12 +84,15 @@ class Copies:
         With `verify`, a copy counts only once its holder has read it through. The error is
         `StateLost` if some pack has no copy left at all.
         """
-        self._listing()
+        if not self._listing()[0]:
+            self._peers.silent.clear()
+            raise SaveDelayed("no node's agent answers")
         if not verify:
             packs = [c for c in packs if not self._placement.enough(self.holders(c.pack))]
         problems = in_parallel(lambda contents: self._ensure_two(contents, verify), packs)
         for kind in (StateLost, SaveDelayed):
             if error := next((p for p in problems if isinstance(p, kind)), None):
+                self._peers.silent.clear()  # they are needed, so next time they are worth the wait
                 raise error
 
     def hand_off(self, packs: list[PackContents], present: set[str]) -> None:

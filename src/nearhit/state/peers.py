@@ -1,6 +1,7 @@
 """Calls to other nodes' state services. Each is bounded, and all can be cancelled at once."""
 
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -15,6 +16,7 @@ from nearhit.wire.connection import Connection
 CONNECT_SECONDS = 2.0
 STALL_SECONDS = 10.0  # without a block moving
 FAN_OUT = 16
+_SHUNNED_SECONDS = 60.0
 _SLOWEST_SYNC = 10e6  # bytes a second
 
 Item = TypeVar("Item")
@@ -88,6 +90,8 @@ class Peers:
         self._lock = threading.Lock()
         self._open: set[Connection] = set()
         self._closed = False
+        self.silent: dict[Disk, float] = {}
+        """When disks last failed to answer a broadcast, which for a while then passes them by."""
 
     def check_open(self) -> None:
         if self._closed:
@@ -128,8 +132,12 @@ class Peers:
                     continue
             return {}
 
-        branches = [disks[first::FAN_OUT] for first in range(min(FAN_OUT, len(disks)))]
-        return {id_: packs for held in in_parallel(tell, branches) for id_, packs in held.items()}
+        since = time.monotonic() - _SHUNNED_SECONDS
+        asked = [disk for disk in disks if self.silent.get(disk, since) <= since]
+        branches = [asked[first::FAN_OUT] for first in range(min(FAN_OUT, len(asked)))]
+        held = {id_: packs for part in in_parallel(tell, branches) for id_, packs in part.items()}
+        self.silent |= {disk: time.monotonic() for disk in asked if disk.id not in held}
+        return held
 
     def close(self) -> None:
         with self._lock:

@@ -26,6 +26,7 @@ from nearhit.state.copies import Copies, lost
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.ledger import Ledger
 from nearhit.state.offload import Pager
+from nearhit.state.own_disk import OwnDisk
 from nearhit.state.packs import Block, aligned_buffer, blocks
 from nearhit.state.peers import CONNECT_SECONDS, Peers, cause, in_parallel
 from nearhit.state.placement import Placement, disk_of, live_disks
@@ -64,12 +65,12 @@ class Saver:
         self._epoch = epoch
         self._saved = record.saved
         self._me = disk_of(me)
-        self._team = [disk_of(member) for member in team]
         self._store = Store(Path(me.data_dir), record.run)
         self._peers = Peers(cluster.secret, record.run, epoch)
+        self._own_disk = OwnDisk(self._peers.check_open)
         self._pager = pager
         self._snapshots = Snapshots(snapshot_memory)
-        self._placement = Placement([*self._team, self._me])
+        self._placement = Placement(map(disk_of, team))
         self._failures: Counter[str] = Counter()
         self._waits: list[str] = []
         self._committing = threading.Lock()  # keeps collection away from a running repair
@@ -215,7 +216,7 @@ class Saver:
             try:
                 with self._waiting(f"the disk of {disk.node}"):
                     if disk.id == self._me.id:
-                        staged.keep_here(self._peers.check_open)
+                        self._own_disk.keep(staged)
                     else:
                         with self._peers.session(disk) as session:
                             contents = staged.contents(self._peers.check_open)
@@ -228,7 +229,7 @@ class Saver:
 
         placement = self._placement
         ring = placement.ring_from(self._me)
-        ring[1:] = sorted(ring[1:], key=lambda disk: self._failures[disk.node])
+        ring.sort(key=lambda disk: 0 if disk.id == self._me.id else self._failures[disk.node])
         while not placement.enough(holders):
             chosen: list[Disk] = []
             for disk in ring:
@@ -272,10 +273,7 @@ class Saver:
     def _refresh_placement(self, max_age: float = 0.0) -> None:
         """Not part of an ordinary `secure`, so a save's load on the registry is the leader's."""
         with suppress(RegistryUnavailable):
-            live = live_disks(self._cluster.members(max_age))
-            nodes = {disk.node for disk in live}
-            team = [disk for disk in self._team if disk.node not in nodes]
-            self._placement = Placement([*team, *live, self._me])
+            self._placement = Placement(live_disks(self._cluster.members(max_age)))
 
     @contextmanager
     def _waiting(self, what: str) -> Iterator[None]:

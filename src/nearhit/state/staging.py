@@ -199,18 +199,23 @@ class Staged:
                 reader.read(block.offset, buffer[: block.size])
                 yield block, buffer[: block.size]
 
-    def keep_here(self, check: Callable[[], None]) -> None:
-        """Make the copy on this node's disk durable."""
+    def keep_here(self, check: Callable[[], None], before_sync: Callable[[], None]) -> None:
+        """Make the copy on this node's disk durable, unless one of the callbacks raises."""
         if self._durable:
             return
         if self._memory is not None:
             with self._store.writer(self.pack, self.size, self._epoch) as writer:
                 for block, data in self.contents(check):
                     writer.write(block.offset, data)
+                before_sync()
                 writer.finish()
-        elif self._writer is not None:
-            with self._writer:  # never a second try: after a failed fsync, the next one lies
-                self._writer.finish()
+        else:
+            unsynced, self._writer = self._writer, None
+            if unsynced is None:  # after a failed fsync, a second one would report success
+                raise OSError("its disk has failed to keep these tiles")
+            with unsynced:
+                before_sync()
+                unsynced.finish()
         self._durable = True
 
     def release(self) -> None:
