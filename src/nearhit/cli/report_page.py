@@ -89,10 +89,9 @@ def render(run: RunReport, folder: Path) -> str:
 def _cards(run: RunReport) -> _Html:
     cards = [(f"{run.seconds:.1f} s", f"for {run.iterations} iterations")]
     if run.cache:
-        hits = run.hits_local + run.hits_remote
         outcome = "saved" if run.seconds_saved >= 0 else "lost"
         cards += [
-            (f"{hits / max(run.lookups + run.bypassed, 1):.0%}", "of planes were reused"),
+            (f"{run.hit_rate:.0%}", "of planes were reused"),
             (f"{abs(run.seconds_saved):.1f} s", f"{outcome} by the cache, by its own estimate"),
         ]
     cards += [(str(len(run.saved)), "saves"), (str(len(run.resumed_from)), "resumes")]
@@ -140,7 +139,9 @@ def _reuse(run: RunReport) -> _Html:
     if errors := [audit[-1] for audit in run.audits]:
         caption = (
             f"Audited errors: {len(errors)} hits were also computed exactly. Their median relative "
-            f"error was {statistics.median(errors):.2g}, and the largest {max(errors):.2g}."
+            f"error was {statistics.median(errors):.2g}, and the largest {max(errors):.2g}. "
+            "Each is relative to its own plane's result, so faint planes show the largest. It is "
+            "not the volume's drift, which nearhit compare measures."
         )
         parts.append(_figure(report_figures.audits(run), caption))
     else:
