@@ -140,8 +140,8 @@ def _reuse(run: RunReport) -> _Html:
         caption = (
             f"Audited errors: {len(errors)} hits were also computed exactly. Their median relative "
             f"error was {statistics.median(errors):.2g}, and the largest {max(errors):.2g}. "
-            "Each is relative to its own plane's result, so faint planes show the largest. It is "
-            "not the volume's drift, which nearhit compare measures."
+            "Each is relative to its own plane's result, so it can be large for a faint plane. "
+            "It is not the volume's drift, which nearhit compare measures."
         )
         parts.append(_figure(report_figures.audits(run), caption))
     else:
