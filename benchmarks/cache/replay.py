@@ -49,7 +49,7 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
         operator = cache.operator("double")
         wrapped = operator.wrap(load.compute) if how == "wrap" else None
         team.meet()
-        started = time.perf_counter()
+        marks = [time.perf_counter()]
         for iteration in range(options.iterations):
             if team.rank == 0 and how != "none" and iteration == options.iterations // 2:
                 sticky = inflict(options.fault, team)
@@ -71,7 +71,7 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
             waits.append(waited)
             cache.next_iteration()
             team.meet()
-        seconds = time.perf_counter() - started
+            marks.append(time.perf_counter())
         stats = cache.stats()
     counts.update({each: stats.get(each, 0) for each in ("hits_remote", "late", "bypassed")})
     counts.update({n: stats.get("store", {}).get(n, 0) for n in ("connections", "prefetched")})
@@ -81,7 +81,9 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
             os.kill(pid, signal.SIGCONT)
     totals = sum((Counter(each) for each, _ in everyone), Counter[str]())
     longest = np.max([each for _, each in everyone], 0) if everyone else []
-    return Counter({**totals, "seconds": seconds, "waits": longest, "clients": len(everyone)})
+    return Counter(
+        {**totals, "seconds": np.diff(marks), "waits": longest, "clients": len(everyone)}
+    )
 
 
 def inflict(fault: str | None, team: lockstep.Team) -> list[int]:
@@ -94,12 +96,17 @@ def inflict(fault: str | None, team: lockstep.Team) -> list[int]:
 
 
 def show(
-    way: str, run: dict[str, Any], uncached: float | None, options: argparse.Namespace
+    way: str, run: dict[str, Any], uncached: np.ndarray | None, options: argparse.Namespace
 ) -> None:
-    line = f"{way}: {run['seconds']:.2f} s"
+    seconds, half = run["seconds"], options.iterations // 2
+    line = f"{way.replace('experiments.cache_designs.', '')}: {seconds.sum():.2f} s"
     if way != "none":
-        if uncached:
-            line += f", {uncached / run['seconds']:.2f}x ({run['seconds'] / uncached:.3f} of none)"
+        if uncached is not None:
+            whole, late = (
+                uncached.sum() / seconds.sum(),
+                uncached[half:].sum() / seconds[half:].sum(),
+            )
+            line += f", {whole:.3f}x ({late:.2f}x in the second half)"
         lookups = run["lookups"]
         line += (
             f"; hits {run['hits'] / lookups:.1%} ({run['hits_remote'] / max(run['hits'], 1):.1%}"
@@ -112,13 +119,13 @@ def show(
     if run["clients"] < options.clients:
         line += f"; {run['clients']} clients finished"
     if options.fault and way != "none":
-        half, waits = options.iterations // 2, run["waits"] * 1e3
+        waits = run["waits"] * 1e3
         line += (
             f"\n  longest that a client waited in one iteration:"
             f" {np.median(waits[half // 2 : half]):.0f} ms (median) before the {options.fault},"
             f" {waits[half:].max():.0f} ms (worst) after"
         )
-    print(line, flush=True)
+    print(line, *([np.round(seconds, 2)] if options.timeline else []), flush=True)
 
 
 def main() -> None:
@@ -127,6 +134,7 @@ def main() -> None:
     add = parser.add_argument
     add("--ways", nargs="+", default=["none", "wrap", "lookup"])
     add("--fault", choices=["pause", "kill"], help="of one cache process, half way")
+    add("--timeline", action="store_true", help="print the seconds of each iteration")
     add("--slow", type=float, default=0.0, help="share of nodes that answer slowly")
     add("--delay", type=float, default=0.004, help="seconds added to a slow node's answers")
     add("--rate", type=float, default=125e6, help="bytes a second from a slow node")

@@ -1,5 +1,7 @@
 import asyncio
+import socket
 import sys
+import threading
 import time
 
 import numpy as np
@@ -7,6 +9,7 @@ import pytest
 
 from nearhit.cache import _cells
 from nearhit.cache._index import Index
+from nearhit.cache.addresses import Addresses
 from nearhit.cache.entry import Entry, Holder
 from nearhit.cache.peers import Peer
 from nearhit.cache.placement import Ring
@@ -68,7 +71,7 @@ def test_probes_reach_the_cell_of_a_key_at_the_accepted_distance(spread, change)
 
 
 def test_only_the_buckets_of_a_lost_shard_move():
-    peers = [Peer(f"node{i}", ("127.0.0.1", 1), b"") for i in range(20)]
+    peers = [Peer(f"node{i}", ("127.0.0.1", 1), Addresses(), b"") for i in range(20)]
     buckets = np.random.default_rng(0).integers(0, 2**63, 20_000).tolist()
     before, after = Ring(peers).owners(buckets), Ring(peers[1:]).owners(buckets)
     assert all(was is now or was is peers[0] for was, now in zip(before, after, strict=True))
@@ -111,3 +114,16 @@ def test_a_job_with_a_backlog_does_not_delay_another():
 
     asyncio.run(run())
     assert order.index("modest") <= 1
+
+
+def test_a_slow_name_server_holds_nobody_past_a_deadline(monkeypatch):
+    answering = threading.Event()
+    monkeypatch.setattr(socket, "gethostbyname", lambda _: answering.wait(60) and "127.0.0.1")
+    addresses = Addresses()
+    addresses.expect(["slow", "127.0.0.2"])
+    with pytest.raises(TimeoutError):
+        addresses.of("slow", time.monotonic() + 0.005)
+    assert addresses.of("127.0.0.2", 0) == "127.0.0.2"
+    answering.set()
+    assert addresses.of("slow", time.monotonic() + 60) == "127.0.0.1"
+    addresses.close()

@@ -19,6 +19,9 @@ _Read = TypeVar("_Read", bytes, int)
 _READ = 1 << 16
 _DISCARD = memoryview(bytearray(1 << 18))
 
+# Builds the decoder, which would take half of the first lookup's time.
+frames.decode_header(frames.encode_head(protocol.Done(), 0)[frames.PREFIX.size :], protocol.Reply)
+
 
 class Link:
     """Used by one thread at a time. Any `OSError` means that it must be closed."""

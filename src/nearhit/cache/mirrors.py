@@ -3,6 +3,7 @@
 A copy outlives the failure of a shard: it goes on answering, and subscribes to the shard's heir.
 """
 
+import _thread
 import select
 import threading
 import time
@@ -24,7 +25,7 @@ _UNUSED = 60.0
 _COOL_DOWN = 10.0
 _CHANGES_A_LOOKUP = 8  # beyond which keeping a copy costs more than asking
 _CATCH_UP = 0.001
-_TICK = 0.1
+_TICK = 0.25
 
 
 class _Mirror:
@@ -121,8 +122,7 @@ class Mirrors:
         self._counting_since = 0.0
         self._refused_until: dict[bytes, float] = {}
         self._lock = threading.Lock()
-        self._thread: threading.Thread | None = None
-        self._closed = False
+        self._running = self._closed = False
 
     def copy_of(self, scope: bytes, lookups: int) -> Index | None:
         """What the index holds of the scope, or None if it has to be asked."""
@@ -153,9 +153,9 @@ class Mirrors:
         too_wide = bucket is None and len(self._placement.ring.peers) > _MOST_SHARDS
         if len(self.scopes) < _MOST and not too_wide and not self._closed:
             self.scopes[scope] = _Mirror(bucket)
-            if self._thread is None:
-                self._thread = threading.Thread(target=self._run, name="cache mirrors", daemon=True)
-                self._thread.start()
+            if not self._running:
+                self._running = True
+                _thread.start_new_thread(self._run, ())  # Thread.start would wait for a free core
 
     def _spare(self) -> int:
         return self._room() - sum(mirror.size for mirror in list(self.scopes.values()))
@@ -185,7 +185,7 @@ class Mirrors:
                     ended.append(self.scopes.pop(scope))
                     self._refused_until[scope] = now + _COOL_DOWN
             if not (kept := dict(self.scopes)):
-                self._thread = None
+                self._running = False
         for mirror in ended:
             mirror.close()
         return kept

@@ -5,8 +5,6 @@ so a paused or vanished process costs each client one deadline in all. One that 
 again and again, is left alone for longer each time.
 """
 
-import ipaddress
-import socket
 import threading
 import time
 from collections.abc import Sequence
@@ -16,6 +14,7 @@ from dataclasses import dataclass
 from nearhit.cache import link as links
 from nearhit.cache import protocol
 from nearhit.cache._arena import PIECE
+from nearhit.cache.addresses import Addresses
 from nearhit.cache.entry import DEADLINE
 from nearhit.cache.link import Link, Sinks
 from nearhit.wire import Address, Buffer
@@ -32,19 +31,19 @@ _WORTH_DRAINING = 1 << 20
 class Peer:
     """One life of a node's cache process. Thread-safe; connects when first used."""
 
-    def __init__(self, name: str, address: Address, secret: bytes) -> None:
+    def __init__(self, name: str, address: Address, addresses: Addresses, secret: bytes) -> None:
         self.name = name
         self.silent_since: float | None = None
         self.used_at = 0.0
         self.requests = self.connections = 0
         self._address = address
+        self._addresses = addresses
         self._secret = secret
         self._lock = threading.Lock()
         self._idle: list[Link] = []
         self._overdue: Link | None = None
         self._retry_at = self._paused_until = 0.0
         self._late_in_a_row = 0
-        self._resolver: threading.Thread | None = None
         self._closed = False
 
     def ready(self, patient: bool = False) -> bool:
@@ -55,16 +54,9 @@ class Peer:
 
     def connect(self, deadline: float) -> Link:
         host, port = self._address
-        if not _is_numeric(host):
-            with self._lock:
-                if self._resolver is None or not self._resolver.is_alive():
-                    self._resolver = threading.Thread(target=self._resolve, daemon=True)
-                    self._resolver.start()
-            self._resolver.join(max(deadline - time.monotonic(), 0))
-            if not _is_numeric(host := self._address[0]):
-                raise TimeoutError(f"{host} has no address yet")
+        link = Link((self._addresses.of(host, deadline), port), self._secret)
         self.connections += 1
-        return Link((host, port), self._secret)
+        return link
 
     def borrow(self, deadline: float) -> Link:
         self.used_at = time.monotonic()
@@ -106,18 +98,16 @@ class Peer:
                 self._keep(self._overdue)
                 self._overdue = self.silent_since = None
                 self._retry_at = 0.0
-            elif self.silent_since and now >= self._retry_at and _is_numeric(self._address[0]):
+            elif self.silent_since and now >= self._retry_at:
                 self._drop_links()
                 self._retry_at = now + _RETRY
                 self._overdue = self.connect(now)
                 self._overdue.send(protocol.Ping())
-            elif self.silent_since and not _is_numeric(self._address[0]):
-                self.silent_since = None  # the next request tries the name again
             elif not self.silent_since and now - self.used_at > _IDLE:
                 self._drop_links()
         except OSError:
             self._drop_links()
-            self._retry_at = now + _RETRY / 10
+            self._retry_at = now + _RETRY / 20
         finally:
             self._lock.release()
 
@@ -144,19 +134,6 @@ class Peer:
         if self._overdue is not None:
             self._overdue.close()
             self._overdue = None
-
-    def _resolve(self) -> None:
-        with suppress(OSError):
-            host, port = self._address
-            self._address = str(socket.getaddrinfo(host, port, socket.AF_INET)[0][4][0]), port
-
-
-def _is_numeric(host: str) -> bool:
-    try:
-        ipaddress.ip_address(host)
-    except ValueError:
-        return False
-    return True
 
 
 @dataclass(slots=True)

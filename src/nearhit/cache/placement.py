@@ -6,6 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 import xxhash
 
+from nearhit.cache.addresses import Addresses
 from nearhit.cache.peers import Peer
 from nearhit.cluster.member import Member
 
@@ -43,17 +44,22 @@ class Placement:
         self.peers: dict[str, Peer] = {}
         self.ring = Ring([])
         self._secret = secret
+        self._addresses = Addresses()
         self._lives: dict[str, object] = {}
         self.follow(members)
 
     def follow(self, members: Sequence[Member]) -> None:
-        peers, lives = {}, dict[str, object]()
+        peers, lives, new_hosts = {}, dict[str, object](), []
         for member in members:
             if member.up and member.cache is not None:
                 name = member.name
                 lives[name] = member.cache, member.pids.cache, member.life
-                same = lives[name] == self._lives.get(name)
-                peers[name] = self.peers[name] if same else Peer(name, member.cache, self._secret)
+                if lives[name] == self._lives.get(name):
+                    peers[name] = self.peers[name]
+                else:
+                    peers[name] = Peer(name, member.cache, self._addresses, self._secret)
+                    new_hosts.append(member.cache[0])
+        self._addresses.expect(new_hosts)
         previous, self.peers, self._lives = self.peers, peers, lives
         for name, peer in previous.items():
             if peers.get(name) is not peer:
@@ -75,3 +81,4 @@ class Placement:
 
     def close(self) -> None:
         self.follow([])
+        self._addresses.close()

@@ -80,7 +80,7 @@ class Publisher:
                 with self._progress:
                     self._clean_round = self._rounds
                     self._progress.notify_all()
-            pause = 0.05 if idle else (time.thread_time() - began) / _DUTY
+            pause = 2 * pause if idle else (time.thread_time() - began) / _DUTY
             pause = min(max(pause, _SHORTEST_WAIT), _LONGEST_WAIT)
 
     def _round(self) -> bool:
