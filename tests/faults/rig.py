@@ -17,6 +17,7 @@ import psutil
 
 from tests.cluster.network import machines
 from tests.faults import check_saves, history, recorder
+from tests.faults.check import check
 from tests.faults.disks import Disks
 
 PATIENCE = 90.0
@@ -270,6 +271,8 @@ class Rig(ExitStack):
                 return result
             if code and code > 0:
                 raise Broken("job survives", f"waiting for {what}: {self.said()}")
+            if (until := self.scenario.until) and until in dict(check(self.history)[0]):
+                raise Broken("stopped early", f"{until!r} has been broken")
             if (waited := time.monotonic() - began) > PATIENCE:
                 raise Broken(rule, f"waited {PATIENCE:.0f} s for {what}")
             time.sleep(min(0.01 + waited / 20, 0.2))

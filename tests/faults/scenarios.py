@@ -38,6 +38,8 @@ class Scenario:
     save_every: int | None = 3
     clients: int = 2
     plant: str | None = None
+    until: str | None = None
+    """A rule. Once it has been broken, the run waits for nothing more."""
 
 
 def _both(*faults):

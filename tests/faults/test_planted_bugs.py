@@ -26,7 +26,7 @@ CASES = [
 
 @pytest.mark.parametrize(("plant", "rule", "setting"), CASES, ids=[case[0] for case in CASES])
 def test_a_planted_bug_is_caught(play, plant, rule, setting):
-    violations = play(Scenario(plant=plant, **setting)).violations
+    violations = play(Scenario(plant=plant, until=rule, **setting)).violations
     assert rule in {violation.rule for violation in violations}, summary(violations)
 
 
