@@ -30,7 +30,8 @@ from nearhit.state.ledger import Ledger
 from nearhit.state.saves import discard
 from nearhit.wire.server import Server
 
-_POLL = 0.02
+_POLL = 0.01
+_SLOWEST_POLL = 0.5
 _CHECK_AFTER = 2.0
 _CRASHES = 5
 _SILENCE = 120.0
@@ -110,7 +111,8 @@ class _Run:
         jobs.activate(self._cluster, self._job)
 
     def watch(self, watcher: Watcher, stopping: threading.Event) -> RunReport:
-        last, seen_at, checked_at = None, time.monotonic(), 0.0
+        began = seen_at = checked_at = time.monotonic()
+        last = None
         while time.monotonic() - seen_at < _SILENCE:
             with suppress(RegistryUnavailable):
                 if stopping.is_set() and not self._orders.suspend:
@@ -132,7 +134,7 @@ class _Run:
                 if time.monotonic() - max(seen_at, checked_at) > _CHECK_AFTER:
                     self._check_workers()
                     checked_at = time.monotonic()
-            time.sleep(_POLL)
+            time.sleep(min(_POLL + (time.monotonic() - began) / 1000, _SLOWEST_POLL))
         raise NearhitError(
             f"no worker of job {self._job} has been heard from for {_SILENCE:.0f} s; see the logs "
             "in the nodes' data folders. Running the command again resumes the job."

@@ -1,7 +1,5 @@
 """The job that follows from a scan and the user's options."""
 
-from collections.abc import Sequence
-
 import msgspec
 import numpy as np
 
@@ -11,6 +9,7 @@ from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.options import Options
 from nearhit.recon.partition import tile_count
 from nearhit.recon.spec import JobSpec, Problem, digest, stamp
+from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare import Preparer
 from nearhit.scans.scan import Scan
 from nearhit.scans.slab import choose_slab
@@ -32,7 +31,8 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     )
     chosen = _spread_over(len(scan.angles), survey.SURVEY_FRAMES)
     preparer = Preparer(source, scan.references())
-    sample = np.concatenate([preparer.prepare(scan.read_raw(i, i + 1), i)[0] for i in chosen])
+    frames = in_threads(lambda i: preparer.prepare(scan.read_raw(i, i + 1), i)[0], chosen)
+    sample = np.concatenate(list(frames))
     found = survey.survey(sample, scan.angles[chosen], options.lamino_angle, axis, nz)
     weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
     tolerance = DEFAULT_TOLERANCE if options.tolerance is None else options.tolerance
@@ -80,5 +80,5 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     )
 
 
-def _spread_over(total: int, count: int) -> Sequence[int]:
+def _spread_over(total: int, count: int) -> list[int]:
     return sorted({total * index // count for index in range(count)})
