@@ -255,10 +255,13 @@ def main() -> None:
     )
     parser.add_argument("--idle", type=float, default=20, help="seconds of idling")
     arguments = parser.parse_args()
-    for nodes in arguments.nodes:
-        run(nodes, 0, arguments)
-    for cache_nodes in arguments.cache_nodes or ([] if arguments.nodes else [16, 64, 256]):
-        run(0, cache_nodes, arguments)
+    cache_only = arguments.cache_nodes or ([] if arguments.nodes else [16, 64, 256])
+    for size in [*((n, 0) for n in arguments.nodes), *((0, n) for n in cache_only)]:
+        # A process for each size, or forked nodes would inherit the memory of earlier runs.
+        child = children.fork(partial(run, *size, arguments))
+        child.wait(3600)
+        if child.poll() != 0:
+            sys.exit(1)
 
 
 if __name__ == "__main__":
