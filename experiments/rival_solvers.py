@@ -2,8 +2,8 @@
 
     python -m experiments.rival_solvers --size 256 --phantom chip
 
-All are built from nearhit's operators and run in one process. A pass is one application of the
-normal operator. Each rival runs until it matches the errors of 80 default iterations (see
+All are built from nearhit's operators and run in one process. Every iteration applies the normal
+operator once. Each rival runs until it matches the errors of 80 default iterations (see
 `benchmarks.truth.Errors.matches`), at the best of a few TV weights, chosen with hindsight.
 Seconds leave out set-up and judging.
 """
@@ -11,8 +11,9 @@ Seconds leave out set-up and judging.
 import math
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from functools import cache, partial
 from itertools import count, islice
 
@@ -51,6 +52,26 @@ class Problem:
         )
 
 
+@contextmanager
+def plane_stage(operator: serial.Operator, cached: bool) -> Iterator[Callable[[np.ndarray], None]]:
+    """What fills `operator.work` from a volume, exactly or through a cache of this process."""
+    if not cached:
+        yield lambda v: operator.convolve(v, operator.every_plane)
+        return
+    n, planes = operator.geometry.n, operator.geometry.planes
+    options = {"tolerance": DEFAULT_TOLERANCE, "iterations": 80, "memory": 4 * operator.work.nbytes}
+    with nearhit.connect(None, job="rivals", geometry={}, **options) as store:
+        shape = {"locations": planes, "rows": (0, n), "shape": (n, 2, n)}
+        split = store.split_operator("planes", Alone(), norm=operator.planes.norm, **shape)
+
+        def stage(v: np.ndarray) -> None:
+            keys = split.keys(v, operator.z.matrix, operator.pool)
+            split.apply(keys, operator.work, partial(operator.convolve, v), operator.pool)
+            store.next_iteration()
+
+        yield stage
+
+
 def momentum_method(
     problem: Problem,
     weight: float,
@@ -58,24 +79,27 @@ def momentum_method(
     subsets: int = 1,
     boost: float = 0.0,
     stride: float = 1.0,
+    cached: bool = False,
 ) -> Iterates:
     """FISTA, with a TV weight that starts `1 + boost` times too large and steps `stride` / L."""
     systems = [problem.system(weighting, subset, subsets) for subset in range(subsets)]
     x, v = np.zeros_like(systems[0][1]), np.zeros_like(systems[0][1])
     dual, pool = np.zeros(tv.dual_shape(*x.shape), tv.DUAL_DTYPE), problem.case.pool
-    yield x
-    for k in count():
-        operator, data_term, threshold = systems[k % subsets]
-        operator.convolve(v, operator.every_plane)
-
-        def descend(y: int, operator=operator, data_term=data_term) -> None:
-            rows, step = slice(y, y + 8), stride / operator.planes.lipschitz
-            operator.z.descend(operator.work[:, rows], data_term[rows], v[rows], step)
-
-        list(pool.map(descend, range(0, len(v), 8)))
-        threshold *= stride * weight * (1 + boost * math.exp(-((k / 12) ** 2)))
-        tv.prox_step(v, x, dual, None, None, threshold, fista.momentum(k), True, pool)
+    with ExitStack() as stack:
+        stages = [stack.enter_context(plane_stage(system[0], cached)) for system in systems]
         yield x
+        for k in count():
+            operator, data_term, threshold = systems[k % subsets]
+            stages[k % subsets](v)
+
+            def descend(y: int, operator=operator, data_term=data_term) -> None:
+                rows, step = slice(y, y + 8), stride / operator.planes.lipschitz
+                operator.z.descend(operator.work[:, rows], data_term[rows], v[rows], step)
+
+            list(pool.map(descend, range(0, len(v), 8)))
+            threshold *= stride * weight * (1 + boost * math.exp(-((k / 12) ** 2)))
+            tv.prox_step(v, x, dual, None, None, threshold, fista.momentum(k), True, pool)
+            yield x
 
 
 def conjugate_gradient(problem: Problem, weight: float, weighting: float) -> Iterates:
@@ -118,7 +142,7 @@ def conjugate_gradient(problem: Problem, weight: float, weighting: float) -> Ite
 
 
 def race(iterates: Iterates, case: Case, goal: Errors, most: int) -> tuple[float, float, Errors]:
-    """Passes and seconds to match `goal` (infinite after `most`), and the last errors."""
+    """Iterations and seconds to match `goal` (infinite after `most`), and the last errors."""
     errors, seconds, began = case.truth.errors(next(iterates)), 0.0, time.perf_counter()
     for passes, x in enumerate(islice(iterates, most), 1):
         seconds += time.perf_counter() - began
@@ -131,31 +155,19 @@ def race(iterates: Iterates, case: Case, goal: Errors, most: int) -> tuple[float
 
 
 def default_job(problem: Problem, cached: bool) -> tuple[float, float, Errors]:
-    """The passes computed, the seconds and the errors of 80 default iterations."""
-    operator, data_term, threshold = problem.system(survey.DEFAULT_WEIGHTING)
-    n, planes, computed = operator.geometry.n, operator.geometry.planes, []
-    options = {"tolerance": DEFAULT_TOLERANCE, "iterations": 80, "memory": 4 * operator.work.nbytes}
-    with nearhit.connect(None, job="rivals", geometry={}, **options) as store:
-        shape = {"locations": planes, "rows": (0, n), "shape": (n, 2, n)}
-        split = store.split_operator("planes", Alone(), norm=operator.planes.norm, **shape)
-
-        def stage(v: np.ndarray, out: np.ndarray, compute: serial.Compute) -> None:
-            keys = split.keys(v, operator.z.matrix, operator.pool)
-            split.apply(keys, out, lambda p: computed.append(len(p)) or compute(p), operator.pool)
-            store.next_iteration()
-
-        solver = serial.Solver(operator, data_term, threshold, stage=stage if cached else None)
-        began = time.perf_counter()
-        for _ in range(80):
-            solver.step()
-        seconds = time.perf_counter() - began
-    return sum(computed) / planes if cached else 80, seconds, problem.case.truth.errors(solver.x)
+    """The iterations, the seconds and the errors of the default solve."""
+    iterates = momentum_method(problem, 1, cached=cached)
+    next(iterates)
+    began = time.perf_counter()
+    *_, x = islice(iterates, 80)
+    return 80, time.perf_counter() - began, problem.case.truth.errors(x)
 
 
 RIVALS = {
     "early": momentum_method,
-    "continuation": partial(momentum_method, boost=8),
-    "continuation-long-step": partial(momentum_method, boost=8, stride=1.3),
+    "early-cached": partial(momentum_method, cached=True),
+    "continuation": partial(momentum_method, boost=8, stride=1.3),
+    "continuation-cached": partial(momentum_method, boost=8, stride=1.3, cached=True),
     "full-ramp": partial(momentum_method, weighting=1.0),
     "2-subsets": partial(momentum_method, subsets=2),
     "4-subsets": partial(momentum_method, subsets=4),
@@ -183,7 +195,7 @@ def main(
         )
         return errors
 
-    print(f"{'':26}passes  seconds   whole  detail  faint")
+    print(f"{'':26} iter.  seconds   whole  detail  faint")
     goal = show("80 iterations", *default_job(problem, cached=False))
     show("80 iterations, cached", *default_job(problem, cached=True))
     for name in rivals.split(","):
