@@ -184,7 +184,7 @@ def load(scan: Path, tilt: float, axis, slices, weighting: float, pool: Executor
 
         list(pool.map(read, batches))
     few = slice(None, None, max(len(angles) // survey.SURVEY_FRAMES, 1))
-    found = survey.survey(frames[few], angles[few], tilt, axis, slices)
+    found = survey.survey(frames[few], tilt)
     g = make_geometry(angles, tilt, *frames.shape[1:], axis, slices, weighting, found.grid)
     coarse = margin.solve_coarse(g, frames, pool=pool) if g.wide else None
     data = np.empty((g.planes, len(angles), g.padded_width), np.complex64)

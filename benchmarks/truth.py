@@ -70,7 +70,7 @@ class Case:
         self.simulator, self.pool = simulator, pool
         self.scan = simulator.attenuation(pool)
         few = slice(None, None, max(len(self.scan) // SURVEY_FRAMES, 1))
-        self.survey = survey(self.scan[few], simulator.angles[few], simulator.simulation.tilt)
+        self.survey = survey(self.scan[few], simulator.simulation.tilt)
         self.truth = Truth(simulator, pool)
 
     def geometry(self, weighting: float, grid: int | None = None) -> Geometry:

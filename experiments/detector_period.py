@@ -35,7 +35,7 @@ def study(scan):
     spec = Simulation(phantom=phantom, size=n, slices=40, tilt=tilt, dose=dose, sample_width=width)
     sim = Simulator(spec)
     data, truth = sim.attenuation(), sim.truth_rows()
-    found = survey.survey(data[::8], sim.angles[::8], tilt)
+    found = survey.survey(data[::8], tilt)
     weighting = survey.DEFAULT_WEIGHTING
     g = make_geometry(sim.angles, tilt, sim.height, n, None, sim.slices, weighting, found.grid)
     padded = margin.fill(g, margin.solve_coarse(g, data), data) if g.wide else spectra.pad(g, data)

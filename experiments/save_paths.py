@@ -30,7 +30,7 @@ def solver_state(phantom):
     scan = Simulator(Simulation(phantom=phantom, size=256, slices=64, tilt=20.0, seed=1))
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         frames = scan.attenuation(pool)
-        found = survey.survey(frames[::16], scan.angles[::16], 20.0, scan.axis, 64)
+        found = survey.survey(frames[::16], 20.0)
         geometry = make_geometry(
             scan.angles,
             20.0,

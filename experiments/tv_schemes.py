@@ -82,9 +82,7 @@ def study(scan):
         operator.backproject(spectra.pad(geometry, data)),
         operator.planes.lipschitz,
     )
-    weight = survey.tv_threshold(
-        geometry, survey.survey(data, sim.angles, tilt), lipschitz, tv_weight
-    )
+    weight = survey.tv_threshold(geometry, survey.survey(data, tilt), lipschitz, tv_weight)
     nudge = 1 + 1e-5 * np.random.default_rng(0).standard_normal(truth.shape, np.float32)
     rows = {}
     for name, scheme in SCHEMES.items():

@@ -9,7 +9,7 @@ from nearhit.lamino.simulation import Simulation, Simulator
 
 def surveyed(**options):
     simulator = Simulator(Simulation(angles=survey.SURVEY_FRAMES, **options))
-    return survey.survey(simulator.attenuation(), simulator.angles, simulator.simulation.tilt)
+    return survey.survey(simulator.attenuation(), simulator.simulation.tilt)
 
 
 @pytest.mark.parametrize("phantom", ["chip", "tissue", "particles"])
@@ -18,7 +18,7 @@ def surveyed(**options):
 def test_a_sample_is_wide_only_if_the_detector_cuts_it(phantom, dose, tilt):
     scan = {"phantom": phantom, "dose": dose, "tilt": tilt}
     assert surveyed(**scan).grid is None
-    assert surveyed(**scan, sample_width=1.2).grid == 160
+    assert surveyed(**scan, sample_width=1.2).grid == (160 if tilt else 256)
 
 
 def test_cut_rows_matter_only_when_tilted():
@@ -32,14 +32,14 @@ def test_a_sample_cut_on_one_side_is_wide():
 
 def test_noise_is_measured_through_the_sample():
     frames = np.random.default_rng(0).normal(0, 0.03, (16, 40, 90)) + np.hanning(90)
-    found = survey.survey(frames, np.zeros(16), 0)
+    found = survey.survey(frames, 0)
     assert found.noise == pytest.approx(0.03, rel=0.05)
     assert found.peak == pytest.approx(1, rel=0.05)
 
 
 @pytest.mark.parametrize("shape", [(1, 1, 2), (16, 2, 3), (3, 50, 50)])
 def test_an_empty_scan_needs_no_grid_and_no_tv(shape):
-    found = survey.survey(np.zeros(shape, np.float32), np.zeros(shape[0]), 20)
+    found = survey.survey(np.zeros(shape, np.float32), 20)
     geometry = make_geometry(np.zeros(shape[0]), 20, *shape[1:])
     assert (found.grid, survey.tv_threshold(geometry, found, 1.0, 1.0)) == (None, 0)
 
@@ -52,7 +52,7 @@ def test_the_default_tv_weight_follows_the_scale_of_the_data_and_removes_noise()
     )
 
     def solve(data, weight):
-        found = survey.survey(data[::4], simulator.angles[::4], 0)
+        found = survey.survey(data[::4], 0)
         threshold = survey.tv_threshold(geometry, found, lipschitz(geometry), weight)
         return serial.solve(geometry, spectra.pad(geometry, data), threshold)
 

@@ -29,7 +29,7 @@ def one_core_a_node():
 
 def needs_of(simulator, wide=False, **job):
     shape = simulator.angles, TILT, simulator.height, simulator.width
-    grid = wide_grid(simulator.width) if wide else None
+    grid = wide_grid(simulator.width, TILT) if wide else None
     return Needs.of(make_geometry(*shape, slices=SLICES, grid=grid), NODES, 1, **job)
 
 

@@ -45,7 +45,7 @@ def plan(
 
     count, height, width = shape
     angles = np.linspace(0, 2 * np.pi, count, endpoint=False)
-    grid = None if fits else wide_grid(width)
+    grid = None if fits else wide_grid(width, lamino_angle)
     geometry = make_geometry(angles, lamino_angle, height, width, slices=slices, grid=grid)
     if geometry.planes > _MOST:
         raise NearhitError(f"a tilt of {lamino_angle:g}° needs more than {_MOST} planes")

@@ -16,6 +16,8 @@ _AIR = 0.04  # of the peak: the detector's rim sees only air if it stays below t
 _RIM_PARTS = 8
 _LINES = 64  # detector rows of each frame from which the noise and the peak are estimated
 _WIDER = 1.25  # the grid of a wide sample, in detector widths
+_WIDER_UNTILTED = 2.0  # level rays cross far more of the outside, whose detail needs room
+_LEAST_TILT = 8.0  # degrees
 _LEAST_NOISE = 0.005  # of the peak: what voxels cannot model counts as noise
 _TV_PER_NOISE = 0.4
 
@@ -29,13 +31,7 @@ class Survey(msgspec.Struct, frozen=True):
     """The attenuation through the thickest parts of the sample."""
 
 
-def survey(
-    projections: np.ndarray,
-    angles: np.ndarray,
-    tilt: float,
-    axis: float | None = None,
-    slices: int | None = None,
-) -> Survey:
+def survey(projections: np.ndarray, tilt: float) -> Survey:
     """Look at about SURVEY_FRAMES projections spread over the scan. `tilt` is in degrees."""
     _, height, width = projections.shape
     lines = projections[:, :: max(height // _LINES, 1)]
@@ -50,12 +46,13 @@ def survey(
         for rim in rims
         for part in np.array_split(rim, min(_RIM_PARTS, rim.shape[1]), axis=1)
     )
-    return Survey(wide_grid(width) if cut else None, noise, peak)
+    return Survey(wide_grid(width, tilt) if cut else None, noise, peak)
 
 
-def wide_grid(width: int) -> int:
+def wide_grid(width: int, tilt: float) -> int:
     """The width to solve on for a sample that reaches past a detector of this width."""
-    return 16 * fast_length(math.ceil(_WIDER * width / 16))
+    wider = _WIDER if abs(tilt) >= _LEAST_TILT else _WIDER_UNTILTED
+    return 16 * fast_length(math.ceil(wider * width / 16))
 
 
 def tv_threshold(geometry: Geometry, survey: Survey, lipschitz: float, tv_weight: float) -> float:

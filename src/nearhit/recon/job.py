@@ -33,7 +33,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     preparer = Preparer(source, scan.references())
     frames = in_threads(lambda i: preparer.prepare(scan.read_raw(i, i + 1), i)[0], chosen)
     sample = np.concatenate(list(frames))
-    found = survey.survey(sample, scan.angles[chosen], options.lamino_angle, axis, nz)
+    found = survey.survey(sample, options.lamino_angle)
     weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
     tolerance = DEFAULT_TOLERANCE if options.tolerance is None else options.tolerance
     geometry = make_geometry(*shape, nz, weighting, found.grid, z_offset)
