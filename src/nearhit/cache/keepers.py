@@ -31,6 +31,12 @@ class Layout(NamedTuple):
     images: int  # in each input; each has a key
 
 
+class _New(NamedTuple):
+    places: np.ndarray
+    slots: np.ndarray
+    checksums: np.ndarray
+
+
 class Keeper:
     """The keys of each location's last few inputs and results."""
 
@@ -63,17 +69,10 @@ class Keeper:
         self._next_slot[places] = (slots + 1) % self.keys.shape[1]
         self.keys[places, slots] = keys[places]
         self._result_keys[places, slots] = result_keys
-        self._hold(places, slots, sums, out, pool)
+        self._hold(_New(places, slots, sums), out, pool)
         return np.array([errors, np.einsum("pk,pk->p", result_keys, result_keys, dtype=float)])
 
-    def _hold(
-        self,
-        places: np.ndarray,
-        slots: np.ndarray,
-        sums: np.ndarray,
-        out: np.ndarray,
-        pool: Executor | None,
-    ) -> None:
+    def _hold(self, new: _New, out: np.ndarray, pool: Executor | None) -> None:
         raise NotImplementedError
 
     def _seal(
@@ -108,15 +107,8 @@ class InPlace(Keeper):
         self.late += int(np.count_nonzero(seconds > DEADLINE))
         return (sums == self._sums[places]) & (seconds <= DEADLINE)
 
-    def _hold(
-        self,
-        places: np.ndarray,
-        slots: np.ndarray,
-        sums: np.ndarray,
-        out: np.ndarray,
-        pool: Executor | None,
-    ) -> None:
-        self._sums[places] = sums
+    def _hold(self, new: _New, out: np.ndarray, pool: Executor | None) -> None:
+        self._sums[new.places] = new.checksums
 
 
 class Shelved(Keeper):
@@ -156,22 +148,15 @@ class Shelved(Keeper):
         )
         return verified
 
-    def _hold(
-        self,
-        places: np.ndarray,
-        slots: np.ndarray,
-        sums: np.ndarray,
-        out: np.ndarray,
-        pool: Executor | None,
-    ) -> None:
+    def _hold(self, new: _New, out: np.ndarray, pool: Executor | None) -> None:
         store = self._context.store
-        pairs = list(zip(places.tolist(), slots.tolist(), strict=True))
+        pairs = list(zip(new.places.tolist(), new.slots.tolist(), strict=True))
         for p, slot in pairs:
             if oldest := self._entries[p][slot]:
                 store.supersede(oldest)
         entries = store.put_many(
             [self._scopes[p] for p, _ in pairs],
-            self.keys[places, slots],
+            self.keys[new.places, new.slots],
             [out[p] for p, _ in pairs],
             traits=self._traits,
             pool=pool,

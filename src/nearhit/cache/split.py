@@ -28,7 +28,7 @@ from nearhit.cache.tally import Tally
 _GRACE = 0.05
 _SURE = 0.15  # a solve's first steps are too long for hits, so they say nothing of the rest
 # Blending pays once computing every result takes this many times as long as reading them all.
-_WORTH_BLENDING = 40
+_WORTH_BLENDING = 100
 _ROUNDS_TO_CHOOSE = 3
 
 
