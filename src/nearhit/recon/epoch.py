@@ -148,6 +148,7 @@ class Epoch:
             began = time.perf_counter()
             sums = []
             for number, iterate in enumerate(self._iterates):
+                iterate.begin()
                 planes = normal.apply(iterate.ahead, number)
                 sums.append(iterate.step(iteration - 1, planes, self._data_term))
             normal.next_iteration()

@@ -1,6 +1,6 @@
 """One node's rows of one FISTA solve, and the step that advances them."""
 
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
 
 import numpy as np
 
@@ -30,25 +30,27 @@ class Iterate:
         named = {"ahead": self.ahead, "volume": self.volume, "dual": self.dual}
         return {f"{name}{self._number}": array for name, array in named.items()}
 
+    def begin(self) -> None:
+        """Collective. Send the halos that won't change, to travel while the planes are made."""
+        self._call = self._share.mesh.next_call()
+        self._sending = self._send(_VOLUME, _DUAL)
+
     def step(self, iteration: int, planes: Stack, data_term: np.ndarray) -> np.ndarray:
         """Collective. Takes the planes that `Normal` gave, and returns |step|² and |volume|²."""
         share = self._share
         size = 1 / share.operator.lipschitz
-        call, edges = share.mesh.next_call(), self._edges()
-        # Descending changes only `ahead`, so the rest of the halos can travel meanwhile.
-        with ThreadPoolExecutor(1, "halo") as sender:
-            sending = sender.submit(self._send, call, edges, _VOLUME, _DUAL)
-            with share.timed("descend"):
-                share.each_tile(
-                    lambda part, data, rows: share.z.descend(part, data, rows, size),
-                    planes,
-                    [data_term, self.ahead],
-                    write=False,
-                )
-            with share.timed("halo"):
-                sending.result()
-                self._send(call, edges, _AHEAD)
-                before, beyond = (self._receive(call, share.mesh.rank + side) for side in (-1, 1))
+        with share.timed("descend"):
+            share.each_tile(
+                lambda part, data, rows: share.z.descend(part, data, rows, size),
+                planes,
+                [data_term, self.ahead],
+                write=False,
+            )
+        with share.timed("halo"):
+            sending = self._sending + self._send(_AHEAD)
+            before, beyond = (self._receive(share.mesh.rank + side) for side in (-1, 1))
+            for send in sending:
+                send.result()
         sums = np.zeros(2)
         with share.timed("tv"):
             for rows in share.pager.stream(share.cuts, self._rows):
@@ -85,17 +87,23 @@ class Iterate:
         edges = {mesh.rank - 1: self._after(0), mesh.rank + 1: self._before(len(self.ahead))}
         return {peer: edge for peer, edge in edges.items() if peer in mesh.peers}
 
-    def _send(self, call: int, edges: dict[int, tv.Halo], *parts: int) -> None:
-        for peer, edge in edges.items():
-            with self._share.pager.using([edge[part] for part in parts]):
-                for part in parts:
-                    self._share.mesh.send(peer, ("halo", call, part), edge[part])
+    def _send(self, *parts: int) -> list[Future[None]]:
+        share, call = self._share, self._call
 
-    def _receive(self, call: int, peer: int) -> tv.Halo | None:
+        def send(peer: int, edge: tv.Halo) -> None:
+            with share.pager.using([edge[part] for part in parts]):
+                for part in parts:
+                    share.mesh.trickle(peer, ("halo", call, part), edge[part])
+
+        return [share.couriers.submit(send, *each) for each in self._edges().items()]
+
+    def _receive(self, peer: int) -> tv.Halo | None:
         mesh = self._share.mesh
         if peer not in mesh.peers:
             return None
         return tuple(
-            mesh.receive(peer, ("halo", call, part)).view(like.dtype).reshape(-1, *like.shape[1:])
+            mesh.receive_trickle(peer, ("halo", self._call, part))
+            .view(like.dtype)
+            .reshape(-1, *like.shape[1:])
             for part, like in zip(_PARTS, self.arrays().values(), strict=True)
         )

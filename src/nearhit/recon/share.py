@@ -41,6 +41,7 @@ class Share:
         self.rows = self.partition.rows[mesh.rank]
         self.pool = ThreadPoolExecutor(node.cores, "solver")
         self._most_cores = max(member.cores for member in team)
+        self.couriers = ThreadPoolExecutor(2, "halo")
         self.budget = agree_on_budget(spec, team, mesh)
         self.pager = Pager(scratch, self.budget.arrays)
         self.cuts = self.windows(length(self.rows), row_bytes(geometry))
@@ -53,6 +54,7 @@ class Share:
 
     def close(self) -> None:
         self.pool.shutdown(cancel_futures=True)
+        self.couriers.shutdown(cancel_futures=True)
         self.exchange.close()
         self.pager.close()
 

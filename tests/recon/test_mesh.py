@@ -1,0 +1,52 @@
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from nearhit.recon.door import Door
+from nearhit.recon.mesh import Mesh, MeshBroken
+
+
+def on_each_rank(size, task):
+    doors = [Door("127.0.0.1", "127.0.0.1", b"a secret of the mesh tests") for _ in range(size)]
+    finished = threading.Barrier(size)
+
+    def run(rank):
+        mesh = Mesh(rank, [f"node{n}" for n in range(size)])
+        doors[rank].open_mesh(1, mesh, [door.seat for door in doors])
+        try:
+            return task(mesh)
+        finally:
+            finished.wait(60)
+            mesh.end("the test is over")
+
+    with ThreadPoolExecutor(size) as pool:
+        return list(pool.map(run, range(size)))
+
+
+def test_a_sum_passes_through_every_level_of_the_tree():
+    sums = on_each_rank(12, lambda mesh: mesh.allreduce(np.array([1.0, mesh.rank])).tolist())
+    assert sums == [[12, 66]] * 12
+
+
+@pytest.mark.parametrize("size", [0, 5, 2 << 20, (4 << 20) + 1])
+def test_a_trickled_array_arrives_whole(size):
+    array = np.random.default_rng(size).integers(0, 256, size, np.uint8)
+
+    def task(mesh):
+        mesh.trickle(1 - mesh.rank, ("test", 0, 2), array)
+        return mesh.receive_trickle(1 - mesh.rank, ("test", 0, 2))
+
+    assert all(np.array_equal(received, array) for received in on_each_rank(2, task))
+
+
+def test_a_lost_peer_ends_the_wait_and_is_named():
+    def task(mesh):
+        if mesh.rank:
+            return mesh.end("gone")
+        with pytest.raises(MeshBroken, match="node1"):
+            mesh.receive(1, ("never", 0, 0))
+        return "raised"
+
+    assert on_each_rank(2, task)[0] == "raised"
