@@ -17,6 +17,7 @@ from nearhit.state import peers, protocol, steps
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.saves import available
 from nearhit.wire import WireError
+from nearhit.wire.connection import Connection
 from tests.state.rig import JOB, flip, rows_at
 
 
@@ -233,6 +234,29 @@ def test_a_tile_damaged_on_the_wire_is_not_acknowledged(make_rig, monkeypatch):
     saver.commit(1, saver.secure(staged), b"meta 1")
     rig.wipe("n0")
     rig.resume(repair=False)
+
+
+def test_a_damaged_message_is_not_obeyed(rig, monkeypatch):
+    savers = rig.new_epoch()
+    data = rig.secure(savers, 0, "data")
+    name, send = data[0].pack.encode(), Connection.send
+
+    def noisy(self, header, message, *rest):
+        if b"Collect" in message:
+            message = message.replace(name, name[:-1] + b"j")
+        send(self, header, message, *rest)
+
+    monkeypatch.setattr(Connection, "send", noisy)
+    rig.save(savers, 1, data)
+    rig.resume(repair=False)
+
+
+def test_a_damaged_list_of_tiles_is_not_committed(rig):
+    savers = rig.new_epoch()
+    first, *rest = rig.secure(savers, 1)
+    with pytest.raises(SaveDelayed, match="damaged"):
+        savers[0].commit(1, [replace(first, offset=first.offset ^ 4096), *rest], b"")
+    assert rig.ledger.read().saved is None
 
 
 def on_disk(rig, node, step, action):

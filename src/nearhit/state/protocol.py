@@ -1,14 +1,15 @@
 """Messages to and from the state service of a node's agent.
 
 Their lists grow with the state, so they travel in a frame's payload, ahead of any tile bytes. The
-frame's header is just the length of the message.
+frame's header is the message's length and checksum: one wrong bit in an epoch or in a list of packs
+to keep would cost a save.
 """
 
 from typing import Annotated, Any
 
 import msgspec
 
-from nearhit.state.packs import BLOCK_SIZE, Extent
+from nearhit.state.packs import BLOCK_SIZE, Extent, checksum
 from nearhit.state.store import PACK_NAME, RUN_NAME
 from nearhit.wire.connection import Connection
 from nearhit.wire.frames import Address, WireError
@@ -129,16 +130,18 @@ Reply = Working | Done | Refused
 
 def send(connection: Connection, message: msgspec.Struct, *data: memoryview) -> None:
     encoded = msgspec.msgpack.encode(message)
-    connection.send(len(encoded), encoded, *data)
+    connection.send((len(encoded), checksum(memoryview(encoded))), encoded, *data)
 
 
 def receive(connection: Connection, kind: Any) -> Any:
-    size, _ = connection.receive(int)
+    (size, expected), _ = connection.receive(tuple[int, int])
     if not 0 < size <= _MAX_MESSAGE:
         raise WireError(f"a message of {size} bytes is outside the limit of {_MAX_MESSAGE}")
     encoded = bytearray(size)
     connection.receive_into(encoded)
+    if checksum(memoryview(encoded)) != expected:
+        raise WireError("a message was damaged on its way")
     try:
         return msgspec.msgpack.decode(encoded, type=kind)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise WireError(f"a damaged message: {error}") from None
+        raise WireError(f"a malformed message: {error}") from None

@@ -4,10 +4,11 @@ from collections.abc import Iterable
 from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from nearhit.cluster.registry import check_format
 from nearhit.errors import NearhitError
-from nearhit.state.packs import EXTENT_SIZE, Extent
+from nearhit.state.packs import EXTENT_SIZE, Extent, checksum
 
 FORMAT = 1
 
@@ -18,7 +19,8 @@ class Tile(msgspec.Struct, frozen=True, array_like=True):
     """Named bytes inside a pack, with a checksum for each `EXTENT_SIZE` of them.
 
     `holders` are the nodes that the pack was first written to. They are asked first, but only a
-    node's own answer says whether it holds a copy now.
+    node's own answer says whether it holds a copy now. `seal` is a checksum of this description,
+    which travels to the leader by the caller's own means.
     """
 
     name: str
@@ -27,12 +29,17 @@ class Tile(msgspec.Struct, frozen=True, array_like=True):
     offset: int
     checksums: tuple[int, ...]
     holders: tuple[str, ...] = ()
+    seal: int = 0
+
+    def sealed(self) -> "Tile":
+        described = msgspec.msgpack.encode(replace(self, seal=0))
+        return replace(self, seal=checksum(memoryview(described)))
 
     def extents(self) -> list[Extent]:
         starts = range(0, self.size, EXTENT_SIZE)
         return [
-            Extent(self.offset + start, min(EXTENT_SIZE, self.size - start), checksum)
-            for start, checksum in zip(starts, self.checksums, strict=True)
+            Extent(self.offset + start, min(EXTENT_SIZE, self.size - start), digest)
+            for start, digest in zip(starts, self.checksums, strict=True)
         ]
 
 

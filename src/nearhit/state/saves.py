@@ -118,10 +118,12 @@ class Saver:
         staged.release()
         nodes = tuple(disk.node for disk in holders)
         self._reached("save.secured", staged.iteration, pack=staged.pack, holders=nodes)
-        return [replace(tile, holders=nodes) for tile in staged.tiles]
+        return [replace(tile, holders=nodes).sealed() for tile in staged.tiles]
 
     def commit(self, iteration: int, tiles: list[Tile], meta: bytes) -> Manifest:
         """Make `tiles` and `meta` the job's last save, and delete what it replaces."""
+        if any(tile != tile.sealed() for tile in tiles):
+            raise SaveDelayed("a list of tiles was damaged on its way")
         if repeated := [name for name, n in Counter(t.name for t in tiles).items() if n > 1]:
             raise ValueError(f"A save can't have two tiles named {repeated[0]}")
         manifest = Manifest(iteration, self._epoch, list(tiles), meta)
