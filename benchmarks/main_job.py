@@ -21,6 +21,7 @@ from nearhit.scans import drift
 from nearhit.scans.volumes import open_volume
 
 TILT = 20.0
+SWEEP = "0.67,1,1.5,2.25"
 
 
 class Job:
@@ -115,6 +116,7 @@ def parse_arguments():
     parser.add_argument("--weighting", type=float, help="0 is plain least squares")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--quick", action="store_true", help="only the first ratio")
+    parser.add_argument("--sweep", action="store_true", help="also time four TV weights as one job")
     parser.add_argument("more", nargs="*", help="after --, more options for recon")
     return parser.parse_args()
 
@@ -132,6 +134,10 @@ def main():
         worst = [max(each) for each in zip(*drifts, strict=True)]
         print("drift {:.3%}, in the sample {:.3%}, faint features {:.1%}".format(*worst))
         print(f"1. against --no-cache: {exact / cached:.2f}x")
+        if arguments.sweep:
+            sweep = describe("sweep", [job.recon("sweep", "--tv-weight", SWEEP, "--overwrite")])
+            drifts.append(job.drift("sweep_tv1.0"))
+            print(f"four weights: {sweep / cached:.2f}x the time of one, drift {drifts[-1][0]:.3%}")
         if not arguments.quick:
             count, seconds = job.first_as_close(worst[0], exact_runs[0]["iterations"])
             ratio = (seconds or exact) / cached
@@ -144,7 +150,7 @@ def main():
                     f"iterations and {found['seconds']:.1f} s: {found['seconds'] / cached:.1f}x"
                 )
     limits = drift.DRIFT_LIMIT, drift.SAMPLE_DRIFT_LIMIT, drift.CONTRAST_LIMIT
-    if any(found > limit for found, limit in zip(worst, limits, strict=True)):
+    if any(found > limit for one in drifts for found, limit in zip(one, limits, strict=True)):
         sys.exit("the drift is over its limit")
 
 
