@@ -59,6 +59,8 @@ class CostRule:
             self._evidence = [calls + 1, all_saved + saved, all_spent + spent]
             if calls >= _CONVINCING_CALLS and all_saved > _CONVINCING_RATIO * all_spent:
                 self._open()
+            elif calls >= 2 * _CONVINCING_CALLS and all_saved < all_spent / 4 and self._owes():
+                self._paying_until = 0
 
     def next_round(self) -> None:
         in_debt = self._owes()

@@ -121,7 +121,7 @@ class Reuser:
         with self._lock:
             expected = location in self._trails or not self._costs.rounds
             trail = self._trail(location)
-            warming = expected and not trail.entries
+            warming = expected and len(trail.entries) <= operator.linear
             allowed = self._costs.allows(trail.lot)
         if allowed:
             finish(x)
