@@ -341,6 +341,24 @@ def crash_at_the_end(rig, chance, step, role):
     rig.start_nodes(firing.node)
 
 
+def stop_at_the_end(rig, chance, step):
+    """Everything stops while the volume is being finished. The same command must complete it."""
+    trap = rig.trap(step, "pause process", role="worker")
+    rig.release(ITERATIONS)
+    rig.sprung(trap)
+    power_loss(rig, chance, finishing=True)
+
+
+def pause_at_the_end(rig, chance, step):
+    """A worker sleeps until the others have finished the volume, and must not harm it on waking."""
+    trap = rig.trap(step, "pause process", role="worker")
+    rig.release(ITERATIONS)
+    node = rig.sprung(trap).node
+    rig.signal(rig.family(node), signal.SIGSTOP)
+    rig.wait(lambda: rig.report.exists() and rig.volume.exists(), "the volume")
+    rig.signal(rig.family(node), signal.SIGCONT)
+
+
 def late_commit(rig, chance):
     """A leader's commit is held up until a later epoch has saved, and then reaches the registry."""
     rig.wait_until_idle()
@@ -380,7 +398,7 @@ def end_command(rig, chance, how):
     _goes_on(rig)
 
 
-def power_loss(rig, chance):
+def power_loss(rig, chance, finishing=False):
     """Everything stops at once, and packs that weren't durable are gone."""
     _in_flight(rig, chance)
     names = [name for name in rig.processes if not name.startswith("client")]
@@ -397,7 +415,8 @@ def power_loss(rig, chance):
         rig.start_etcd(0, 1, 2)
     rig.start_nodes(*(name for name in names if not name.startswith(("etcd", "command"))))
     rig.start_command(nodes=chance.randint(2, 5))
-    _goes_on(rig)
+    if not finishing:
+        _goes_on(rig)
 
 
 def lose_both_copies(rig, chance, how):

@@ -8,6 +8,7 @@ from tests.faults.check import summary
 from tests.faults.scenarios import CATALOGUE, Scenario, scenario
 
 SHORT = {
+    "paused while finishing": Scenario((("pause_at_the_end", "volume.finished"),), clients=0),
     "undisturbed": Scenario((("saves",), ("lookups",)), cached=True),
     "leader killed twice": Scenario(
         (("kill", "node", "leader"), ("kill", "worker", "leader")), cached=True, blend=True
@@ -43,6 +44,15 @@ SHORT = {
     "power loss": Scenario(
         (("power_loss",), ("end_command", "SIGTERM")), venue="private", clients=0
     ),
+    "stopped while finishing": Scenario(
+        (("stop_at_the_end", "volume.finished"),), venue="private", clients=0
+    ),
+    "leader killed while finishing": Scenario(
+        (("crash_at_the_end", "volume.finished", "worker"),), clients=0
+    ),
+    "one link cut": Scenario((("partition", "link", "leader"),), venue="machines", clients=0),
+    "flipped messages": Scenario((("flip_wire", "epoch"), ("flip_wire", "keep")), clients=0),
+    "stalled disk": Scenario((("stalled_first_save", "member"),), save_every=None, clients=0),
     "both copies damaged": Scenario((("lose_both_copies", "damaged"),), clients=0),
 }
 
