@@ -1,7 +1,7 @@
 """A job whose state is four times `--memory`, beside the same job in memory.
 
 Targets: the node's processes stay within the limit, the volume is the same, and the time is at most
-1.5 times as long. The last depends on how many cores share the disk; choose them with `taskset`.
+1.5 times as long. The last depends on how many cores share the disk; choose them with `--cores`.
 
 The page cache can't flatter the result: offloaded state is moved by direct I/O or dropped from the
 cache after use. To check that, the cache counts as the node's memory (see `meter.py`), and the

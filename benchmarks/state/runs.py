@@ -30,6 +30,7 @@ def options(description: str | None, size: int, nodes: int, iterations: int):
     parser.add_argument("--size", type=int, default=size, help="the output is size² by size/4")
     parser.add_argument("--nodes", type=int, default=nodes)
     parser.add_argument("--iterations", type=int, default=iterations)
+    parser.add_argument("--cores", type=int, help="for the job; the rest are left for watching it")
     parser.add_argument("--wide", action="store_true", help="the sample exceeds the detector")
     parser.add_argument("--folder", help="a place on the disk to be measured")
     return parser
@@ -42,12 +43,16 @@ class Bench:
         self.geometry = ["--lamino-angle", "20", "--slices", str(arguments.size // 4)]
         size = ["--size", str(arguments.size), "--phantom", "chip"]
         size += ["--sample-width", "2.5"] * arguments.wide
-        self.cores = -(-len(os.sched_getaffinity(0)) // arguments.nodes)
         subprocess.run(
             [*NEARHIT, "simulate", self.scan, *size, *self.geometry],
             check=True,
             stdout=subprocess.DEVNULL,
         )
+        every = sorted(os.sched_getaffinity(0))
+        self._working = every[: arguments.cores]
+        self._watching = every[len(self._working) :] or every
+        self.cores = -(-len(self._working) // arguments.nodes)
+        os.sched_setaffinity(0, self._working)
 
     def plan(self, *flags: str) -> dict:
         with h5py.File(self.scan) as file:
@@ -75,11 +80,13 @@ class Bench:
         with tempfile.TemporaryFile("w+") as output:
             with subprocess.Popen(command, stdout=output, stderr=output) as process:
                 try:
+                    os.sched_setaffinity(0, self._watching)
                     while process.poll() is None:
                         watch()
                         time.sleep(0.02)
                 finally:
                     process.kill()
+                    os.sched_setaffinity(0, self._working)
             if process.returncode:
                 output.seek(0)
                 sys.exit(f"recon failed:\n{output.read()}")
