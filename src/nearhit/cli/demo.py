@@ -48,8 +48,9 @@ def demo(
             )
     with open_volume(volumes["exact"]) as reference, open_volume(volumes["cached"]) as volume:
         drift = measure_drift(volume, reference)
-        middle = slice(simulator.slices // 2, simulator.slices // 2 + 1)
-        _draw(reference[middle][0], volume[middle][0], picture)
+        layers = [slice(z, z + 1) for z in range(simulator.slices)]
+        busiest = max(layers, key=lambda layer: float(reference[layer].std()))
+        _draw(reference[busiest][0], volume[busiest][0], picture)
     exact, cached = runs["exact"], runs["cached"]
     assert exact and cached
     print(f"Without the cache  {exact.seconds:6.1f} s")

@@ -1,5 +1,6 @@
 """Showing a running job, and summing up a finished one."""
 
+import shlex
 import sys
 import time
 from collections.abc import Callable, Iterator
@@ -17,19 +18,39 @@ def _figures(progress: Progress) -> str:
 
 
 @contextmanager
-def progress_bar(label: str = "") -> Iterator[Callable[[Progress], None]]:
-    """A bar on a terminal, and a line every few seconds in a log. Notices are printed once."""
-    noticed = {""}
+def progress_bar(
+    label: str = "", cluster: str | None = None
+) -> Iterator[Callable[[Progress], None]]:
+    """A bar on a terminal, and a line every few seconds in a log. Notices are printed once.
 
-    with (_bar if sys.stderr.isatty() else _lines)(label) as show:
+    After Ctrl-C it says what became of the job, which goes on if it is on a standing `cluster`.
+    """
+    noticed, job = {""}, ""
 
-        def watch(progress: Progress) -> None:
-            if progress.notice not in noticed:
-                noticed.add(progress.notice)
-                print(f"note: {progress.notice}", file=sys.stderr)
-            show(progress)
+    def watch(progress: Progress) -> None:
+        nonlocal job
+        job = progress.id
+        if progress.notice not in noticed:
+            noticed.add(progress.notice)
+            print(f"note: {progress.notice}", file=sys.stderr)
+        show(progress)
 
-        yield watch
+    try:
+        with (_bar if sys.stderr.isatty() else _lines)(label) as show:
+            yield watch
+    except KeyboardInterrupt:
+        if job:
+            print(_interrupted(job, cluster), file=sys.stderr)
+        raise
+
+
+def _interrupted(job: str, cluster: str | None) -> str:
+    if not cluster:
+        return "interrupted; run the same command again to resume"
+    return (
+        "the job goes on in the cluster. Run the same command again to follow it, or end it with "
+        f"`{shlex.join(['nearhit', 'jobs', 'cancel', cluster, job])}`"
+    )
 
 
 @contextmanager

@@ -1,7 +1,7 @@
 """`nearhit recon`."""
 
 import time
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import psutil
 from typer import Option
@@ -33,12 +33,13 @@ def recon(
     ] = None,
     slices: Annotated[
         int | None,
-        _option(_VOLUME, "Thickness of the volume, centred.", show_default="the detector's height"),
+        _option(_VOLUME, "Thickness after binning, centred.", show_default="all that is seen"),
     ] = None,
     lamino_start_row: Annotated[int, _option(_VOLUME, "The slab's first unbinned slice.")] = 0,
     lamino_end_row: Annotated[int, _option(_VOLUME, "The slice after its last; -1: all.")] = -1,
     save_format: Annotated[
-        str | None, _option(_VOLUME, "h5, tiff or zarr.", show_default="from --out")
+        Literal["h5", "tiff", "zarr"] | None,
+        _option(_VOLUME, "The volume's format.", show_default="from --out"),
     ] = None,
     out_on_nodes: Annotated[
         bool, _option(_VOLUME, "Each node keeps its rows, in its data folder.", "--out-on-nodes")
@@ -99,7 +100,7 @@ def recon(
     from nearhit.recon.api import parse_options, run
 
     options = parse_options(given)
-    with progress_bar() as watcher:
+    with progress_bar(cluster=options.cluster) as watcher:
         result = run(source, options, watcher, began)
     if result:
         print(summary(result))

@@ -1,5 +1,6 @@
 """`nearhit recon --reconstruction-type try|try_lamino`."""
 
+import os
 import sys
 from typing import Any, Literal
 
@@ -50,7 +51,7 @@ def _try(source: ScanSource, options: TrialOptions, out: str) -> None:
     console = Console(stderr=True)
     with Progress(console=console, transient=True, disable=not sys.stderr.isatty()) as bar:
         task = bar.add_task("Backprojecting", total=1)
-        folder = folder_beside(out, options)
+        folder = folder_beside(os.path.expanduser(out), options)
         result = run_trials(source, options, folder, lambda done: bar.update(task, completed=done))
     first, last = result.trials[0].value, result.trials[-1].value
     print(f"{len(result.trials)} slices for {result.option} {first:.2f} to {last:.2f} in {folder}")

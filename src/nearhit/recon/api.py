@@ -58,7 +58,9 @@ def parse_options(given: dict[str, Any]) -> Options:
 
 def _plain(name: str, value: Any) -> Any:
     if isinstance(value, os.PathLike):
-        return os.fspath(value)
+        value = os.fspath(value)
+    if name in ("report", "cluster") and isinstance(value, str):
+        return os.path.expanduser(value)
     if hasattr(value, "tolist"):
         value = value.tolist()
     if name == "tv_weight" and isinstance(value, int | float):

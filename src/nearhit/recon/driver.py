@@ -1,5 +1,6 @@
 """The `recon` command's side of a job: submit it or attach to it, watch it, collect its report."""
 
+import shlex
 import signal
 import socket
 import threading
@@ -22,11 +23,11 @@ from nearhit.recon.capacity import check_nodes
 from nearhit.recon.job import make_job
 from nearhit.recon.options import Options
 from nearhit.recon.run_report import RunReport
-from nearhit.recon.spec import JobSpec
+from nearhit.recon.spec import JobSpec, read_spec
 from nearhit.recon.synthetic import open_any
 from nearhit.scans import volumes
 from nearhit.scans.source import ScanSource
-from nearhit.state.ledger import Ledger
+from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.saves import discard
 from nearhit.wire.server import Server
 
@@ -63,6 +64,7 @@ def drive(
             nodes = [node for node in cluster.members() if node.up and not node.cache_only]
             if not nodes:
                 raise NearhitError(f"the cluster {cluster.spec} has no node with a disk that is up")
+            notices = run.check_rivals()
             for volume in run.unwritten():
                 volumes.check(volume, source.files)
             check_nodes(cluster, job, spec, nodes[: options.nodes])
@@ -70,7 +72,10 @@ def drive(
             stack.enter_context(server)
             stopping = stack.enter_context(_on_sigterm(catch=not options.cluster))
             run.submit(Settings(options.save_every, options.nodes, options.device), server)
+            for notice in notices:
+                watcher(Progress(job, options.iterations, notice=notice))
             report = run.watch(watcher, stopping)
+            report.notices += notices
         report.seconds = time.monotonic() - began
         if options.report:
             Path(options.report).write_bytes(msgspec.json.format(msgspec.json.encode(report)))
@@ -91,6 +96,31 @@ class _Run:
         if record and record.status == "done" and written and not self._options.restart:
             return self._board.report.peek()
         return None
+
+    def check_rivals(self) -> list[str]:
+        """A notice for each stopped job that has one of this job's outputs.
+
+        One that is still running is an error: it would later replace this job's volume.
+        """
+        cluster, notices = self._cluster, []
+        mine = {volume.path for volume in self._spec.gathered}
+        for job, record in list_jobs(cluster.registry).items():
+            if job == self._job or not record.needs_state:
+                continue
+            theirs = read_spec(Ledger(cluster.registry, job).spec()).gathered
+            if shared := [volume.path for volume in theirs if volume.path in mine]:
+                rival = f"job {job}, with another scan or other options,"
+                ending = shlex.join(["nearhit", "jobs", "cancel", cluster.spec, job])
+                if record.status == "running" and job in jobs.active(cluster):
+                    raise NearhitError(
+                        f"{rival} is still making {shared[0]}; "
+                        f"choose another --out, or end it with `{ending}`"
+                    )
+                notices.append(
+                    f"{rival} left {shared[0]} unfinished. This run does not use its state, "
+                    f"which stays on disk until `{ending}`"
+                )
+        return notices
 
     def unwritten(self) -> list[volumes.VolumeSpec]:
         """The volumes, less any that the job published just before it was interrupted."""

@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 
 from nearhit.cache.gates import DEFAULT_TOLERANCE
+from nearhit.errors import NearhitError
 from nearhit.lamino import survey
 from nearhit.lamino.geometry import make_geometry
 from nearhit.recon.options import Options
@@ -45,6 +46,11 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         None if options.no_cache else tolerance,
     )
     formats = [format_for(str(path), options.save_format) for path in options.outputs]
+    if options.out.endswith("/") and "h5" in formats:
+        raise NearhitError(
+            f"--out {options.out} names a folder; add a file name such as volume.h5, "
+            "or pass --save-format tiff or zarr"
+        )
     # The survey is left out: its last digits may differ between machines.
     job = digest(list(map(str, options.outputs)), formats, scan.fingerprint(), problem)
     parameters = {
