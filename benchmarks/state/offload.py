@@ -23,7 +23,11 @@ def main():
     with bench(arguments) as run:
         state = run.plan("--no-cache")["state"]
         limit = int(state / arguments.ratio)
-        print(f"each node: {run.cores} cores, state {size_text(state)}, limit {size_text(limit)}")
+        used = run.plan("--no-cache", "--memory", str(limit))["cores"]
+        print(
+            f"each node: state {size_text(state)}, limit {size_text(limit)}, "
+            f"{run.cores} cores of which the limit leaves {used}"
+        )
         jobs, iterations = [], []
         for name, memory in ("in memory", None), ("offloaded", limit):
             with run.cluster(memory) as cluster:

@@ -38,15 +38,18 @@ def solve(folder, name, **options):
     return nearhit.reconstruct(folder / "scan.h5", out=folder / name, **common | options)
 
 
-@pytest.mark.parametrize("sockets", ["", "1"])
-def test_the_least_memory_gives_the_same_volumes(tmp_path, one_core_a_node, monkeypatch, sockets):
+@pytest.mark.parametrize(("sockets", "stripes"), [("", "ti"), ("1", "none")])
+def test_the_least_memory_gives_the_same_volumes(
+    tmp_path, one_core_a_node, monkeypatch, sockets, stripes
+):
     """A wide sample, stripe removal and a sweep, so that every kind of array is offloaded."""
-    pytest.importorskip("algotom")
+    if stripes != "none":
+        pytest.importorskip("algotom")
     monkeypatch.setenv("NEARHIT_SOCKETS_ONLY", sockets)
-    simulator = simulate(tmp_path / "scan.h5", size=98, slices=SLICES, sample_width=2.0)
-    needs = needs_of(simulator, wide=True, solves=2, stripes=True)
+    simulator = simulate(tmp_path / "scan.h5", size=66, slices=SLICES, sample_width=2.0)
+    needs = needs_of(simulator, wide=True, solves=2, stripes=stripes != "none")
     assert not needs.budget(needs.least_memory, "").planes_fit
-    job = {"tv_weight": [1, 2], "remove_stripe_method": "ti"}
+    job = {"tv_weight": [1, 2], "remove_stripe_method": stripes}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     limited = solve(tmp_path, "limited.h5", memory=needs.least_memory, **job)
     assert limited.notices == ["the cache is off, since its planes don't fit in memory"]
@@ -86,7 +89,9 @@ def test_no_budget_promises_more_than_its_limit(solves):
             held += budget.cached * (solves * (needs.planes + needs.volume) - needs.planes)
         else:
             held = max(needs.arrays, needs.state + budget.snapshot + budget.spare)
-        assert needs.working + held <= limit
+        assert needs.fixed + budget.cores * needs.per_core + held <= limit
+    assert needs.budget(needs.memory, "").cores == 16
+    assert needs.budget(needs.least_memory, "").cores == 1
 
 
 def test_plan_divides_the_state_among_the_nodes():

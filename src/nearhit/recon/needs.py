@@ -1,7 +1,7 @@
 """How much memory and disk a job needs on each node, and how it lives within less."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from nearhit.errors import NearhitError
 from nearhit.lamino import tv
@@ -24,6 +24,8 @@ _ROWS_OF_HALOS = 6 * tv.HALO
 _WINDOWS = 4
 """One being read, one in use, one being written, and one for their ragged ends."""
 _WINDOW_SHARE = 0.1
+_MOST_OVERHEAD = 0.6
+"""Of a limit. An offloaded job waits for the disk, so more threads would only take its memory."""
 _LARGEST_WINDOW = 512 << 20
 
 
@@ -35,6 +37,7 @@ def size_text(size: float) -> str:
 class Budget:
     """How a worker spends its memory. Every worker of a team has the same."""
 
+    cores: int
     arrays: int | None = None
     """For the arrays that may be offloaded. None if they all fit."""
     window: int | None = None
@@ -60,9 +63,12 @@ class Needs:
     solves: int
     saves: bool
     cached: bool
-    working: int
-    """What can't be offloaded: the processes, and each thread's scratch."""
-    least_window: int
+    cores: int
+    fixed: int
+    per_core: int
+    plane: int
+    """The largest thing that one thread of an exchange works on."""
+    row: int
 
     @classmethod
     def of(
@@ -97,12 +103,21 @@ class Needs:
             solves=solves,
             saves=nodes > 1,
             cached=cached,
-            working=_PROCESSES
-            + stripes * _STRIPE_LIBRARIES
-            + cores * per_core
-            + _ROWS_OF_HALOS * state_bytes(row),
-            least_window=max(2 * cores * max(plane, spectrum, frame), 2 * tv.HALO * row_bytes(g)),
+            cores=cores,
+            fixed=_PROCESSES + stripes * _STRIPE_LIBRARIES + _ROWS_OF_HALOS * state_bytes(row),
+            per_core=per_core,
+            plane=max(plane, spectrum, frame),
+            row=row_bytes(g),
         )
+
+    @property
+    def working(self) -> int:
+        """What can't be offloaded: the processes, and each thread's scratch."""
+        return self.fixed + self.cores * self.per_core
+
+    @property
+    def least_window(self) -> int:
+        return 2 * max(self.cores * self.plane, tv.HALO * self.row)
 
     @property
     def state(self) -> int:
@@ -127,7 +142,8 @@ class Needs:
 
     @property
     def least_memory(self) -> int:
-        return self.working + min(self.arrays, _WINDOWS * self.least_window)
+        one = replace(self, cores=1)
+        return one.working + min(one.arrays, _WINDOWS * one.least_window)
 
     @property
     def saves_disk(self) -> int:
@@ -141,23 +157,31 @@ class Needs:
 
     def budget(self, limit: int, whose: str) -> Budget:
         """How to run within `limit`. `whose` says where the limit comes from, for a refusal."""
-        room = limit - self.working
-        if room >= self.arrays:
-            snapshot = self.saved if room >= self.state + self.saved else 0
-            return Budget(cached=self.cached, snapshot=snapshot, spare=room - self.state - snapshot)
         if limit < self.least_memory:
             raise NearhitError(
                 f"this job needs at least {size_text(self.least_memory)} on each node, and {whose} "
-                f"is {size_text(limit)}. Allow more memory, use fewer cores, or bin the scan."
+                f"is {size_text(limit)}. Allow more memory, or bin the scan."
             )
+        for cores in range(self.cores, 0, -1):
+            needs = replace(self, cores=cores)
+            overhead = needs.working + _WINDOWS * needs.least_window
+            if needs.working + needs.arrays <= limit or overhead <= _MOST_OVERHEAD * limit:
+                break
+        return needs._spend(limit - needs.working)
+
+    def _spend(self, room: int) -> Budget:
+        if room >= self.arrays:
+            snapshot = self.saved if room >= self.state + self.saved else 0
+            spare = room - self.state - snapshot
+            return Budget(self.cores, cached=self.cached, snapshot=snapshot, spare=spare)
         window = max(min(int(_WINDOW_SHARE * room), _LARGEST_WINDOW), self.least_window)
         left = room - _WINDOWS * window
         for_reuse = self.solves * (self.planes + self.volume)
         if self.cached and left >= for_reuse:
-            return Budget(left - for_reuse, window)
+            return Budget(self.cores, left - for_reuse, window)
         if left >= self.planes:
-            return Budget(left - self.planes, window, cached=False)
-        return Budget(left, window, planes_fit=False, cached=False)
+            return Budget(self.cores, left - self.planes, window, cached=False)
+        return Budget(self.cores, left, window, planes_fit=False, cached=False)
 
 
 def row_bytes(geometry: Geometry) -> int:

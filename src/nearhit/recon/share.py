@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import DTypeLike
 
 from nearhit.cache.fetch import SOCKETS_ONLY_VARIABLE
@@ -34,15 +35,15 @@ class Share:
     def __init__(
         self, spec: JobSpec, mesh: Mesh, team: list[Member], scratch: Path, device: str
     ) -> None:
+        self.budget = agree_on_budget(spec, team, mesh)
+        team = [replace(member, cores=min(member.cores, self.budget.cores)) for member in team]
         node = team[mesh.rank]
         self.spec, self.mesh, self.node = spec, mesh, node
         self.geometry = geometry = spec.problem.geometry
         self.partition = Partition.of(geometry, spec.tiles, mesh.rank, mesh.size)
         self.rows = self.partition.rows[mesh.rank]
         self.pool = ThreadPoolExecutor(node.cores, "solver")
-        self._most_cores = max(member.cores for member in team)
         self.couriers = ThreadPoolExecutor(2, "halo")
-        self.budget = agree_on_budget(spec, team, mesh)
         self.pager = Pager(scratch, self.budget.arrays)
         self.cuts = self.windows(length(self.rows), row_bytes(geometry))
         """The ranges of its rows that this node has in memory at a time."""
@@ -90,7 +91,7 @@ class Share:
         if not (window and offload):
             return InMemory(self.exchange.spread(planes, spans, tail, dtype), cuts)
         plane = spans[-1].stop * math.prod(tail) * np.dtype(dtype).itemsize
-        each = max(window // 2 // plane // self._most_cores, 1) * self._most_cores
+        each = max(window // 2 // plane // self.budget.cores, 1) * self.budget.cores
         room = self.exchange.spread(each * mesh.size, spans, tail, dtype)
         shape = (planes, length(spans[mesh.rank]), *tail)
         return OnDisk(self.pager.banded(name, shape, dtype, cuts), room, self.pool)
