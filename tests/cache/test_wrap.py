@@ -92,6 +92,19 @@ def test_audits_catch_an_operator_that_is_not_what_its_history_says():
     assert hits[-1] - hits[-21] < 100
 
 
+def test_locations_that_never_repeat_do_not_cost_the_others_their_hits():
+    rng = np.random.default_rng(4)
+    start, heading = rng.random((2, SIZE))
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(lambda x: 2 * x)
+        for i in range(40):
+            wrapped(start + 2e-4 * i * heading, "slow")
+            wrapped(start + 2e-3 * i * heading, "fast")
+            wrapped(rng.random(SIZE), "wild")
+            cache.next_iteration()
+        assert cache.stats()["hits_local"] >= 30
+
+
 def test_a_repeated_input_gets_the_same_bits_in_a_new_array():
     calls = []
     with connect() as cache:

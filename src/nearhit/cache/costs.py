@@ -13,6 +13,7 @@ _LOSS_LIMIT = 0.02  # of the compute time; probes are rarer while more has been 
 _FADE = 0.9
 STINT = 6
 _CONVINCING_CALLS, _CONVINCING_RATIO = 6, 2.0  # enough to act on before the round ends
+_GROWTH = 3  # of the share, after a round that paid on thinner evidence
 _GOLDEN = 0.6180339887498949
 
 
@@ -37,6 +38,8 @@ class CostRule:
         self._evidence = [0, 0.0, 0.0]
         self._last_gain = 0.0
         self._paying_until = 0
+        self._paying_share = 1.0
+        self._stints = 0
         self._gain_on_opening = -math.inf
         self._in_debt = False
 
@@ -58,16 +61,20 @@ class CostRule:
             calls, all_saved, all_spent = self._evidence
             self._evidence = [calls + 1, all_saved + saved, all_spent + spent]
             if calls >= _CONVINCING_CALLS and all_saved > _CONVINCING_RATIO * all_spent:
-                self._open()
+                self._open(1.0)
             elif calls >= 2 * _CONVINCING_CALLS and all_saved < all_spent / 4 and self._owes():
                 self._paying_until = 0
 
     def next_round(self) -> None:
         in_debt = self._owes()
+        share, gain = self.share, self._evidence[1] - self._evidence[2]
         self.rounds += 1
-        gain = self._evidence[1] - self._evidence[2]
         if gain > max(0, -self._last_gain):
-            self._open()
+            self._open(min(1.0, _GROWTH * share))
+        elif gain < 0 and in_debt and self._evidence[0] >= _CONVINCING_CALLS:
+            self._paying_until = 0
+        if self.rounds % STINT == 0 and not self._paying:
+            self._stints += 1
         if self.rounds % STINT == 0 or self._expected_rounds:
             self._in_debt = in_debt
         self._evidence, self._last_gain = [0, 0.0, 0.0], gain
@@ -75,16 +82,20 @@ class CostRule:
     def _owes(self) -> bool:
         return self.spent - self.saved > max(self._advance, _LOSS_LIMIT * self._work)
 
-    def _open(self) -> None:
-        """Use the cache everywhere, for long enough that all locations warm up.
+    @property
+    def _paying(self) -> bool:
+        return self.rounds < self._paying_until
+
+    def _open(self, share: float) -> None:
+        """Use the cache at this share of the locations, for long enough that they warm up.
 
         In debt, that is risked only if it has gained time since it was last risked.
         """
         gain = self.saved - self.spent
         if gain > self._gain_on_opening or not self._owes():
-            if self.rounds >= self._paying_until:
+            if not self._paying:
                 self._gain_on_opening = gain
-            self._paying_until = self.rounds + STINT
+            self._paying_until, self._paying_share = self.rounds + STINT, share
 
     @property
     def _advance(self) -> float:
@@ -95,19 +106,20 @@ class CostRule:
     @property
     def share(self) -> float:
         """The share of locations that use the cache now."""
-        starting = self.spent <= self._advance or self.rounds < self._sure_rounds
-        if starting or self.rounds < self._paying_until:
+        if self.spent <= self._advance or self.rounds < self._sure_rounds:
             return 1.0
+        if self._paying:
+            return self._paying_share
         budget = PROBE_BUDGET / 3 if self._in_debt else PROBE_BUDGET
         return min(1.0, budget * self._recent_work / self._recent_spent)
 
     def allows(self, lot: float) -> bool:
         """Whether a location uses the cache now. `lot` is its own fixed number in [0, 1)."""
-        return (lot + self.rounds // STINT * _GOLDEN) % 1 < self.share
+        return (lot + self._stints * _GOLDEN) % 1 < self.share
 
     def why_aside(self, lookups: int, near: int, hits: int) -> str | None:
         """Why the cache is stepping aside, if it is. `near` lookups passed the tolerance gate."""
-        if self.share >= 1:
+        if self.share >= 1 or self._paying:
             return None
         cost = f"the cache spent {self.spent:.3g} s to save {self.saved:.3g} s"
         if near <= lookups // 20:

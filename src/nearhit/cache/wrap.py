@@ -212,8 +212,10 @@ class Reuser:
             changes = (key - np.array(trail.keys, float)) / max(rounds, 1)
             change = changes[(changes * changes).sum(1).argmin(), None]
             trail.heading, step, progress = follow(change, trail.heading)
-            self._squares += (step, progress, x.norm**2)
-            self._steps += 1
+            # A location that jumps beyond the tolerance is never reused, so its path is no warning.
+            if step <= x.radius**2:
+                self._squares += (step, progress, x.norm**2)
+                self._steps += 1
         trail.keys.append(key)
         trail.seen = self._costs.rounds
 
