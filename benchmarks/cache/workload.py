@@ -40,9 +40,10 @@ class Workload:
     def __init__(self, options: argparse.Namespace, rank: int) -> None:
         pair = 1 + options.follow
         (rank, self._lag), clients = divmod(rank, pair), options.clients // pair
-        self.job, self._place = rank % options.jobs, rank // options.jobs
+        jobs = [each * options.jobs // clients for each in range(clients)]
+        self.job, self._place = jobs[rank], rank - jobs.index(jobs[rank])
         self._options = options
-        self._clients = len(range(self.job, clients, options.jobs))
+        self._clients = jobs.count(self.job)
         self._random = random = np.random.default_rng([options.seed, self.job])
         chunks = options.lookups * self._clients // options.clients
         if options.zipf:

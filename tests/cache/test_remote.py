@@ -381,3 +381,13 @@ def test_a_closed_store_leaves_no_thread_or_descriptor(join):
 def test_the_cache_process_loads_nothing_heavy():
     code = "import sys, nearhit.cache.server; print({'numpy', 'scipy'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", code], text=True) == "set()\n"
+
+
+def test_an_arena_that_its_node_has_yet_to_hear_of_keeps_its_entries_in_the_index(join):
+    fill(join(0), [1])
+    user = join(1)
+    (entry,) = user.find(scope(1), floats(1), 0.0, 1, soon())
+    unheard = msgspec.structs.replace(entry, holder=msgspec.structs.replace(entry.holder, arena=1))
+    assert not user.read(unheard, np.empty(COUNT, np.float32), soon())
+    assert user.flush(20)
+    assert hits(user, [1]) == 1

@@ -109,5 +109,5 @@ class Traits:
     """Measured seconds to recompute one result; 0 if unknown."""
     publish: bool = True
     """Whether other clients can find its entries."""
-    credit: float = field(default=2 * DEADLINE, init=False)
-    """Seconds that may still be spent on other nodes' entries without a hit to pay for it."""
+    credit: float = field(default=0.0, init=False)
+    """Seconds that other nodes' entries have saved, less what was spent on them."""

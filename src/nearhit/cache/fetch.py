@@ -18,6 +18,7 @@ from nearhit.cache.placement import Placement
 
 SOCKETS_ONLY_VARIABLE = "NEARHIT_SOCKETS_ONLY"
 _VERIFY_RATE = 8e9  # bytes a second; time is left for it before the deadline
+_ABSENCE = 1.0  # an arena that its node lacks may be back once a restarted process is told of it
 _DOUBT = 0.995  # an estimate that rules out a fetch fades, so that it is tested now and then
 
 
@@ -52,6 +53,7 @@ class Fetcher:
         self._node = node
         self._placement = placement
         self._sockets_only = bool(os.environ.get(SOCKETS_ONLY_VARIABLE))
+        self._absent: dict[Holder, float] = {}  # until when an arena is not asked for again
         self._arenas: dict[Holder, memoryview | None] = {}
 
     def is_direct(self, entry: Entry) -> bool:
@@ -60,11 +62,15 @@ class Fetcher:
     def can_reach(self, entry: Entry, patient: bool = False) -> bool:
         if self.is_direct(entry):
             return True
+        if self._absent.get(entry.holder, 0.0) > time.monotonic():
+            return False
         peer = self._placement.peers.get(entry.node)
         return peer is not None and peer.ready(patient)
 
     def forget_departed(self) -> None:
         """A mapped arena cannot be freed, so let go of those whose clients have left."""
+        now = time.monotonic()
+        self._absent = {holder: end for holder, end in self._absent.copy().items() if end > now}
         for holder, arena in self._arenas.copy().items():
             if len(self._arenas) > 4096 if arena is None else not is_open_here(holder):
                 self._arenas.pop(holder, None)
@@ -87,9 +93,9 @@ class Fetcher:
         buffers: Sequence[memoryview],
         deadline: float,
         patient: bool = False,
-    ) -> list[bool | None]:
-        """For each entry: True if its buffer was filled, False if it is gone, None if late."""
-        outcomes: list[bool | None] = [None] * len(entries)
+    ) -> list[bool]:
+        """Whether each buffer was filled in time."""
+        outcomes = [False] * len(entries)
         distant: dict[Peer, list[int]] = defaultdict(list)
         for i, entry in enumerate(entries):
             if (peer := self._placement.peers.get(entry.node)) is not None:
@@ -115,9 +121,11 @@ class Fetcher:
             if isinstance(call.reply, protocol.Payloads):
                 for i, present in zip(rows, call.reply.present, strict=False):
                     arrived -= entries[i].size * present
-                    outcomes[i] = present and (arrived >= 0 or None)
+                    outcomes[i] = present and arrived >= 0
+                    if not present:
+                        self._absent[entries[i].holder] = time.monotonic() + _ABSENCE
             if call.seconds and not patient:
-                finished = outcomes[rows[-1]] is not None
+                finished = call.reply is not None and arrived >= 0
                 self.costs.record(entries[rows[0]], call.seconds / len(rows) * (2 - finished))
         return outcomes
 

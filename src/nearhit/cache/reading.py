@@ -138,7 +138,7 @@ class Reader:
             filled = self.remote.fetcher.fetch(entries, buffers, deadline)
             for i, outcome in zip(rows, filled, strict=True):
                 if not outcome:
-                    missing[i] = LATE if outcome is None else CORRUPT
+                    missing[i] = LATE
         for i in missing:
             sources[i] = [(sets[i][0], b"")] * len(sets[i])  # fails at once
         return sources, missing

@@ -24,7 +24,8 @@ _TICK = 0.25
 _SPARE_CANDIDATES = 3  # some may be this client's own, out of reach, or copies of one another
 _MOST_ASIDE = 64 << 20  # for mirrors, and again for prefetched payloads
 _PROBING = 0.01  # the share of the recompute time that may go on searches that find nothing
-_MOST_CREDIT = 20  # recomputes
+_ADVANCE, _MOST_CREDIT = 4, 20  # recomputes
+_SMALL_CLUSTER = 16  # nodes, all of which a client that searches will soon need
 
 
 class Remote:
@@ -56,7 +57,7 @@ class Remote:
         """Checked entries of other clients. If `frugal`, spend time only where it is won back.
 
         Each operator has an account. Searches and fetches are charged to it, a hit pays in the
-        time that it saved, and every lookup adds a small allowance. While the account is empty
+        time that it saved, and every lookup adds a small allowance. While it is overdrawn
         nothing is asked, so useless or slow searches cost at most that allowance.
         """
         started, count = time.monotonic(), len(lookups.scopes)
@@ -66,7 +67,9 @@ class Remote:
         found: list[list[Entry] | None] = [*(staged or [[]] * count)]
         self.earn(traits, _PROBING * traits.cost * count)
         rows = [row for row, entries in enumerate(found) if not entries]
-        if rows and (traits.credit > 0 or budget == float("inf")):
+        if rows and (
+            traits.credit > -_ADVANCE * max(traits.cost, DEADLINE / 2) or budget == float("inf")
+        ):
             proposed = self.search.propose(lookups.select(rows), asked_for, deadline)
             for row, entries in zip(rows, proposed, strict=True):
                 found[row] = entries
@@ -89,7 +92,7 @@ class Remote:
     @staticmethod
     def earn(traits: Traits, seconds: float) -> None:
         if traits.cost:
-            most = max(_MOST_CREDIT * traits.cost, 2 * DEADLINE)
+            most = _MOST_CREDIT * max(traits.cost, DEADLINE / 2)
             traits.credit = max(min(traits.credit + seconds, most), -most)
 
     def next_iteration(self) -> None:
@@ -148,12 +151,20 @@ class Remote:
             if self._closed.wait(_TICK):
                 break
             self.fetcher.forget_departed()
+            self._connect_ahead()
             troubled = self.placement.tend()
             with suppress(NearhitError, OSError):  # the registry is not on the lookup path
                 members = self._cluster.members(self._cluster.poll_interval / (1 + 3 * troubled))
                 if members != self._members and not self._closed.is_set():
                     self.placement.follow(members)
                     self._members = members
+
+    def _connect_ahead(self) -> None:
+        """Between machines, connecting alone can take longer than a lookup may."""
+        peers = self.placement.peers.values()
+        if self.search.used and len(peers) <= _SMALL_CLUSTER:
+            calls = [Call(peer, protocol.Ping()) for peer in peers if not peer.used_at]
+            exchange(calls, time.monotonic() + _TICK, patient=True)
 
     def _report(self, deadline: float) -> None:
         if (home := self.placement.peers.get(self._holder.node)) is None:

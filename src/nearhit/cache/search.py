@@ -39,6 +39,7 @@ class Lookups:
 class Search:
     def __init__(self, job: str, placement: Placement, mirrors: Mirrors) -> None:
         self.mirrored = 0
+        self.used = False
         self._job = job
         self._placement = placement
         self._mirrors = mirrors
@@ -70,6 +71,7 @@ class Search:
     def _ask(
         self, ring: Ring, lookups: Lookups, limit: int, deadline: float, patient: bool
     ) -> list[list[Entry] | None]:
+        self.used = True
         owners = iter(ring.owners([bucket for probes in lookups.probes for bucket in probes]))
         parts: dict[tuple[Peer, bytes], dict[int, list[int]]] = defaultdict(dict)
         for row, probes in enumerate(lookups.probes):
