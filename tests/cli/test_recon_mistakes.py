@@ -11,7 +11,7 @@ import nearhit
 from nearhit.cluster import launch
 from nearhit.cluster.handle import Cluster
 from nearhit.state.ledger import list_jobs
-from tests.recon.jobs import TILT, command, simulate, start_recon, wait_for
+from tests.recon.jobs import TILT, command, read, simulate, start_recon, wait_for
 
 
 @pytest.fixture(scope="module")
@@ -96,3 +96,18 @@ def test_trials_go_beside_an_output_with_a_tilde(scan, tmp_path, monkeypatch):
     monkeypatch.setenv("HOME", str(tmp_path))
     recon(scan, "~/v.h5", "--reconstruction-type", "try")
     assert (tmp_path / "v_try_center" / "contact_sheet.png").exists()
+
+
+def test_a_job_that_finished_unseen_does_not_claim_a_later_volume(scan, tmp_path, standing):
+    def leave(_):
+        raise KeyboardInterrupt
+
+    out = tmp_path / "v.h5"
+    job = {"lamino_angle": TILT, "out": out, "cluster": standing, "iterations": 2}
+    with pytest.raises(KeyboardInterrupt):
+        nearhit.reconstruct(scan, slices=8, progress=leave, **job)
+    registry = Cluster.open(standing).registry
+    wait_for(lambda: all(r.status == "done" for r in list_jobs(registry).values()), "its end")
+    for slices in (4, 8):
+        nearhit.reconstruct(scan, slices=slices, overwrite=True, **job)
+        assert len(read(out)) == slices

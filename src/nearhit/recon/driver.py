@@ -92,10 +92,10 @@ class _Run:
     def finished_unseen(self) -> RunReport | None:
         """The report of a run that finished while no command was attached to it."""
         record = self._ledger.read()
-        written = all(Path(volume.path).exists() for volume in self._spec.gathered)
-        if record and record.status == "done" and written and not self._options.restart:
-            return self._board.report.peek()
-        return None
+        if not record or record.status != "done" or self._options.restart:
+            return None
+        written = all(map(relay.is_published, self._spec.gathered))
+        return self._board.report.peek() if written else None
 
     def check_rivals(self) -> list[str]:
         """A notice for each stopped job that has one of this job's outputs.
