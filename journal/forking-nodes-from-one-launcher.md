@@ -7,7 +7,7 @@ A node is three processes. Importing SciPy and h5py took 0.7 s here, and even an
 
 ## Options
 
-`benchmarks/cluster_start.py` runs all three, since each is still used somewhere. 32 cores.
+`benchmarks/launch_time.py` runs all three, since each is still used somewhere. 32 cores.
 
 | Design | 8 nodes | 64 nodes | CPU for 64 | Used by |
 |---|---|---|---|---|

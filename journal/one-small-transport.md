@@ -9,11 +9,10 @@ with `MSG_WAITALL`, and sets the timeout with `SO_RCVTIMEO`, so a buffer is one 
 
 | Receiving 32 MB buffers | Alone | Beside a busy Python thread |
 |---|---|---|
-| Python's timeout | 0.53 GB/s | 0.23 GB/s |
-| **The kernel's** | 0.67 GB/s | 0.36 GB/s |
+| Python's timeout | 2.85 GB/s | 0.50 GB/s |
+| **The kernel's** | 2.81 GB/s | 0.99 GB/s |
 
-`experiments/socket_timeouts.py`, on three cores that were heavily loaded by other work, so only the
-order is worth trusting.
+`experiments/socket_timeouts.py`, over loopback on 32 quiet cores. Alone it makes no difference.
 
 The kernel's timeout has the resolution of its tick, so the cache's 5 ms deadline cannot use it. The
 frame format and the handshake are therefore free of I/O, and serve blocking sockets, the event loop

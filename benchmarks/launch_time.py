@@ -1,6 +1,6 @@
 """Seconds from asking for a local cluster until every node has a worker with its imports done.
 
-    python benchmarks/cluster_start.py --nodes 8 64
+    python benchmarks/launch_time.py --nodes 8 64
 
 Three ways are timed: a private cluster, which forks everything from one launcher; the same under a
 memory limit, where each worker is a new interpreter; and a separate `nearhit node` for each node.
