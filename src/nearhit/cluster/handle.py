@@ -43,7 +43,7 @@ class Cluster:
             return cls(spec, EtcdRegistry(spec, secret), secret, None)
         if "://" in spec or spec.startswith("etcd:"):
             raise NearhitError(f"{spec!r} is neither a folder nor an etcd://HOST:PORT URL")
-        folder = Path(spec).resolve()
+        folder = Path(spec).expanduser().resolve()
         home.prepare(folder, create=create)
         secret = _secret_from(folder / "secret")
         return cls(str(folder), FolderRegistry(folder / "registry", secret), secret, folder)

@@ -81,7 +81,7 @@ def starting(
 
 def remove(folder: Place) -> None:
     """Delete a stopped cluster with its saved state, and nothing else that is in the folder."""
-    path = Path(folder).resolve()
+    path = Path(folder).expanduser().resolve()
     if home.holds_cluster(path):
         with _exclusive(path):
             if any(data_folder.in_use(node, _POLITE) for node in path.glob("nodes/*/")):
@@ -159,7 +159,7 @@ def _local_nodes(
     shares = resources.share_cores(resources.machine_cores(), nodes)
     kinds = [(f"node{index}", cores, False) for index, cores in enumerate(shares)]
     kinds += [(f"cache{index}", 1, True) for index in range(cache_nodes)]
-    data = Path(folder).resolve() / "nodes"
+    data = Path(folder).expanduser().resolve() / "nodes"
     return [
         NodeOptions(
             name=name,
