@@ -52,3 +52,7 @@ entries raises hits from 64–67% to 68–75%, but each hit then reads up to eig
 sweep takes 9.3 s against 6.7 s in place (8.4 s exact). So sweeps follow the same rule, and share
 entries only on slow networks. A solve cannot live on its neighbours' entries, because they don't
 hold its own oscillation.
+
+**The target of four weights in 2.5 times the time of one is missed.** The real job at 384²×96 on 4
+cores took 23 and 24 s against 8.1 and 6.7 s. Only the set-up is shared: each weight needs its own z
+transforms and TV step, whatever hits.

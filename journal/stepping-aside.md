@@ -18,16 +18,17 @@ would be cheaper, but could never hit.
 |---|---|
 | Judge by all calls; stop probing when in debt | The first iteration is all misses and page faults. The replay of the users' load bypassed 47 to 87% of its calls and ran at 0.8 to 0.9 times the speed of no cache. One slow first call switched an MPI rank off for good. |
 | The whole first iteration free, if the length of the run is known | 1.12 times the uncached time with 4 MB results |
-| Open for six iterations whenever a probe pays | 1.11 times, where reuse pays only briefly |
+| Open for six iterations whenever a probe pays | 1.11 times where reuse pays only briefly, and 1.15 times with a fifth of the locations useless |
 | Budgets of 1.2% and 1.5% in place of 1.5% and 2% | About 0.01 less overhead, but a simulated solve whose hits start at iteration 8 never found them |
 
 ## Decision
 
 Misses that only warm a location up are paid for, but are no evidence. Convincing evidence opens or
-closes the cache in the middle of an iteration. Debt slows probing to a third, and never stops it. A
+closes the cache in the middle of an iteration; thin evidence only triples the share. Debt slows probing to a third, and never stops it. A
 solve that states its length may spend its 2% at the start. The split operator always gets the first
 15% of its iterations, since it is one decision for all planes and its overhead is small.
 
-The price is a slow start: in 12 iterations of the replay on 4 cores, `wrap` ran 1.3 times as fast as
-no cache overall, and 1.75 times in the second half. Bare `lookup` and `put`, with no gates and no
-cost rule, ran 1.84 times as fast.
+The price is a slow start: in 12 iterations of the replay on 4 cores, `wrap` ran 1.2 times as fast as
+no cache overall, and 1.65 times in the second half. Bare `lookup` and `put`, with no gates and no
+cost rule, ran 2.2 times as fast. But with 20 to 50% of the locations useless they took 1.6 to 1.9
+times the uncached time, where `wrap` took 1.03 to 1.05 (and 1.10 in one run on an overloaded machine).

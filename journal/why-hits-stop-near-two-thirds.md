@@ -54,8 +54,8 @@ None of these. Only the exact low band moves the limit, and it was given free. A
 a quarter of a plane's work, so 75% hits would cost as much as 50%. A quarter band gives what the
 gates give already. Deeper blends cost more than they save (`hits-left-in-place.md`).
 
-**The aim of 80% is missed:** tilted scans get 60 to 69% by default and 65 to 78% with plain least
-squares. Doubling the gates gives 6 to 9 more points, and breaks the drift limits with plain least
+**The aim of 80% is missed:** tilted scans get 59 to 72% by default and 65 to 78% with plain least
+squares. Gates of 8 and 3 give 6 to 9 more points, and break the drift limits with plain least
 squares.
 
 ## Wrong guesses

@@ -32,7 +32,7 @@ RULES = {
     "length of run not known": {"iterations": None},
     "open loop": {"gates": Gates(**OPEN_LOOP)},
     "open loop, tolerance 1000": {"gates": Gates(**OPEN_LOOP), "tolerance": 1000},
-    "gates doubled": {"gates": Gates(step=8, gain=3)},
+    "gates at 8 and 3": {"gates": Gates(step=8, gain=3)},
     "tolerance alone": {"gates": Gates(step=1e9, gain=1e9, **OPEN_LOOP)},
     "tolerance 0.01 alone": {"gates": Gates(step=1e9, gain=1e9, **OPEN_LOOP), "tolerance": 0.01},
 }
