@@ -18,7 +18,7 @@ from nearhit.cache.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cache.store import Store, Traits
 from nearhit.cluster import launch
 from nearhit.errors import NearhitError
-from nearhit.wire import WireError
+from nearhit.wire import WireError, WireTimeout, frames
 from nearhit.wire.connection import Connection
 from tests.cache.storage_rig import eventually, floats, get, scope, scrape, soon
 
@@ -391,3 +391,26 @@ def test_an_arena_that_its_node_has_yet_to_hear_of_keeps_its_entries_in_the_inde
     assert not user.read(unheard, np.empty(COUNT, np.float32), soon())
     assert user.flush(20)
     assert hits(user, [1]) == 1
+
+
+def test_damaged_requests_leave_the_cache_process_serving(own_cluster, join):
+    maker, member = join(0), own_cluster.members()[0]
+    entry, random = maker.put(scope(0), floats(0, 4), floats(0, COUNT)), np.random.default_rng(0)
+    requests = [
+        protocol.Query("x", 1.0, b"", [[entry.bucket]], [1.0], 1),
+        protocol.Publish("x", [entry], [(b"", 5)]),
+        protocol.Subscribe("x", entry.scope, entry.bucket, 1 << 20),
+        protocol.Fetch("x", 1.0, [(entry.holder.arena, entry.extents, entry.size)]),
+    ]
+    for request in requests * 100:
+        frame = bytearray(frames.encode_head(request, 16) + bytes(16))
+        frame[random.integers(frames.PREFIX.size, len(frame))] = random.integers(256)
+        with Connection.open(member.cache, own_cluster.secret) as link:
+            link.socket.sendall(frame)
+            try:
+                link.receive(protocol.Reply)
+            except WireError as error:
+                assert not isinstance(error, WireTimeout)
+    fill(maker, range(1, 10))
+    assert hits(join(1), range(1, 10)) == 9
+    assert own_cluster.members()[0].pids.cache == member.pids.cache

@@ -207,7 +207,8 @@ class Session(FrameProtocol):
         yield from ()
 
     def _subscribe(self, request: protocol.Subscribe) -> Iterator[None]:
-        table = self._service.shard.table(request.job, b"" if request.bucket else request.scope)
+        partitioned = request.bucket is None
+        table = self._service.shard.table(request.job, request.scope if partitioned else b"")
         first = table.items(request.bucket, 1)
         most = max(request.most, 0) // first[0].overhead if first else 1
         entries = table.items(request.bucket, min(most, len(table)) + 1)
