@@ -165,17 +165,3 @@ def test_with_fresh_directions_the_cache_steps_aside_and_says_why(monkeypatch, c
     assert stats["bypassed"] > 3 * stats["lookups"]
     assert "fresh direction" in stats["operators"]["A"]["stepped_aside"]
     assert "stepping aside for A" in caplog.text
-
-
-def test_cupy_arrays_are_reused_and_stay_on_the_gpu():
-    cupy = pytest.importorskip("cupy")
-
-    def on_gpu(x, location):
-        return x * cupy.asarray(np.roll(SPECTRUM, location) / (1 + location))
-
-    with connect() as cache:
-        wrapped = cache.operator("n", linear=True).wrap(on_gpu)
-        x = fista(lambda v, p: wrapped(cupy.asarray(v), p).get(), cache.next_iteration)
-        stats = cache.stats()
-    assert drift(x, fista(normal)) < 0.01
-    assert stats["hits_local"] > 0.4 * stats["lookups"]

@@ -19,7 +19,7 @@ from nearhit.cache.tally import Tally
 from nearhit.cache.wrap import Reuser
 from nearhit.errors import NearhitError
 
-_SCOPES_KEPT = 1 << 14
+_SCOPES_KEPT = 512  # clearing more than this would be a noticeable pause
 
 
 class Operator:

@@ -17,7 +17,6 @@ from nearhit.cache.costs import STINT, CostRule
 from nearhit.cache.course import Course, follow
 from nearhit.cache.entry import Entry
 from nearhit.cache.gates import Fit, fit_blends, inner_products, squared_errors
-from nearhit.cache.gpu_arrays import beside, finish, on_gpu, to_host
 from nearhit.cache.key import ROUNDING, Encoded
 from nearhit.cache.note import read_note
 from nearhit.cache.scope import digest
@@ -117,16 +116,14 @@ class Reuser:
     def _call(
         self, compute: Callable[..., Any], x: Any, location: Hashable, scale: float | None
     ) -> Any:
+        started = time.perf_counter()
         operator, tally = self._operator, self._operator.tally
         with self._lock:
             expected = location in self._trails or not self._costs.rounds
             trail = self._trail(location)
             warming = expected and len(trail.entries) <= operator.linear
             allowed = self._costs.allows(trail.lot)
-        if allowed:
-            finish(x)
-        started = time.perf_counter()
-        found = operator.encode(to_host(x), location, scale) if allowed else None
+        found = operator.encode(np.asarray(x), location, scale) if allowed else None
         if found is None:
             y = compute(x, location)
             with self._lock:
@@ -144,7 +141,6 @@ class Reuser:
             self._follow(trail, encoded)
             passed, audited = self._admit(trail, offer) if offer else (False, False)
         if offer and passed and not audited and (y := self._read(offer, deadline)) is not None:
-            y = beside(y, x)
             remote = any(entry.node != self._context.store.node for entry in offer.entries)
             worth = trail.seconds or operator.traits.cost or offer.entries[0].cost
             with self._lock:
@@ -155,15 +151,13 @@ class Reuser:
 
         before = time.perf_counter()
         y = compute(x, location)
-        finish(y)
         trail.seconds = seconds = time.perf_counter() - before
-        if not (on_gpu(y) if on_gpu(x) else isinstance(y, np.ndarray | np.generic)):
-            kind = "CuPy" if on_gpu(x) else "NumPy"
-            raise NearhitError(f"{operator.name} must return one {kind} array, not {type(y)}")
+        if not isinstance(y, np.ndarray | np.generic):
+            raise NearhitError(f"{operator.name} must return one NumPy array, not {type(y)}")
         operator.traits.cost += (seconds - operator.traits.cost) * (
             0.1 if operator.traits.cost else 1.0
         )
-        self._keep(trail, scope, encoded, to_host(y), offer, audited)
+        self._keep(trail, scope, encoded, np.asarray(y), offer, audited)
         with self._lock:
             spent = time.perf_counter() - started - seconds
             if tally.lookups <= _SETTLING_CALLS:
