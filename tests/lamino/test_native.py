@@ -49,6 +49,9 @@ def test_planes(n, angles, tilt):
 
     kernel = np.full(planes.kernel_shape, np.nan, np.float32)
     planes.kernel(p, kernel)
+    gains = kernel.take(planes.kernel_layout())
+    spectrum = gains * np.fft.fft2(plane[:, 0] + 1j * plane[:, 1], gains.shape)
+    assert_close(np.fft.ifft2(spectrum, norm="forward")[:n, :n], normal, 5e-5)
     planes.apply(kernel, plane)
     assert_close(plane, expected, 5e-5)
 

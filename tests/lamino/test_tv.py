@@ -4,9 +4,21 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from nearhit.lamino import fista, portable, tv
+from nearhit.lamino import fista, tv
 
 pytestmark = pytest.mark.usefixtures("each_width")
+
+
+def plain_prox(v, anchor, p, weight, floor):
+    def primal(p):
+        return np.maximum(
+            v + weight * sum(np.diff(p[a], axis=a, prepend=0) for a in range(3)), floor
+        )
+
+    u = primal(p) - anchor
+    p = p + np.stack([np.diff(u, axis=a, append=u.take([-1], a)) for a in range(3)]) / (12 * weight)
+    p /= np.maximum(1, np.linalg.norm(p, axis=0))
+    return primal(p), p
 
 
 def new_state(shape, seed=0):
@@ -21,8 +33,7 @@ def test_matches_the_formulas(shape, nonnegative):
     p = np.zeros((3, *shape))
     for _ in range(3):
         x_old = x.copy()
-        expected = x.astype(float)
-        portable.prox_step(np, v.astype(float), expected, p, 0.2, 0.7, nonnegative)
+        expected, p = plain_prox(v, 0.7 * x, p, 0.2, 0 if nonnegative else -np.inf)
         sums = tv.prox_step(v, x, dual, None, None, 0.2, 0.7, nonnegative)
         np.testing.assert_allclose(x, expected, atol=5e-5)
         np.testing.assert_allclose(v, x + 0.7 * (x - x_old), atol=1e-5)

@@ -66,7 +66,6 @@ def recon(
     tolerance: Annotated[
         float | None, _option(_SOLVER, "Reuse a result only if its input is this close.")
     ] = None,
-    device: Annotated[str, _option(_SOLVER, "cpu or cuda.")] = "cpu",
     nodes: Annotated[
         int | None,
         _option(_NODES, "Nodes to solve on.", show_default="sized to the machine, or all"),

@@ -37,7 +37,6 @@ class Settings(msgspec.Struct, frozen=True):
 
     save_every: int | None = None
     nodes: int | None = None
-    device: str = "cpu"
 
 
 class Orders(msgspec.Struct):

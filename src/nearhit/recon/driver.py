@@ -71,7 +71,7 @@ def drive(
             server = Server(_facing(nodes), cluster.secret, partial(relay.serve, spec, scan))
             stack.enter_context(server)
             stopping = stack.enter_context(_on_sigterm(catch=not options.cluster))
-            run.submit(Settings(options.save_every, options.nodes, options.device), server)
+            run.submit(Settings(options.save_every, options.nodes), server)
             for notice in notices:
                 watcher(Progress(job, options.iterations, notice=notice))
             report = run.watch(watcher, stopping)

@@ -62,8 +62,7 @@ class Epoch:
         with ExitStack() as stack:
             stack.push(self._end_on_failure)
             scratch = Path(self._node.data_dir) / "scratch" / self._job
-            device = self._orders.settings.device
-            self._share = share = Share(self._spec, mesh, self._team.members, scratch, device)
+            self._share = share = Share(self._spec, mesh, self._team.members, scratch)
             stack.callback(share.close)
             saver = Saver(
                 self._cluster, self._job, self._record.epoch, self._node, self._team.members,

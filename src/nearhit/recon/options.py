@@ -38,7 +38,6 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     work_dir: str | None = None
     report: str | None = None
     restart: bool = False
-    device: Literal["cpu", "cuda"] = "cpu"
 
     def __post_init__(self) -> None:
         if not 1 <= self.iterations <= MOST_ITERATIONS:

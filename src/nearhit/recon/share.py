@@ -16,7 +16,7 @@ from numpy.typing import DTypeLike
 
 from nearhit.cache.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.member import Member
-from nearhit.lamino.device import make_planes
+from nearhit.lamino.planes import Planes
 from nearhit.lamino.ztransform import ZTransform
 from nearhit.recon.capacity import agree_on_budget
 from nearhit.recon.exchange import Exchange, Work
@@ -32,9 +32,7 @@ from nearhit.state.offload import Pager, in_memory
 
 
 class Share:
-    def __init__(
-        self, spec: JobSpec, mesh: Mesh, team: list[Member], scratch: Path, device: str
-    ) -> None:
+    def __init__(self, spec: JobSpec, mesh: Mesh, team: list[Member], scratch: Path) -> None:
         self.budget = agree_on_budget(spec, team, mesh)
         team = [replace(member, cores=min(member.cores, self.budget.cores)) for member in team]
         node = team[mesh.rank]
@@ -48,7 +46,7 @@ class Share:
         self.cuts = self.windows(length(self.rows), row_bytes(geometry))
         """The ranges of its rows that this node has in memory at a time."""
         self.exchange = self._choose_exchange(team)
-        self.operator = make_planes(geometry, device)
+        self.operator = Planes(geometry)
         self.z = ZTransform(geometry)
         self.planes = self.new_planes()
         self.seconds: defaultdict[str, float] = defaultdict(float)

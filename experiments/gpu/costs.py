@@ -1,6 +1,8 @@
 """What a plane and an iteration cost on a GPU, beside the CPU and beside the least a hit can cost.
 
-python benchmarks/gpu.py
+python -m experiments.gpu.costs
+
+It needs a GPU and CuPy, and has not yet been run.
 """
 
 import os
@@ -10,8 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from nearhit.lamino import portable, serial
-from nearhit.lamino.device import DevicePlanes, DeviceSolver
+from experiments.gpu import portable
+from experiments.gpu.device import DevicePlanes, DeviceSolver
+from nearhit.lamino import serial
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.planes import Planes
 

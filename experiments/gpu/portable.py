@@ -1,7 +1,7 @@
 """An iteration's operators over an array library, NumPy or CuPy: the way to run them on a GPU.
 
 Each function uses the library of its arguments. The formulas are those of `planes`, `ztransform`
-and `tv`, whose native versions are tested against these. Set-up always runs on the CPU.
+and `tv`, against whose native versions these are tested. Set-up always runs on the CPU.
 """
 
 from types import ModuleType
@@ -27,7 +27,7 @@ def library(device: str) -> ModuleType:
         cupy.zeros(1)
     except (ImportError, RuntimeError) as error:
         raise NearhitError(
-            "--device cuda needs an NVIDIA GPU, and CuPy for its CUDA version "
+            "The cuda device needs an NVIDIA GPU, and CuPy for its CUDA version "
             f"(such as `pip install cupy-cuda13x`): {str(error).strip()}"
         ) from error
     return cupy

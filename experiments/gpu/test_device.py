@@ -1,4 +1,7 @@
-"""The array-library operators against the native ones: on NumPy, and on CuPy if there is a GPU."""
+"""The array-library operators against the native ones: on NumPy, and on CuPy if there is a GPU.
+
+pytest experiments/gpu
+"""
 
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -6,9 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+from experiments.gpu import portable
+from experiments.gpu.device import DevicePlanes, DeviceSolver, make_planes
 from nearhit.errors import NearhitError
-from nearhit.lamino import portable, serial
-from nearhit.lamino.device import DevicePlanes, DeviceSolver, make_planes
+from nearhit.lamino import serial
 from nearhit.lamino.geometry import make_geometry
 
 
@@ -21,7 +25,6 @@ def device(request):
     return request.param
 
 
-@pytest.mark.usefixtures("each_width")
 @pytest.mark.parametrize("n", [22, 38, 64])
 @pytest.mark.parametrize(
     "angles", [np.arange(12) * np.pi / 6, np.arange(12) * np.pi / 6 + 0.1, np.arange(9) / 3]

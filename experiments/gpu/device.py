@@ -1,4 +1,7 @@
-"""The solver's work on a GPU: planes that visit it, or a whole solve that stays on it."""
+"""The solver's work on a GPU: planes that visit it, or a whole solve that stays on it.
+
+This has run only on NumPy, never on a GPU. `make_planes` is a drop-in for a worker's `Planes`.
+"""
 
 import threading
 from concurrent.futures import Executor
@@ -6,10 +9,11 @@ from contextlib import nullcontext
 
 import numpy as np
 
-from nearhit.lamino import fista, portable
+from experiments.gpu import portable
+from experiments.gpu.portable import Array
+from nearhit.lamino import fista
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.planes import Planes
-from nearhit.lamino.portable import Array
 from nearhit.lamino.scratch import release
 from nearhit.lamino.serial import Operator
 
