@@ -53,6 +53,7 @@ def test_mpi_ranks_reuse_each_others_results(tmp_path):
     if not shutil.which("mpirun"):
         pytest.skip("mpirun is not installed")
     with launch.private(tmp_path, 2):
-        said = run("mpi_ranks.py", tmp_path, 80, launcher=MPIRUN)
+        # Large enough that a fetch is cheaper than recomputing, on a busy machine too.
+        said = run("mpi_ranks.py", tmp_path, 192, launcher=MPIRUN)
     assert number("# remote hits", said) > 0
     assert number("drift #%", said) < 1
