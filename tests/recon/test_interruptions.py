@@ -133,3 +133,15 @@ def test_the_volume_can_stay_on_the_nodes(scan, tmp_path, standing, uninterrupte
     joined = np.concatenate([read(part.partition(":")[2]) for part in parts], axis=1)
     assert distance(joined, uninterrupted) < 1e-4
     assert not (tmp_path / "v.h5").exists()
+
+
+def test_a_volume_that_cannot_take_its_name_is_kept_without_a_save(scan, tmp_path, uninterrupted):
+    def take_the_name(_):
+        (tmp_path / "v.h5").write_text("precious")
+
+    options = {"no_cache": True, "iterations": 400, "nodes": 1, "progress": take_the_name}
+    with pytest.raises(nearhit.NearhitError, match="is kept at") as refusal:
+        nearhit.reconstruct(scan, lamino_angle=TILT, slices=16, out=tmp_path / "v.h5", **options)
+    kept = str(refusal.value).partition("is kept at ")[2].removesuffix(")")
+    assert distance(read(kept), uninterrupted) < 1e-4
+    assert (tmp_path / "v.h5").read_text() == "precious"

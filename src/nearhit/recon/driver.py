@@ -155,8 +155,9 @@ class _Run:
                 assert record
                 if record.status == "done" and (report := self._board.report.peek()):
                     return report
-                if record.status == "failed" and not record.saved:
-                    cancel(self._cluster, self._job)  # there is nothing to resume from
+                written = progress and progress.state == "finishing"
+                if record.status == "failed" and not record.saved and not written:
+                    cancel(self._cluster, self._job)  # there is nothing to keep
                 if record.status in ("failed", "cancelled"):
                     raise NearhitError(record.message or f"job {self._job} was {record.status}")
                 if progress and progress.state == "suspended":

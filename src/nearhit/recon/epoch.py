@@ -195,6 +195,7 @@ class Epoch:
                 if self._saving.owes_a_save():
                     self._saving.wait()
             with share.timed("write"):
+                self._post("finishing")
                 for number in range(len(self._spec.gathered)):
                     self._files.finish(number)
             self._board.report.post(self._report(usage))
