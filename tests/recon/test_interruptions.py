@@ -145,3 +145,16 @@ def test_a_volume_that_cannot_take_its_name_is_kept_without_a_save(scan, tmp_pat
     kept = str(refusal.value).partition("is kept at ")[2].removesuffix(")")
     assert distance(read(kept), uninterrupted) < 1e-4
     assert (tmp_path / "v.h5").read_text() == "precious"
+
+
+def test_every_attached_command_gets_the_report(scan, tmp_path, standing):
+    words = (scan, tmp_path / "v.h5", *LONG, "--cluster", standing)
+    first = start_recon(*words)
+    first_save(standing)
+    first.send_signal(signal.SIGSTOP)
+    try:
+        finish(start_recon(*words))
+    finally:
+        first.send_signal(signal.SIGCONT)
+    finish(first)
+    assert "already exists" in start_recon(*words).communicate(timeout=100)[0]

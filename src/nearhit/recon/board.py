@@ -67,6 +67,8 @@ class Board:
         self.progress = Notice(registry, f"progress/{job}", Progress)
         self.orders = Notice(registry, f"orders/{job}", Orders)
         self.report = Notice(registry, f"reports/{job}", RunReport)
+        self.collected = Notice(registry, f"collected/{job}", bool)
+        """Whether a command has had the report, which stays for any other that is attached."""
 
     def seat(self, node: str) -> Notice[Seat]:
         return Notice(self._registry, f"seats/{self._job}/{node}", Seat)

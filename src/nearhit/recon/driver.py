@@ -94,6 +94,8 @@ class _Run:
         record = self._ledger.read()
         if not record or record.status != "done" or self._options.restart:
             return None
+        if self._board.collected.peek():
+            return None
         written = all(map(relay.is_published, self._spec.gathered))
         return self._board.report.peek() if written else None
 
@@ -135,7 +137,7 @@ class _Run:
             volumes.create(volume)
         self._orders = Orders(settings, server.address)
         self._board.orders.post(self._orders)
-        self._board.report.post(None)
+        self._board.collected.post(False)
         self._board.progress.post(Progress(self._job, self._spec.problem.iterations))
         self._ledger.create(msgspec.json.encode(self._spec))
         jobs.activate(self._cluster, self._job)
@@ -188,7 +190,7 @@ class _Run:
             )
 
     def clean_up(self) -> None:
-        self._board.report.post(None)
+        self._board.collected.post(True)
         jobs.deactivate(self._cluster, self._job)
         discard(self._cluster, self._job)
 
