@@ -13,6 +13,7 @@ import pytest
 import nearhit
 from nearhit.cluster import launch
 from nearhit.cluster.handle import Cluster
+from nearhit.scans.volumes import open_volume
 from nearhit.state.ledger import list_jobs
 from tests.recon.jobs import TILT, command, distance, read, start_recon, wait_for
 
@@ -158,3 +159,19 @@ def test_every_attached_command_gets_the_report(scan, tmp_path, standing):
         first.send_signal(signal.SIGCONT)
     finish(first)
     assert "already exists" in start_recon(*words).communicate(timeout=100)[0]
+
+
+@pytest.mark.parametrize("earlier", [("--pixel-size", 7), ("--out-on-nodes",)])
+def test_the_latest_command_says_how_the_volume_is_written(
+    scan, tmp_path, standing, uninterrupted, earlier
+):
+    words = (scan, tmp_path / "v.h5", *LONG, "--cluster", standing)
+    process = start_recon(*words, *earlier)
+    first_save(standing)
+    process.kill()
+    process.communicate()
+    finish(start_recon(*words, "--pixel-size", 2, "--overwrite"))
+    with open_volume(str(tmp_path / "v.h5")) as volume:
+        assert volume.pixel_size == 2
+    assert distance(read(tmp_path / "v.h5"), uninterrupted) < 1e-4
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["cluster", "v.h5"]

@@ -94,7 +94,7 @@ class _Run:
         record = self._ledger.read()
         if not record or record.status != "done" or self._options.restart:
             return None
-        if self._board.collected.peek():
+        if self._board.collected.peek() or self._superseded():
             return None
         written = all(map(relay.is_published, self._spec.gathered))
         return self._board.report.peek() if written else None
@@ -139,8 +139,19 @@ class _Run:
         self._board.orders.post(self._orders)
         self._board.collected.post(False)
         self._board.progress.post(Progress(self._job, self._spec.problem.iterations))
+        superseded = self._superseded()
         self._ledger.create(msgspec.json.encode(self._spec))
+        for volume in superseded:
+            volumes.abandon(volume)
         jobs.activate(self._cluster, self._job)
+
+    def _superseded(self) -> list[volumes.VolumeSpec]:
+        """An earlier command's volumes, if this one labels or places them differently."""
+        earlier = read_spec(self._ledger.spec()).gathered if self._ledger.read() else ()
+        labels = [(volume.pixel_size, volume.parameters) for volume in self._spec.gathered]
+        return [
+            volume for volume in earlier if (volume.pixel_size, volume.parameters) not in labels
+        ]
 
     def watch(self, watcher: Watcher, stopping: threading.Event) -> RunReport:
         began = seen_at = checked_at = time.monotonic()

@@ -24,7 +24,7 @@ from nearhit.recon.relay import Files
 from nearhit.recon.run_report import RunReport, Tally
 from nearhit.recon.saving import CONSTANT, Order, Saving
 from nearhit.recon.share import Share
-from nearhit.recon.spec import JobSpec
+from nearhit.recon.spec import JobSpec, read_spec
 from nearhit.recon.team import Team
 from nearhit.state.errors import Fenced, StateLost
 from nearhit.state.ledger import Ledger
@@ -187,7 +187,12 @@ class Epoch:
         share, mesh = self._share, self._mesh
         self._progress.state = "writing"
         with share.timed("write"):
-            parts = write_volumes(share, self._files, [each.volume for each in self._iterates])
+            # A command that has attached since may have asked for the volumes in another way.
+            latest = read_spec(self._ledger.spec()) if self._leads else None
+            self._spec = mesh.share(latest, JobSpec)
+            self._files = Files(self._spec, self._board, self._cluster.secret, mesh)
+            solved = [each.volume for each in self._iterates]
+            parts = write_volumes(share, self._spec, self._files, solved)
             peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
             usage = mesh.gather((peak, mesh.bytes_sent, parts), _Usage)
         if self._leads:

@@ -10,6 +10,7 @@ import numpy as np
 from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.relay import Files
 from nearhit.recon.share import Share
+from nearhit.recon.spec import JobSpec
 from nearhit.recon.threads import run_all
 from nearhit.scans import volumes
 
@@ -17,7 +18,7 @@ _ROWS_AT_ONCE = 16
 _BYTES_AT_ONCE = 64 << 20
 
 
-def write_volumes(share: Share, files: Files, solved: list[np.ndarray]) -> list[str]:
+def write_volumes(share: Share, spec: JobSpec, files: Files, solved: list[np.ndarray]) -> list[str]:
     """Returns `NODE:PATH` for each file that stays on this node."""
     crop = share.geometry.crop
     kept = slice(max(share.rows.start, crop.start), min(share.rows.stop, crop.stop))
@@ -27,8 +28,8 @@ def write_volumes(share: Share, files: Files, solved: list[np.ndarray]) -> list[
     parts = []
     for number, whole in enumerate(solved):
         rows = whole[shifted(kept, -share.rows.start), :, crop]
-        if share.spec.out_on_nodes:
-            part = _part(share.spec.volumes[number], place, Path(share.node.data_dir) / "volumes")
+        if spec.out_on_nodes:
+            part = _part(spec.volumes[number], place, Path(share.node.data_dir) / "volumes")
             volumes.create(part)
             _write(share, rows, 0, partial(volumes.write_rows, part))
             volumes.finish(part)
