@@ -5,14 +5,17 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 
 import numpy as np
 import psutil
 import pytest
 
 import nearhit
-from nearhit.cluster import launch
+from nearhit.cache.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.cluster import control, launch
 from nearhit.cluster.handle import Cluster
+from nearhit.recon.team import Team
 from nearhit.scans.volumes import open_volume
 from nearhit.state.ledger import list_jobs
 from tests.recon.jobs import TILT, command, distance, read, start_recon, wait_for
@@ -175,3 +178,32 @@ def test_the_latest_command_says_how_the_volume_is_written(
         assert volume.pixel_size == 2
     assert distance(read(tmp_path / "v.h5"), uninterrupted) < 1e-4
     assert sorted(path.name for path in tmp_path.iterdir()) == ["cluster", "v.h5"]
+
+
+def test_a_worker_lets_go_of_each_epoch(scan, tmp_path, monkeypatch):
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
+    folder, threads = tmp_path / "cluster", []
+
+    def saved_since(epoch):
+        record = record_in(folder)
+        return record and record.saved and record.saved.epoch > epoch and record
+
+    def worker(member, job):
+        return psutil.Process(control.probe(member, cluster.secret).workers[job].pid)
+
+    with launch.private(folder, 7) as cluster:
+        words = ("--iterations", 10_000, "--save-every", 5, "--nodes", 4, "--cluster", folder)
+        process = start_recon(scan, tmp_path / "v.h5", "--no-cache", *words)
+        try:
+            epoch = 0
+            for _ in range(4):
+                record = wait_for(lambda epoch=epoch: saved_since(epoch), "a save in a new epoch")
+                epoch, (job,) = record.epoch, list_jobs(cluster.registry)
+                leader, *_, last = (worker(member, job) for member in Team.of(record).members)
+                threads.append(min(time.sleep(0.01) or leader.num_threads() for _ in range(50)))
+                last.kill()
+        finally:
+            process.kill()
+            process.communicate()
+    # A mesh has a thread for each peer, so three kept meshes would add nine.
+    assert threads[-1] - threads[0] < 6, threads

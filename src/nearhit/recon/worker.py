@@ -1,5 +1,6 @@
 """The worker process: it serves one job, epoch after epoch, until the job ends."""
 
+import gc
 import logging
 import sys
 
@@ -33,6 +34,8 @@ def serve(assignment: jobs.Assignment) -> None:
         log.info("epoch %d: rank %d of %d", record.epoch, mesh.rank, mesh.size)
         try:
             door.open_mesh(record.epoch, mesh, team.seats)
+            if team.recoveries:
+                gc.collect()  # or cycles would keep the last epoch's planes and threads
             Epoch(cluster, job, spec, record, team, mesh).run()
         except (*RECOVERABLE, NearhitError) as error:
             if isinstance(error, StateLost) and lost == record.saved:
