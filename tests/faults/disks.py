@@ -31,8 +31,15 @@ class Copy:
 class Disks:
     def __init__(self, history):
         self._syncs = defaultdict(list)
+        moves = history.of("folder moved")
         for event in history.of("fsync"):
-            self._syncs[event.host, event.path].append((event.began, event.t))
+            path = event.path
+            for (
+                move
+            ) in moves:  # a sync that a wipe overtook is recorded under the folder's new name
+                if path.startswith(move.to + "/"):
+                    path = move.path + path.removeprefix(move.to).removesuffix(" (deleted)")
+            self._syncs[event.host, path].append((event.began, event.t))
         for syncs in self._syncs.values():
             syncs.sort()
         self.copies = defaultdict(list)

@@ -192,6 +192,7 @@ class Rig(ExitStack):
             old.rename(path)
         packs = [pack.name for pack in self.packs(name)] if old else []
         self.note("disk replaced", path=str(path), began=began, packs=packs, wiped=not old)
+        self.note("folder moved", path=str(path), to=str(removed))
         shutil.rmtree(removed, ignore_errors=True)
 
     def last_save(self):

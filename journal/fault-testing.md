@@ -1,0 +1,86 @@
+# Fault testing: record system calls, hold the job at a gate
+
+## The problem
+
+The unit tests crash each step of a save inside one process. They can't show that a whole cluster
+keeps the promises, and they share the system's idea of what "saved" means. The checker had to be
+independent of that idea, quick enough for 200 runs, and steady on a machine with ten times more
+runnable processes than cores. [tests/faults/PROMISES.md](../tests/faults/PROMISES.md) lists its rules.
+
+## Decisions
+
+**What to record.** The system announces its steps, `pack.durable` among them, and the easy checker
+would count those. But a bug that skips an fsync still announces the step: the planted
+`unsynced_folder` does exactly that. So the steps only trigger faults. The evidence is `os.fsync`,
+renames, deletions, the registry's reads and swaps, and the recorder's own checksums of tiles. The
+checker imports nothing of nearhit. The recorder does wrap `Saver` and `Saving` to learn which tiles
+and iterations are meant, and a change to those needs a change to it. `strace` would have avoided
+that, but knows nothing of tiles; it was not tried.
+
+**How a short job outlasts three faults.** A 64²×16 job takes 2 s, and detecting a pause takes 5.
+A longer job with timed faults would cost minutes a run and be flaky under load. Instead the leader
+waits at a gate. A fault opens the gate by 8 iterations, strikes within 80 ms, and stays in force
+until the job has gone 6 further. So a fault never heals before the system has coped with it. The
+rig has one time limit, 90 s, for a hang. The price is that a seed doesn't fix the interleaving.
+
+**How to judge 5 ms on a busy machine.** In the campaign 47% of lookup calls took over 5 ms by the
+wall clock, because their process had no core. A limit on that clock would test the machine. The
+recorder takes off the time that the client's threads spent in the run queue, which is lenient when
+several wait at once. What is left was over 6 ms in 160 of 786,991 calls, and 4 of those returned a
+hit. The record can't tell whether those four were slow inside the promised span or around it. In
+three runs with 7 cores to themselves (seeds 26, 27, 32), 64 of 4,605 calls were over 5 ms by the
+wall clock, and none over 6 ms after the deduction.
+
+**The cost rule is off.** At this size it stepped aside and left 6% hits, so cached runs would have
+tested nothing. Half of them reuse planes in place, and half blend them from the arena.
+
+## What it found
+
+| Seeds | Fault | What happened | Fix |
+|---|---|---|---|
+| 38, 39, 82 | One link cut, between two nodes that both reach a third | The third proposed everyone, the mesh failed, and so on every 6.5 s | One end of a broken link is left out |
+| 86 | The leader dies just after publishing the volume | The next epoch found nothing staged, and failed a job whose volume was complete | That epoch finishes the job |
+| 25, 92, 93 | A node's own disk stalls | Under default saving, no save and no notice for as long as it lasted, with other disks free | The write is bounded and goes elsewhere; the notice names the node |
+| 31 | An agent is paused and its worker is not | It passed, but in 131 s, since every commit waited for that agent | Silent agents are passed by |
+| 90, 185 | A bit flips in a request's epoch | A disk was fenced at epoch 65, and the job failed | Messages have checksums |
+| 91 | A bit flips in the list of packs to keep | A disk deleted its copy of the data term | The same |
+| 43, 55, 79 | Nodes known by host name, on a busy machine | A client's first lookup took up to 78 ms, starting a thread to resolve the name | Names are resolved outside lookups |
+
+No run gave a wrong hit, a rollback or a wrong volume, before or after the fixes. The crashes at each
+step of saving, committing, collecting and recovering found nothing; the failures lay in faults that
+are only partial, and in the last moments of a job. Random flips in messages found nothing either.
+Seeds 90 and 91 aim at the two fields where reading the code said that a flip would do harm.
+
+## Wrong guesses, and mistakes in the tests
+
+- The slow first lookups were first blamed on a blocking name lookup. That was already in a thread;
+  the wait was in `Thread.start`.
+- Nine of the first 17 failures were the rig's. In seven, a shell had left SIGINT ignored in a
+  background command. In one, a trap was set while an earlier save was still stuck, so no save came
+  to spring it. In one, the checker wasn't told that damaged packs had been mended.
+- Seeds 205 and 224 reported an acknowledgement without the folder's fsync. The history showed that
+  the fsync had begun before a wipe and ended after it, so it was recorded under the name that the rig
+  had moved the folder to. The checker now follows that move, and passes those same two histories.
+- A run meant to test the hand-off folder wiped a private cluster's disks, which are themselves in
+  the shared folder and so need no hand-off. It was dropped.
+- The first planted "skipped checksum" was caught by the JSON parser, on the manifest, and so showed
+  nothing about the checker. It now spares the manifest.
+
+## Results
+
+`python -m tests.faults.campaign --runs 200`, on some cores of a shared 32-core AMD EPYC machine.
+
+| Commit | Seeds | Cores, runs at a time | Seconds | Failed |
+|---|---|---|---|---|
+| before any fix | 0 to 89 | 6, 10 | 684 | 8, and the rig's 9 |
+| `a7f45f2` | 0 to 199 | 15, 20 | 624 | 3: seeds 90, 91, 185 |
+| `1020dc2` | 0 to 199 | 19, 22 | 402 | none |
+| `174df90` | 200 to 399 | 19, 22 | 336 | none, and the checker's 2: seeds 205, 224 |
+
+The clean run of seeds 0 to 199 had 590 faults of 95 kinds, 7,671 commits, 179,329 fsyncs, 370
+resumes, 1,284,876 lookups with 446,819 hits, and 350,601 reused planes. 67 runs were on imitation
+machines, 55 on etcd, and 56 exchanged planes through shared memory. All 74 `--no-cache` volumes
+equalled the uninterrupted one exactly, and the 126 cached ones were within 0.057% of it.
+
+All 12 planted bugs are caught, each under the expected rule. With them, the short set takes 74 s
+(`pytest -n 8 tests/faults` on 12 cores).
