@@ -1,65 +1,25 @@
-"""The faults. Each strikes a running job, sees it go on while the fault lasts, and then heals.
+"""Faults that end, pause or cut off processes. `data_faults` has the rest."""
 
-A fault starts and ends with the job held at its gate, and takes at most `LENGTH` iterations.
-"""
-
-import os
-import shutil
 import signal
 import time
-from contextlib import contextmanager, suppress
-from pathlib import Path
 
 from tests.faults.disks import Disks
-from tests.faults.rig import ITERATIONS, Broken
-
-LENGTH = 20
-_TWO_SAVES = 10  # iterations; scenarios with traps save at least every fourth
-_PAGE = 4096
-
-
-def _in_flight(rig, chance):
-    """Set the job running, so that the fault finds it anywhere in an iteration or a save."""
-    rig.release(8)
-    time.sleep(chance.uniform(0, 0.08))
-
-
-def _victim(rig, chance, who):
-    team = rig.team()
-    return team[0] if who == "leader" else chance.choice(team[1:] or team)
-
-
-def _goes_on(rig, without=()):
-    rig.advance(6)
-    rig.wait_for_two_copies(without)
-
-
-def _with_a_save(rig):
-    if not rig.last_save():
-        rig.advance(5)
-    rig.wait_for_two_copies()
-
-
-@contextmanager
-def _no_rollback(rig, what):
-    before = rig.epoch()
-    yield
-    if rig.epoch() != before:
-        raise Broken("no needless rollback", f"{what} ended epoch {before}")
-
-
-def _some_lookups(rig, rounds=4):
-    wanted = len(rig.history.of("lookups")) + rounds * rig.scenario.clients
-    rig.wait(lambda: len(rig.history.of("lookups")) >= wanted, "the clients' lookups")
-
-
-def _force_recovery(rig, chance):
-    rig.signal(rig.family(_victim(rig, chance, "member"), "worker"), signal.SIGKILL)
+from tests.faults.pacing import (
+    TWO_SAVES,
+    force_recovery,
+    goes_on,
+    in_flight,
+    no_rollback,
+    some_lookups,
+    victim,
+    with_a_save,
+)
+from tests.faults.rig import ITERATIONS
 
 
 def saves(rig, chance):
     """No fault: two saves go by."""
-    rig.advance(_TWO_SAVES)
+    rig.advance(TWO_SAVES)
     rig.wait(lambda: len(rig.history.of("commit ended")) > 1, "two saves")
 
 
@@ -74,13 +34,13 @@ def lookups(rig, chance):
 
 
 def kill(rig, chance, what, who):
-    name = _victim(rig, chance, who)
+    name = victim(rig, chance, who)
     targets = rig.family(name, None if what == "node" else what)
-    _in_flight(rig, chance)
+    in_flight(rig, chance)
     rig.signal(targets, signal.SIGKILL)
     if what == "worker":
-        return _goes_on(rig)
-    _goes_on(rig, without=[name])
+        return goes_on(rig)
+    goes_on(rig, without=[name])
     rig.kill(name)
     rig.start_nodes(name)
 
@@ -88,15 +48,15 @@ def kill(rig, chance, what, who):
 def kill_workers(rig, chance):
     """The whole team at once, so that nobody is left who knows of the epoch."""
     targets = [process for name in rig.team() for process in rig.family(name, "worker")]
-    _in_flight(rig, chance)
+    in_flight(rig, chance)
     rig.signal(targets, signal.SIGKILL)
-    _goes_on(rig)
+    goes_on(rig)
 
 
 def pause(rig, chance, what, who):
-    name = _victim(rig, chance, who)
+    name = victim(rig, chance, who)
     targets = rig.family(name, None if what == "node" else what)
-    _in_flight(rig, chance)
+    in_flight(rig, chance)
     rig.signal(targets, signal.SIGSTOP)
     rig.advance(6)
     if what == "node":
@@ -112,194 +72,46 @@ def fail_cache(rig, chance, how):
     targets = rig.wait(
         lambda: rig.family(name, None if name == "cacher" else "cache"), "a cache process"
     )
-    with _no_rollback(rig, f"the cache of {name}"):
-        _some_lookups(rig)
-        _in_flight(rig, chance)
+    with no_rollback(rig, f"the cache of {name}"):
+        some_lookups(rig)
+        in_flight(rig, chance)
         rig.signal(targets, signal.SIGKILL if how == "kill" else signal.SIGSTOP)
-        _some_lookups(rig, 10)
+        some_lookups(rig, 10)
         rig.advance(6)
         rig.signal(targets, signal.SIGCONT)
         if name == "cacher" and how == "kill":
             rig.kill(name)
             rig.start_nodes(name)
-        _some_lookups(rig)
+        some_lookups(rig)
 
 
 def partition(rig, chance, how, who):
     """`link` parts two nodes that both still reach all the others."""
-    name = _victim(rig, chance, who)
+    name = victim(rig, chance, who)
     side = [rig.names.index(name)]
     others = [index for index in range(len(rig.names) + 1) if index not in side]
     if how == "link":
         others = [rig.names.index(chance.choice([n for n in rig.team() if n != name]))]
-    _in_flight(rig, chance)
+    in_flight(rig, chance)
     ends = (others, side) if how == "deaf" else (side, others)
     rig.network.partition(*ends, one_way=how in ("deaf", "mute"))
-    _goes_on(rig, without=[] if how == "link" else [name])
+    goes_on(rig, without=[] if how == "link" else [name])
     rig.release(4)
     rig.network.heal()
     rig.advance(2)
-
-
-def wipe(rig, chance, state, who):
-    """`running`: the folder vanishes under the node. `stopped`: it returns with an empty one."""
-    name = _victim(rig, chance, who)
-    _with_a_save(rig)
-    _in_flight(rig, chance)
-    if state == "stopped":
-        rig.kill(name)
-    rig.replace_disk(name)
-    if state == "stopped":
-        rig.start_nodes(name)
-    _goes_on(rig)
-
-
-def old_disk(rig, chance, who):
-    name, old = _victim(rig, chance, who), rig.folder / "old"
-    with suppress(shutil.Error):  # a file may be collected meanwhile
-        shutil.copytree(rig.data_dir(name), old)
-    rig.advance(6)
-    rig.wait_for_two_copies()
-    _in_flight(rig, chance)
-    rig.kill(name)
-    rig.replace_disk(name, old)
-    rig.start_nodes(name)
-    _goes_on(rig)
-
-
-def _damage(rig, name, bit, kind="disk damaged"):
-    """Flip a bit at the start of every page of tiles on a disk. Doing it again mends them."""
-    began, damaged = time.time(), []
-    for path in rig.packs(name):
-        with suppress(FileNotFoundError), open(path, "r+b", 0) as file:
-            content = bytearray(file.read())
-            content[_PAGE::_PAGE] = bytes(byte ^ bit for byte in content[_PAGE::_PAGE])
-            os.pwrite(file.fileno(), content, 0)
-            damaged.append(path.name)
-    rig.note(kind, path=str(rig.data_dir(name)), began=began, packs=damaged)
-
-
-def flip_tiles(rig, chance, who):
-    _with_a_save(rig)
-    _damage(rig, _victim(rig, chance, who), 1 << chance.randrange(8))
-    _force_recovery(rig, chance)
-    _goes_on(rig)
-
-
-def flip_wire(rig, chance, what):
-    """In the state store's traffic, while saving and then while recovering.
-
-    `what` is `tile`, `message`, or a field of a message: its `epoch`, or the packs to `keep`.
-    """
-    _with_a_save(rig)
-    for recovering in (False, True):
-        rig.wait_until_idle()
-        trap = rig.trap(f"wire.{what}", "flip" if what in ("tile", "message") else "flip bit 6")
-        if recovering:
-            _force_recovery(rig, chance)
-        rig.release(5)
-        rig.sprung(trap)
-        rig.advance(5)
-        rig.wait_for_two_copies()
-
-
-def flip_cache_wire(rig, chance):
-    with _no_rollback(rig, "a damaged cache reply"):
-        for _ in range(10):
-            trap = rig.trap("wire.cache", "flip", times=4)
-            rig.sprung(trap)
-            _some_lookups(rig, 2)
-            rig.clear(trap)
-        rig.advance(6)
-
-
-def flip_arenas(rig, chance):
-    """In every arena of the clients and the workers, and in results that are reused in place."""
-    with _no_rollback(rig, "a damaged entry"):
-        rig.advance(8)  # the first steps are too long for hits
-        for _ in range(6):
-            _some_lookups(rig, 2)
-            for name in rig.processes:
-                for process in rig.family(name):
-                    _flip_arenas_of(process.pid, chance)
-            trap = rig.trap("reuse", "flip planes", times=2)
-            rig.advance(2)
-            rig.clear(trap)
-        _some_lookups(rig, 3)
-
-
-def _flip_arenas_of(pid, chance):
-    with suppress(OSError):
-        for link in Path(f"/proc/{pid}/fd").iterdir():
-            with suppress(OSError):
-                name = os.readlink(link)
-                if name.startswith("/memfd:nearhit-") and "planes" not in name:
-                    with open(link, "r+b", 0) as arena:
-                        for _ in range(12):
-                            place = chance.randrange(1 << 18) * 4 + 3  # a float's exponent
-                            byte = os.pread(arena.fileno(), 1, place)
-                            os.pwrite(arena.fileno(), bytes(b ^ 0x20 for b in byte), place)
-
-
-def _saved_since(rig, when):
-    return (save := rig.last_save()) and save.began > when
-
-
-def _saved_or_told(rig, name, since):
-    notices = [event.notice for event in rig.history.of("told") if event.t > since]
-    return _saved_since(rig, since) or any(name in notice for notice in notices)
-
-
-def stalled_first_save(rig, chance, who):
-    """Under default saving, a disk that never answers must not end all saving in silence."""
-    name = _victim(rig, chance, who)
-    trap = rig.trap("pack.writing", "stall", node=name, times=None)
-    rig.release(2)
-    began, steps = rig.sprung(trap).t, iter(range(LENGTH - 2))
-
-    def slowly():
-        if time.time() - rig.history.of("iteration")[-1].t > 3 and next(steps, None) is not None:
-            rig.release(1)
-        return _saved_or_told(rig, name, began)
-
-    rig.wait(slowly, f"a save, or a notice that names {name}", rule="user is told")
-    rig.clear(trap)
-    rig.advance(1)
-
-
-def bad_disk(rig, chance, how, who):
-    """A disk that is full, fails its syncs or stalls. Saves go elsewhere, or the user is told."""
-    name = _victim(rig, chance, who)
-    step = "pack.written" if how == "EIO" else chance.choice(["pack.opened", "pack.writing"])
-    rig.wait_until_idle()
-    with _no_rollback(rig, f"the disk of {name}"):
-        trap = rig.trap(step, how, node=name, times=None)
-        rig.release(5)
-        began = rig.sprung(trap).t
-        rig.advance(5)
-        rig.wait(
-            lambda: _saved_or_told(rig, name, began),
-            f"a save, or a notice that names {name}",
-            rule="user is told",
-        )
-        rig.clear(trap)
-        rig.wait_until_idle()
-        healed = time.time()
-        rig.advance(_TWO_SAVES)
-        rig.wait(lambda: _saved_since(rig, healed), "a save", rule="saves resume")
 
 
 def fail_etcd(rig, chance, how, members):
     """With two members gone the registry is silent, and the solve must still go on."""
     names = [f"etcd{index}" for index in chance.sample(range(3), members)]
     targets = [process for name in names for process in rig.family(name)]
-    with _no_rollback(rig, f"the loss of {names}"):
-        _in_flight(rig, chance)
+    with no_rollback(rig, f"the loss of {names}"):
+        in_flight(rig, chance)
         rig.signal(targets, signal.SIGKILL if how == "kill" else signal.SIGSTOP)
         rig.advance(6)
     if members == 1:
-        _force_recovery(rig, chance)
-        _goes_on(rig)
+        force_recovery(rig, chance)
+        goes_on(rig)
     rig.signal(targets, signal.SIGCONT)
     if how == "kill":
         rig.kill(*names)
@@ -310,7 +122,7 @@ def crash_at(rig, chance, step, role, action):
     """Recovery's steps are reached through a first crash. The victim's disk stays intact."""
     recovering = step.startswith(("recover.", "repair."))
     if recovering or chance.random() < 0.7:  # or else during the first save
-        _with_a_save(rig)
+        with_a_save(rig)
     rig.wait_until_idle()
     trap = rig.trap(step, action, role=role)
     if recovering:
@@ -320,11 +132,11 @@ def crash_at(rig, chance, step, role, action):
         if step == "repair.copied":
             rig.replace_disk(name)
         rig.start_nodes(name)
-    rig.release(_TWO_SAVES)
+    rig.release(TWO_SAVES)
     firing = rig.sprung(trap)
     node_died = action == "kill node" or (action, firing.role) == ("kill process", "agent")
     if not (recovering and node_died):
-        _goes_on(rig, without=[firing.node] * node_died)
+        goes_on(rig, without=[firing.node] * node_died)
     if node_died:
         rig.kill(firing.node)
         rig.start_nodes(firing.node)
@@ -368,7 +180,7 @@ def late_commit(rig, chance):
     epoch = rig.epoch()
     other = chance.choice([name for name in rig.team() if name != leader])
     rig.signal(rig.family(other, "worker"), signal.SIGKILL)
-    rig.advance(_TWO_SAVES)
+    rig.advance(TWO_SAVES)
     rig.wait(lambda: (save := rig.last_save()) and save.epoch > epoch, "the next epoch's save")
     since = time.time()
     rig.clear(trap)
@@ -381,7 +193,7 @@ def late_commit(rig, chance):
 
 def end_command(rig, chance, how):
     """A standing cluster goes on without it. A private one ends, and resumes on other nodes."""
-    _in_flight(rig, chance)
+    in_flight(rig, chance)
     family, since = rig.family("command"), time.time()
     rig.processes["command"].send_signal(getattr(signal, how))
     if how == "SIGTERM" and rig.scenario.venue == "private":  # it saves after an iteration
@@ -395,12 +207,12 @@ def end_command(rig, chance, how):
     else:
         rig.advance(4)
     rig.start_command(nodes=chance.randint(2, 5))
-    _goes_on(rig)
+    goes_on(rig)
 
 
 def power_loss(rig, chance, finishing=False):
     """Everything stops at once, and packs that weren't durable are gone."""
-    _in_flight(rig, chance)
+    in_flight(rig, chance)
     names = [name for name in rig.processes if not name.startswith("client")]
     rig.kill(*names)
     disks = Disks(rig.history.refresh())
@@ -416,28 +228,4 @@ def power_loss(rig, chance, finishing=False):
     rig.start_nodes(*(name for name in names if not name.startswith(("etcd", "command"))))
     rig.start_command(nodes=chance.randint(2, 5))
     if not finishing:
-        _goes_on(rig)
-
-
-def lose_both_copies(rig, chance, how):
-    """The job must refuse and say what is lost. Once the copies are back, it must resume."""
-    rig.advance(6)
-    rig.wait_until_idle()
-    holders = sorted(rig.holders(rig.last_save().tiles["data-0"]))
-    since, bit = time.time(), 1 << chance.randrange(8)
-    if how == "damaged":
-        for name in rig.names:
-            _damage(rig, name, bit)
-        _force_recovery(rig, chance)
-    else:
-        rig.kill(*holders)
-    code, said = rig.command_ends(), rig.said()
-    if not code or "tile" not in said or any(e.t > since for e in rig.history.of("iteration")):
-        raise Broken("refusal", f"with both copies {how}, the command gave {code}: {said}")
-    if how == "damaged":
-        for name in rig.names:
-            _damage(rig, name, bit, "disk mended")
-    else:
-        rig.start_nodes(*holders)
-    rig.start_command()
-    rig.advance(6)
+        goes_on(rig)

@@ -8,7 +8,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 from nearhit.scans.drift import measure_drift
-from tests.faults import check_saves, faults
+from tests.faults import check_saves, data_faults, faults
 from tests.faults.check import check
 from tests.faults.history import Violation
 from tests.faults.rig import ITERATIONS, NEARHIT, Broken, Rig
@@ -49,7 +49,7 @@ def run(scenario, folder, scans):
             rig.start()
             for name, *arguments in scenario.faults:
                 rig.note("fault", what=[name, *arguments])
-                getattr(faults, name)(rig, chance, *arguments)
+                (vars(faults) | vars(data_faults))[name](rig, chance, *arguments)
             if not scenario.plant:
                 _finish(rig)
                 off = distance(read(rig.volume), read(reference))

@@ -20,7 +20,7 @@ SCANS = {
 @dataclass(frozen=True)
 class Scenario:
     faults: tuple
-    """Each is the name of a function in `faults`, then its arguments."""
+    """Each is the name of a function in `faults` or `data_faults`, then its arguments."""
     seed: int = 0
     venue: str = "loopback"
     """Or `machines`, each with its own network stack, or `private`, started by the command."""

@@ -1,0 +1,52 @@
+"""What all faults share. Each strikes a running job, sees it go on meanwhile, and then heals.
+
+A fault starts and ends with the job held at its gate, and takes about `LENGTH` iterations at most.
+"""
+
+import signal
+import time
+from contextlib import contextmanager
+
+from tests.faults.rig import Broken
+
+LENGTH = 20
+TWO_SAVES = 10  # iterations; scenarios with traps save at least every fourth
+
+
+def in_flight(rig, chance):
+    """Set the job running, so that the fault finds it anywhere in an iteration or a save."""
+    rig.release(8)
+    time.sleep(chance.uniform(0, 0.08))
+
+
+def victim(rig, chance, who):
+    team = rig.team()
+    return team[0] if who == "leader" else chance.choice(team[1:] or team)
+
+
+def goes_on(rig, without=()):
+    rig.advance(6)
+    rig.wait_for_two_copies(without)
+
+
+def with_a_save(rig):
+    if not rig.last_save():
+        rig.advance(5)
+    rig.wait_for_two_copies()
+
+
+@contextmanager
+def no_rollback(rig, what):
+    before = rig.epoch()
+    yield
+    if rig.epoch() != before:
+        raise Broken("no needless rollback", f"{what} ended epoch {before}")
+
+
+def some_lookups(rig, rounds=4):
+    wanted = len(rig.history.of("lookups")) + rounds * rig.scenario.clients
+    rig.wait(lambda: len(rig.history.of("lookups")) >= wanted, "the clients' lookups")
+
+
+def force_recovery(rig, chance):
+    rig.signal(rig.family(victim(rig, chance, "member"), "worker"), signal.SIGKILL)
