@@ -120,7 +120,7 @@ def test_nodes_that_see_no_files_are_served_by_the_command(scan, tmp_path, stand
     if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode:
         pytest.skip("needs the right to make a mount namespace")
     script = (
-        'mount -t tmpfs none "$0" && cp "$1" "$0" && to=$2 && shift 2 && "$@" && cp "$0/v.h5" "$to"'  # noqa: E501
+        'mount -t tmpfs none "$0" && cp "$1" "$0" && to=$2 && shift 2 && "$@" && cp "$0/v.h5" "$to"'
     )
     alone = ["unshare", "--mount", "sh", "-c", script, hidden, scan, tmp_path / "copy.h5"]
     words = (*LONG, "--cluster", standing)
