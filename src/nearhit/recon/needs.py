@@ -15,6 +15,7 @@ BATCH_BYTES = 4 << 20
 _PROCESSES = 180 << 20
 """The agent, the cache process, and a worker with its exchange's buffers but no arrays."""
 _STRIPE_LIBRARIES = 250 << 20
+_MARGIN_LIBRARIES = 40 << 20
 _SAVE_BUFFERS = 16 << 20
 """For each core: blocks of a save on their way to or from the disk."""
 _PLANES_PER_CORE = 12
@@ -26,6 +27,8 @@ _WINDOWS = 4
 _WINDOW_SHARE = 0.1
 _MOST_OVERHEAD = 0.6
 """Of a limit. An offloaded job waits for the disk, so more threads would only take its memory."""
+_PADDING = 1.1
+"""Thin bands on disk are rounded up to whole pages."""
 _LARGEST_WINDOW = 512 << 20
 
 
@@ -94,6 +97,7 @@ class Needs:
             _PLANES_PER_CORE * plane + 2 * spectrum,
             _FRAMES_PER_CORE * max(frame, BATCH_BYTES),
         )
+        libraries = stripes * _STRIPE_LIBRARIES + g.wide * _MARGIN_LIBRARIES
         return cls(
             volume=rows * row,
             planes=g.planes * rows * 8 * g.n,
@@ -104,7 +108,7 @@ class Needs:
             saves=nodes > 1,
             cached=cached,
             cores=cores,
-            fixed=_PROCESSES + stripes * _STRIPE_LIBRARIES + _ROWS_OF_HALOS * state_bytes(row),
+            fixed=_PROCESSES + libraries + _ROWS_OF_HALOS * state_bytes(row),
             per_core=per_core,
             plane=max(plane, spectrum, frame),
             row=row_bytes(g),
@@ -153,7 +157,7 @@ class Needs:
     def scratch_disk(self, budget: Budget) -> int:
         if budget.arrays is None:
             return 0
-        return max(self.state + self.spectra + self.frames - self.kernels, self.state)
+        return int(_PADDING * (self.state + max(self.spectra + self.frames - self.kernels, 0)))
 
     def budget(self, limit: int, whose: str) -> Budget:
         """How to run within `limit`. `whose` says where the limit comes from, for a refusal."""
