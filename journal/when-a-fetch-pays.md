@@ -14,7 +14,9 @@ and every chunk moving in every iteration, its time over the uncached time was:
 | 100% | 3.39 | 1.03 |
 | No input ever repeats | 1.76 | 1.02 |
 
-One run each, 4 clients on 4 cores of a shared machine; repeats under heavier load gave up to 1.08.
+One run each, 4 clients on 4 cores of a shared machine. With 10 clients on a quiet one, and a later
+version of the rule in `op.wrap`, the slow cases took 1.09, which misses the aim of 1.05: clients try
+the cache at different times, and in lockstep everyone waits for each of them.
 
     python -m benchmarks.cache.replay --clients 4 --nodes 10 --lookups 400 --iterations 40 --zipf 0 \
         --slow 0.2 --moves 1 --largest 512K --ways none wrap wrap=experiments.cache_designs.plain:plain
