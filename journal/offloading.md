@@ -40,10 +40,9 @@ windows mean fewer calls, but leave less of the planes in memory. A tenth stayed
 ## The target is missed
 
 The limit holds and the volume is the same to the bit, but the time is over 1.5 times; the figures
-are in `docs/performance/state.md`. The cause is arithmetic. An iteration moves about 65 bytes a
-voxel to or from the disk, and computes for about 18 ns a voxel on one core. So **each core wants
-3.6 GB/s**, a whole fast NVMe drive, and the paging's own CPU time adds about half again. When the
-target was set, the prototypes computed several times more slowly.
+are in `docs/performance/state.md`. The cause is arithmetic. An iteration reads 43 bytes a voxel
+from the disk and by count writes about 35, and computes for 18 to 25 ns a voxel on one core. So **each
+core wants 3 to 4 GB/s**, a whole fast NVMe drive, and the paging's own CPU time comes on top.
 
 Fusing the gradient step with TV would save 8 of those bytes, and fusing the next z transform 4 more.
 Neither changes the picture, so neither was built. Offloading lets a job finish; more nodes make it
