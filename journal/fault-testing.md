@@ -84,3 +84,42 @@ equalled the uninterrupted one exactly, and the 126 cached ones were within 0.05
 
 All 12 planted bugs are caught, each under the expected rule. With them, the short set takes 74 s
 (`pytest -n 8 tests/faults` on 12 cores).
+
+## Independent review, and a last campaign
+
+This is a model's review, not a person's. The model wrote neither the system nor these tests.
+
+**Campaign.** `python -m tests.faults.campaign --runs 200 --parallel 24`, run once on `6a56f7e`, on the
+shared 32-core AMD EPYC machine: **200 runs in 221 s, none failed.** It had 590 faults, 7,637 commits,
+181,082 fsyncs, 368 resumes, 691,908 lookups with 306,903 hits, and 360,431 reused planes. All 74
+`--no-cache` volumes were exact, and the 126 cached ones were within 0.059%. Of 424,055 lookup calls,
+136,776 took over 5 ms by the wall clock, and 87 over 6 ms after the deduction. **11 of those returned
+a hit**, after 6.1 to 15.6 ms. The rule allows that, and the record can't say where the time went.
+
+**The corrections are justified, and none hides a failure that the review could find.** Two are not
+quite as strict as what they replaced.
+
+- The SIGINT, idle-before-trap, mended-pack and planted-checksum corrections are as strict or stricter.
+- Following a wiped folder is right: on hand-made histories, a missing or early fsync is still refused.
+  But an fsync of the old `state/` or data folder that begins just after a wipe is now credited to the
+  new disk too. It should count only for packs named before the wipe. In this campaign's 99 disk
+  replacements the checker followed two fsyncs, and neither was of those folders. Seed 190 passes only
+  with the correction, and rightly: its pack was named before the wipe, and then synced. The histories
+  of seeds 205 and 224 were not available to the review.
+- The hand-off run was wrong, but nothing as strict replaced it. `tests/state/test_saves.py` calls
+  `hand_off` directly, so no test takes a real job from SIGTERM to a resume from that folder alone.
+
+The history has three changes that the list above omits. `bad_disk` now accepts a save or a notice on
+any number of nodes, which is as strict, since the two-disks rule judges that save. `flip_arenas` went
+from 8 rounds to 6, and starts once hits have begun. Private clusters are drawn only for the first 95
+seeds, so seeds 0 to 199 have four such runs, and 200 to 399 have none.
+
+**`PROMISES.md` covers all five promises and every row of the table of failures**, or says why not,
+with these gaps:
+
+- The deadline rule is weaker than promise 3, since a late hit is counted and fails nothing. The
+  clients' results are at most 256 KB, so the deadline for each 4 MB piece is left to `tests/cache`.
+- No test was found for "a save starts at least every ten minutes".
+- It doesn't mention some guarantees that only other tests check: one disk saves nothing, a run has at
+  least two saves, non-finite inputs never hit, the secret, later formats are refused, and `jobs cancel`.
+- `pause_at_the_end` and `stop_at_the_end` are in the short set only, and not in the campaign.
