@@ -207,3 +207,20 @@ def test_a_worker_lets_go_of_each_epoch(scan, tmp_path, monkeypatch):
             process.communicate()
     # A mesh has a thread for each peer, so three kept meshes would add nine.
     assert threads[-1] - threads[0] < 6, threads
+
+
+def test_after_sigterm_a_job_resumes_without_its_machines_disks(scan, tmp_path, uninterrupted):
+    out, work, scratch = tmp_path / "v.h5", tmp_path / "v.h5.work", tmp_path / "scratch"
+    launcher = ["env", f"NEARHIT_DATA_DIR={scratch}", "PMI_SIZE=2"]
+    ranks = [start_recon(scan, out, *LONG, before=[*launcher, f"PMI_RANK={n}"]) for n in (0, 1)]
+    first_save(work)
+    for rank in ranks:
+        rank.terminate()
+    assert "saved; run the command again" in ranks[0].communicate(timeout=100)[0]
+    ranks[1].communicate(timeout=100)
+    saved = record_in(work).saved.iteration
+    shutil.rmtree(scratch)
+
+    finish(start_recon(scan, out, *LONG, "--nodes", 3, "--report", tmp_path / "run.json"))
+    assert json.loads((tmp_path / "run.json").read_text())["resumed_from"] == [saved]
+    assert distance(read(out), uninterrupted) < 1e-4
