@@ -31,8 +31,8 @@ def main():
     published = [(100 * (1 - accuracy), ratio) for accuracy, ratio in PUBLISHED]
     axes.plot(*zip(*published, strict=True), "s--", color="gray", label="mLR, as published")
     axes.axvline(1, color="black", linewidth=0.8, label="drift limit")
-    axes.set(xscale="log", xlabel="Drift, %", ylabel="Speed-up over the exact solve", ylim=(1, 2.6))
-    axes.legend()
+    axes.set(xscale="log", xlabel="Drift, %", ylabel="Speed-up over the exact solve", ylim=(1, 3))
+    axes.legend(loc="upper right")
     figure.savefig(PAGES / "speed-up-against-drift.png", dpi=100)
 
 
