@@ -208,7 +208,7 @@ class _Run:
 
 def cancel(cluster: Cluster, job: str) -> None:
     """End a job, and delete its saved state and its unfinished volumes."""
-    spec = msgspec.json.decode(Ledger(cluster.registry, job).spec(), type=JobSpec)
+    spec = read_spec(Ledger(cluster.registry, job).spec())
     discard(cluster, job)
     jobs.deactivate(cluster, job)
     for volume in spec.gathered:
