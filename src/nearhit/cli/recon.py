@@ -31,6 +31,9 @@ def recon(
         float | None,
         _option(_VOLUME, "Unbinned detector column.", metavar="COL", show_default="width / 2"),
     ] = None,
+    rotation_axis_roll: Annotated[
+        float, _option(_VOLUME, "The axis's lean in the detector's plane.", metavar="DEG")
+    ] = 0.0,
     slices: Annotated[
         int | None,
         _option(_VOLUME, "Thickness after binning, centred.", show_default="all that is seen"),
@@ -61,6 +64,9 @@ def recon(
     ] = None,
     allow_negative: Annotated[
         bool, _option(_SOLVER, "No non-negativity, for phase data.", "--allow-negative")
+    ] = False,
+    no_checks: Annotated[
+        bool, _option(_SOLVER, "Solve even if the scan or the geometry looks wrong.", "--no-checks")
     ] = False,
     no_cache: Annotated[bool, _option(_SOLVER, "The exact solve.", "--no-cache")] = False,
     tolerance: Annotated[

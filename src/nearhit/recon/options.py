@@ -10,6 +10,7 @@ from nearhit.errors import NearhitError
 
 MOST_WEIGHTS = 16
 MOST_ITERATIONS = 10_000
+MOST_ROLL = 45.0
 
 
 class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -18,6 +19,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     lamino_angle: float
     out: str
     rotation_axis: float | None = None
+    rotation_axis_roll: float = 0.0
     slices: int | None = None
     lamino_start_row: int = 0
     lamino_end_row: int = -1
@@ -25,6 +27,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     tv_weight: tuple[float, ...] = (1.0,)
     weighting: float | None = None
     allow_negative: bool = False
+    no_checks: bool = False
     no_cache: bool = False
     tolerance: float | None = None
     save_format: Literal["h5", "tiff", "zarr"] | None = None
@@ -42,6 +45,11 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     def __post_init__(self) -> None:
         if not 1 <= self.iterations <= MOST_ITERATIONS:
             raise NearhitError(f"--iterations must be 1 to {MOST_ITERATIONS}: {self.iterations}")
+        if not abs(self.rotation_axis_roll) <= MOST_ROLL:
+            raise NearhitError(
+                f"--rotation-axis-roll must lie between -{MOST_ROLL:g} and {MOST_ROLL:g} degrees, "
+                f"not {self.rotation_axis_roll:g}"
+            )
         for name in ("nodes", "save_every"):
             if (value := getattr(self, name)) is not None and value < 1:
                 raise NearhitError(f"--{name.replace('_', '-')} must be at least 1, not {value}")
