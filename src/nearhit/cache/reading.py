@@ -15,6 +15,7 @@ from nearhit.cache.entry import DEADLINE, Entry, Traits
 from nearhit.cache.publisher import INLINE
 from nearhit.cache.remote import Remote
 from nearhit.cache.shelf import Shelf
+from nearhit.parallel import parallel_map
 
 _TASK = 4 << 20  # bytes of output for each task given to a pool
 _UNCACHED = 16 << 20  # a batch this large would only flush the CPU caches
@@ -30,10 +31,7 @@ def in_tasks(
     if pool is None or tasks < 2:
         return work(slice(None))
     parts = [slice(count * i // tasks, count * (i + 1) // tasks) for i in range(tasks)]
-    futures = [pool.submit(work, part) for part in parts]
-    for future in futures:
-        future.exception()  # none may still be writing when an error is raised
-    return [result for future in futures for result in future.result()]
+    return [result for part in parallel_map(work, parts, pool) for result in part]
 
 
 class Reader:

@@ -1,13 +1,13 @@
 """The messages of an agent's control port, and the calls that send them."""
 
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import TypeVar
 
 import msgspec
 
 from nearhit.cluster.member import Member, Pids
+from nearhit.parallel import parallel_map
 from nearhit.wire import Address, WireError
 from nearhit.wire.connection import Connection
 
@@ -78,5 +78,4 @@ def wake(members: Sequence[Member], secret: bytes, timeout: float = 0.5) -> None
 
 def for_each(members: Sequence[Member], call: Callable[[Member], T]) -> list[T]:
     """Call for many nodes at once, so that silent ones do not add up their timeouts."""
-    with ThreadPoolExecutor(_FAN_OUT) as pool:
-        return list(pool.map(call, members))
+    return parallel_map(call, members, _FAN_OUT)

@@ -13,6 +13,7 @@ import numpy as np
 
 from nearhit.lamino.coarse import Cells, Projector, fit
 from nearhit.lamino.geometry import Geometry
+from nearhit.parallel import parallel_map
 
 
 class Group(Protocol):
@@ -95,7 +96,7 @@ def solve_coarse(
     def shrink(view: int) -> None:
         views[view] = cols.binning @ projections[chosen[view] - mine.start].T @ rows.binning.T
 
-    list((pool.map if pool else map)(shrink, np.flatnonzero(np.isin(chosen, mine)).tolist()))
+    parallel_map(shrink, np.flatnonzero(np.isin(chosen, mine)).tolist(), pool)
     if group:
         views = group.allreduce(views)
     measuring = Projector(lateral, depth, cols.measured, rows.measured, g.tilt)

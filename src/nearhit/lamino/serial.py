@@ -11,6 +11,7 @@ from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.planes import Planes
 from nearhit.lamino.spectra import from_spectra, to_spectra
 from nearhit.lamino.ztransform import ZTransform
+from nearhit.parallel import parallel_map
 
 Compute = Callable[[np.ndarray], None]
 PlaneStage = Callable[[np.ndarray, np.ndarray, Compute], None]
@@ -81,7 +82,7 @@ class Operator:
         return volume
 
     def _each(self, function: Callable, items: Iterable) -> list:
-        return list((self.pool.map if self.pool else map)(function, items))
+        return parallel_map(function, items, self.pool)
 
 
 class Solver:

@@ -15,6 +15,7 @@ import numpy as np
 from nearhit.errors import NearhitError
 from nearhit.lamino import projector
 from nearhit.lamino.phantoms import Phantom, make_phantom
+from nearhit.parallel import parallel_map
 
 REFERENCE_FRAMES = 20
 _FILL = 0.92  # of the field of view, by a sample that fits
@@ -104,7 +105,7 @@ class Simulator:
         """The whole noisy scan after flat, dark and -log, for studies that need no file."""
 
         def stack(make: Callable[[int], np.ndarray], count: int) -> np.ndarray:
-            return np.array(list((pool.map if pool else map)(make, range(count))), np.float32)
+            return np.array(parallel_map(make, range(count), pool), np.float32)
 
         flat, dark = (stack(make, REFERENCE_FRAMES).mean(axis=0) for make in (self.flat, self.dark))
         counts = np.maximum(stack(self.frame, len(self.angles)) - dark, 0.5)
@@ -121,7 +122,7 @@ class Simulator:
         """The whole true volume [z, y, x], as a reconstruction would write it."""
         rows = range(self.width - self.width % 2)
         blocks = [rows[y : y + 8] for y in rows[::8]]
-        parts = (pool.map if pool else map)(lambda block: self.truth_rows(block, nz=nz), blocks)
+        parts = parallel_map(lambda block: self.truth_rows(block, nz=nz), blocks, pool)
         return np.concatenate([part.swapaxes(0, 1) for part in parts], axis=1)
 
     @cached_property

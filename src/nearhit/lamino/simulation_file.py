@@ -2,7 +2,6 @@
 
 import os
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import h5py
@@ -11,6 +10,7 @@ import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.lamino.simulation import REFERENCE_FRAMES, Simulation, Simulator
+from nearhit.parallel import parallel_map
 
 _RECORD = "/process/simulation"
 
@@ -56,8 +56,7 @@ def _stream(dataset: h5py.Dataset, make: Callable[[int], np.ndarray], axis: int)
     def store(index: int) -> None:
         dataset[(slice(None),) * axis + (index,)] = make(index)
 
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        list(pool.map(store, range(dataset.shape[axis])))
+    parallel_map(store, range(dataset.shape[axis]), len(os.sched_getaffinity(0)))
 
 
 def _write_whole(path: Path, fill: Callable[[h5py.File], None]) -> None:

@@ -17,6 +17,7 @@ import numpy as np
 import scipy.fft
 
 from nearhit.lamino import _trial_slices
+from nearhit.parallel import parallel_map
 
 LANES = 16
 _FEWEST_LANES = 4  # fewer axes than this are quicker one by one
@@ -104,7 +105,7 @@ class TrialSlices:
             rows = self._sums[run][y0 : y0 + _ROWS_A_TASK]
             _trial_slices.add(filtered[:whole], maps[run], rows, y0)
 
-        list(pool.map(add_rows, product(range(0, self._n, _ROWS_A_TASK), range(len(maps)))))
+        parallel_map(add_rows, product(range(0, self._n, _ROWS_A_TASK), range(len(maps))), pool)
 
     def slice(self, index: int) -> np.ndarray:
         """Attenuation per pixel `[y, x]` under a candidate."""

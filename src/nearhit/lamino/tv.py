@@ -19,6 +19,7 @@ import numpy as np
 
 from nearhit.lamino import native
 from nearhit.lamino.scratch import scratch
+from nearhit.parallel import parallel_map
 
 HALO = 2
 """The most rows that a block needs from a neighbour."""
@@ -76,9 +77,9 @@ def prox_step(
     def step(tile: tuple) -> tuple[float, float]:
         return operators.tv_step(tile, scratch("work", (work_size,)), weight, momentum, nonnegative)
 
-    each = pool.map if pool and len(tiles) > 1 else map
-    list(each(lambda tile: operators.tv_save_rim(*tile), tiles))
-    change, size = zip(*each(step, tiles), strict=True)
+    pool = pool if len(tiles) > 1 else None
+    parallel_map(lambda tile: operators.tv_save_rim(*tile), tiles, pool)
+    change, size = zip(*parallel_map(step, tiles, pool), strict=True)
     return sum(change), sum(size)
 
 

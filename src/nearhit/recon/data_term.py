@@ -5,12 +5,12 @@ from collections.abc import Callable
 import numpy as np
 
 from nearhit.lamino import margin, spectra
+from nearhit.parallel import parallel_map
 from nearhit.recon.needs import BATCH_BYTES
 from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.relay import Frames
 from nearhit.recon.share import Share
 from nearhit.recon.stacks import Stack
-from nearhit.recon.threads import run_all
 from nearhit.scans.prepare import Preparer
 from nearhit.scans.stripes import remove_stripes
 
@@ -104,4 +104,4 @@ def _each_batch(share: Share, task: Callable[..., None], cut: slice, bands: list
         task(shifted(batch, cut.start), *(band[:, batch] for band in bands))
 
     frame = 4 * share.geometry.padded_height * share.geometry.padded_width
-    run_all(share.pool, run, batches(length(cut), BATCH_BYTES // frame))
+    parallel_map(run, batches(length(cut), BATCH_BYTES // frame), share.pool)

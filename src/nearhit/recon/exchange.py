@@ -12,8 +12,8 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import DTypeLike
 
+from nearhit.parallel import parallel_map
 from nearhit.recon.mesh import Mesh
-from nearhit.recon.threads import run_all
 
 Work = Callable[[int, np.ndarray, np.ndarray], None]
 """Takes a plane's number, its source and its target, which may be the same array."""
@@ -68,5 +68,5 @@ def owned_table(
 ) -> dict[int, np.ndarray]:
     mine = owned(range(planes), mesh.rank, mesh.size)
     table = dict(zip(mine, allocate(name, (len(mine), *shape), np.float32), strict=True))
-    run_all(pool, lambda plane: fill(plane, table[plane]), mine)
+    parallel_map(lambda plane: fill(plane, table[plane]), mine, pool)
     return table

@@ -7,11 +7,11 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from nearhit.parallel import parallel_map
 from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.relay import Files
 from nearhit.recon.share import Share
 from nearhit.recon.spec import JobSpec
-from nearhit.recon.threads import run_all
 from nearhit.scans import volumes
 
 _ROWS_AT_ONCE = 16
@@ -63,4 +63,4 @@ def _write(
     window = share.budget.window
     size = min(_BYTES_AT_ONCE, window // share.node.cores) if window else _BYTES_AT_ONCE
     most = min(_ROWS_AT_ONCE, size // rows.strides[0])
-    run_all(share.pool, write_batch, batches(len(rows), most))
+    parallel_map(write_batch, batches(len(rows), most), share.pool)

@@ -18,6 +18,7 @@ from nearhit.cache.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.member import Member
 from nearhit.lamino.planes import Planes
 from nearhit.lamino.ztransform import ZTransform
+from nearhit.parallel import parallel_map
 from nearhit.recon.capacity import agree_on_budget
 from nearhit.recon.exchange import Exchange, Work
 from nearhit.recon.mesh import Mesh
@@ -27,7 +28,6 @@ from nearhit.recon.shared_exchange import SharedExchange
 from nearhit.recon.socket_exchange import SocketExchange
 from nearhit.recon.spec import JobSpec
 from nearhit.recon.stacks import InMemory, OnDisk, Stack
-from nearhit.recon.threads import run_all
 from nearhit.state.offload import Pager, in_memory
 
 
@@ -115,7 +115,7 @@ class Share:
                 else self.partition.tiles.values()
             )
             parts = [[band[:, tile], *(volume[cut][tile] for volume in volumes)] for tile in tiles]
-            run_all(self.pool, run, parts)
+            parallel_map(run, parts, self.pool)
 
     def each_plane(
         self,

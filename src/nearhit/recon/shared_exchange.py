@@ -13,10 +13,10 @@ from concurrent.futures import Executor
 import numpy as np
 from numpy.typing import DTypeLike
 
+from nearhit.parallel import parallel_map
 from nearhit.recon.exchange import Allocate, Spread, Work, owned, owned_table
 from nearhit.recon.mesh import Mesh, MeshBroken
 from nearhit.recon.shared_sums import SharedSums
-from nearhit.recon.threads import run_all
 
 _SKEW = 5 * 64
 """Bytes between planes, so that one pixel of each falls in a different set of the CPU cache."""
@@ -65,9 +65,8 @@ class SharedExchange:
     def _deal(self, planes: Sequence[int], task: Callable[[int], None]) -> None:
         """Any node can take any plane, so misses are shared evenly wherever they bunch."""
         rank, size = self._mesh.rank, self._mesh.size
-        run_all(
-            self._pool, task, owned(planes, rank, size) if self._allocate else planes[rank::size]
-        )
+        mine = owned(planes, rank, size) if self._allocate else planes[rank::size]
+        parallel_map(task, mine, self._pool)
         self._mesh.barrier()
 
     def _array(self, planes: int, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:

@@ -14,10 +14,10 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.lamino.scratch import release, scratch
+from nearhit.parallel import parallel_map
 from nearhit.recon.exchange import Allocate, Spread, Work, owned, owned_table
 from nearhit.recon.mesh import Mesh, Tag
 from nearhit.recon.partition import batches, length
-from nearhit.recon.threads import run_all
 from nearhit.state.offload import in_memory
 
 GROUPS_AT_ONCE = 2
@@ -70,11 +70,13 @@ class SocketExchange:
             sources = _buffer(source, len(group), "source")
             targets = sources if target is source else _buffer(target, len(group), "target")
             self._pull(("piece", call, number), group, source, sources)
-            run_all(self._pool, lambda i: work(group[i], sources[i], targets[i]), range(len(group)))
+            parallel_map(
+                lambda i: work(group[i], sources[i], targets[i]), range(len(group)), self._pool
+            )
             self._push(("result", call, number), group, target, targets)
             release("target")
 
-        run_all(self._owners, process, range(len(groups[mesh.rank])))
+        parallel_map(process, range(len(groups[mesh.rank])), self._owners)
         for peer, number, _ in awaited:
             mesh.receive(peer, ("result", call, number))
 

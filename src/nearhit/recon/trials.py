@@ -4,6 +4,7 @@ import math
 import os
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +22,7 @@ from nearhit.lamino.trial_slices import (
     angle_weights,
     rows_needed,
 )
+from nearhit.parallel import parallel_map
 from nearhit.recon.synthetic import open_any
 from nearhit.recon.trial_folder import Trial, TrialFolder, Trials, folder_beside
 from nearhit.recon.trial_options import TrialOptions, TrialType
@@ -88,7 +90,8 @@ def run_trials(
         projections = _Projections(scan.band(rows), pool, memory)
         radius = _SCORED_FIELD * max(min(axis, scan.width - axis), scan.width / 4)
 
-        def keep(slices: TrialSlices, index: int, value: float) -> Trial:
+        def keep(slices: TrialSlices, numbered: tuple[int, float]) -> Trial:
+            index, value = numbered
             image = slices.slice(index)
             return Trial(value, sharpness(image, radius), output.write(value, image))
 
@@ -99,7 +102,7 @@ def run_trials(
             for done in projections.add_to(slices):
                 progress((len(trials) + done * count) / len(values))
             output.clear_once()
-            trials += pool.map(keep, [slices] * count, range(count), values[some])
+            trials += parallel_map(partial(keep, slices), enumerate(values[some]), pool)
             del slices
     scores = np.array([trial.sharpness for trial in trials])
     best = int(scores.argmax())
@@ -167,9 +170,9 @@ class _Projections:
                 "pass --binning, or leave out --remove-stripe-method"
             )
         held = np.empty(shape, np.float32)
-        list(pool.map(lambda index: np.copyto(held[index], self._frame(index)), range(len(held))))
+        parallel_map(lambda i: np.copyto(held[i], self._frame(i)), range(len(held)), pool)
         rows = [held[:, row : row + 1] for row in range(scan.height)]
-        list(pool.map(lambda row: remove_stripes(method, row, scan.angles), rows))
+        parallel_map(lambda row: remove_stripes(method, row, scan.angles), rows, pool)
         self._held = held
 
     def _frame(self, index: int) -> np.ndarray:
@@ -191,6 +194,6 @@ class _Projections:
 
         for start in range(0, len(angles), step):
             stop = min(start + step, len(angles))
-            list(self._pool.map(load, range(start, stop)))
+            parallel_map(load, range(start, stop), self._pool)
             slices.add(filtered[: stop - start], angles[start:stop], self._pool)
             yield stop / len(angles)

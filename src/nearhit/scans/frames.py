@@ -2,8 +2,7 @@
 
 import os
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import TypeVar
@@ -12,6 +11,7 @@ import numpy as np
 import xxhash
 
 from nearhit.errors import NearhitError
+from nearhit.parallel import parallel_map
 
 BATCH_BYTES = 4 << 20
 _MOST_THREADS = 16
@@ -86,13 +86,9 @@ def thread_count() -> int:
     return min(_MOST_THREADS, len(os.sched_getaffinity(0)))
 
 
-def in_threads(work: Callable[..., T], items: list) -> Iterator[T]:
-    """`map` on this process's cores. The first error cancels what has not started."""
-    pool = ThreadPoolExecutor(thread_count())
-    try:
-        yield from pool.map(work, items)
-    finally:
-        pool.shutdown(cancel_futures=True)
+def in_threads(work: Callable[..., T], items: list) -> list[T]:
+    """`parallel_map` on this process's cores."""
+    return parallel_map(work, items, thread_count())
 
 
 def read_at(descriptor: int, out: np.ndarray, offset: int, name: str) -> None:

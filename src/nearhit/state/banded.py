@@ -18,6 +18,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.errors import NearhitError
+from nearhit.parallel import parallel_map
 from nearhit.state.packs import aligned_buffer, whole_pages
 
 BUFFERS = 3  # one being read, one in use, one being written
@@ -76,10 +77,10 @@ class Banded:
         for buffer, group in zip(self._pass(steps, read, write), groups, strict=True):
             parts = list(self._views(every, group, buffer))
             if read:
-                list(pool.map(partial(copy, parts, True), every))
+                parallel_map(partial(copy, parts, True), every, pool)
             yield room[: len(group)]
             if write:
-                list(pool.map(partial(copy, parts, False), every))
+                parallel_map(partial(copy, parts, False), every, pool)
 
     def _place(self, band: int, layers: range) -> tuple[int, int]:
         pitch = self._pitches[band]

@@ -10,11 +10,12 @@ from functools import cache
 from pathlib import Path
 
 from nearhit.errors import NearhitError
+from nearhit.parallel import parallel_map
 from nearhit.state import protocol
 from nearhit.state.errors import SaveDelayed, StateLost
 from nearhit.state.gather import Gatherer, Source
 from nearhit.state.packs import aligned_buffer, blocks
-from nearhit.state.peers import STALL_SECONDS, Peers, cause, in_parallel, sync_seconds
+from nearhit.state.peers import FAN_OUT, STALL_SECONDS, Peers, cause, sync_seconds
 from nearhit.state.placement import Placement
 from nearhit.state.protocol import Disk
 from nearhit.state.records import Manifest, PackContents, Saved, decode
@@ -89,7 +90,7 @@ class Copies:
             raise SaveDelayed("no node's agent answers")
         if not verify:
             packs = [c for c in packs if not self._placement.enough(self.holders(c.pack))]
-        problems = in_parallel(lambda contents: self._ensure_two(contents, verify), packs)
+        problems = parallel_map(lambda contents: self._ensure_two(contents, verify), packs, FAN_OUT)
         for kind in (StateLost, SaveDelayed):
             if error := next((p for p in problems if isinstance(p, kind)), None):
                 self._peers.silent.clear()  # they are needed, so next time they are worth the wait
@@ -110,7 +111,7 @@ class Copies:
             raise SaveDelayed(f"{contents.describe()} can't be copied to {self._folder}: {why}")
 
         self._listing()
-        in_parallel(copy, [contents for contents in packs if contents.pack not in present])
+        parallel_map(copy, [each for each in packs if each.pack not in present], FAN_OUT)
 
     def _list(self) -> tuple[set[str], dict[str, list[Disk]]]:
         """The ids of the disks that answered, and the holders of each pack."""

@@ -2,11 +2,10 @@
 
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from typing import TypeVar
 
+from nearhit.parallel import parallel_map
 from nearhit.state import protocol
 from nearhit.state.errors import Fenced, SaveDelayed
 from nearhit.state.packs import Block
@@ -18,17 +17,6 @@ STALL_SECONDS = 10.0  # without a block moving
 FAN_OUT = 16
 _SHUNNED_SECONDS = 60.0
 _SLOWEST_SYNC = 10e6  # bytes a second
-
-Item = TypeVar("Item")
-Result = TypeVar("Result")
-
-
-def in_parallel(call: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
-    """For calls that mostly wait, and so must not take the solver's threads."""
-    if len(items) < 2:
-        return [call(item) for item in items]
-    with ThreadPoolExecutor(min(len(items), FAN_OUT), thread_name_prefix="state") as threads:
-        return list(threads.map(call, items))
 
 
 def cause(error: Exception) -> str:
@@ -135,7 +123,11 @@ class Peers:
         since = time.monotonic() - _SHUNNED_SECONDS
         asked = [disk for disk in disks if self.silent.get(disk, since) <= since]
         branches = [asked[first::FAN_OUT] for first in range(min(FAN_OUT, len(asked)))]
-        held = {id_: packs for part in in_parallel(tell, branches) for id_, packs in part.items()}
+        held = {
+            id_: packs
+            for part in parallel_map(tell, branches, FAN_OUT)
+            for id_, packs in part.items()
+        }
         self.silent |= {disk: time.monotonic() for disk in asked if disk.id not in held}
         return held
 

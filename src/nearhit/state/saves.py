@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.registry import RegistryUnavailable
 from nearhit.errors import NearhitError
+from nearhit.parallel import parallel_map
 from nearhit.state import protocol
 from nearhit.state.copies import Copies, lost
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
@@ -28,11 +29,11 @@ from nearhit.state.ledger import Ledger
 from nearhit.state.offload import Pager
 from nearhit.state.own_disk import OwnDisk
 from nearhit.state.packs import Block, aligned_buffer, blocks
-from nearhit.state.peers import CONNECT_SECONDS, Peers, cause, in_parallel
+from nearhit.state.peers import CONNECT_SECONDS, FAN_OUT, Peers, cause
 from nearhit.state.placement import Placement, disk_of, live_disks
 from nearhit.state.protocol import Disk
 from nearhit.state.records import JobRecord, Manifest, PackContents, Saved, Tile, by_pack
-from nearhit.state.staging import Arrays, Buffer, Snapshots, Staged, as_array, run_all
+from nearhit.state.staging import Arrays, Buffer, Snapshots, Staged, as_array
 from nearhit.state.steps import Step, reached
 from nearhit.state.store import Store, handoff_store, new_pack_name, shared_stores
 
@@ -184,7 +185,7 @@ class Saver:
             for parts in [list(blocks(contents.extents()))]
             for first in range(0, len(parts), _BLOCKS_A_READER)
         ]
-        if missing := [*dict.fromkeys(filter(None, run_all(pool, read, tasks)))]:
+        if missing := [*dict.fromkeys(filter(None, parallel_map(read, tasks, pool)))]:
             raise lost(manifest.iteration, missing)
         self._reached("recover.loaded", manifest.iteration)
 
@@ -242,7 +243,7 @@ class Saver:
                     chosen.append(disk)
             if not placement.enough(holders + chosen):
                 break
-            in_parallel(write, chosen)
+            parallel_map(write, chosen, FAN_OUT)
         holders.sort(key=lambda disk: disk.id != self._me.id)
 
     def _store_manifest(self, manifest: Manifest) -> Tile:
@@ -311,7 +312,7 @@ def free_space(cluster: Cluster, members: list[Member]) -> list[tuple[Member, pr
             return peers.call(disk_of(member), protocol.Measure(), CONNECT_SECONDS).space
         return None
 
-    answers = zip(members, in_parallel(ask, members), strict=True)
+    answers = zip(members, parallel_map(ask, members, FAN_OUT), strict=True)
     return [(member, space) for member, space in answers if space]
 
 

@@ -7,12 +7,13 @@ from pathlib import Path
 
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
+from nearhit.parallel import parallel_map
 from nearhit.state import protocol
 from nearhit.state.errors import Fenced
 from nearhit.state.gather import Gatherer, Source
 from nearhit.state.ledger import Ledger, job_of
 from nearhit.state.packs import BLOCK_SIZE, PAGE, Block, aligned_buffer, blocks
-from nearhit.state.peers import Peers, cause, in_parallel
+from nearhit.state.peers import Peers, cause
 from nearhit.state.protocol import Done, Refused, Request, Working
 from nearhit.state.store import Store, handoff_store, runs_in, shared_stores
 from nearhit.wire.connection import Connection
@@ -109,7 +110,7 @@ class StateService:
         def onward() -> dict[str, list[str]]:
             return peers.broadcast(relay.operation, relay.onward)
 
-        mine, theirs = in_parallel(lambda part: part(), [here, onward])
+        mine, theirs = parallel_map(lambda part: part(), [here, onward], 2)
         return mine | theirs
 
     def _restore(

@@ -3,12 +3,13 @@
 import threading
 from bisect import bisect_right
 from collections.abc import Callable, Iterator, Mapping
-from concurrent.futures import Executor, wait
+from concurrent.futures import Executor
 from contextlib import nullcontext
-from typing import Any, TypeVar
+from typing import Any
 
 import numpy as np
 
+from nearhit.parallel import parallel_map
 from nearhit.state.offload import Pager
 from nearhit.state.packs import (
     EXTENT_SIZE,
@@ -26,23 +27,10 @@ from nearhit.state.records import Tile
 from nearhit.state.store import Store
 
 Buffer = np.ndarray | bytes | bytearray | memoryview
-Item = TypeVar("Item")
-Result = TypeVar("Result")
 
 
 def as_array(buffer: Buffer) -> np.ndarray:
     return buffer if isinstance(buffer, np.ndarray) else np.frombuffer(buffer, np.uint8)
-
-
-def run_all(
-    pool: Executor | None, call: Callable[[Item], Result], items: list[Item]
-) -> list[Result]:
-    """Like `pool.map`, but no call is still touching the arrays when an error is raised."""
-    if pool is None:
-        return [call(item) for item in items]
-    futures = [pool.submit(call, item) for item in items]
-    wait(futures)
-    return [future.result() for future in futures]
 
 
 def _views(array: np.ndarray, start: int, stop: int) -> Iterator[np.ndarray]:
@@ -177,7 +165,7 @@ class Staged:
             for offset, array in places.values()
             for start in starts(offset, array)
         )
-        self._blocks = run_all(pool, take, list(blocks(extents)))
+        self._blocks = parallel_map(take, blocks(extents), pool)
         sums = {e.offset: e.checksum for block in self._blocks for e in block.extents}
         self.tiles = [
             Tile(name, array.nbytes, self.pack, offset, tuple(map(sums.__getitem__, where)))
