@@ -1,0 +1,60 @@
+"""A job that version 0.1.0 (commit 6e24116) saved is found and resumed by its command.
+
+The archive holds a scan, its `--no-cache` volume `exact.h5`, and all that `COMMAND` left behind
+when it was killed just after saving iteration 100. Never remake it with a later version.
+"""
+
+import fcntl
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.recon.jobs import command, distance, read
+
+ARCHIVE = Path(__file__).with_name("saved-by-0.1.0.tar.xz")
+FOLDER = Path("/tmp/nearhit-saved-job")
+"""Where it was made. The output's absolute path is part of a job's id."""
+JOB = "c87c10629c8b6a2c"
+COMMAND = (
+    "recon scan.h5 --lamino-angle 20 --slices 8 --iterations 400 --save-every 100 --nodes 2 "
+    "--out volume.h5"
+)
+
+
+@pytest.fixture
+def saved_job():
+    """Unpacked files have new inodes, as they have after a restore from a backup."""
+    lock = os.open(FOLDER.parent, os.O_RDONLY)
+    try:
+        fcntl.flock(lock, fcntl.LOCK_EX)  # other test runs use the same folder
+        shutil.rmtree(FOLDER, ignore_errors=True)
+        FOLDER.mkdir()
+        subprocess.run(["tar", "-xf", ARCHIVE, "-C", FOLDER], check=True)
+        yield FOLDER
+    finally:
+        shutil.rmtree(FOLDER, ignore_errors=True)
+        os.close(lock)
+
+
+def run(folder, line):
+    done = subprocess.run(
+        command(*line.split()), cwd=folder, capture_output=True, text=True, timeout=200
+    )
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def test_a_job_saved_by_the_released_version_resumes(saved_job):
+    row = run(saved_job, "jobs list volume.h5.work").splitlines()[1].split()
+    assert (row[0], row[1], row[3]) == (JOB, "unfinished", "100")
+
+    run(saved_job, f"{COMMAND} --report run.json")
+    report = json.loads((saved_job / "run.json").read_text())
+    assert (report["job"], report["resumed_from"]) == (JOB, [100])
+    assert len(report["change"]) == 400
+    assert distance(read(saved_job / "volume.h5"), read(saved_job / "exact.h5")) < 0.01
+    assert sorted(os.listdir(saved_job)) == ["exact.h5", "run.json", "scan.h5", "volume.h5"]
