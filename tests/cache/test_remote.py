@@ -414,3 +414,19 @@ def test_damaged_requests_leave_the_cache_process_serving(own_cluster, join):
     fill(maker, range(1, 10))
     assert hits(join(1), range(1, 10)) == 9
     assert own_cluster.members()[0].pids.cache == member.pids.cache
+
+
+def test_closed_clients_leave_no_descriptors_and_few_mappings_behind(own_cluster):
+    processes = psutil.Process(), psutil.Process(own_cluster.members()[0].pids.cache)
+
+    def come_and_go(jobs):
+        for job in jobs:
+            store = Store(own_cluster, f"job{job}", "node0", 64 << 10)
+            fill(store, [job], 10)
+            store.close()
+
+    come_and_go([0])
+    before = [process.num_fds() for process in processes]
+    come_and_go(range(1, 160))
+    eventually(lambda: all(p.num_fds() <= n + 3 for p, n in zip(processes, before, strict=True)))
+    assert sum("memfd:nearhit" in each.path for each in processes[1].memory_maps()) <= 128

@@ -11,12 +11,13 @@ import secrets
 import threading
 from bisect import bisect_left, insort
 
-from nearhit.cache import _arena
-from nearhit.cache._arena import HUGE_PAGE
+from nearhit import libc
 from nearhit.cache.entry import EXTENT, Holder
 
 GRANULE = 64
+HUGE_PAGE = 2 << 20
 _MOST_EXTENTS = 64
+_MADV_POPULATE_WRITE, _MADV_COLLAPSE = 23, 25
 
 
 def footprint(size: int) -> int:
@@ -35,21 +36,12 @@ def _path(holder: Holder) -> str:
     return f"/proc/{holder.pid}/fd/{holder.file}"
 
 
-def _map(file: int, protection: int) -> tuple[mmap.mmap, int]:
-    """A mapping, and the offset in it at which the arena starts, aligned for huge pages.
-
-    The file is a huge page longer than the arena, so mapping it reserves enough addresses.
-    """
-    mapping = mmap.mmap(file, 0, prot=protection)
-    return mapping, _arena.map_aligned(mapping, file, protection)
-
-
 def view_arena(holder: Holder) -> memoryview | None:
     """A read-only view of an arena whose client is running on this machine."""
     if is_open_here(holder):
         with contextlib.suppress(OSError, ValueError), open(_path(holder), "rb", 0) as file:
-            mapping, start = _map(file.fileno(), mmap.PROT_READ)
-            return memoryview(mapping)[start:]
+            size = os.fstat(file.fileno()).st_size
+            return libc.map_aligned(file.fileno(), size, HUGE_PAGE, writable=False)[0]
     return None
 
 
@@ -128,11 +120,10 @@ class Arena:
     def __init__(self, node: str, size: int) -> None:
         size = max(size + -size % mmap.PAGESIZE, mmap.PAGESIZE)
         identity = secrets.randbits(63)
-        self._file = open(os.memfd_create(f"nearhit-{identity:x}"), "rb", 0)  # noqa: SIM115
+        self._file = open(libc.memfd_create(f"nearhit-{identity:x}"), "rb", 0)  # noqa: SIM115
         self.holder = Holder(node, identity, os.getpid(), self._file.fileno())
-        os.ftruncate(self.holder.file, size + HUGE_PAGE)
-        self._mapping, self._start = _map(self.holder.file, mmap.PROT_READ | mmap.PROT_WRITE)
-        self.memory = memoryview(self._mapping)[self._start : self._start + size]
+        os.ftruncate(self.holder.file, size)
+        self.memory, self._address = libc.map_aligned(self.holder.file, size, HUGE_PAGE, True)
         self.resident = bytearray(-(-size // HUGE_PAGE))
         self._wanted = 0
         self._lock = threading.Lock()
@@ -157,14 +148,13 @@ class Arena:
             if self.resident.find(1, page) >= 0:
                 self.resident[page:] = bytes(len(self.resident) - page)
                 length = len(self.memory) - offset
-                self._mapping.madvise(mmap.MADV_REMOVE, self._start + offset, length)
+                libc.advise(self._address + offset, length, mmap.MADV_REMOVE)
 
     def close(self) -> None:
         """Let go of the memory. It is unmapped once reads that are under way have ended."""
         with self._lock:
             self._wanted = 0
             self.memory, self.resident = memoryview(bytearray()), bytearray()
-            self._mapping = mmap.mmap(-1, 1)
             self._file.close()
 
     def _next_page(self) -> int:
@@ -177,4 +167,17 @@ class Arena:
                 if page < 0:
                     self._toucher = None
                     return
-            _arena.prefault(memory, resident, page * HUGE_PAGE, (page + 1) * HUGE_PAGE)
+            self._populate(memory, resident, page)
+
+    def _populate(self, memory: memoryview, resident: bytearray, page: int) -> None:
+        """Shared memory gets a huge page only by collapsing, which needs one page to be present.
+
+        Every step is advice: where the kernel declines, pages arrive on first touch. Holding
+        `memory` keeps the addresses mapped, even if the arena is closed meanwhile.
+        """
+        start = page * HUGE_PAGE
+        address, length = self._address + start, min(HUGE_PAGE, len(memory) - start)
+        libc.advise(address, mmap.PAGESIZE, _MADV_POPULATE_WRITE)
+        libc.advise(address, length, _MADV_COLLAPSE)
+        libc.advise(address, length, _MADV_POPULATE_WRITE)
+        resident[page] = 1

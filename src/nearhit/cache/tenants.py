@@ -5,11 +5,12 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from nearhit.cache.arena import is_open_here, view_arena
+from nearhit.cache.arena import HUGE_PAGE, is_open_here, view_arena
 from nearhit.cache.entry import EXTENT, spans
 from nearhit.cache.protocol import Report
 
 _LINGER = 600.0  # seconds for which the arena of a client that has left is still served
+_MOST_LEFT = 128  # such arenas; each takes a mapping and a huge page, however little it holds
 
 
 def fair_level(total: float, demands: Sequence[float]) -> float:
@@ -31,6 +32,8 @@ class _Tenant:
 
 
 class Tenants:
+    """The arenas that a cache process has mapped, with each client's latest report."""
+
     def __init__(self) -> None:
         self.counters: Counter[str] = Counter()  # of all clients there have been
         self._arenas: dict[int, _Tenant] = {}
@@ -88,9 +91,13 @@ class Tenants:
                 budget -= min(2 * tenant.report.used, tenant.report.wanted)
             else:
                 left.append((tenant.left_at, arena))
+        places = _MOST_LEFT
         for left_at, arena in sorted(left, reverse=True):
             report = self._arenas[arena].report
-            if report.published and report.used <= budget and time.monotonic() - left_at < _LINGER:
-                budget -= report.used
+            size = max(report.used, min(HUGE_PAGE, report.wanted))
+            recent = places and time.monotonic() - left_at < _LINGER
+            if report.published and size <= budget and recent:
+                budget -= size
+                places -= 1
             else:
                 del self._arenas[arena]

@@ -1,0 +1,57 @@
+"""Calls into the C library that Python lacks, or has only in some builds."""
+
+import ctypes
+import mmap
+import os
+import weakref
+from ctypes import c_int, c_long, c_size_t, c_void_p
+
+_MFD_CLOEXEC = 1
+_MAP_FIXED = 0x10
+_MAP_FAILED = c_void_p(-1).value
+_MEMFD_SYSCALLS = {"x86_64": 319, "aarch64": 279, "ppc64le": 360}
+
+_libc = ctypes.CDLL(None, use_errno=True)
+_libc.mmap.argtypes = c_void_p, c_size_t, c_int, c_int, c_int, c_long
+_libc.mmap.restype = c_void_p
+_libc.munmap.argtypes = c_void_p, c_size_t
+_libc.madvise.argtypes = c_void_p, c_size_t, c_int
+
+
+def memfd_create(name: str) -> int:
+    """A nameless file in memory. conda-forge's Python has no `os.memfd_create`."""
+    if hasattr(_libc, "memfd_create"):
+        file: int = _libc.memfd_create(name.encode(), _MFD_CLOEXEC)
+    else:  # glibc before 2.27
+        file = _libc.syscall(_MEMFD_SYSCALLS[os.uname().machine], name.encode(), _MFD_CLOEXEC)
+    if file < 0:
+        raise _last_error()
+    return file
+
+
+def map_aligned(file: int, size: int, alignment: int, writable: bool) -> tuple[memoryview, int]:
+    """A shared mapping of a file, and its address, which is a multiple of `alignment`.
+
+    Unlike `mmap.mmap` it keeps no descriptor open. It is unmapped when its last view is dropped.
+    """
+    reserved = _libc.mmap(None, size + alignment, 0, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
+    if reserved == _MAP_FAILED:
+        raise _last_error()
+    address = reserved + -reserved % alignment
+    memory = (ctypes.c_ubyte * size).from_address(address)
+    unmap = weakref.finalize(memory, _libc.munmap, reserved, size + alignment)
+    unmap.atexit = False  # type: ignore[misc]  # threads may still be reading it then
+    protection = mmap.PROT_READ | mmap.PROT_WRITE * writable
+    if _libc.mmap(address, size, protection, mmap.MAP_SHARED | _MAP_FIXED, file, 0) == _MAP_FAILED:
+        raise _last_error()
+    view = memoryview(memory).cast("B")
+    return view if writable else view.toreadonly(), address
+
+
+def advise(address: int, size: int, advice: int) -> None:
+    """`madvise`, which the kernel may decline. Unlike Python's, it lets other threads run."""
+    _libc.madvise(address, size, advice)
+
+
+def _last_error() -> OSError:
+    return OSError(number := ctypes.get_errno(), os.strerror(number))
