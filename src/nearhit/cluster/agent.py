@@ -40,8 +40,9 @@ def log_to_stderr(name: str) -> None:
 
 
 class Agent:
-    """Make it on the main thread of a process with no other threads, then `run` it.
+    """A node's agent: it answers for the node, and starts and restarts its other processes.
 
+    Make it on the main thread of a process with no other threads, then `run` it.
     `preloaded` says that this process has imported the worker, so the first can be a fork.
     """
 
@@ -162,6 +163,8 @@ class Agent:
                     connection.send(watch.reaches(member, self._cluster.secret))
                 case control.Probe():
                     connection.send(self._health())
+                case control.Runnable(job):
+                    connection.send(self._workers.is_runnable(job))
 
     def _accept_scrape(self) -> None:
         def answer() -> None:

@@ -33,10 +33,18 @@ class Probe(msgspec.Struct, tag=True):
     """Answered with `Health`."""
 
 
-Request = Ping | Wake | Check | Probe
+class Runnable(msgspec.Struct, tag=True):
+    """Is this job's worker running, or waiting for a core? Answered with a bool."""
+
+    job: str
+
+
+Request = Ping | Wake | Check | Probe | Runnable
 
 
 class WorkerHealth(msgspec.Struct, frozen=True):
+    """What an agent knows of its worker for one job."""
+
     pid: int | None  # None between a death and the restart
     crashes: int  # in a row, each soon after its start
     last_exit: int | None  # negative for a signal
@@ -44,6 +52,8 @@ class WorkerHealth(msgspec.Struct, frozen=True):
 
 
 class Health(msgspec.Struct, frozen=True):
+    """A node's processes and counters, as its agent sees them now."""
+
     name: str
     pids: Pids
     workers: dict[str, WorkerHealth]  # by job
@@ -64,6 +74,13 @@ def probe(member: Member, secret: bytes, timeout: float = 2.0) -> Health | None:
         if health.name == member.name:  # another node may have taken a dead one's port
             return health
     return None
+
+
+def is_runnable(member: Member, secret: bytes, job: str, timeout: float) -> bool:
+    """Whether the node's agent says that its worker, though it may be silent, is only slow."""
+    with suppress(WireError):
+        return ask(member.control, secret, Runnable(job), bool, timeout)
+    return False
 
 
 def wake(members: Sequence[Member], secret: bytes, timeout: float = 0.5) -> None:

@@ -32,6 +32,8 @@ _log = logging.getLogger(__name__)
 
 
 class Vote(Enum):
+    """What came of asking one witness to try a suspect node."""
+
     REACHED = "the witness reached the node"
     MISSED = "the witness did not reach the node"
     SILENT = "the witness did not answer"
@@ -72,7 +74,10 @@ def reaches(member: Member, secret: bytes) -> bool:
 
 
 class Watch:
-    """One node's part. `changed` is called when it has seen or made a change to the roster."""
+    """One node's part in finding dead nodes: it pings its neighbours, and judges silent ones.
+
+    `changed` is called when it has seen or made a change to the roster.
+    """
 
     def __init__(self, cluster: Cluster, name: str, changed: Callable[[], None]) -> None:
         self.pings = 0

@@ -43,9 +43,10 @@ class _Job:
 
 
 class Workers:
-    """An idle node holds one worker in standby, so that a job does not wait for its imports.
+    """A node's worker processes, one for each active job.
 
-    Only `health` may be called from other threads than the main one.
+    An idle node holds one in standby, so that a job does not wait for its imports. Only `health`
+    and `is_runnable` may be called from other threads than the main one.
     """
 
     def __init__(self, options: NodeOptions, assignment: Callable[[str], Assignment]) -> None:
@@ -86,6 +87,19 @@ class Workers:
             )
             for name, job in list(self._jobs.items())
         }
+
+    def is_runnable(self, name: str) -> bool:
+        """Whether a thread of the job's worker has a core or is waiting for one.
+
+        That tells a starved worker from one that is stopped, deadlocked or waiting for a device.
+        """
+        job = self._jobs.get(name)
+        if not (job and (worker := job.worker)):
+            return False
+        threads = f"/proc/{worker.child.pid}/task"
+        with suppress(OSError):
+            return any(_state(Path(threads, thread)) == b"R" for thread in os.listdir(threads))
+        return False
 
     def processes(self) -> list[children.Child]:
         workers = [self._standby, *(job.worker for job in self._jobs.values())]
@@ -139,6 +153,13 @@ def work() -> None:
     os.nice(NICENESS)
     children.name_process("worker")
     pkgutil.resolve_name(os.environ.pop(_PROGRAM))()
+
+
+def _state(thread: Path) -> bytes:
+    """The kernel's letter for a thread's state, or nothing if the thread has ended."""
+    with suppress(OSError):
+        return (thread / "stat").read_bytes().rpartition(b") ")[2][:1]
+    return b""
 
 
 def _name_log(log: Path, job: str) -> Path:

@@ -22,6 +22,8 @@ Allocate = Callable[[str, tuple[int, ...], DTypeLike], np.ndarray]
 
 @dataclass(frozen=True, eq=False)
 class Spread:
+    """An array of planes, of each of which every node holds a range of rows."""
+
     local: np.ndarray
     """This node's piece of every plane. Each piece is contiguous."""
     spans: Sequence[slice]
@@ -30,7 +32,7 @@ class Spread:
 
 
 class Exchange(Protocol):
-    """Every method is collective."""
+    """Brings the pieces of each plane together on one node. Every method is collective."""
 
     def spread(
         self, planes: int, spans: Sequence[slice], tail: tuple[int, ...], dtype: DTypeLike

@@ -30,6 +30,8 @@ def group_size(plane_bytes: int, threads: int) -> int:
 
 
 class SocketExchange:
+    """The `Exchange` for workers that share no memory."""
+
     def __init__(self, mesh: Mesh, pool: Executor, threads: int, allocate: Allocate) -> None:
         """`threads` must be the same on every node."""
         self._mesh, self._pool, self._threads, self._allocate = mesh, pool, threads, allocate

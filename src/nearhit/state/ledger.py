@@ -11,6 +11,7 @@ from collections.abc import Callable
 import msgspec
 from msgspec.structs import replace
 
+from nearhit.clock import awake
 from nearhit.cluster.registry import Registry, RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.state import records
@@ -33,7 +34,10 @@ def list_jobs(registry: Registry) -> dict[str, JobRecord]:
 
 
 class Ledger:
-    """Changes raise `RegistryUnavailable` once the registry has been silent for `patience` s."""
+    """Reads and changes one job's record.
+
+    Changes raise `RegistryUnavailable` once the registry has been silent for `patience` s.
+    """
 
     def __init__(self, registry: Registry, job: str, patience: float = 15.0) -> None:
         self._registry = registry
@@ -162,13 +166,13 @@ class Ledger:
         return outcome[-1]
 
     def _persist(self, attempt: Callable[[], bool]) -> None:
-        deadline = time.monotonic() + self._patience
+        deadline = awake() + self._patience
         while True:
             try:
                 if attempt():
                     return
             except RegistryUnavailable:
-                if time.monotonic() > deadline:
+                if awake() > deadline:
                     raise
                 time.sleep(_RETRY_SECONDS)
 

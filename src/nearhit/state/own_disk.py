@@ -1,10 +1,10 @@
 """Writing to this node's disk without hanging on it."""
 
 import threading
-import time
 from collections.abc import Callable
 from concurrent.futures import Future, wait
 
+from nearhit.clock import awake
 from nearhit.state import peers
 from nearhit.state.staging import Staged
 
@@ -12,8 +12,9 @@ _LOOK_SECONDS = 0.05
 
 
 class OwnDisk:
-    """A write that stops making progress is left behind in its thread, which can't be interrupted.
+    """Writes a node's packs to its own disk, and gives up on a disk that stalls.
 
+    A write that stops making progress is left behind in its thread, which can't be interrupted.
     Until that thread comes back, further writes fail at once.
     """
 
@@ -25,13 +26,13 @@ class OwnDisk:
         if self._abandoned and not self._abandoned.done():
             raise OSError("its disk has stalled")
         written: Future[None] = Future()
-        deadline = time.monotonic() + peers.STALL_SECONDS
+        deadline = awake() + peers.STALL_SECONDS
 
         def progress(seconds: float | None = None) -> None:
             nonlocal deadline
             if self._abandoned is written:  # the tiles' memory may hold something else by now
                 raise OSError("the write was abandoned")
-            deadline = time.monotonic() + (seconds or peers.STALL_SECONDS)
+            deadline = awake() + (seconds or peers.STALL_SECONDS)
 
         def write() -> None:
             try:
@@ -44,7 +45,7 @@ class OwnDisk:
         try:
             while not wait([written], _LOOK_SECONDS).done:
                 self._check_open()
-                if time.monotonic() > deadline:
+                if awake() > deadline:
                     raise OSError("its disk has stalled")
         except BaseException:
             self._abandoned = written

@@ -15,6 +15,8 @@ from nearhit.wire.handshake import Handshake
 
 _MAX_VECTORS = 1024  # IOV_MAX
 _MAX_SENDFILE = 1 << 30
+_SLICES = 8
+"""A timeout is waited out in this many parts, so that a pause of this process uses up only one."""
 _CONNECT_ERRORS = {TimeoutError: WireTimeout, ConnectionRefusedError: Refused}
 
 
@@ -22,8 +24,9 @@ class Connection:
     """Any threads may send; one thread at a time receives.
 
     The timeout bounds a wait without progress, not a whole transfer. It is kept by the kernel, so
-    the socket stays blocking and a whole buffer moves in one call without the GIL. A `WireError`
-    closes the connection, since its place in the stream is no longer known.
+    the socket stays blocking and a whole buffer moves in one call without the GIL. Time in which
+    this process was paused or had no core doesn't count. A `WireError` closes the connection, since
+    its place in the stream is no longer known.
     """
 
     def __init__(self, sock: socket.socket, peer: Address) -> None:
@@ -51,13 +54,18 @@ class Connection:
 
     def authenticate(self, handshake: Handshake, timeout: float) -> None:
         """Run a handshake within `timeout` in all, however slowly the peer's bytes arrive."""
-        deadline = time.monotonic() + timeout
+        self.settimeout(timeout)
+        left = timeout
 
         def receive_some(views: list[memoryview]) -> int:
-            if (left := deadline - time.monotonic()) <= 0:
+            nonlocal left
+            if left <= 0:
                 raise BlockingIOError
-            self.settimeout(left)
-            return self.socket.recv_into(views[0])
+            began = time.monotonic()
+            try:
+                return self.socket.recv_into(views[0])
+            finally:
+                left -= min(time.monotonic() - began, timeout / _SLICES)
 
         self._send_views(frames.byte_views([handshake.opening]))
         while handshake.wanted:
@@ -72,7 +80,7 @@ class Connection:
 
     def settimeout(self, seconds: float | None) -> None:
         self._timeout = seconds
-        microseconds = 0 if seconds is None else max(1, round(seconds * 1e6))
+        microseconds = 0 if seconds is None else max(1, round(seconds * 1e6 / _SLICES))
         timeval = struct.pack("ll", *divmod(microseconds, 1_000_000))
         with suppress(OSError):  # if it is closed, the next transfer says so
             self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeval)
@@ -92,7 +100,8 @@ class Connection:
             try:
                 while position < end:
                     count = min(end - position, _MAX_SENDFILE)
-                    if not (sent := os.sendfile(self.fileno(), file.fileno(), position, count)):
+                    sent = _patiently(os.sendfile, self.fileno(), file.fileno(), position, count)
+                    if not sent:
                         raise WireError(f"the file ends {end - position} bytes early")
                     position += sent
                 return
@@ -162,7 +171,7 @@ class Connection:
         try:
             with lock:
                 while first < len(views):
-                    if not (count := step(views[first : first + _MAX_VECTORS])):
+                    if not (count := _patiently(step, views[first : first + _MAX_VECTORS])):
                         raise WireError("the connection was closed")
                     while first < len(views) and count >= len(views[first]):
                         count -= len(views[first])
@@ -184,3 +193,13 @@ class Connection:
         if isinstance(cause, BlockingIOError):
             return WireTimeout(f"{where}: nothing moved for {self._timeout or 0:.3g} s")
         return (type(cause) if isinstance(cause, WireError) else WireError)(f"{where}: {cause}")
+
+
+def _patiently(transfer: Callable[..., int], *arguments: Any) -> int:
+    """Repeat a transfer that times out until all slices of the timeout have passed."""
+    for _ in range(_SLICES - 1):
+        try:
+            return transfer(*arguments)
+        except BlockingIOError:
+            continue
+    return transfer(*arguments)
