@@ -31,7 +31,7 @@ from pathlib import Path
 
 import psutil
 
-from nearhit.cluster import children, control, launch, local, node
+from nearhit.cluster import children, control, launch, local_processes, node
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.options import NodeOptions, Programs
 
@@ -113,7 +113,7 @@ def report(title: str, before: Counts, after: Counts, seconds: float = 1) -> Non
 
 def measure_idle(cluster: Cluster, seconds: float) -> None:
     members = cluster.members()
-    processes = local.processes_of(members)
+    processes = local_processes.of_members(members)
     before, started = read_counts(cluster), time.monotonic()
     cpu_before, cpu_started = cpu_seconds(processes), time.monotonic()
     time.sleep(seconds)
@@ -140,7 +140,7 @@ def measure_command(cluster: Cluster, folder: Path) -> None:
         try:
             wait_until(lambda: "late" in cluster.roster.refresh().members, "`nearhit node`")
             time.sleep(2 * cluster.poll_interval)
-            processes = local.processes_of([cluster.roster.view.members["late"]])
+            processes = local_processes.of_members([cluster.roster.view.members["late"]])
             resident = sum(process.memory_info().rss for process in processes)
         finally:
             agent.terminate()

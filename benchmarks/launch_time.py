@@ -20,7 +20,7 @@ from pathlib import Path
 
 import psutil
 
-from nearhit.cluster import launch, local
+from nearhit.cluster import launch, local_processes
 from nearhit.cluster.handle import Cluster
 
 
@@ -66,7 +66,7 @@ def measure(way, nodes: int) -> tuple[float, float, float, float]:
             members = cluster.members()
             assert len(members) == nodes and all(m.up and m.cache for m in members)
             asked = time.monotonic()
-            processes = local.processes_of(members)
+            processes = local_processes.of_members(members)
             serving = {pid for m in members for pid in (m.pids.agent, m.pids.cache)}
             workers = [process for process in processes if process.pid not in serving]
             assert len(workers) == nodes

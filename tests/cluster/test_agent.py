@@ -117,7 +117,7 @@ def test_a_forked_worker_is_like_a_spawned_one(tmp_path):
     with launch.private(tmp_path, 1, programs=STAND_INS) as cluster:
         jobs.activate(cluster, "job")
         forked = eventually(lambda: seen(cluster, "job", "node0"))
-        assert "nearhit.cluster.launcher" in psutil.Process(forked["pid"]).cmdline()
+        assert "nearhit.cluster.launch_process" in psutil.Process(forked["pid"]).cmdline()
         os.kill(forked["pid"], signal.SIGKILL)
         spawned = eventually(lambda: (now := seen(cluster, "job", "node0")) != forked and now)
         assert spawned | {"pid": 0} == forked | {"pid": 0}

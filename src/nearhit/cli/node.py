@@ -45,8 +45,8 @@ def node(
     ] = None,
 ) -> None:
     """Join a cluster and serve until stopped. The same command works on every machine."""
+    from nearhit.cluster import home, resources
     from nearhit.cluster import node as this_node
-    from nearhit.cluster import resources
     from nearhit.cluster.handle import SECRET_FILE_VARIABLE, Cluster
     from nearhit.cluster.options import NodeOptions
 
@@ -54,6 +54,8 @@ def node(
         os.environ[SECRET_FILE_VARIABLE] = str(secret_file.resolve())  # workers inherit it
     cache_memory = resources.choose_cache_memory(cache_memory, memory, nodes_here=1)
     opened = Cluster.open(cluster, create=True)
+    if opened.folder:
+        home.mark_standing(opened.folder)
     name = name or this_node.default_name()
     options = NodeOptions(
         name=name,

@@ -14,7 +14,20 @@ from nearhit.errors import NearhitError
 FORMAT = 1
 MARKER = "nearhit-cluster.json"
 _FOLDERS = ("registry", "nodes", "handoff")
-_FILES = ("secret", "cluster.log", "starting", "lock")
+_FILES = ("cluster.log", "lock")
+_STANDING = "standing"
+_MADE = "made-by-nearhit"  # the folder itself was not there before
+_OWN_TREES = (
+    *(f"registry/{name}" for name in ("records", "posts", "roster")),
+    *(f"nodes/*/{name}" for name in ("state", "scratch")),
+    "handoff/state",
+)
+_OWN_FILES = (
+    *(f"nodes/*/{name}" for name in ("lock", "disk.json", ".draft-*")),
+    *(f"nodes/*/logs/{name}.log" for name in ("standby", "worker-*")),
+    ".draft-*",
+    *_FILES,
+)
 
 
 class _Marker(msgspec.Struct):
@@ -40,24 +53,51 @@ def prepare(folder: Path, *, create: bool) -> None:
     check_format(marker.format, FORMAT, f"the cluster in {folder}")
 
 
+def mark_standing(folder: Path) -> None:
+    """Record that the cluster outlasts any one command, so that no command deletes it."""
+    with suppress(OSError):  # a cluster on a full disk must still start
+        create_once(folder / _STANDING, b"")
+
+
+def marked_standing(folder: Path) -> bool:
+    """In 0.1.0 there was no mark, but only standing clusters had the other two."""
+    marks = (_STANDING, "starting", "nodes/*/volumes")
+    return any(any(folder.glob(mark)) for mark in marks)
+
+
 def clear(folder: Path) -> None:
-    """Delete what a cluster made, and the folder itself if nothing else is in it."""
-    for name in _FOLDERS:
-        shutil.rmtree(folder / name, ignore_errors=True)
-    with suppress(OSError):
-        for name in _FILES:
-            (folder / name).unlink(missing_ok=True)
-        if not any((folder / name).exists() for name in _FOLDERS):
+    """Delete what a private cluster made, by name. Whatever else is in the folder stays."""
+    made_here = (folder / _MADE).exists() or folder.suffix == ".work"
+    for pattern in _OWN_TREES:
+        for tree in folder.glob(pattern):
+            shutil.rmtree(tree, ignore_errors=True)
+    for pattern in _OWN_FILES:
+        for file in folder.glob(pattern):
+            with suppress(OSError):
+                file.unlink()
+    for pattern in ("nodes/*/logs", "nodes/*", *_FOLDERS):
+        for emptied in folder.glob(pattern):
+            with suppress(OSError):
+                emptied.rmdir()
+    if not any((folder / name).exists() for name in _FOLDERS):
+        with suppress(OSError):
+            for name in ("secret", _MADE):
+                (folder / name).unlink(missing_ok=True)
             (folder / MARKER).unlink()
-            folder.rmdir()
+            if made_here:
+                folder.rmdir()
 
 
 def _create(folder: Path) -> None:
+    existed = folder.is_dir()
     make_folder(folder)
-    taken = [name for name in (*_FOLDERS, *_FILES) if os.path.lexists(folder / name)]
+    names = (*_FOLDERS, *_FILES, "secret", "starting", _STANDING, _MADE)
+    taken = [name for name in names if os.path.lexists(folder / name)]
     if taken and not holds_cluster(folder):  # `clear` must never delete something of the user's
         raise NearhitError(
             f"{folder} has its own {taken[0]!r}, a name that a cluster needs; use another folder"
         )
     create_once(folder / MARKER, msgspec.json.encode(_Marker(FORMAT)))
     create_once(folder / "secret", os.urandom(32).hex().encode(), mode=0o600)
+    if not existed:
+        (folder / _MADE).touch()

@@ -14,6 +14,7 @@ import msgspec
 
 from nearhit.cluster import control, jobs
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import NodesFailed
 from nearhit.cluster.member import Member
 from nearhit.cluster.registry import RegistryUnavailable
 from nearhit.errors import NearhitError
@@ -179,7 +180,7 @@ class _Run:
                     self._check_workers()
                     checked_at = time.monotonic()
             time.sleep(min(_POLL + (time.monotonic() - began) / 1000, _SLOWEST_POLL))
-        raise NearhitError(
+        raise NodesFailed(
             f"no worker of job {self._job} has been heard from for {_SILENCE:.0f} s; see the logs "
             "in the nodes' data folders. Running the command again resumes the job."
         )
@@ -195,7 +196,7 @@ class _Run:
         if (first := next(iter(workers), None)) and all(
             w and w.crashes >= _CRASHES for w in workers
         ):
-            raise NearhitError(
+            raise NodesFailed(
                 f"the workers keep ending with status {first.last_exit}; "
                 f"see {first.log} on node {nodes[0].name}"
             )

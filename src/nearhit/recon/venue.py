@@ -29,6 +29,10 @@ def cluster_for(options: Options) -> Iterator[Callable[[], Cluster] | None]:
     if not out.parent.is_dir():
         raise NearhitError(f"cannot write {out}: the folder {out.parent} does not exist")
     folder = Path(options.work_dir or f"{out}.work").expanduser()
+    if launch.is_standing(folder):
+        raise NearhitError(
+            f"{folder} holds a standing cluster; name it with --cluster, or pass another --work-dir"
+        )
     limits = options.memory, options.cache_memory
     if place and place.rank:
         with ranks.cluster_of_ranks(folder, place, *limits):
@@ -47,6 +51,9 @@ def cluster_for(options: Options) -> Iterator[Callable[[], Cluster] | None]:
             finally:
                 records = list_jobs(Cluster.open(folder).registry).values()
                 empty = not any(record.needs_state for record in records)
+    except launch.NodesFailed:
+        empty = False  # the message points to the logs
+        raise
     finally:
         if empty:
             launch.remove(folder)

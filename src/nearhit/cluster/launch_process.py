@@ -1,4 +1,4 @@
-"""The process that starts a machine's nodes: `python -m nearhit.cluster.launcher`.
+"""The process that starts a machine's nodes: `python -m nearhit.cluster.launch_process`.
 
 It loads the code once and forks the agents, which is many times cheaper than an interpreter for
 each, and enters them all in the roster with one write. It reads a `Plan` from standard input and

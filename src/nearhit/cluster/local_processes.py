@@ -11,7 +11,7 @@ from nearhit.cluster.member import Member
 from nearhit.cluster.resources import machine_identity
 
 
-def processes_of(members: Iterable[Member]) -> list[psutil.Process]:
+def of_members(members: Iterable[Member]) -> list[psutil.Process]:
     """Their agents and those agents' children. A pid that has since been reused is left out."""
     here = machine_identity()
     agents = {m.pids.agent for m in members if m.host == here and _holds_its_lock(m)}
