@@ -44,3 +44,30 @@ The constants were fitted on 1,800 random geometries: 1 to 540 angles, arcs of 3
 80°, slabs down to one slice. Twice a fresh batch of 600 held one case just under 0.75, and the
 margin for its kind was widened. On the last 800 (`step_size.py 2000 2800`) the least ratio was 0.80.
 This is an estimate with a margin, not a proof.
+
+## The estimate was not enough
+
+Ten exposures at each of ten angles gave voxels of 10⁵ for a true 0.2, and exit status 0. None of the
+1,800 geometries had repeated angles. Widening the margin again would only have waited for the next
+kind, so the estimate is now a first guess that the solve checks. The check has to come out the same
+with and without the cache, or it would itself be a source of drift.
+
+| Option | Cost on a healthy scan | Why not |
+|---|---|---|
+| Backtracking on each step's Rayleigh quotient | none | A hit's gradient is wrong by several steps, so cached and exact solves would shorten at different times and by different amounts (not built) |
+| Ritz values from the first six iterates | two more passes in each | Those iterations must then be exact, which rules out sending them as differences; a weakly excited pattern is still missed (not built) |
+| Always measure the norm | 11 or more exact iterations | 14% of an exact job and more of a cached one |
+| **Watch for steps that turn back; then measure, and start again** | one line of each row | A scan that needs it pays for the measurement and the discarded iterations |
+
+The sign is only a trigger. The new step comes from Lanczos iteration on the exact operator from the
+data term, and the solve restarts from zero, so the volume doesn't depend on when the sign showed.
+The share of the last step that the next one continues was at least +0.05 in every iteration of 35
+healthy 96-pixel scans, exact or cached, with TV up to 100 times the default. The trigger is −0.3.
+
+`python -m experiments.step_check` sets the estimate to between 0.3 and 0.8 of the measured norm on six
+scans. Exact and cached solves chose the same step in all 60 pairs, with drift of at most 0.21%. They
+could differ at the very edge of stability, so the new step is 1.2 over the norm and not 1: that keeps
+the two candidates close there.
+
+**Wrong guess:** that every estimate under 3/4 diverges. Non-negativity pins the air, and with it 0.68
+was stable on a chip and 0.6 on particles with 12 angles. Those solves are rightly left alone.

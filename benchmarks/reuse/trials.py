@@ -3,7 +3,7 @@
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, ProcessPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from os import environ, sched_getaffinity
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -31,6 +31,8 @@ class Case:
     tv: float = 1.0  # times the default weight
     dose: float = 1e4
     width: float | None = None  # of the sample, in detector widths
+    contrast: float = 1.0  # of the structure, against the plate that holds it
+    plate: float = 1.0  # the plate's thickness, in that of the structure; 1.25 fills the slab
     angles: int = 0
     iterations: int = 80
     nonnegative: bool = True
@@ -76,24 +78,32 @@ def _head(size: int) -> phantoms.Phantom:
     return phantoms.volume_phantom(projector.voxel_shapes(volume, spacing=spacing))
 
 
+def _simulator(case: Case) -> Simulator:
+    head = case.phantom == "head"
+    simulation = Simulation(
+        phantom="chip" if head else case.phantom,
+        size=case.size,
+        tilt=case.tilt,
+        dose=case.dose,
+        sample_width=case.width,
+        angles=case.angles,
+        seed=case.seed,
+    )
+    if head:
+        return Simulator(simulation, _head(case.size))
+    phantom = Simulator(simulation).phantom
+    shapes = phantom.shapes.copy()
+    shapes[1:, projector.DENSITY] *= case.contrast
+    shapes[0, projector.HALF][2] *= case.plate
+    return Simulator(simulation, replace(phantom, shapes=shapes))
+
+
 class Trial:
     """A case set up as `recon` would, and its exact volume."""
 
     def __init__(self, case: Case, pool: Executor | None = None) -> None:
         self.case, self.pool = case, pool
-        head = case.phantom == "head"
-        self.simulator = simulator = Simulator(
-            Simulation(
-                phantom="chip" if head else case.phantom,
-                size=case.size,
-                tilt=case.tilt,
-                dose=case.dose,
-                sample_width=case.width,
-                angles=case.angles,
-                seed=case.seed,
-            ),
-            _head(case.size) if head else None,
-        )
+        self.simulator = simulator = _simulator(case)
         scan = PreparedScan(simulator, pool)
         self.truth, self.geometry = scan.truth, scan.geometry(case.weighting)
         self.operator = serial.Operator(self.geometry, pool)
@@ -116,8 +126,8 @@ class Trial:
 
     def solve(self, stage: serial.PlaneStage | None, tv: float = 1.0) -> tuple[np.ndarray, float]:
         solver, started = self.solver(stage, tv), time.perf_counter()
-        for _ in range(self.case.iterations):
-            solver.step()
+        solver.run(self.case.iterations)
+        self.shortening = solver.shortening
         return self.output(solver), time.perf_counter() - started
 
     def connect(self, streams: int = 1, blend: bool = False, **options: Any) -> tuple[Any, Any]:

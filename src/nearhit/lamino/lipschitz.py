@@ -1,9 +1,9 @@
-"""The norm of the normal operator, which sets the solver's step, in milliseconds at any size.
+"""A first estimate of the normal operator's norm, made in milliseconds at any size.
 
 The norm is reached by a smooth volume, which every projection sees; by waves about as long as a
 beam's path through a thin slab; or by a ripple along one beam direction, when angles are few or
 bunched or high frequencies weigh most. The first two are found by power iteration on a coarse grid,
-the last by counting angles. FISTA is stable for any estimate above 3/4 of the norm.
+the last by counting angles. It sets the solver's step, which `step_size` checks.
 """
 
 import math

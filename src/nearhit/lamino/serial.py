@@ -1,12 +1,16 @@
 """The whole solver in one process, made of the same pieces as the distributed one."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor
+from contextlib import AbstractContextManager, nullcontext
 from functools import cached_property
+from typing import Any
 
 import numpy as np
+from numpy.typing import DTypeLike
 
-from nearhit.lamino import fista, tv
+from nearhit.lamino import step_size
+from nearhit.lamino.fista import Fista
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.planes import Planes
 from nearhit.lamino.spectra import from_spectra, to_spectra
@@ -24,11 +28,15 @@ _ROWS_PER_TASK = 8
 
 
 class Operator:
-    """The projector on whole `[y, z, x]` volumes and padded `[angle, row, col]` projections."""
+    """The projector on whole `[y, z, x]` volumes and padded `[angle, row, col]` projections.
+
+    It is also the `fista.Domain` of a solve in one process.
+    """
 
     def __init__(self, geometry: Geometry, pool: Executor | None = None) -> None:
         self.geometry = geometry
         self.pool = pool
+        self.rows = slice(0, geometry.n)
         self.planes = Planes(geometry)
         self.z = ZTransform(geometry)
         self.every_plane = np.arange(geometry.planes)
@@ -65,13 +73,23 @@ class Operator:
         self._to_planes(volume, planes)
         self._each(lambda p: self.planes.apply(kernels[p], self.work[p]), planes)
 
-    def descend(self, data_term: np.ndarray, volume: np.ndarray) -> None:
-        """Move `volume` one step down the gradient whose planes are in `work`."""
-        step = 1 / self.planes.lipschitz
-        self._each(
-            lambda ys: self.z.descend(self.work[:, ys], data_term[ys], volume[ys], step),
-            self._blocks,
-        )
+    def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
+        return np.zeros(shape, dtype)
+
+    def each_tile(self, task: Callable[..., Any], planes: Any, volumes: list[np.ndarray]) -> list:
+        def run(ys: slice) -> Any:
+            return task(*([] if planes is None else [planes[:, ys]]), *(v[ys] for v in volumes))
+
+        return self._each(run, self._blocks)
+
+    def each_window(self, arrays: list[np.ndarray]) -> Iterator[slice]:
+        yield self.rows
+
+    def allreduce(self, values: np.ndarray) -> np.ndarray:
+        return values
+
+    def timed(self, phase: str) -> AbstractContextManager[None]:
+        return nullcontext()
 
     def _to_planes(self, volume: np.ndarray, planes: np.ndarray) -> None:
         self._each(lambda ys: self.z.forward(volume[ys], planes, self.work[:, ys]), self._blocks)
@@ -96,37 +114,44 @@ class Solver:
         nonnegative: bool = True,
         stage: PlaneStage | None = None,
     ) -> None:
-        self.operator = operator
-        self.data_term = data_term
-        self.threshold = threshold
-        self.nonnegative = nonnegative
-        self.stage = stage
+        self.operator, self.data_term, self.stage = operator, data_term, stage
         self.iteration = 0
-        self.x = np.zeros_like(data_term)
-        self.v = np.zeros_like(data_term)
-        self.dual = np.zeros(tv.dual_shape(*data_term.shape), tv.DUAL_DTYPE)
+        self.shortening: float | None = None
+        """The factor on the step, once the operator's norm has been measured."""
+        size = 1 / operator.planes.lipschitz
+        self._fista = Fista(operator, size, threshold, nonnegative)
+        self.x, self.v, self.dual = self._fista.volume, self._fista.ahead, self._fista.dual
 
     def step(self) -> tuple[float, float]:
-        """Run one iteration. Returns the squared norms of the change in `x` and of `x`."""
+        """Run one iteration. Returns the squared norms of the change in `x` and of `x`.
+
+        If the step proves too long, the solve goes back to `iteration` 0.
+        """
         operator = self.operator
         if self.stage:
             self.stage(self.v, operator.work, lambda planes: operator.convolve(self.v, planes))
         else:
-            operator.convolve(self.v, operator.every_plane)
-        operator.descend(self.data_term, self.v)
-        momentum = fista.momentum(self.iteration)
-        self.iteration += 1
-        return tv.prox_step(
-            self.v,
-            self.x,
-            self.dual,
-            None,
-            None,
-            self.threshold,
-            momentum,
-            self.nonnegative,
-            operator.pool,
+            self.exact_planes(self.v)
+        sums = self._fista.step(
+            self.iteration, operator.work, self.data_term, self.shortening or 1.0
         )
+        self.iteration += 1
+        if self.shortening is None and step_size.turned_back(sums):
+            norm = step_size.measure_norm(self._fista, self.data_term, self.exact_planes)
+            self.shortening = step_size.shortening(operator.planes.lipschitz, norm)
+            self._fista.reset()
+            self.iteration = 0
+        return sums.change, sums.size
+
+    def run(self, iterations: int) -> np.ndarray:
+        """The volume after this many iterations in all."""
+        while self.iteration < iterations:
+            self.step()
+        return self.x
+
+    def exact_planes(self, volume: np.ndarray) -> np.ndarray:
+        self.operator.convolve(volume, self.operator.every_plane)
+        return self.operator.work
 
 
 def solve(
@@ -140,7 +165,5 @@ def solve(
 ) -> np.ndarray:
     """The uncropped `[y, z, x]` volume. `threshold` is the `weight` of `tv.prox_step`."""
     operator = Operator(geometry, pool)
-    solver = Solver(operator, operator.backproject(padded), threshold, nonnegative, stage)
-    for _ in range(iterations):
-        solver.step()
-    return solver.x
+    data_term = operator.backproject(padded)
+    return Solver(operator, data_term, threshold, nonnegative, stage).run(iterations)

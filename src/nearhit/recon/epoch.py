@@ -1,5 +1,6 @@
 """What one worker does in one epoch: load or set up, iterate and save, write the volume."""
 
+import math
 import resource
 import threading
 import time
@@ -14,9 +15,9 @@ from nearhit.cache.client import connect
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry import RegistryUnavailable
 from nearhit.errors import NearhitError
+from nearhit.lamino.fista import Sums
 from nearhit.recon.board import Board, Orders, Progress, Settings
 from nearhit.recon.data_term import compute_data_term
-from nearhit.recon.iterate import Iterate
 from nearhit.recon.mesh import Mesh, MeshBroken
 from nearhit.recon.normal import Normal
 from nearhit.recon.output import write_volumes
@@ -24,6 +25,7 @@ from nearhit.recon.relay import Files
 from nearhit.recon.run_report import RunReport, Tally
 from nearhit.recon.saving import CONSTANT, Order, Saving
 from nearhit.recon.share import Share
+from nearhit.recon.solver import Solver
 from nearhit.recon.spec import JobSpec, read_spec
 from nearhit.recon.team import Team
 from nearhit.state.errors import Fenced, StateLost
@@ -84,8 +86,7 @@ class Epoch:
                 )
             # Again, to unblock every thread before the callbacks above wait for them.
             stack.push(self._end_on_failure)
-            self._iterates = [Iterate(share, n) for n in range(len(problem.tv_weights))]
-            self._data_term = share.volume(CONSTANT)
+            self._solver = Solver(share)
             self._saving = Saving(
                 saver,
                 mesh,
@@ -113,9 +114,9 @@ class Epoch:
         self._mesh.end(f"node {self._node.name}: {error}")
 
     def _tiles(self, order: Order) -> Mapping[str, np.ndarray]:
-        arrays = {name: a for iterate in self._iterates for name, a in iterate.arrays().items()}
+        arrays = self._solver.arrays()
         if order == Order.EVERYTHING:
-            arrays[CONSTANT] = self._data_term
+            arrays[CONSTANT] = self._solver.data_term
         return {
             f"{name}-{number}": array[rows]
             for name, array in arrays.items()
@@ -136,29 +137,26 @@ class Epoch:
         else:
             self._progress.state = "reading"
             with self._files.frames() as frames:
-                repaired = compute_data_term(share, frames, self._data_term)
+                repaired = compute_data_term(share, frames, self._solver.data_term)
             self._tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
 
     def _solve(self, normal: Normal) -> bool:
         """True after the last iteration, and False if the job was told to stop before it."""
-        share, tally, last = self._share, self._tally, self._spec.problem.iterations
+        share, tally, iteration = self._share, self._tally, self._first - 1
         self._progress.state = "solving"
-        for iteration in range(self._first, last + 1):
-            began = time.perf_counter()
-            sums = []
-            for number, iterate in enumerate(self._iterates):
-                iterate.begin()
-                planes = normal.apply(iterate.ahead, number)
-                sums.append(iterate.step(iteration - 1, planes, self._data_term))
-            normal.next_iteration()
-
+        while iteration < (last := self._spec.problem.iterations + tally.discarded):
+            iteration, began = iteration + 1, time.perf_counter()
+            self._progress.iterations = last
+            mine = self._solver.step(normal, iteration, tally)
             with share.timed("agree"):
                 stop = self._leads and self._orders.suspend and iteration < last
                 order = self._saving.decide(iteration, stop) if self._leads else Order.NONE
-                agreed = self._mesh.allreduce(np.array([order, stop, *np.ravel(sums)]))
+                agreed = self._mesh.allreduce(np.array([order, stop, *mine.ravel()]))
             if not np.isfinite(agreed).all():
                 raise NearhitError(f"the volume stopped being finite in iteration {iteration}")
-            tally.change.append(float(np.sqrt(agreed[2] / agreed[3])) if agreed[3] else 0.0)
+            sums = [Sums(*each) for each in agreed[2:].reshape(mine.shape).tolist()]
+            tally.change.append(math.sqrt(sums[0].change / sums[0].size) if sums[0].size else 0.0)
+            self._solver.check_step(normal, iteration, sums, tally)
             tally.iteration_seconds.append(time.perf_counter() - began)
             self._progress.iteration, self._progress.hit_rate = iteration, normal.hit_rate
             if agreed[0]:
@@ -191,7 +189,7 @@ class Epoch:
             latest = read_spec(self._ledger.spec()) if self._leads else None
             self._spec = mesh.share(latest, JobSpec)
             self._files = Files(self._spec, self._board, self._cluster.secret, mesh)
-            solved = [each.volume for each in self._iterates]
+            solved = [each.volume for each in self._solver.solves]
             parts = write_volumes(share, self._spec, self._files, solved)
             peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
             usage = mesh.gather((peak, mesh.bytes_sent, parts), _Usage)

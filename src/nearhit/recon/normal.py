@@ -53,6 +53,11 @@ class Normal:
             compute(np.arange(share.geometry.planes))
         return planes
 
+    def exact(self, rows: np.ndarray) -> Stack:
+        """Collective. The same with no reuse. The first solve's entries are overwritten."""
+        self._compute(rows, np.arange(self._share.geometry.planes), self._planes[0])
+        return self._planes[0]
+
     def next_iteration(self) -> None:
         if self._cache:
             self._cache.next_iteration()

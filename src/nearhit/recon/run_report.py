@@ -21,6 +21,10 @@ class Tally(msgspec.Struct):
     seconds_saved: float = 0.0
     """The cache's own estimate of the time that it saved, less the time that it took."""
     repaired_pixels: int = 0
+    shortening: float | None = None
+    """The factor on the estimated step, if the solve had to measure the operator's norm."""
+    discarded: int = 0
+    """The iterations before that. They come on top of those asked for, and are numbered too."""
 
     @property
     def hit_rate(self) -> float:

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -62,12 +63,17 @@ class Share:
         window = self.budget.window
         return batches(count, window // each if window else count)
 
-    def volume(self, name: str, offload: bool = True) -> np.ndarray:
-        """A zeroed array for this node's rows."""
-        shape = (length(self.rows), self.geometry.nz, self.geometry.n)
-        return (
-            self.pager.array(name, shape, np.float32) if offload else in_memory(shape, np.float32)
-        )
+    def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
+        """A zeroed array for this node's rows. The cache needs its inputs to stay in memory."""
+        if self.budget.cached and name.startswith("ahead"):
+            return in_memory(shape, dtype)
+        return self.pager.array(name, shape, dtype)
+
+    def each_window(self, arrays: list[np.ndarray]) -> Iterator[slice]:
+        return self.pager.stream(self.cuts, lambda cut: [array[cut] for array in arrays])
+
+    def allreduce(self, values: np.ndarray) -> np.ndarray:
+        return self.mesh.allreduce(values)
 
     def new_planes(self) -> Stack:
         """Collective."""
@@ -95,27 +101,34 @@ class Share:
         return OnDisk(self.pager.banded(name, shape, dtype, cuts), room, self.pool)
 
     def each_tile(
-        self, task: Callable[..., None], planes: Stack, volumes: list[np.ndarray], *, write: bool
-    ) -> None:
-        """Call `task` with each few rows of the planes and of the volumes.
+        self,
+        task: Callable[..., Any],
+        planes: Stack | None,
+        volumes: list[np.ndarray],
+        *,
+        write: bool = False,
+    ) -> list:
+        """The results of `task` on each few rows of the planes, if any, and of the volumes.
 
         It either reads the planes, or with `write` fills those that the exchange is to work on.
         """
 
-        def run(parts: list[np.ndarray]) -> None:
+        def run(parts: list[np.ndarray]) -> Any:
             self.mesh.check()
-            task(*parts)
+            return task(*parts)
 
-        streamed = self.pager.stream(self.cuts, lambda cut: [volume[cut] for volume in volumes])
-        for cut, band in zip(streamed, planes.bands(read=not write, write=write), strict=True):
+        results = []
+        bands = [planes.bands(read=not write, write=write)] if planes else []
+        for cut, *band in zip(self.each_window(volumes), *bands, strict=True):
             count = length(cut)
             tiles = (
                 split(count, min(count, self.node.cores))
                 if self.budget.window
                 else self.partition.tiles.values()
             )
-            parts = [[band[:, tile], *(volume[cut][tile] for volume in volumes)] for tile in tiles]
-            parallel_map(run, parts, self.pool)
+            parts = [[*(b[:, t] for b in band), *(v[cut][t] for v in volumes)] for t in tiles]
+            results += parallel_map(run, parts, self.pool)
+        return results
 
     def each_plane(
         self,
