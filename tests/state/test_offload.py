@@ -8,6 +8,7 @@ import numpy as np
 import psutil
 import pytest
 
+from nearhit.cluster import disk_space
 from nearhit.errors import NearhitError
 from nearhit.state.mapping import Mapping
 from nearhit.state.offload import Pager
@@ -76,9 +77,10 @@ def test_memory_and_disk_come_back_when_the_last_view_is_gone(folder):
 
 def test_a_full_disk_is_refused_by_name(folder, monkeypatch):
     def no_space(*_):
-        raise OSError(errno.ENOSPC, "No space left on device")
+        ctypes.set_errno(errno.ENOSPC)
+        return -1
 
-    monkeypatch.setattr(os, "posix_fallocate", no_space)
+    monkeypatch.setattr(disk_space, "_fallocate", no_space)
     with Pager(folder, 0) as pager, pytest.raises(NearhitError, match="1 MiB for volume: No space"):
         pager.array("volume", (MB,), np.uint8)
 

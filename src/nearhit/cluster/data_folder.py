@@ -8,7 +8,7 @@ from typing import BinaryIO
 
 import msgspec
 
-from nearhit.cluster.files import create_once, make_folder
+from nearhit.cluster.files import ANOTHER_FOLDER, create_once, make_folder
 from nearhit.cluster.registry import check_format
 from nearhit.errors import NearhitError
 
@@ -40,7 +40,10 @@ def lock(path: Path, busy: str, *, shared: bool = False, patience: float = 0.0) 
             time.sleep(0.02)
         except OSError as error:
             file.close()
-            raise NearhitError(f"the file system of {path} has no working locks: {error}") from None
+            raise NearhitError(
+                f"the file system of {path.parent} has no working locks ({error.strerror}); "
+                f"{ANOTHER_FOLDER}"
+            ) from None
 
 
 def in_use(path: Path, patience: float = 0.0) -> bool:

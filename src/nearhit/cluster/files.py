@@ -1,17 +1,26 @@
 """Small files that appear whole or not at all."""
 
+import errno
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from nearhit.cluster import nfs
+
+ANOTHER_FOLDER = (
+    "choose a folder on another with --work-dir (for a lasting cluster: DIR or --data-dir)"
+)
+
 
 def sync_folder(folder: Path) -> None:
+    """Make changes to the names in a folder durable, and visible to other machines."""
     descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
     try:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+    nfs.announce(folder)
 
 
 def make_folder(folder: Path) -> None:
@@ -43,11 +52,16 @@ def claim(source: Path, name: Path) -> bool:
         os.link(source, name)
     except FileExistsError:
         return source.samefile(name)  # NFS reports a repeated request for a link as a failure
+    except OSError as error:
+        if error.errno not in (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS):
+            raise
+        raise OSError(f"its file system has no hard links; {ANOTHER_FOLDER}") from None
     return True
 
 
 def create_once(path: Path, content: bytes, mode: int = 0o666) -> bytes:
     """Durably create a file unless it exists, and return what it holds either way."""
+    nfs.refresh(path.parent)
     if not path.exists():
         with draft(path.parent, content, durable=True, mode=mode) as source:
             claim(source, path)

@@ -9,6 +9,7 @@
 key is deleted, so a writer that slept through later versions still finds its number taken.
 """
 
+import errno
 import os
 import shutil
 from collections.abc import Iterator, Mapping
@@ -18,16 +19,18 @@ from urllib.parse import quote, unquote
 
 import msgspec
 
+from nearhit.cluster import nfs
 from nearhit.cluster.files import claim, draft, make_folder, sync_folder
 from nearhit.cluster.registry import Record, RegistryUnavailable, seal, unseal
 from nearhit.errors import NearhitError
 
 _SUMMARY_EVERY = 32
+_READ_ATTEMPTS = 20
 _MARK = "="  # starts every key's file name, which sets keys apart from drafts and from ".."
 
 
 class FolderRegistry:
-    """Implements `Registry`."""
+    """A `Registry` in a folder. Every call sees what other machines wrote before it began."""
 
     def __init__(self, folder: str | Path, secret: bytes = b"") -> None:
         self.operations = 0
@@ -47,6 +50,7 @@ class FolderRegistry:
     def get(self, key: str) -> Record | None:
         folder = self._records / _file_name(key)
         with self._operation():
+            nfs.refresh(self._records)  # a missing key is an answer; a missing registry is not
             try:
                 if not (version := _last_number(folder)):
                     return None
@@ -54,18 +58,21 @@ class FolderRegistry:
                 if self._synced.get(key) != sealed:  # its writer may have died before syncing
                     sync_folder(folder)
                     self._synced[key] = sealed
-            except FileNotFoundError:
-                self._records.stat()  # a missing key is an answer; a missing registry is not
+            except OSError as error:
+                if error.errno not in (errno.ENOENT, errno.ESTALE):
+                    raise
+                nfs.refresh(self._records)
                 return None
         return Record(version, unseal(self._secret, key, sealed))
 
     def swap(self, key: str, version: int, value: bytes) -> bool:
         folder = self._records / _file_name(key)
         with self._operation():
+            nfs.refresh(self._records)
             if version == 0:
                 folder.mkdir(exist_ok=True)
                 sync_folder(self._records)
-            elif not (folder / str(version)).exists():
+            elif not _has_version(folder, version):
                 return False
             with draft(folder, seal(self._secret, key, value), durable=True) as source:
                 if not claim(source, folder / str(version + 1)):
@@ -77,23 +84,25 @@ class FolderRegistry:
         sealed = seal(self._secret, key, value)
         with self._operation(), draft(self._posts, sealed, durable=False) as source:
             source.replace(self._posts / _file_name(key))
+            nfs.announce(self._posts)
 
     def peek(self, key: str) -> bytes | None:
         # A post is not synced, so a power loss can leave it torn, which is the same as lost.
         with self._operation(), suppress(FileNotFoundError, NearhitError):
-            return unseal(self._secret, key, (self._posts / _file_name(key)).read_bytes())
+            return unseal(self._secret, key, _read_latest(self._posts / _file_name(key)))
         return None
 
     def keys(self, prefix: str) -> list[str]:
         with self._operation():
             found = {key for key, _ in _matching(self._posts, prefix)}
-            found |= {key for key, at in _matching(self._records, prefix) if (at / "1").exists()}
+            found |= {key for key, at in _matching(self._records, prefix) if _has_version(at, 1)}
         return sorted(found)
 
     def delete(self, prefix: str) -> None:
         with self._operation():
             for _, path in _matching(self._posts, prefix):
                 path.unlink(missing_ok=True)
+            nfs.announce(self._posts)
             for key, path in _matching(self._records, prefix):
                 self._synced.pop(key, None)
                 with suppress(FileNotFoundError):  # renamed first, so no old version shows
@@ -117,10 +126,10 @@ class FolderRegistry:
     def changes(self, cursor: int) -> tuple[int, dict[str, bytes]]:
         rows: dict[str, bytes] = {}
         with self._operation():
-            _revalidate(self._roster)
+            nfs.refresh(self._roster)
             if cursor == 0:
                 with suppress(FileNotFoundError, NearhitError):  # the batches say the same
-                    summary = (self._roster / "summary").read_bytes()
+                    summary = _read_latest(self._roster / "summary")
                     cursor, rows = msgspec.msgpack.decode(unseal(self._secret, "summary", summary))
             while (path := self._roster / str(cursor + 1)).exists():
                 rows |= msgspec.msgpack.decode(unseal(self._secret, "roster", path.read_bytes()))
@@ -146,14 +155,27 @@ def _matching(folder: Path, prefix: str) -> list[tuple[str, Path]]:
     return [(unquote(name.removeprefix(_MARK)), folder / name) for name in names]
 
 
-def _revalidate(folder: Path) -> None:
-    """Opening a folder makes an NFS client forget which names it believed to be absent."""
-    os.close(os.open(folder, os.O_RDONLY | os.O_DIRECTORY))
+def _read_latest(path: Path) -> bytes:
+    """On NFS a read fails if another machine replaces the file meanwhile, so it is tried again."""
+    for _ in range(_READ_ATTEMPTS):
+        nfs.refresh(path.parent)
+        try:
+            return path.read_bytes()
+        except OSError as error:
+            if error.errno != errno.ESTALE:
+                raise
+    raise OSError(errno.ESTALE, os.strerror(errno.ESTALE), str(path))
+
+
+def _has_version(folder: Path, version: int) -> bool:
+    with suppress(FileNotFoundError):
+        nfs.refresh(folder)
+    return (folder / str(version)).exists()
 
 
 def _last_number(folder: Path) -> int:
     """Numbers have no gaps, so doubling and halving finds the last in O(log n) look-ups."""
-    _revalidate(folder)
+    nfs.refresh(folder)
     present, absent = 0, 1
     while (folder / str(absent)).exists():
         present, absent = absent, absent * 2

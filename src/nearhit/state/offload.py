@@ -15,6 +15,7 @@ import numpy as np
 from numpy.lib.array_utils import byte_bounds
 from numpy.typing import DTypeLike
 
+from nearhit.cluster.disk_space import reserve
 from nearhit.errors import NearhitError
 from nearhit.state.banded import Banded
 from nearhit.state.mapping import HUGE_PAGE, Mapping
@@ -141,7 +142,7 @@ class Pager:
             self._folder.mkdir(parents=True, exist_ok=True)
             file = opener(path, os.O_RDWR | os.O_CREAT)
             path.unlink()
-            os.posix_fallocate(file, 0, max(size, PAGE))
+            reserve(file, max(size, PAGE), fill=True)
         except OSError as error:
             if file is not None:
                 os.close(file)

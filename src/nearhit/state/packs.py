@@ -16,6 +16,7 @@ from typing import NamedTuple, Self
 
 import xxhash
 
+from nearhit.cluster.disk_space import reserve
 from nearhit.cluster.files import sync_folder
 from nearhit.state.steps import reached
 
@@ -136,7 +137,7 @@ class PackWriter:
         self._file: int | None = open_direct(partial, os.O_WRONLY | os.O_CREAT)
         try:
             reached("pack.opened", **self._details)
-            self._reserve(size)
+            reserve(self._file, size)  # a full disk shows now, before anything is sent to it
             page = aligned_buffer(PAGE)
             page[: len(_HEADER)] = _HEADER
             self.write(0, page)
@@ -176,11 +177,3 @@ class PackWriter:
         if self._file is None:
             raise OSError(f"the writing of {self._path} was abandoned")
         return self._file
-
-    def _reserve(self, size: int) -> None:
-        """A full disk shows now, before anything is sent to it."""
-        try:
-            os.posix_fallocate(self._descriptor(), 0, size)
-        except OSError as error:
-            if error.errno not in (errno.EINVAL, errno.EOPNOTSUPP):
-                raise

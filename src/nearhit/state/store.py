@@ -14,6 +14,7 @@ from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 
+from nearhit.cluster import nfs
 from nearhit.cluster.files import sync_folder
 from nearhit.state.errors import Fenced
 from nearhit.state.packs import PackReader, PackWriter
@@ -45,10 +46,11 @@ def shared_stores(cluster_folder: Path | None, run: str) -> list["Store"]:
         return []
     nodes = cluster_folder / "nodes"
     stores = [handoff_store(cluster_folder, run), *(Store(nodes / n, run) for n in _names(nodes))]
-    return [store for store in stores if store.folder.is_dir()]
+    return [store for store in stores if _names(store.folder)]
 
 
 def _names(folder: Path) -> list[str]:
+    nfs.refresh_way_to(folder)
     try:
         return sorted(os.listdir(folder))
     except (FileNotFoundError, NotADirectoryError):
@@ -64,9 +66,11 @@ class Store:
         return [match[0] for match in self._matching(PACK_NAME)]
 
     def reader(self, pack: str) -> PackReader:
+        nfs.refresh_way_to(self.folder / pack)
         return PackReader(self.folder / pack)
 
     def writer(self, pack: str, size: int, epoch: int) -> PackWriter:
+        nfs.refresh_way_to(self.folder)
         self.folder.mkdir(parents=True, exist_ok=True)
         if not self.fence(epoch):
             for folder in (self.folder.parent, self.data_dir, self.data_dir.parent):

@@ -1,0 +1,47 @@
+"""Reserving disk space for a file.
+
+`os.posix_fallocate` is not used. Where the file system cannot allocate (NFS before 4.2), the C
+library imitates it by writing one byte in every block, with a round trip to the server for each.
+"""
+
+import ctypes
+import errno
+import mmap
+import os
+
+_ZEROS_AT_ONCE = 4 << 20
+_fallocate = ctypes.CDLL(None, use_errno=True).fallocate
+_fallocate.argtypes = (ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64)
+
+
+def reserve(descriptor: int, size: int, *, fill: bool = False) -> None:
+    """Give an empty file `size` bytes, or raise OSError if the disk has no room for them.
+
+    Where the file system cannot allocate, the room is only checked, unless `fill` asks for it to
+    be taken by writing zeros.
+    """
+    while _fallocate(descriptor, 0, 0, size):
+        code = ctypes.get_errno()
+        if code in (errno.EOPNOTSUPP, errno.ENOSYS, errno.EINVAL):
+            _check_room(descriptor, size)
+            if fill:
+                _write_zeros(descriptor, size)
+            os.ftruncate(descriptor, size)
+            return
+        if code != errno.EINTR:
+            raise OSError(code, os.strerror(code))
+
+
+def _check_room(descriptor: int, size: int) -> None:
+    disk = os.fstatvfs(descriptor)
+    if disk.f_blocks and disk.f_bavail * disk.f_frsize < size:  # some report no size at all
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+
+def _write_zeros(descriptor: int, size: int) -> None:
+    zeros = memoryview(mmap.mmap(-1, _ZEROS_AT_ONCE))  # whole pages, as direct I/O needs
+    end = -(-size // mmap.PAGESIZE) * mmap.PAGESIZE
+    offset = 0
+    while offset < end:
+        offset += os.pwrite(descriptor, zeros[: end - offset], offset)
+    os.fsync(descriptor)
