@@ -7,6 +7,7 @@ import re
 import socket
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import product
 from pathlib import Path
 
 from nearhit.errors import NearhitError
@@ -42,27 +43,33 @@ def may_share_loopback(one: str, other: str) -> bool:
 
 def machine_cores() -> int:
     """The cores that this process may run on, or fewer under a container's CPU quota."""
-    quotas = (limit for limit in _group_limits({"": "cpu.max"}) if len(limit) == 2)
+    limits = _group_limits({"": ["cpu.max"], "cpu": ["cpu.cfs_quota_us", "cpu.cfs_period_us"]})
+    quotas = (limit for limit in limits if len(limit) == 2 and limit[0] > 0)  # -1 is no quota
     return min([len(os.sched_getaffinity(0)), *(math.ceil(use / period) for use, period in quotas)])
 
 
 def machine_memory() -> int:
     """Physical memory, or less if a control group (a container, a Slurm job) limits it."""
-    limits = _group_limits({"": "memory.max", "memory": "memory.limit_in_bytes"})
+    limits = _group_limits({"": ["memory.max"], "memory": ["memory.limit_in_bytes"]})
     physical = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     return min([physical, *(limit[0] for limit in limits if limit)])
 
 
-def _group_limits(files: dict[str, str]) -> Iterator[list[int]]:
-    """The numbers in a file, by controller, of this process's control group and those above it."""
+def _group_limits(files: dict[str, list[str]]) -> Iterator[list[int]]:
+    """The numbers in some files of this process's control group, and of each group above it.
+
+    `files` is by controller, which is "" in cgroup v2. In v1, controllers may share a folder, as
+    in "cpu,cpuacct". A container sees its own group at the top, whatever path it is told.
+    """
     groups: list[str] = []
     with suppress(OSError):
         groups = _OWN_GROUPS.read_text().splitlines()
-    for _, controller, group in (line.split(":", 2) for line in groups):
-        for level in (Path(group), *Path(group).parents) if controller in files else ():
-            with suppress(OSError, ValueError):  # absent, or "max"
-                text = Path(f"{_GROUPS}/{controller}/{level}/{files[controller]}").read_text()
-                yield [int(word) for word in text.split()]
+    for _, controllers, group in (line.split(":", 2) for line in groups):
+        for controller in files.keys() & controllers.split(","):
+            for top, level in product({controllers, controller}, (group, *Path(group).parents)):
+                with suppress(OSError, ValueError):  # absent, or "max"
+                    paths = [Path(f"{_GROUPS}/{top}/{level}/{name}") for name in files[controller]]
+                    yield [int(word) for path in paths for word in path.read_text().split()]
 
 
 def share_cores(cores: int, nodes: int) -> list[int]:

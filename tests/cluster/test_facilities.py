@@ -1,0 +1,52 @@
+"""Control groups and file systems as computing centres have them."""
+
+import errno
+import fcntl
+import os
+
+import pytest
+
+from nearhit.cluster import launch, resources
+from nearhit.errors import NearhitError
+
+
+@pytest.mark.parametrize(
+    ("controllers", "folder", "quota", "cores"),
+    [
+        ("cpu,cpuacct", "cpu,cpuacct/job", "250000", 3),
+        ("cpuacct,cpu", "cpu/job/step", "100000", 1),
+        ("cpu", "cpu", "200000", 2),  # a container's own group
+        ("cpu,cpuacct", "cpu,cpuacct/job", "-1", 64),
+        ("cpuset", "cpu/job", "100000", 64),
+    ],
+)
+def test_a_cgroup_v1_quota_limits_the_cores(
+    tmp_path, monkeypatch, controllers, folder, quota, cores
+):
+    (tmp_path / folder).mkdir(parents=True)
+    (tmp_path / folder / "cpu.cfs_quota_us").write_text(f"{quota}\n")
+    (tmp_path / folder / "cpu.cfs_period_us").write_text("100000\n")
+    (tmp_path / "own").write_text(f"4:{controllers}:/job/step\n0::/\n")
+    monkeypatch.setattr(resources, "_GROUPS", tmp_path)
+    monkeypatch.setattr(resources, "_OWN_GROUPS", tmp_path / "own")
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(64)))
+    assert resources.machine_cores() == cores
+
+
+@pytest.mark.parametrize(
+    ("module", "call", "code", "lack"),
+    [
+        (fcntl, "flock", errno.ENOLCK, "no working locks"),
+        (fcntl, "flock", errno.ENOSYS, "no working locks"),
+        (os, "link", errno.EPERM, "no hard links"),
+    ],
+)
+def test_a_file_system_that_lacks_something_names_work_dir(
+    tmp_path, monkeypatch, module, call, code, lack
+):
+    def refuse(*_):
+        raise OSError(code, os.strerror(code))
+
+    monkeypatch.setattr(module, call, refuse)
+    with pytest.raises(NearhitError, match=f"{lack}.*--work-dir"), launch.private(tmp_path, 1):
+        pass
