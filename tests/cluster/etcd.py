@@ -1,4 +1,4 @@
-"""Three real etcd members on loopback."""
+"""Real etcd members on loopback."""
 
 import shutil
 import socket
@@ -15,10 +15,11 @@ from nearhit.cluster.etcd_registry import EtcdRegistry
 class Etcd:
     processes: list[subprocess.Popen]
     ports: list[int]
+    scheme: str
 
     @property
     def url(self):
-        return "etcd://" + ",".join(f"127.0.0.1:{port}" for port in self.ports)
+        return f"{self.scheme}://" + ",".join(f"127.0.0.1:{port}" for port in self.ports)
 
 
 def free_ports(count):
@@ -30,29 +31,31 @@ def free_ports(count):
 
 
 @contextmanager
-def running_etcd(folder):
+def running_etcd(folder, count=3, tls=None):
+    """`tls` holds etcd's options for serving its clients with TLS."""
     if shutil.which("etcd") is None:
         pytest.skip("etcd is not installed (Debian: etcd-server)")
-    ports = free_ports(6)
-    urls = [f"http://127.0.0.1:{port}" for port in ports]
-    everyone = ",".join(f"m{index}={urls[3 + index]}" for index in range(3))
-    etcd = Etcd([], ports[:3])
+    ports = free_ports(2 * count)
+    clients = [f"http{'s' if tls else ''}://127.0.0.1:{port}" for port in ports[:count]]
+    peers = [f"http://127.0.0.1:{port}" for port in ports[count:]]
+    everyone = ",".join(f"m{index}={url}" for index, url in enumerate(peers))
+    etcd = Etcd([], ports[:count], "etcds" if tls else "etcd")
     try:
-        for index in range(3):
+        for index in range(count):
             options = {
                 "name": f"m{index}",
                 "data-dir": folder / f"m{index}",
-                "listen-client-urls": urls[index],
-                "advertise-client-urls": urls[index],
-                "listen-peer-urls": urls[3 + index],
-                "initial-advertise-peer-urls": urls[3 + index],
+                "listen-client-urls": clients[index],
+                "advertise-client-urls": clients[index],
+                "listen-peer-urls": peers[index],
+                "initial-advertise-peer-urls": peers[index],
                 "initial-cluster": everyone,
-            }
+            } | (tls or {})
             command = ["etcd", *(f"--{name}={value}" for name, value in options.items())]
             with open(folder / f"m{index}.log", "wb") as log:
                 etcd.processes.append(subprocess.Popen(command, stdout=log, stderr=log))
         for port in etcd.ports:
-            EtcdRegistry(f"etcd://127.0.0.1:{port}", b"", timeout=60).get("ready")
+            EtcdRegistry(f"{etcd.scheme}://127.0.0.1:{port}", b"", timeout=60).get("ready")
         yield etcd
     finally:
         for process in etcd.processes:

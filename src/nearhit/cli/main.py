@@ -16,6 +16,7 @@ from nearhit.cli.plan import plan
 from nearhit.cli.recon import recon
 from nearhit.cli.report import report
 from nearhit.cli.simulate import simulate
+from nearhit.cluster.etcd_url import move_login_to_environment
 from nearhit.errors import NearhitError
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
@@ -53,6 +54,7 @@ app.add_typer(cluster_app, name="cluster")
 def main() -> None:
     # Commands run their own threads. Starting one for each core would also slow NumPy's import.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    sys.argv[1:] = map(move_login_to_environment, sys.argv[1:])  # so that no message can show it
     try:
         app()
     except NearhitError as error:

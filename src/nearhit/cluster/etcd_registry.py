@@ -2,42 +2,49 @@
 
 import http.client
 import random
+import re
+import ssl
 import time
 from base64 import b64decode, b64encode
 from collections.abc import Mapping
+from http import HTTPStatus
 from typing import Any
-from urllib.parse import urlsplit
 
 import msgspec
 
+from nearhit.cluster import etcd_tls, etcd_url
+from nearhit.cluster.etcd_url import PASSWORD_VARIABLE, USER_VARIABLE
 from nearhit.cluster.registry import Record, RegistryUnavailable, seal, unseal
 from nearhit.errors import NearhitError
-from nearhit.wire import Address
 
 _ATTEMPT_TIMEOUT = 2.0  # seconds for one member to answer before the next is asked
 _MAX_OPERATIONS = 100  # etcd allows 128 in a transaction
-_REFUSED = 400  # the request itself is wrong, so no other member would take it
+_REFUSED = (400, 403)  # the request is wrong or forbidden, so no other member would take it
+_WANTS_LOGIN = re.compile(rb"user name is empty|invalid auth token|revision of auth store is old")
+_CLOSED = (ConnectionResetError, BrokenPipeError, ssl.SSLError, http.client.BadStatusLine)
 
 Json = dict[str, Any]
 
 
 class EtcdRegistry:
-    """Implements `Registry` at `etcd://HOST:PORT,HOST:PORT[/NAME]`.
+    """A `Registry` at `etcd://HOST:PORT,HOST:PORT[/NAME]`, or with TLS at `etcds://...`.
 
     Every request is one transaction. It goes to one member after another until `timeout`.
     """
 
     def __init__(self, url: str, secret: bytes, timeout: float = 10.0) -> None:
         self.operations = 0
-        self._url = url
-        self._members, name = _parse(url)
+        self._url, tls, self._members, name, self._login = etcd_url.parse(url)
+        self._tls = etcd_tls.context() if tls else None
+        self._token = ""
         random.shuffle(self._members)  # spreads the nodes over the members
         self._current = 0
         self._secret = secret
         self._timeout = timeout
         self._idle: list[tuple[int, http.client.HTTPConnection]] = []
         self._records, self._posts, self._roster, self._head = (
-            f"/nearhit/{name}/{part}" for part in ("records/", "posts/", "roster/", "head")
+            f"/nearhit/{name or 'default'}/{part}"
+            for part in ("records/", "posts/", "roster/", "head")
         )
 
     def get(self, key: str) -> Record | None:
@@ -114,6 +121,7 @@ class EtcdRegistry:
         deadline = time.monotonic() + self._timeout
         in_doubt = False
         attempts = 0
+        refusing: set[int] = set()
         while True:
             member, connection = self._connection()
             # An overloaded etcd needs more time and fewer requests, not the same ones again.
@@ -129,24 +137,37 @@ class EtcdRegistry:
             except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
                 connection.close()
                 self._current = (member + 1) % len(self._members)
+                if cause := etcd_tls.lasting_failure(error):
+                    refusing.add(member)
+                    if len(refusing) == len(self._members):
+                        raise NearhitError(f"cannot use etcd at {self._url}: {cause}") from None
                 if time.monotonic() > deadline:
+                    if not cause and isinstance(error, _CLOSED):
+                        cause = f"{error}; {etcd_tls.advice(bool(self._tls))}"
                     raise RegistryUnavailable(
-                        f"etcd at {self._url} gave no answer in {self._timeout:g} s: {error}"
+                        f"etcd at {self._url} gave no answer in {self._timeout:g} s: "
+                        f"{cause or error}"
                     ) from None
                 attempts += 1
                 time.sleep(random.uniform(0, min(0.02 * 2**attempts, 1.0)))
 
     def _request(self, connection: http.client.HTTPConnection, body: bytes) -> Json:
-        connection.request("POST", "/v3/kv/txn", body, {"Content-Type": "application/json"})
-        response = connection.getresponse()
-        content = response.read()
-        if response.status == http.HTTPStatus.OK:
+        status, content = _post(connection, "kv/txn", body, self._token)
+        if status != HTTPStatus.OK and self._login and _WANTS_LOGIN.search(content):
+            login = msgspec.json.encode({"name": self._login[0], "password": self._login[1]})
+            status, content = _post(connection, "auth/authenticate", login, "")
+            if status == HTTPStatus.OK:
+                self._token = msgspec.json.decode(content, type=Json)["token"]
+                status, content = _post(connection, "kv/txn", body, self._token)
+        if status == HTTPStatus.OK:
             return msgspec.json.decode(content, type=Json)
         reason = content[:200].decode(errors="replace").strip()
-        if response.status == _REFUSED:
-            connection.close()
-            raise NearhitError(f"etcd at {self._url} refused a request: {reason}")
-        raise http.client.HTTPException(f"status {response.status}: {reason}")
+        if not self._login and _WANTS_LOGIN.search(content):
+            reason = f"it needs a login; set {USER_VARIABLE} and {PASSWORD_VARIABLE}"
+        elif status not in _REFUSED or _WANTS_LOGIN.search(content):
+            raise http.client.HTTPException(f"status {status}: {reason}")
+        connection.close()
+        raise NearhitError(f"etcd at {self._url} refused a request: {reason}")
 
     def _connection(self) -> tuple[int, http.client.HTTPConnection]:
         while True:
@@ -154,26 +175,24 @@ class EtcdRegistry:
             try:
                 member, connection = self._idle.pop()
             except IndexError:
-                host, port = self._members[current]
-                return current, http.client.HTTPConnection(host, port, timeout=_ATTEMPT_TIMEOUT)
+                return current, self._connect_to(*self._members[current])
             if member == current:
                 return member, connection
             connection.close()
 
+    def _connect_to(self, host: str, port: int) -> http.client.HTTPConnection:
+        if self._tls is None:
+            return http.client.HTTPConnection(host, port, timeout=_ATTEMPT_TIMEOUT)
+        return http.client.HTTPSConnection(host, port, timeout=_ATTEMPT_TIMEOUT, context=self._tls)
 
-def _parse(url: str) -> tuple[list[Address], str]:
-    places, _, name = url.removeprefix("etcd://").partition("/")
-    members = []
-    for place in places.split(","):
-        try:
-            parts = urlsplit(f"//{place}")
-            host, port = parts.hostname, parts.port
-        except ValueError:
-            host = port = None
-        if not host or not port or "/" in name.strip("/"):
-            raise NearhitError(f"{url!r} is not of the form etcd://HOST:PORT,HOST:PORT[/NAME]")
-        members.append((host, port))
-    return members, name.strip("/") or "default"
+
+def _post(
+    connection: http.client.HTTPConnection, path: str, body: bytes, token: str
+) -> tuple[int, bytes]:
+    headers = {"Content-Type": "application/json"} | ({"Authorization": token} if token else {})
+    connection.request("POST", f"/v3/{path}", body, headers)
+    response = connection.getresponse()
+    return response.status, response.read()
 
 
 def _text(data: str | bytes) -> str:

@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 from typing import Self
 
-from nearhit.cluster import home
+from nearhit.cluster import etcd_url, home, nfs
 from nearhit.cluster.folder_registry import FolderRegistry
 from nearhit.cluster.member import Member
 from nearhit.cluster.registry import Registry
@@ -23,7 +23,10 @@ _LONGEST_SECRET = 4096
 
 
 class Cluster:
-    """Thread-safe, and holds nothing that needs closing."""
+    """An opened cluster. Thread-safe, and holds nothing that needs closing.
+
+    `spec` is its folder or its URL. It never holds a password, so it may be printed and passed on.
+    """
 
     def __init__(self, spec: str, registry: Registry, secret: bytes, folder: Path | None) -> None:
         self.spec = spec
@@ -36,14 +39,14 @@ class Cluster:
     def open(cls, place: str | os.PathLike[str], *, create: bool = False) -> Self:
         """Open a folder or an etcd URL. With `create`, a folder need not hold a cluster yet."""
         spec = os.fspath(place)
-        if spec.startswith("etcd://"):
+        if etcd_url.is_url(spec):
             from nearhit.cluster.etcd_registry import EtcdRegistry
 
+            url = etcd_url.parse(spec)
             secret = _given_secret()
-            return cls(spec, EtcdRegistry(spec, secret), secret, None)
-        if "://" in spec or spec.startswith("etcd:"):
-            raise NearhitError(f"{spec!r} is neither a folder nor an etcd://HOST:PORT URL")
+            return cls(url.text, EtcdRegistry(spec, secret), secret, None)
         folder = Path(spec).expanduser().resolve()
+        nfs.refresh_way_to(folder / home.MARKER)
         home.prepare(folder, create=create)
         secret = _secret_from(folder / "secret")
         return cls(str(folder), FolderRegistry(folder / "registry", secret), secret, folder)
@@ -51,7 +54,7 @@ class Cluster:
     @property
     def identity(self) -> str:
         """Tells clusters apart, wherever the folder is mounted and however etcd is reached."""
-        name = "" if self.folder else self.spec.removeprefix("etcd://").partition("/")[2].strip("/")
+        name = "" if self.folder else etcd_url.parse(self.spec).name
         return hmac.digest(self.secret, f"identity {name}".encode(), "sha256").hex()[:12]
 
     def members(self, max_age: float = 0.0) -> list[Member]:
