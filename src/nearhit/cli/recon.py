@@ -17,6 +17,7 @@ def _option(panel: str, text: str, *flags: str, **more: Any) -> Any:
 
 
 _VOLUME, _SOLVER, _NODES = "Geometry and output", "Solver", "Nodes and saving"
+_FOUND = "from the data"
 
 
 @with_scan_options
@@ -29,11 +30,12 @@ def recon(
     out: Annotated[str, _option(_VOLUME, "The volume to write.", metavar="VOLUME.h5")],
     rotation_axis: Annotated[
         float | None,
-        _option(_VOLUME, "Unbinned detector column.", metavar="COL", show_default="width / 2"),
+        _option(_VOLUME, "Unbinned detector column.", metavar="COL", show_default=_FOUND),
     ] = None,
     rotation_axis_roll: Annotated[
-        float, _option(_VOLUME, "The axis's lean in the detector's plane.", metavar="DEG")
-    ] = 0.0,
+        float | None,
+        _option(_VOLUME, "The axis's lean on the detector.", metavar="DEG", show_default=_FOUND),
+    ] = None,
     slices: Annotated[
         int | None,
         _option(_VOLUME, "Thickness after binning, centred.", show_default="all that is seen"),

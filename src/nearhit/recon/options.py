@@ -19,7 +19,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     lamino_angle: float
     out: str
     rotation_axis: float | None = None
-    rotation_axis_roll: float = 0.0
+    rotation_axis_roll: float | None = None
     slices: int | None = None
     lamino_start_row: int = 0
     lamino_end_row: int = -1
@@ -45,7 +45,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     def __post_init__(self) -> None:
         if not 1 <= self.iterations <= MOST_ITERATIONS:
             raise NearhitError(f"--iterations must be 1 to {MOST_ITERATIONS}: {self.iterations}")
-        if not abs(self.rotation_axis_roll) <= MOST_ROLL:
+        if not abs(self.rotation_axis_roll or 0) <= MOST_ROLL:
             raise NearhitError(
                 f"--rotation-axis-roll must lie between -{MOST_ROLL:g} and {MOST_ROLL:g} degrees, "
                 f"not {self.rotation_axis_roll:g}"

@@ -22,6 +22,8 @@ class VolumeSpec(msgspec.Struct, frozen=True):
     pixel_size: float | None = None
     parameters: dict[str, Any] = {}
     overwrite: bool = False
+    slab: tuple[int, int] | None = None
+    """The range of slices that is written, if not all. The others are zero."""
 
 
 def format_for(path: str, asked: SaveFormat | None = None) -> SaveFormat:

@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import xxhash
+from msgspec.structs import replace
 
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import in_threads
@@ -33,6 +34,7 @@ __all__ = [
     "format_for",
     "is_staged",
     "open_volume",
+    "remake",
     "write_rows",
 ]
 
@@ -52,6 +54,13 @@ class _Stage:
         self.volume = self.folder / "volume"
         self.offset = self.folder / "offset"
         self.written = self.folder / "written"
+        self.remade = self.folder / "remade.json"
+
+    def contents(self, spec: VolumeSpec) -> VolumeSpec:
+        """What the folder holds: `spec`, or what it was remade as."""
+        if not self.remade.exists():
+            return spec
+        return msgspec.json.decode(self.remade.read_bytes(), type=VolumeSpec)
 
 
 @contextmanager
@@ -127,27 +136,56 @@ def create(spec: VolumeSpec) -> None:
         draft.rename(stage.offset)
 
 
+def remake(spec: VolumeSpec, wanted: VolumeSpec) -> None:
+    """Give an unfinished volume the shape, parameters and slab of `wanted`, before any writing.
+
+    It keeps its hidden folder, so `spec` still names it. Harmless if this has been done.
+    """
+    stage = _Stage(spec)
+    wanted = replace(spec, shape=wanted.shape, parameters=wanted.parameters, slab=wanted.slab)
+    with _explained(spec):
+        held = replace(stage.contents(spec), overwrite=spec.overwrite)
+        if held == wanted:
+            return
+        draft = Path(tempfile.mkdtemp(dir=stage.folder))
+        offset = create_empty(wanted, draft / stage.volume.name)
+        (draft / stage.offset.name).write_text(str(offset))
+        (draft / stage.remade.name).write_bytes(msgspec.json.encode(wanted))
+        list(in_threads(_sync, list(draft.rglob("*"))))
+        for marker in stage.written.iterdir():
+            marker.unlink()
+        if stage.volume.is_dir():
+            stage.volume.rename(draft / "replaced")
+        for path in (stage.volume, stage.offset, stage.remade):
+            (draft / path.name).rename(path)
+        _sync(stage.folder)
+        shutil.rmtree(draft)
+
+
 def write_rows(spec: VolumeSpec, y0: int, rows: np.ndarray) -> None:
-    """Write `rows[y, z, x]` from row `y0` on. They are on disk when this returns."""
-    depth, height, width = spec.shape
-    if rows.shape[1:] != (depth, width) or not 0 <= y0 <= height - len(rows):
-        raise ValueError(f"rows {rows.shape} at y = {y0} don't fit a volume of {spec.shape}")
+    """Write `rows[y, z, x]` of the slab from row `y0` on. They are on disk when this returns."""
+    stage = _Stage(spec)
+    with _explained(spec):
+        held = stage.contents(spec)
+    depth, height, width = held.shape
+    slab = range(*held.slab or (depth,))
+    if rows.shape[1:] != (len(slab), width) or not 0 <= y0 <= height - len(rows):
+        raise ValueError(f"rows {rows.shape} at y = {y0} don't fit a volume of {held.shape}")
     if not len(rows):
         return
-    stage = _Stage(spec)
     with _explained(spec):
         start = int(stage.offset.read_text()) + 4 * y0 * width
         if spec.format == "h5":
             with _open_for_writing([stage.volume]) as [file]:
-                for z in range(depth):
-                    _write_at(file, rows[:, z], start + 4 * z * height * width)
+                for z in slab:
+                    _write_at(file, rows[:, z - slab.start], start + 4 * z * height * width)
         else:
-            for first in range(0, depth, _FILES_AT_ONCE):
-                group = range(first, min(first + _FILES_AT_ONCE, depth))
+            for first in range(0, len(slab), _FILES_AT_ONCE):
+                group = slab[first : first + _FILES_AT_ONCE]
                 paths = [slice_file(stage.volume, spec.format, z) for z in group]
                 with _open_for_writing(paths) as files:
                     for z, file in zip(group, files, strict=True):
-                        _write_at(file, rows[:, z], start)
+                        _write_at(file, rows[:, z - slab.start], start)
         (stage.written / f"{y0}-{y0 + len(rows)}").touch()
 
 
@@ -203,7 +241,7 @@ def finish(spec: VolumeSpec) -> None:
 
 
 def _check_complete(spec: VolumeSpec, stage: _Stage) -> None:
-    written = np.zeros(spec.shape[1], bool)
+    written = np.zeros(stage.contents(spec).shape[1], bool)
     for marker in stage.written.iterdir():
         start, stop = map(int, marker.name.split("-"))
         written[start:stop] = True
