@@ -1,4 +1,5 @@
 import asyncio
+import gc
 import socket
 import sys
 import threading
@@ -7,10 +8,10 @@ import time
 import numpy as np
 import pytest
 
-from nearhit.cache import _cells
-from nearhit.cache._index import Index
+from nearhit.cache import cells
 from nearhit.cache.addresses import Addresses
 from nearhit.cache.entry import Entry, Holder
+from nearhit.cache.index import Index
 from nearhit.cache.peers import Peer
 from nearhit.cache.placement import Ring
 from nearhit.cache.scheduler import FairScheduler
@@ -19,37 +20,66 @@ from nearhit.cache.tenants import fair_level
 from tests.cache.storage_rig import floats, scope
 
 
+def entry_of(number, bucket, key):
+    return Entry(number, b"", key.tobytes(), b"", 0, Holder("n", 1, 1, 1), bucket)
+
+
+def ids(entries):
+    return [entry.id for entry in entries]
+
+
 @pytest.mark.parametrize("width", [3, 16, 100])
 def test_the_index_agrees_with_an_exact_scan_as_keys_come_and_go(width):
     random, index, held = np.random.default_rng(width), Index(), {}
     for step in range(6000):
         if random.random() < (0.7 if step < 4000 else 0.1):
             held[step] = int(random.integers(3) ** 9 if step % 2 else step), floats(step, width)
-            assert index.add(step, held[step][0], held[step][1].tobytes(), step)
+            assert index.add(entry_of(step, *held[step]))
         elif held and step % 3:
             gone = int(random.choice(list(held)))
-            assert (index.pop(gone), index.pop(gone)) == (gone, None)
+            assert (index.pop(gone).id, index.pop(gone)) == (gone, None)
             del held[gone]
         elif held:
-            assert index.pop_oldest() == min(held)
+            assert index.pop_oldest().id == min(held)
             del held[min(held)]
         if step % 100 == 0:
             key, radius = floats(step + 1, width), 1.3 * width**0.5
             apart = {i: np.linalg.norm(k - key) for i, (b, k) in held.items() if b in (1, 512)}
             expected = sorted((i for i in apart if apart[i] <= radius), key=apart.get)[:5]
-            assert index.find([[1, 512]], key, [radius], 5) == [expected]
-            assert (len(index), index.items(None, 10**6)) == (len(held), list(held))
+            assert ids(*index.find([[1, 512]], key, [radius], 5)) == expected
+            assert (len(index), ids(index.items(None, 10**6))) == (len(held), list(held))
 
 
-def test_the_index_releases_what_it_held():
-    item, key, index = object(), floats(0).tobytes(), Index()
-    before = sys.getrefcount(item), sys.getrefcount(key)
-    for i in range(10):
-        index.add(i // 2, 0, key, item)
-    assert len(index.find([[0]], key, [0.0], 8)[0]) == 5
+@pytest.mark.parametrize("count", [10, 300])
+def test_the_index_gives_the_newest_of_equal_keys_and_releases_what_it_held(count):
+    entries, index = [entry_of(i // 2, 0, floats(0)) for i in range(count)], Index()
+    before = list(map(sys.getrefcount, entries))
+    assert sum(map(index.add, entries)) == count // 2
+    assert ids(*index.find([[0]], floats(0), [0.0], 3)) == [count // 2 - i for i in (1, 2, 3)]
     index.pop(0)
     del index
-    assert (sys.getrefcount(item), sys.getrefcount(key)) == before
+    assert list(map(sys.getrefcount, entries)) == before
+
+
+def test_the_garbage_collector_has_next_to_nothing_to_follow_in_an_index():
+    def references():
+        gc.collect()
+        return len(gc.get_referents(*gc.get_objects()))
+
+    index, before, key = Index(), references(), floats(0, 4)
+    for i in range(50_000):
+        index.add(entry_of(i, i if i % 2 else 0, key))
+    assert references() - before < 5000
+
+
+def test_keys_without_a_direction_still_have_a_bucket():
+    keys = np.array([[0, 0], [np.nan, 1], [np.inf, 1], [3, 4]], "f")
+    homes = cells.homes([scope(0)] * 4, keys, 0.01)
+    assert cells.probes([scope(0)] * 4, keys, [0.0, np.nan, -1.0, 0.0], 0.01) == [
+        [h] for h in homes
+    ]
+    everywhere = cells.probes([scope(0)] * 4, keys, [np.inf] * 4, 0.01)
+    assert [each[0] for each in everywhere] == homes
 
 
 @pytest.mark.parametrize("spread", [0.0007, 0.007, 0.07])
@@ -63,11 +93,11 @@ def test_probes_reach_the_cell_of_a_key_at_the_accepted_distance(spread, change)
     }[change]
     radii, scopes = spread * np.linalg.norm(keys, axis=1), [scope(0)] * len(keys)
     near = keys + directions * (radii / np.linalg.norm(directions, axis=1))[:, None]
-    cells = [cell for (cell,) in _cells.probes(scopes, keys, [0.0] * len(keys), spread)]
-    probes = _cells.probes(scopes, near, radii.tolist(), spread)
-    assert np.mean([cell in each for cell, each in zip(cells, probes, strict=True)]) >= 0.95
+    homes = cells.homes(scopes, keys, spread)
+    probes = cells.probes(scopes, near, radii.tolist(), spread)
+    assert np.mean([cell in each for cell, each in zip(homes, probes, strict=True)]) >= 0.95
     assert np.mean([len(each) for each in probes]) < 8
-    assert len(set(cells)) > 1500
+    assert len(set(homes)) > 1500
 
 
 def test_only_the_buckets_of_a_lost_shard_move():

@@ -7,9 +7,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from nearhit.cache._arena import PIECE
 from nearhit.cache.arena import GRANULE, Space
-from nearhit.cache.entry import EXTENT, spans
+from nearhit.cache.entry import EXTENT, PIECE, spans
 from nearhit.cache.store import Store
 from tests.cache.storage_rig import floats, get, scope, soon
 

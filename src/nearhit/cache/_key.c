@@ -38,7 +38,7 @@ static PyObject *fold(PyObject *self, PyObject *args) {
     return result;
 }
 
-FOR_EACH_CPU static double dot(const float *a, const float *b, Py_ssize_t size) {
+ALSO_FOR("fma") static double dot(const float *a, const float *b, Py_ssize_t size) {
     double lanes[32] = {0}, sum = 0;
     for (Py_ssize_t i = 0; i < size; i += 32)
         for (int c = 0; c < 32; c++) lanes[c] += (double)a[i + c] * b[i + c];

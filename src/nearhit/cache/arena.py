@@ -139,6 +139,14 @@ class Arena:
                 self._toucher = threading.Thread(target=self._touch, name="arena", daemon=True)
                 self._toucher.start()
 
+    def make_resident(self, extents: bytes) -> None:
+        """Bring in the pages of these extents, which is much faster than touching them."""
+        memory, resident = self.memory, self.resident
+        for start, size in EXTENT.iter_unpack(extents):
+            first, end = start // HUGE_PAGE, -(-(start + size) // HUGE_PAGE)
+            while len(memory) and (page := resident.find(0, first, end)) >= 0:
+                self._populate(memory, resident, page)
+
     def release_from(self, offset: int) -> None:
         """Return the memory from `offset` on to the system."""
         offset += -offset % HUGE_PAGE

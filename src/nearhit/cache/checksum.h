@@ -88,11 +88,3 @@ static void consume(Checksum *checksum, const char *from, size_t size, Action ac
             memcpy(to + whole, last, rest);
     }
 }
-
-static uint64_t checksum_of(uint64_t seed, const char *data, size_t size)
-{
-    Checksum checksum;
-    checksum_start(&checksum, seed);
-    consume(&checksum, data, size, VERIFY, 0, NULL, NULL, 0);
-    return checksum_end(&checksum, size);
-}

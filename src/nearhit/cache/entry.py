@@ -2,23 +2,27 @@
 
 from __future__ import annotations
 
+import math
+import os
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import xxhash
 
-from nearhit.cache._arena import PIECE
-
 if TYPE_CHECKING:
     import numpy as np
+
+PIECE = 4 << 20
+"""Bytes of a payload that have one checksum and one deadline."""
 
 DEADLINE = 0.005
 """Seconds that a lookup may take. Each further piece of a large entry gets as much again."""
 
 EXTENT = struct.Struct("=QQ")
+_MEMORY = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
 _BOOKKEEPING = 700  # bytes of Python objects and index records for each entry
 
 
@@ -58,6 +62,7 @@ class Entry(msgspec.Struct, array_like=True, gc=False, eq=False):
     site: int = 0
     used: int = 0
     slot: int = 0
+    order: int = 0
 
     @property
     def key(self) -> np.ndarray:
@@ -73,7 +78,14 @@ class Entry(msgspec.Struct, array_like=True, gc=False, eq=False):
         return xxhash.xxh3_64_intdigest(self.scope + self.key_bytes + self.note, self.size)
 
     def is_intact(self) -> bool:
-        return self.seal == self.description_sum()
+        """Whether a description that came from another process is undamaged and makes sense."""
+        return (
+            0 <= self.size < _MEMORY
+            and 0 <= self.cost < math.inf
+            and len(self.extents) % EXTENT.size == 0
+            and (self.payload is None or len(self.payload) == self.size)
+            and self.seal == self.description_sum()
+        )
 
     @property
     def table(self) -> bytes:
@@ -109,5 +121,7 @@ class Traits:
     """Measured seconds to recompute one result; 0 if unknown."""
     publish: bool = True
     """Whether other clients can find its entries."""
+    accepts: Callable[[Entry], bool] = lambda entry: True
+    """Whether another client's entry has a note that the operator can use. If not, it is a miss."""
     credit: float = field(default=0.0, init=False)
     """Seconds that other nodes' entries have saved, less what was spent on them."""

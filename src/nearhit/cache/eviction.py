@@ -11,7 +11,7 @@ Time is counted in accesses (hits and offers), so it needs no notice of where an
 
 import mmap
 
-from nearhit.cache import _cells
+from nearhit.cache import cells
 from nearhit.cache.entry import Entry
 
 CROWD = 4
@@ -30,6 +30,8 @@ _SETS, _WAYS, _ROW = 1 << 15, 4, 5
 
 
 class CyclePolicy:
+    """The entries of one client, and the history of accesses by which it chooses among them."""
+
     def __init__(self) -> None:
         self.entries: list[Entry] = []
         self._clock = 0
@@ -48,7 +50,7 @@ class CyclePolicy:
         """A result was computed, though its bucket held `siblings`."""
         entry.site = entry.bucket
         if len(siblings) > CROWD:
-            ((entry.site,),) = _cells.probes([entry.scope], entry.key_bytes, [0.0], _NEIGHBOURHOOD)
+            (entry.site,) = cells.homes([entry.scope], entry.key[None], _NEIGHBOURHOOD)
         row = self._access(entry.site)
         if siblings and entry.site == entry.bucket:
             self._history[row + _WASTED] += 0.25 * (1 - self._history[row + _WASTED])

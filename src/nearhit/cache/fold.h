@@ -1,13 +1,5 @@
 /* Folding values into a key. `key.py` describes the method. */
-#include <Python.h>
-#include <stdint.h>
-#include <string.h>
-
-#if defined(__x86_64__) && defined(__GLIBC__)
-#define FOR_EACH_CPU __attribute__((target_clones("fma", "default")))
-#else
-#define FOR_EACH_CPU
-#endif
+#include "native.h"
 
 enum {
     WIDTH = 128,    /* buckets of one fold, and values of one segment */
@@ -17,8 +9,6 @@ enum {
     VECTOR = 8,
 };
 
-#define INLINED static inline __attribute__((always_inline))
-#define UNROLLED _Pragma("GCC unroll 16")
 typedef float Vector __attribute__((vector_size(4 * VECTOR), aligned(4), may_alias));
 
 typedef struct {
@@ -29,12 +19,6 @@ typedef struct {
 
 enum { SIGN_BYTES = (OFFSETS + WIDTH) * sizeof(float) };
 
-static inline uint64_t scramble(uint64_t z) {
-    z = (z ^ (z >> 30)) * 0xBF58476D1CE4E5B9u;
-    z = (z ^ (z >> 27)) * 0x94D049BB133111EBu;
-    return z ^ (z >> 31);
-}
-
 typedef struct {
     /* Each segment is held twice in a row, so that a rotation is only an offset. */
     _Alignas(64) float values[BATCH][2 * WIDTH];
@@ -43,10 +27,10 @@ typedef struct {
 } Batch;
 
 /* Gives each value a random sign, and adds the squares to `squares`. */
-INLINED void gather(const Sketch *sketch, Batch *batch, const float *values, uint64_t segment,
+INLINE void gather(const Sketch *sketch, Batch *batch, const float *values, uint64_t segment,
                     Vector *squares) {
-    uint64_t turns = scramble(sketch->seed + segment * 0x9E3779B97F4A7C15u);
-    const Vector *signs = (Vector *)(sketch->signs + scramble(turns) % OFFSETS);
+    uint64_t turns = mix(sketch->seed + segment * 0x9E3779B97F4A7C15u);
+    const Vector *signs = (Vector *)(sketch->signs + mix(turns) % OFFSETS);
     Vector *first = (Vector *)batch->values[batch->count], *second = first + WIDTH / VECTOR;
     Vector square[4] = {0};
     UNROLLED for (int v = 0; v < WIDTH / VECTOR; v++) {
@@ -58,7 +42,7 @@ INLINED void gather(const Sketch *sketch, Batch *batch, const float *values, uin
     batch->turns[batch->count++] = turns;
 }
 
-INLINED void fold_batch(const Sketch *sketch, Batch *batch, float *key) {
+INLINE void fold_batch(const Sketch *sketch, Batch *batch, float *key) {
     static const float flips[2] = {1, -1};
     for (int part = 0; part < sketch->folds * WIDTH; part += WIDTH / 2) {
         Vector sum[WIDTH / 2 / VECTOR] = {0};
@@ -75,9 +59,9 @@ INLINED void fold_batch(const Sketch *sketch, Batch *batch, float *key) {
 
 /* Adds `lines` lines of `length` values to a key, and returns the sum of their squares. Each line
  * starts a new segment, and `segment` numbers the first within the whole input. */
-FOR_EACH_CPU static double fold_lines(const Sketch *sketch, const char *data, Py_ssize_t lines,
-                                      Py_ssize_t stride, Py_ssize_t length, Py_ssize_t item,
-                                      uint64_t segment, float *key) {
+ALSO_FOR("fma") static double fold_lines(const Sketch *sketch, const char *data, Py_ssize_t lines,
+                                         Py_ssize_t stride, Py_ssize_t length, Py_ssize_t item,
+                                         uint64_t segment, float *key) {
     Batch batch;
     _Alignas(64) float converted[WIDTH];
     Vector squares = {0};

@@ -13,7 +13,7 @@ from contextlib import suppress
 
 from nearhit.cache import link as links
 from nearhit.cache import protocol
-from nearhit.cache._index import Index
+from nearhit.cache.index import Index
 from nearhit.cache.link import Link
 from nearhit.cache.peers import Peer
 from nearhit.cache.placement import Placement
@@ -91,7 +91,7 @@ class _Mirror:
 
     def _apply(self, changes: protocol.Changes, peer: Peer) -> None:
         for entry in changes.added:
-            if entry.is_intact() and self.index.add(entry.id, entry.bucket, entry.key_bytes, entry):
+            if entry.is_intact() and self.index.add(entry):
                 self.size += entry.overhead
         for entry_id in changes.removed:
             if (gone := self.index.pop(entry_id)) is not None:
@@ -110,7 +110,7 @@ class _Mirror:
 
 
 class Mirrors:
-    """`room` gives the bytes that all copies together may take."""
+    """A client's copies of hot scopes. `room` gives the bytes that all copies together may take."""
 
     def __init__(self, job: str, placement: Placement, room: Callable[[], int]) -> None:
         self.used = False

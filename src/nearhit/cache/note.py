@@ -5,6 +5,14 @@ from functools import lru_cache
 import msgspec
 import numpy as np
 
+from nearhit.cache.entry import Entry
+
+_NUMBERS = {
+    np.dtype(order + code).str
+    for code in "?" + np.typecodes["AllInteger"] + np.typecodes["AllFloat"]
+    for order in "<>"
+}
+
 
 class Note(msgspec.Struct, array_like=True, frozen=True):
     """What a reader must know about a stored result."""
@@ -12,9 +20,32 @@ class Note(msgspec.Struct, array_like=True, frozen=True):
     dtype: str
     shape: tuple[int, ...]
     result_key: bytes = b""
+    input_digest: bytes = b""  # tells an identical input from one that only has the same key
+    form: bytes = b""  # how to make a tuple or tensor from the array; empty for a plain array
 
     def empty(self) -> np.ndarray:
         return np.empty(self.shape, self.dtype)
 
 
 read_note = lru_cache(256)(msgspec.msgpack.Decoder(Note).decode)
+
+
+def describes_payload(entry: Entry, result_key_bytes: int) -> bool:
+    """Whether the entry's note is of an array of numbers, exactly as large as its payload."""
+    try:
+        note = read_note(entry.note)
+    except (msgspec.DecodeError, UnicodeError, RecursionError):
+        return False
+    return (
+        len(note.result_key) in (0, result_key_bytes)
+        and _size(note.dtype, note.shape) == entry.size
+    )
+
+
+@lru_cache(256)
+def _size(dtype: str, shape: tuple[int, ...]) -> int | None:
+    """None unless such an array of numbers can exist."""
+    try:
+        return np.broadcast_to(np.empty((), dtype), shape).nbytes if dtype in _NUMBERS else None
+    except (ValueError, OverflowError):
+        return None

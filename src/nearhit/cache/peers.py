@@ -13,9 +13,8 @@ from dataclasses import dataclass
 
 from nearhit.cache import link as links
 from nearhit.cache import protocol
-from nearhit.cache._arena import PIECE
 from nearhit.cache.addresses import Addresses
-from nearhit.cache.entry import DEADLINE
+from nearhit.cache.entry import DEADLINE, PIECE
 from nearhit.cache.link import Link, Sinks
 from nearhit.wire import Address, Buffer
 
@@ -138,6 +137,8 @@ class Peer:
 
 @dataclass(slots=True)
 class Call:
+    """One request to a cache process, and what has come of it."""
+
     peer: Peer
     request: protocol.Request
     payload: Buffer = b""

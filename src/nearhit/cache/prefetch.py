@@ -14,9 +14,9 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
-from nearhit.cache._index import Index
 from nearhit.cache.entry import Entry
 from nearhit.cache.fetch import Fetcher
+from nearhit.cache.index import Index
 from nearhit.cache.search import Lookups, Search
 
 _MOST = 2048  # lookups remembered from one iteration
@@ -31,7 +31,10 @@ _Wish = tuple[bytes, bytes, float]  # scope, key, radius
 
 
 class Prefetcher:
-    """`room` gives the bytes that may be staged; `wanted` filters what the index proposes."""
+    """Stages the entries that a client is expected to look up in this iteration.
+
+    `room` gives the bytes that may be staged; `wanted` filters what the index proposes.
+    """
 
     def __init__(
         self,
@@ -152,7 +155,7 @@ class _Round:
     def stage(self, entry: Entry) -> None:
         entry.prefetched = True
         with self._changed:
-            if self.staged.add(entry.id, entry.bucket, entry.key_bytes, entry):
+            if self.staged.add(entry):
                 self._size += entry.overhead
 
     def passed(self, buckets: list[int]) -> None:

@@ -4,8 +4,8 @@ from typing import Annotated
 
 import msgspec
 
-from nearhit.cache._index import MAX_LIMIT
 from nearhit.cache.entry import Entry, Holder
+from nearhit.cache.index import MAX_LIMIT
 
 MOST_KEYS = 256
 """The most keys in one query, entries in one change, or payloads in one fetch."""

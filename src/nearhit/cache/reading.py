@@ -9,9 +9,8 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from nearhit.cache import _arena
-from nearhit.cache._arena import CORRUPT, GOOD, LATE, PIECE
-from nearhit.cache.entry import DEADLINE, Entry, Traits
+from nearhit.cache.entry import DEADLINE, PIECE, Entry, Traits
+from nearhit.cache.payloads import CORRUPT, GOOD, LATE, Source, read_payloads
 from nearhit.cache.publisher import INLINE
 from nearhit.cache.remote import Remote
 from nearhit.cache.shelf import Shelf
@@ -35,7 +34,10 @@ def in_tasks(
 
 
 class Reader:
-    """`adopt` is given each payload that came over the network, once it has been verified."""
+    """Reads entries for one client, and counts the outcomes.
+
+    `adopt` is given each payload that came over the network, once it has been verified.
+    """
 
     def __init__(self, shelf: Shelf, adopt: Callable[[Entry, Any, Traits], None]) -> None:
         self.remote: Remote | None = None
@@ -59,13 +61,12 @@ class Reader:
         holder = self._shelf.arena.holder
         foreign = [e for entries in sets for e in entries if e.holder is not holder]
         if not foreign:
-            return self._settle(sets, self._verify(sets, sets, weights, outs, pool, deadline))
+            memory = self._shelf.arena.memory
+            own: list[list[Source]] = [[(e, memory, e.extents) for e in each] for each in sets]
+            return self._settle(sets, self._verify(sets, own, weights, outs, pool, deadline))
         started = time.monotonic()
         deadline = deadline or started + DEADLINE * len(foreign)
-        sources: list[list[Any]] = sets
-        missing: dict[int, int] = {}
-        if any(entry.payload is None for entry in foreign):
-            sources, missing = self._gather(sets, weights, outs, deadline)
+        sources, missing = self._gather(sets, weights, outs, deadline)
         if foreign[0].size > PIECE:  # each piece has had its own deadline while it was fetched
             deadline += min(entries[0].grace for entries in sets)
         outcomes = list(self._verify([], sources, weights, outs, pool, deadline))
@@ -83,7 +84,7 @@ class Reader:
     def _verify(
         self,
         sets: list[list[Entry]],
-        sources: list[Any],
+        sources: list[list[Source]],
         weights: list[Any],
         outs: list[Any],
         pool: Executor | None,
@@ -95,10 +96,10 @@ class Reader:
         size, allowance = memoryview(outs[0]).nbytes, DEADLINE
         if deadline is not None:
             allowance = sets[0][0].grace / ((size - 1) // PIECE) if sets and size > PIECE else 0.0
-        memory, bypass = self._shelf.arena.memory, size * len(outs) >= _UNCACHED
+        bypass = size * len(outs) >= _UNCACHED
         return in_tasks(
-            lambda part: _arena.read(
-                memory, sources[part], weights[part], outs[part], deadline or 0, allowance, bypass
+            lambda part: read_payloads(
+                sources[part], weights[part], outs[part], deadline, allowance, bypass
             ),
             len(outs),
             size,
@@ -107,28 +108,31 @@ class Reader:
 
     def _gather(
         self, sets: list[list[Entry]], weights: list[Any], outs: list[Any], deadline: float
-    ) -> tuple[list[list[Any]], dict[int, int]]:
-        """Pair other clients' entries with their arena or a copy; also says which sets lack one."""
-        holder = self._shelf.arena.holder
-        sources = [list[Any](entries) for entries in sets]
+    ) -> tuple[list[list[Source]], dict[int, int]]:
+        """Find each entry's payload, in an arena or as a copy. Also says which sets lack one."""
+        holder, memory = self._shelf.arena.holder, self._shelf.arena.memory
+        sources: list[list[Source]] = [[(e, e.payload, None) for e in each] for each in sets]
         missing: dict[int, int] = {}
         rows, entries, buffers, scratch_used = [], [], [], 0
         for i, source in enumerate(sources):
-            for j, entry in enumerate(source):
-                if entry.payload is not None or entry.holder is holder:
+            for j, (entry, payload, _) in enumerate(source):
+                if payload is not None:
+                    continue
+                if entry.holder is holder:
+                    source[j] = entry, memory, entry.extents
                     continue
                 if entry.size != (out := memoryview(outs[i])).nbytes or self.remote is None:
                     missing[i] = CORRUPT
                     continue
                 if (arena := self.remote.fetcher.arena(entry.holder)) is not None:
-                    source[j] = entry, arena, True
+                    source[j] = entry, arena, entry.extents
                     continue
                 if weights[i] is None and entry.size:
                     buffer = np.frombuffer(out, np.uint8).data
                 else:
                     buffer = self._scratch(scratch_used, entry.size)
                     scratch_used += entry.size
-                source[j] = entry, buffer
+                source[j] = entry, buffer, None
                 rows.append(i)
                 entries.append(entry)
                 buffers.append(buffer)
@@ -138,7 +142,7 @@ class Reader:
                 if not outcome:
                     missing[i] = LATE
         for i in missing:
-            sources[i] = [(sets[i][0], b"")] * len(sets[i])  # fails at once
+            sources[i] = [(sets[i][0], b"", None)] * len(sets[i])  # fails at once
         return sources, missing
 
     def _scratch(self, offset: int, size: int) -> memoryview:
@@ -151,19 +155,21 @@ class Reader:
 
     def _settle(self, sets: list[list[Entry]], outcomes: Sequence[int]) -> list[bool]:
         """Count the outcomes, tell the eviction policy of hits, and get rid of bad entries."""
-        holder, hits = self._shelf.arena.holder, []
+        holder, own, good = self._shelf.arena.holder, [], []
         for entries, outcome in zip(sets, outcomes, strict=True):
-            if outcome == GOOD:
-                hits.append(entries)
-            elif outcome == LATE:
+            good.append(outcome == GOOD)
+            if outcome == LATE:
                 self.counts["late"] += 1
-            else:
+            elif outcome == CORRUPT:
                 self._discard(entries)
-        local = sum(entries[0].holder.node == holder.node for entries in hits)
-        self.counts["hits_local"] += local
-        self.counts["hits_remote"] += len(hits) - local
-        self._shelf.note_hits([entries for entries in hits if entries[0].holder is holder])
-        return [outcome == GOOD for outcome in outcomes]
+            elif (source := entries[0].holder) is holder:
+                own.append(entries)
+            else:
+                self.counts["hits_local" if source.node == holder.node else "hits_remote"] += 1
+        if own:
+            self.counts["hits_local"] += len(own)
+            self._shelf.note_hits(own)
+        return good
 
     def _discard(self, entries: list[Entry]) -> None:
         """One of these was overwritten or damaged; none is to be proposed again."""
@@ -177,10 +183,9 @@ class Reader:
             elif self.remote is not None:
                 self.remote.publisher.remove(entry)
 
-    def _adopt_distant(self, hits: Iterable[list[Any]], started: float, traits: Traits) -> None:
+    def _adopt_distant(self, hits: Iterable[list[Source]], started: float, traits: Traits) -> None:
         for source in hits:
-            for part in source:
-                entry, payload, *mapped = part if isinstance(part, tuple) else (part, part.payload)
+            for entry, payload, extents in source:
                 in_time = time.monotonic() - started < DEADLINE / 2
-                if payload is not None and not mapped and in_time and entry.size <= PIECE:
+                if extents is None and in_time and entry.size <= PIECE:
                     self._adopt(entry, payload, traits)

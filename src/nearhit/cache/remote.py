@@ -7,9 +7,9 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from nearhit.cache import protocol
-from nearhit.cache._index import MAX_LIMIT
 from nearhit.cache.entry import DEADLINE, Entry, Traits
 from nearhit.cache.fetch import Fetcher
+from nearhit.cache.index import MAX_LIMIT
 from nearhit.cache.mirrors import Mirrors
 from nearhit.cache.peers import Call, exchange
 from nearhit.cache.placement import Placement
@@ -29,6 +29,8 @@ _SMALL_CLUSTER = 16  # nodes, all of which a client that searches will soon need
 
 
 class Remote:
+    """A client's way to other clients' entries: searching, fetching, publishing and its quota."""
+
     def __init__(
         self, cluster: Cluster, job: str, shelf: Shelf, counters: Callable[[], dict[str, int]]
     ) -> None:
@@ -83,6 +85,7 @@ class Remote:
                     for entry in entries
                     if entry.scope == scope
                     and entry.holder.arena != own
+                    and traits.accepts(entry)
                     and (entry.payload is not None or self._affordable(entry, budget))
                 ]
             )[:limit]

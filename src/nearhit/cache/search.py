@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from nearhit.cache import protocol
-from nearhit.cache._index import distance
+from nearhit.cache._scan import distance
 from nearhit.cache.entry import Entry
 from nearhit.cache.mirrors import Mirrors
 from nearhit.cache.peers import Call, Peer, exchange
@@ -37,6 +37,8 @@ class Lookups:
 
 
 class Search:
+    """Finds candidates for a client's lookups, in its mirrors or else by asking the shards."""
+
     def __init__(self, job: str, placement: Placement, mirrors: Mirrors) -> None:
         self.mirrored = 0
         self.used = False

@@ -3,8 +3,8 @@
 import time
 from collections.abc import Callable, Iterable
 
-from nearhit.cache._index import Index
 from nearhit.cache.entry import Entry
+from nearhit.cache.index import Index
 
 Topic = tuple[str, bytes]
 """A job and one of its scopes."""
@@ -22,7 +22,7 @@ class _Job:
 
 
 class Shard:
-    """When it is full, the job that holds most loses its oldest keys."""
+    """The tables of one cache process. When full, the job that holds most loses its oldest keys."""
 
     def __init__(self, limit: int, removed: Callable[[str, Entry], None]) -> None:
         self.limit = limit
@@ -42,7 +42,7 @@ class Shard:
         for entry in entries:
             if (table := state.tables.get(entry.table)) is None:
                 table = state.tables[entry.table] = Index()
-            if table.add(entry.id, entry.bucket, entry.key_bytes, entry):
+            if table.add(entry):
                 size = entry.overhead
                 state.used += size
                 self.used += size

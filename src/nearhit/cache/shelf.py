@@ -5,11 +5,10 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 
-from nearhit.cache._arena import HUGE_PAGE
-from nearhit.cache._index import Index
-from nearhit.cache.arena import GRANULE, Arena, Space, footprint
+from nearhit.cache.arena import GRANULE, HUGE_PAGE, Arena, Space, footprint
 from nearhit.cache.entry import EXTENT, Entry
 from nearhit.cache.eviction import CROWD, CyclePolicy
+from nearhit.cache.index import Index
 
 _AHEAD = 64 << 20  # the most memory made resident ahead of need
 _SLACK = 2 << 20
@@ -50,7 +49,7 @@ class Shelf:
         with self._lock:
             for entry in entries:
                 entry.stored = True
-                self.index.add(entry.id, entry.bucket, entry.key_bytes, entry)
+                self.index.add(entry)
                 self.policy.add(entry)
 
     def abandon(self, entries: Sequence[Entry]) -> None:

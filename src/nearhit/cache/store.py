@@ -11,9 +11,10 @@ from typing import Any, Literal
 import msgspec
 import numpy as np
 
-from nearhit.cache import _arena, _cells
-from nearhit.cache._index import distance
+from nearhit.cache import cells
+from nearhit.cache._scan import distance
 from nearhit.cache.entry import DEADLINE, Entry, Traits
+from nearhit.cache.payloads import write_payloads
 from nearhit.cache.reading import Reader, in_tasks
 from nearhit.cache.remote import Remote
 from nearhit.cache.search import Lookups
@@ -85,7 +86,7 @@ class Store:
     ) -> list[Entry | None]:
         traits = traits or self._plain
         keys = np.ascontiguousarray(keys, np.float32)
-        cells = _cells.probes(list(scopes), keys, [0.0] * len(scopes), traits.spread)
+        buckets = cells.homes(scopes, keys, traits.spread)
         shelf, partitioned = self._shelf, traits.spread is not None
         offered = [
             Entry(
@@ -99,12 +100,12 @@ class Store:
                 partitioned,
                 traits.cost,
             )
-            for scope, key, payload, note, (bucket,) in zip(
+            for scope, key, payload, note, bucket in zip(
                 scopes,
                 keys,
                 payloads,
                 [b""] * len(scopes) if notes is None else notes,
-                cells,
+                buckets,
                 strict=True,
             )
         ]
@@ -143,7 +144,7 @@ class Store:
         traits = traits or self._plain
         keys = np.ascontiguousarray(keys, np.float32)
         scopes, bounds = list(scopes), _listed(radii, len(scopes))
-        probes = _cells.probes(scopes, keys, bounds, traits.spread)
+        probes = cells.probes(scopes, keys, bounds, traits.spread)
         found: list[Any] = self._shelf.index.find(probes, keys, bounds, limit)
         for i, entries in enumerate(found):
             if entries:
@@ -257,6 +258,7 @@ class Store:
             payload=None,
             published=False,
             prefetched=False,
+            stored=False,
         )
         self._keep([copy], [payload], traits, None)
 
@@ -264,7 +266,6 @@ class Store:
         self, offered: list[Entry], payloads: Sequence[Any], traits: Traits, pool: Executor | None
     ) -> None:
         shelf = self._shelf
-        memory, resident = shelf.arena.memory, shelf.arena.resident
         admitted = shelf.admit(offered)
         entries = [entry for entry, kept in zip(offered, admitted, strict=True) if kept]
         payloads = [payload for payload, kept in zip(payloads, admitted, strict=True) if kept]
@@ -272,7 +273,7 @@ class Store:
             return
         try:
             sums = in_tasks(
-                lambda part: _arena.write(memory, resident, entries[part], payloads[part]),
+                lambda part: write_payloads(shelf.arena, entries[part], payloads[part]),
                 len(entries),
                 entries[0].size,
                 pool,

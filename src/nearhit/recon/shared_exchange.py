@@ -13,6 +13,7 @@ from concurrent.futures import Executor
 import numpy as np
 from numpy.typing import DTypeLike
 
+from nearhit.libc import memfd_create
 from nearhit.parallel import parallel_map
 from nearhit.recon.exchange import Allocate, Spread, Work, owned, owned_table
 from nearhit.recon.mesh import Mesh, MeshBroken
@@ -82,7 +83,7 @@ class SharedExchange:
         """Rank 0 makes the memory, and the others open it through its descriptor."""
         mesh, memory = self._mesh, None
         name = f"nearhit-planes-{os.urandom(8).hex()}"
-        with open(os.memfd_create(name), "r+b") as own:
+        with open(memfd_create(name), "r+b") as own:
             own.truncate(size)
             path, name = mesh.share(
                 (f"/proc/{os.getpid()}/fd/{own.fileno()}", name), tuple[str, str]
