@@ -1,8 +1,15 @@
 """Builds each `_name.c` under `src/` as the extension module of the same name."""
 
+import platform
 from pathlib import Path
 
 from setuptools import Extension, setup
+
+# These modules are imported only on processors that have the instructions.
+X86_FLAGS = {
+    "_lanes8": ["-mavx2", "-mfma"],
+    "_lanes16": ["-mavx512f", "-mavx512bw", "-mavx512dq", "-mavx512vl", "-mfma"],
+}
 
 setup(
     ext_modules=[
@@ -17,10 +24,12 @@ setup(
                 "-fno-math-errno",
                 "-fno-trapping-math",
                 "-fopenmp-simd",
+                "-ffp-contract=fast",
+                *(X86_FLAGS.get(source.stem, []) if platform.machine() == "x86_64" else []),
             ],
             py_limited_api=True,
         )
         for source in sorted(Path("src").rglob("_*.c"))
     ],
-    options={"bdist_wheel": {"py_limited_api": "cp311"}},
+    options={"build_ext": {"parallel": 4}, "bdist_wheel": {"py_limited_api": "cp311"}},
 )

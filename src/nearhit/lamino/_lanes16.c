@@ -1,7 +1,4 @@
-/* The native operators for AVX-512. */
-#if defined(__x86_64__) && !defined(__clang__)
-#pragma GCC target("avx512f,avx512bw,avx512dq,avx512vl,fma")
-#endif
+/* The native operators for AVX-512. `setup.py` gives the compiler the instruction set. */
 #define LANES 16
 #include "operators.h"
 

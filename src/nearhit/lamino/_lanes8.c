@@ -1,7 +1,4 @@
-/* The native operators for AVX2. */
-#if defined(__x86_64__) && !defined(__clang__)
-#pragma GCC target("avx2,fma")
-#endif
+/* The native operators for AVX2. `setup.py` gives the compiler the instruction set. */
 #define LANES 8
 #include "operators.h"
 

@@ -2,7 +2,7 @@
 #include <Python.h>
 #include <math.h>
 
-#if defined(__x86_64__) && defined(__GLIBC__)
+#if defined(__x86_64__) && defined(__GLIBC__) && (!defined(__clang__) || __clang_major__ >= 14)
 #define CLONED __attribute__((target_clones("avx512f", "fma", "default")))
 #else
 #define CLONED
@@ -174,7 +174,7 @@ CLONED static void sample_all(const Shape *s, Py_ssize_t count, int y0, int rows
 static PyObject *finish(Py_buffer *shapes, Py_buffer *out, int valid) {
     PyBuffer_Release(shapes);
     PyBuffer_Release(out);
-    if (valid) Py_RETURN_NONE;
+    if (valid) return Py_NewRef(Py_None); /* Python 3.12's macro for this aborts on 3.11 */
     return PyErr_Format(PyExc_ValueError, "the buffers do not have the stated sizes");
 }
 

@@ -9,7 +9,7 @@ static PyObject *py_lanes(PyObject *self, PyObject *args) { return PyLong_FromLo
 
 /* The widest of the modules that this processor can run. */
 static PyObject *py_most_lanes(PyObject *self, PyObject *args) {
-#if defined(__x86_64__) && !defined(__clang__)
+#if defined(__x86_64__)
     if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl") &&
         __builtin_cpu_supports("avx512dq"))
         return PyLong_FromLong(16);

@@ -5,7 +5,7 @@
 #define NOT_INLINED static __attribute__((noinline))
 #define UNROLLED _Pragma("GCC unroll 16")
 
-typedef float vec __attribute__((vector_size(4 * LANES), may_alias));
+typedef float vec __attribute__((vector_size(4 * LANES)));
 typedef int32_t ivec __attribute__((vector_size(4 * LANES), may_alias));
 typedef float unaligned __attribute__((vector_size(4 * LANES), may_alias, aligned(4)));
 typedef int16_t shorts __attribute__((vector_size(2 * LANES)));
@@ -61,7 +61,7 @@ INLINE void transpose(vec rows[LANES]) {
 
 /* Four operations that compilers don't find x86's single instructions for. `at_least` keeps a NaN.
  */
-#if defined(__x86_64__) && !defined(__clang__) && LANES > 4
+#if defined(__x86_64__) && LANES > 4
 #include <immintrin.h>
 #if LANES == 16
 INLINE vec widened(shorts s) { return _mm512_cvtepi32_ps(_mm512_cvtepi16_epi32((__m256i)s)); }
@@ -83,11 +83,11 @@ INLINE vec over_root(float top, vec v) {
     return root * (1.5f * top - (0.5f * top * root) * (root * v));
 }
 #else
-INLINE vec widened(shorts s) {
-    return __builtin_convertvector(__builtin_convertvector(s, ivec), vec);
-}
+INLINE vec widened(shorts s) { return (vec){s[0], s[1], s[2], s[3]}; }
 INLINE shorts rounded(vec v) {
-    return __builtin_convertvector(__builtin_convertvector(v + 32768.5f, ivec) ^ 0x8000, shorts);
+    v += 32768.5f;
+    ivec whole = (ivec){v[0], v[1], v[2], v[3]} - 32768;
+    return (shorts){whole[0], whole[1], whole[2], whole[3]};
 }
 INLINE vec at_least(vec v, float floor) {
     ivec below = v < floor;
