@@ -9,12 +9,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.cache import _seal
 from nearhit.cache.context import Context
 from nearhit.cache.entry import DEADLINE, Entry, Traits
 from nearhit.cache.gates import Fit, squared_errors
 from nearhit.cache.runs import in_runs
 from nearhit.cache.scope import digest
+from nearhit.cache.seal import seal
 
 _ENTRY_OVERHEAD = 6 << 10  # bookkeeping, and rounding up to a page
 _WORTH_THREADS = 1 << 20
@@ -83,11 +83,13 @@ class Keeper:
         sums, seconds = np.empty(len(places), np.uint64), np.empty(len(places))
         keys = np.zeros((len(places), key_size), np.float32)
 
-        def seal(part: slice) -> None:
+        def seal_part(part: slice) -> None:
             outputs = sums[part], seconds[part], keys[part]
-            _seal.seal(rows, places[part], gauge.signs, gauge.seed, *outputs)
+            seal(rows, places[part], gauge.signs, gauge.seed, *outputs)
 
-        in_runs(seal, len(places), pool if len(places) * rows[0].nbytes > _WORTH_THREADS else None)
+        in_runs(
+            seal_part, len(places), pool if len(places) * rows[0].nbytes > _WORTH_THREADS else None
+        )
         return sums, seconds, keys
 
 

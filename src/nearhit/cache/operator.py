@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike
 from nearhit.cache.context import Context
 from nearhit.cache.entry import Entry
 from nearhit.cache.key import MARGIN, Encoded
-from nearhit.cache.note import Note, read_note
+from nearhit.cache.note import Note, describes_payload, read_note
 from nearhit.cache.scope import digest
 from nearhit.cache.store import DEADLINE, Traits
 from nearhit.cache.tally import Tally
@@ -30,7 +30,10 @@ class Operator:
         self.name = name
         self.linear = linear
         self.per_location = per_location
-        self.traits = Traits(spread=None if per_location else MARGIN * context.tolerance)
+        self.traits = Traits(
+            spread=None if per_location else MARGIN * context.tolerance,
+            accepts=lambda entry: describes_payload(entry, 4 * context.gauge.size),
+        )
         self.tally = Tally()
         self.lock = threading.Lock()
         self._scopes: dict[tuple[object, ...], bytes] = {}
