@@ -73,6 +73,7 @@ static void save_rim(const Tile *t) {
 }
 
 INLINE vec load_dual(const int16_t *from, const idx count) {
+    if (count == LANES) return widened(*(const shorts *)from); /* GCC 8 splits a memcpy */
     shorts values = {0};
     memcpy(&values, from, count * sizeof(int16_t));
     return widened(values);
@@ -80,7 +81,8 @@ INLINE vec load_dual(const int16_t *from, const idx count) {
 
 INLINE void store_dual(int16_t *to, const idx count, vec value) {
     shorts values = rounded(value);
-    memcpy(to, &values, count * sizeof(int16_t));
+    if (count == LANES) *(shorts *)to = values;
+    else memcpy(to, &values, count * sizeof(int16_t));
 }
 
 /* `now`, moved up a lane to make room for the last of `*before`, which it then becomes. */

@@ -8,7 +8,7 @@
 typedef float vec __attribute__((vector_size(4 * LANES)));
 typedef int32_t ivec __attribute__((vector_size(4 * LANES), may_alias));
 typedef float unaligned __attribute__((vector_size(4 * LANES), may_alias, aligned(4)));
-typedef int16_t shorts __attribute__((vector_size(2 * LANES)));
+typedef int16_t shorts __attribute__((vector_size(2 * LANES), may_alias, aligned(2)));
 
 INLINE vec load(const float *from) { return *(const unaligned *)from; }
 INLINE void store(float *to, vec value) { *(unaligned *)to = value; }
