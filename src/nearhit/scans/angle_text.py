@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.scans.angles import units_named
+from nearhit.scans.angles import quote, units_named
 from nearhit.scans.layout import AngleList
 
 MOST_BYTES = 16 << 20
@@ -27,20 +27,29 @@ Row = tuple[int, list[str]]  # a line's number and its cells
 
 def read_angles(path: Path, column: int | None = None) -> AngleList:
     """`column` counts from 1, and is needed only if the file doesn't show which holds angles."""
-    lines = _read_lines(path)
-    content = {number: bare for number, line in lines if (bare := line.partition("#")[0].strip())}
-    separator = _separator(path, list(content.values()), column)
-    rows = [(number, _cells(line, separator)) for number, line in content.items()]
+    text = _read_text(path)
+    lines = _lines(text)
+    written = dict(enumerate(text.splitlines(), 1))
+    content = [(number, bare) for number, line in lines if (bare := line.partition("#")[0].strip())]
+    separator = _separator(path, [line for _, line in content], column)
+    rows = [(number, _cells(line, separator)) for number, line in content]
     rows = [(number, cells) for number, cells in rows if any(cells)]
     first = _first_data_row(rows)
     if first is None:
         raise NearhitError(f"{path} holds no angles")
+    heading = rows[first - 1][0] if first else None
     rows = rows[first:]
+
+    def refuse(number: int, fault: str) -> NearhitError:
+        return NearhitError(f"{path}, line {number}: {fault}; it reads {quote(written[number])}")
+
     above = [line.lstrip("# ") for number, line in lines if number < rows[0][0]]
     if len(rows) == 1 and column is None:
         cells = [(rows[0][0], cell) for cell in rows[0][1] if cell]
         label = " ".join(above)
     else:
+        if (odd := _overfull(rows)) is not None:
+            raise refuse(odd, "this line holds more numbers than the others")
         width = max(len(cells) for _, cells in rows)
         table = [cells + [""] * (width - len(cells)) for _, cells in rows]
         fitting = [row for line in above if len(row := _cells(line, separator)) == width]
@@ -49,26 +58,48 @@ def read_angles(path: Path, column: int | None = None) -> AngleList:
         cells = [(number, row[chosen]) for (number, _), row in zip(rows, table, strict=True)]
         own = headings[chosen] if headings else ""
         label = own if units_named(own) else " ".join(above)
-    values, suffixes = zip(*(_parse(path, number, cell) for number, cell in cells), strict=True)
-    suffix_text = " ".join(set(suffixes)).strip()
-    if suffix_text and units_named(suffix_text) is None:
-        raise NearhitError(f"{path} mixes degrees and radians")
-    return AngleList(np.array(values), units_named(suffix_text or label), str(path))
+    values, suffixes = [], set[str]()
+    for number, cell in cells:
+        if (match := _NUMBER.fullmatch(cell)) is None:
+            raise refuse(number, f"{cell[:40]!r} is not an angle" if cell else "no angle")
+        values.append(float(match[1].replace(",", ".")))
+        if match[2] and match[2] not in suffixes:
+            suffixes.add(match[2])
+            if units_named(" ".join(suffixes)) is None:
+                raise refuse(number, "the file mixes degrees and radians")
+    return AngleList(
+        np.array(values),
+        units_named(" ".join(suffixes) or label),
+        str(path),
+        [(number, written[number]) for number, _ in cells],
+        (heading, written[heading]) if heading else None,
+    )
 
 
-def _read_lines(path: Path) -> list[tuple[int, str]]:
+def _overfull(rows: list[Row]) -> int | None:
+    """The first line with a number beyond the columns that nearly all lines have."""
+    widths = sorted(len(cells) for _, cells in rows)
+    usual = widths[(len(widths) - 1) * 3 // 4]
+    return next((n for n, cells in rows if any(map(_NUMBER.fullmatch, cells[usual:]))), None)
+
+
+def _read_text(path: Path) -> str:
     try:
         if path.stat().st_size > MOST_BYTES:
             raise NearhitError(f"{path} is over {MOST_BYTES >> 20} MB, too large to be angles")
-        text = path.read_text(encoding="utf-8-sig")
+        return path.read_text(encoding="utf-8-sig")
     except OSError as error:
         raise NearhitError(f"cannot read the angles in {path}: {error.strerror}") from None
     except UnicodeDecodeError:
         raise NearhitError(f"{path} is not UTF-8 text; save the angles again as UTF-8") from None
-    text = text.replace("−", "-")
-    listed = _PYTHON_LIST.fullmatch(text)
-    lines = listed[1].replace(",", " ").split() if listed else text.splitlines()
-    return [(number, _SPACED_UNIT.sub("", line).strip()) for number, line in enumerate(lines, 1)]
+
+
+def _lines(text: str) -> list[tuple[int, str]]:
+    """Numbered lines. Each item of a Python list is one, with the number of the line it is on."""
+    lines = list(enumerate(text.replace("−", "-").splitlines(), 1))
+    if _PYTHON_LIST.fullmatch(text):
+        lines = [(n, item) for n, line in lines for item in re.findall(r"[^][,\s]+", line)]
+    return [(n, _SPACED_UNIT.sub("", line).strip()) for n, line in lines if line[:3] != "```"]
 
 
 def _separator(path: Path, lines: list[str], column: int | None) -> str:
@@ -163,10 +194,3 @@ def _angle_column(
             "pass --angles-column (the first is 1), or put one angle on each line"
         )
     return found[0]
-
-
-def _parse(path: Path, line: int, cell: str) -> tuple[float, str]:
-    match = _NUMBER.fullmatch(cell)
-    if match is None:
-        raise NearhitError(f"{path}, line {line}: {cell[:40]!r} is not an angle")
-    return float(match[1].replace(",", ".")), match[2] or ""

@@ -3,7 +3,7 @@
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import TypeVar
 
@@ -14,6 +14,8 @@ from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
 
 BATCH_BYTES = 4 << 20
+MOST_FRAMES = 1_000_000
+MOST_PIXELS = 1 << 28
 _MOST_THREADS = 16
 
 T = TypeVar("T")
@@ -25,6 +27,8 @@ class Stack(ABC):
     name: str
     shape: tuple[int, int, int]
     dtype: np.dtype
+    decoded_together: tuple[int, int] | None = None
+    """For compressed storage, the frames and rows that reading one pixel decodes."""
 
     @abstractmethod
     def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
@@ -34,14 +38,33 @@ class Stack(ABC):
         """A digest of all content, if the stack can make one faster than by reading frames."""
         return None
 
+    def stored_sizes(self) -> np.ndarray | None:
+        """The bytes that each frame takes, if it is compressed."""
+        return None
+
+
+def check_shape(name: str, count: int, rows: int, columns: int) -> None:
+    """Refuse a stack that no detector made, before anything is allocated for it."""
+    if count > MOST_FRAMES or rows * columns > MOST_PIXELS:
+        raise NearhitError(
+            f"{name} declares {count:,} frames of {rows:,}×{columns:,} pixels; the limits are "
+            f"{MOST_FRAMES:,} frames and {MOST_PIXELS:,} pixels a frame"
+        )
+
 
 @dataclass(frozen=True)
 class Frames:
-    """Chosen frames and rows of a stack."""
+    """Chosen frames and rows of a stack.
+
+    Where the files state them, `exposures` (seconds) and `monitor` (the beam's strength) have a
+    value for every frame of the stack.
+    """
 
     stack: Stack
     indices: np.ndarray
     rows: range
+    exposures: np.ndarray | None = None
+    monitor: np.ndarray | None = None
 
     @classmethod
     def of(cls, stack: Stack, indices: np.ndarray | None = None) -> "Frames":
@@ -50,6 +73,9 @@ class Frames:
 
     def __len__(self) -> int:
         return len(self.indices)
+
+    def only(self, chosen: slice | np.ndarray) -> "Frames":
+        return replace(self, indices=self.indices[chosen])
 
     @property
     def frame_shape(self) -> tuple[int, int]:
@@ -70,14 +96,20 @@ class Frames:
         step = max(1, BATCH_BYTES // (rows * columns * self.stack.dtype.itemsize))
         return [(start, min(start + step, len(self))) for start in range(0, len(self), step)]
 
-    def digest(self) -> bytes:
+    def digest(self, visit: Callable[[int, np.ndarray], None] | None = None) -> bytes:
+        """If that takes reading the frames, `visit` sees each batch and its first's number."""
+
+        def read_and_hash(batch: tuple[int, int]) -> bytes:
+            frames = self.read(*batch)
+            if visit:
+                visit(batch[0], frames)
+            return xxhash.xxh3_128_digest(frames.data)
+
         digest = xxhash.xxh3_128(f"{self.stack.dtype.str} {self.frame_shape}".encode())
         if stored := self.stack.stored_digest():
             digest.update(stored + self.indices.tobytes() + str(self.rows).encode())
         else:
-            for part in in_threads(
-                lambda batch: xxhash.xxh3_128_digest(self.read(*batch).data), self.batches()
-            ):
+            for part in in_threads(read_and_hash, self.batches()):
                 digest.update(part)
         return digest.digest()
 

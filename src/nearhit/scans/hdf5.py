@@ -9,6 +9,8 @@ import h5py
 import numpy as np
 
 from nearhit.errors import NearhitError
+from nearhit.scans.frames import MOST_FRAMES
+from nearhit.scans.hdf5_virtual import mapped_along
 
 _DEEPEST_LINK = 16
 
@@ -68,12 +70,38 @@ def _dangling(group: h5py.Group, link: h5py.SoftLink | h5py.ExternalLink) -> str
     return f"links to {link.path}, which is missing"
 
 
+def is_list(dataset: h5py.Dataset) -> bool:
+    return dataset.shape is not None and sum(length != 1 for length in dataset.shape) <= 1
+
+
+def numbers(dataset: h5py.Dataset) -> np.ndarray:
+    """A list with at most one number for each frame, as float64."""
+    if dataset.dtype.kind not in "buif" or not is_list(dataset):
+        raise NearhitError(f"{describe(dataset)} is not a list of numbers")
+    if dataset.size > MOST_FRAMES:
+        raise NearhitError(
+            f"{describe(dataset)} declares {dataset.size:,} values; the limit is {MOST_FRAMES:,}"
+        )
+    check_readable(dataset)
+    _check_mapped(dataset)
+    return np.asarray(dataset[()], np.float64).ravel()
+
+
+def _check_mapped(dataset: h5py.Dataset) -> None:
+    if not (dataset.is_virtual and dataset.ndim and dataset.size):
+        return
+    if len(dataset) > MOST_FRAMES or not mapped_along(dataset, 0).all():
+        raise NearhitError(f"nothing is mapped to part of the virtual dataset {describe(dataset)}")
+
+
 def check_readable(dataset: h5py.Dataset, depth: int = 0) -> None:
     """Refuse a dataset that HDF5 would fail on later, or would silently read as zeros."""
     if depth > _DEEPEST_LINK:
         raise NearhitError(f"the virtual dataset {describe(dataset)} is made from itself")
     if dataset.is_virtual:
         _check_virtual_sources(dataset, depth)
+        if depth:
+            _check_mapped(dataset)
         return
     properties = dataset.id.get_create_plist()
     for index in range(properties.get_nfilters()):

@@ -2,13 +2,14 @@
 
 import posixpath
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import Literal
 
 import h5py
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.scans import hdf5
+from nearhit.scans import hdf5, hdf5_declared
 from nearhit.scans.angles import units_named
 from nearhit.scans.frames import Frames
 from nearhit.scans.hdf5_stack import Hdf5Stack
@@ -32,13 +33,17 @@ def read_layout(file: h5py.File, source: ScanSource) -> Layout:
     projections = Frames.of(stack, None if keys is None else np.flatnonzero(keys == 0))
     if not len(projections):
         raise NearhitError(f"{key_path} marks none of the frames in {stack.name} as a projection")
+    if keys is None:
+        projections = hdf5_declared.with_exchange_exposure(projections, file, flats=False)
+    else:
+        projections = hdf5_declared.with_beam(projections, file, data_path, key_path)
 
     def references(role: Role, other_file: str | None, path: str | None) -> Frames | None:
         if other_file or source.normalised:
             return None
         if path:
             return Frames.of(Hdf5Stack(hdf5.require(file, path, f"--{role}-path")))
-        return _references(file, role, data_path, stack, keys)
+        return _references(file, role, data_path, projections, keys)
 
     own_angles = source.angles_file is None and source.angle_step is None
     return Layout(
@@ -48,6 +53,8 @@ def read_layout(file: h5py.File, source: ScanSource) -> Layout:
         darks=references("dark", source.dark_file_name, source.dark_path),
         angles=_angles(file, source, data_path, stack) if own_angles else None,
         pixel_size=_pixel_size(file, data_path),
+        flips=hdf5_declared.flips(file, data_path, key_path),
+        notes=("read the frames in the order that their `axes` declares",) * stack.reordered,
     )
 
 
@@ -60,7 +67,8 @@ def read_references(file: h5py.File, role: Role, path: str | None) -> Frames:
         data_path, key_path = _locate(file, None, None)
         stack = Hdf5Stack(hdf5.require(file, data_path, f"--{role}-path"))
         keys = _image_keys(file, key_path, stack) if key_path else None
-        frames = _references(file, role, data_path, stack, keys)
+        whole = hdf5_declared.with_beam(Frames.of(stack), file, data_path, key_path)
+        frames = _references(file, role, data_path, whole, keys)
     if frames is None:
         raise NearhitError(
             f"found no {role}s in {file.filename}; name their dataset with --{role}-path"
@@ -70,13 +78,16 @@ def read_references(file: h5py.File, role: Role, path: str | None) -> Frames:
 
 
 def _references(
-    file: h5py.File, role: Role, data_path: str, stack: Hdf5Stack | None, keys: np.ndarray | None
+    file: h5py.File, role: Role, data_path: str, keyed: Frames | None, keys: np.ndarray | None
 ) -> Frames | None:
-    if stack is not None and keys is not None:
+    if keyed is not None and keys is not None:
         chosen = np.flatnonzero(keys == _IMAGE_KEYS[role])
-        return Frames.of(stack, chosen) if len(chosen) else None
+        return replace(keyed, indices=chosen) if len(chosen) else None
     dataset = hdf5.find(file, posixpath.join(posixpath.dirname(data_path), _EXCHANGE_NAMES[role]))
-    return Frames.of(Hdf5Stack(dataset)) if dataset is not None and dataset.size else None
+    if dataset is None or not dataset.size:
+        return None
+    frames = Frames.of(Hdf5Stack(dataset))
+    return hdf5_declared.with_exchange_exposure(frames, file, True) if role == "flat" else frames
 
 
 def _locate(file: h5py.File, data_path: str | None, key_path: str | None) -> tuple[str, str | None]:
@@ -173,16 +184,8 @@ def _suggest(file: h5py.File, dimensions: int) -> str:
     return f" (it has {', '.join(found[:8])})" if found else ""
 
 
-def _numbers(dataset: h5py.Dataset) -> np.ndarray:
-    lengths = [length for length in dataset.shape or () if length != 1]
-    if dataset.dtype.kind not in "uif" or len(lengths) > 1 or dataset.shape is None:
-        raise NearhitError(f"{hdf5.describe(dataset)} is not a list of numbers")
-    hdf5.check_readable(dataset)
-    return np.asarray(dataset[()], np.float64).ravel()
-
-
 def _image_keys(file: h5py.File, path: str, stack: Hdf5Stack) -> np.ndarray:
-    keys = _numbers(hdf5.require(file, path, "--image-key-path"))
+    keys = hdf5.numbers(hdf5.require(file, path, "--image-key-path"))
     if len(keys) != stack.shape[0]:
         raise NearhitError(
             f"{path} has {len(keys)} image keys for the {stack.shape[0]} frames of {stack.name}; "
@@ -207,19 +210,13 @@ def _angles(
     origin = hdf5.describe(dataset)
     if stated and units is None and source.angle_units is None:
         raise NearhitError(f"the units of {origin} are {stated!r}; pass --angle-units")
-    return AngleList(_numbers(dataset), units, origin)
-
-
-def _entry(data_path: str) -> str:
-    if "/instrument/" in data_path:
-        return data_path.partition("/instrument/")[0]
-    return posixpath.dirname(posixpath.dirname(data_path))
+    return AngleList(hdf5.numbers(dataset), units, origin)
 
 
 def _find_angles(file: h5py.File, data_path: str, frames: int) -> h5py.Dataset | None:
     """Look in the standard places, then for a lone rotation axis that shares the frames' group."""
     group = posixpath.dirname(data_path)
-    for path in (f"{group}/theta", f"{_entry(data_path)}/sample/rotation_angle"):
+    for path in (f"{group}/theta", f"{hdf5_declared.entry_of(data_path)}/sample/rotation_angle"):
         if (dataset := hdf5.find(file, path)) is not None:
             return dataset
     paths, data = _paths(file), file[data_path]
@@ -239,7 +236,7 @@ def _find_angles(file: h5py.File, data_path: str, frames: int) -> h5py.Dataset |
 def _pixel_size(file: h5py.File, data_path: str) -> float | None:
     """The pixel's size at the sample, where a file states it with its units."""
     for path in (
-        f"{_entry(data_path)}/sample/x_pixel_size",
+        f"{hdf5_declared.entry_of(data_path)}/sample/x_pixel_size",
         f"{posixpath.dirname(data_path)}/x_pixel_size",
         "/measurement/instrument/detection_system/objective/resolution",
         "/measurement/instrument/detector/actual_pixel_size_x",

@@ -1,5 +1,6 @@
 """What a reader found in a scan's files, before the user's ranges are applied."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -10,11 +11,16 @@ from nearhit.scans.source import AngleUnits
 
 @dataclass(frozen=True)
 class AngleList:
-    """Angles as they were stored. `units` is None if nothing says what they are."""
+    """Angles as they were stored. `units` is None if nothing says what they are.
+
+    For a text file, `lines` holds each angle's line with its number, and `heading` the line above.
+    """
 
     values: np.ndarray
     units: AngleUnits | None
     origin: str
+    lines: Sequence[tuple[int, str]] = ()
+    heading: tuple[int, str] | None = None
 
 
 @dataclass(frozen=True)
@@ -27,3 +33,9 @@ class Layout:
     darks: Frames | None = None
     angles: AngleList | None = None
     pixel_size: float | None = None
+    flips: tuple[bool, bool] = (False, False)
+    """Whether frames are stored with their rows reversed, and whether with their columns."""
+    missing_file: str | None = None
+    """The first hole in a numbered series of files."""
+    notes: tuple[str, ...] = ()
+    """For the user: what the files declared that changed how they are read."""

@@ -4,6 +4,8 @@ from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
 
+import numpy as np
+
 from nearhit.errors import NearhitError
 from nearhit.scans import hdf5, hdf5_layout
 from nearhit.scans.angle_text import read_angles
@@ -41,14 +43,20 @@ def _layout(source: ScanSource, files: ExitStack) -> Layout:
     if _is_tiff(path):
         from nearhit.scans import tiff
 
-        layout = tiff.read_layout(path)
         if angles_file is None and source.angle_step is None and path.is_dir():
             angles_file = tiff.angles_file_in(path)
+    angles = read_angles(angles_file, source.angles_column) if angles_file else None
+
+    def first_angles(count: int) -> np.ndarray | None:
+        if source.angle_step is not None:
+            return source.angle_step * np.arange(count)
+        return angles.values[source.skip_angles or 0 :][:count] if angles else None
+
+    if _is_tiff(path):
+        layout = tiff.read_layout(path, first_angles)
     else:
         layout = hdf5_layout.read_layout(files.enter_context(hdf5.open_file(path)), source)
-    if angles_file:
-        layout = replace(layout, angles=read_angles(angles_file, source.angles_column))
-    return layout
+    return replace(layout, angles=angles) if angles else layout
 
 
 def _references(

@@ -22,19 +22,36 @@ class References(msgspec.Struct, frozen=True):
         return np.frombuffer(stored, "<f4").reshape(self.shape)
 
 
-def measure_references(flats: Frames | None, darks: Frames | None) -> References:
+def darks_for(frames: Frames, darks: Frames) -> np.ndarray:
+    """Which darks were exposed as long as most of these frames. All, if none or if unknown."""
+    if frames.exposures is not None and darks.exposures is not None:
+        usual = np.median(frames.exposures[frames.indices])
+        if (alike := np.isclose(darks.exposures[darks.indices], usual, rtol=0.02, atol=0)).any():
+            return alike
+    return np.ones(len(darks), bool)
+
+
+def measure_references(
+    projections: Frames, flats: Frames | None, darks: Frames | None, view: tuple[slice, slice]
+) -> References:
+    """`view` turns a stored frame the right way round."""
     if flats is None:
         return References()
-    dark = np.zeros(flats.frame_shape, "<f4") if darks is None else _mean(darks)
+    dark = under_flats = np.zeros(flats.frame_shape, "<f4")
+    if darks is not None:
+        own, others = darks_for(projections, darks), darks_for(flats, darks)
+        dark = _mean(darks.only(own))
+        under_flats = dark if (own == others).all() else _mean(darks.only(others))
     with np.errstate(invalid="ignore"):
-        response = _mean(flats) - dark
+        response = _mean(flats) - under_flats
     if np.count_nonzero(response > 0) * 4 < response.size * 3:
         raise NearhitError(
             f"the flats in {flats.stack.name} are no brighter than the darks over much of the "
             "frame; check that they are not swapped, or choose the lit rows with --start-row "
             "and --end-row"
         )
-    return References(dark.tobytes(), response.tobytes(), dark.shape, _noise(flats, response))
+    noise = _noise(flats, response)
+    return References(dark[view].tobytes(), response[view].tobytes(), dark.shape, noise)
 
 
 def _mean(frames: Frames) -> np.ndarray:

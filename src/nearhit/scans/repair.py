@@ -12,6 +12,8 @@ _COLUMN_STEPS = np.array([-1, 0, 1, -1, 1, -1, 0, 1])
 
 
 class BlankFrame(Exception):
+    """Frame `index` of a batch has no good pixel to fill the others from."""
+
     def __init__(self, index: int) -> None:
         self.index = index
 
@@ -44,7 +46,7 @@ class Repairer:
         flat[bad] = _median(_neighbours(frames, bad))
         unfilled = np.isnan(flat[bad])
         if unfilled.any():
-            _fill_regions(pixels, bad[unfilled], opaque[unfilled])
+            _fill_regions(frames, bad[unfilled], opaque[unfilled])
         return len(bad)
 
     def _find(self, frames: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
@@ -95,15 +97,34 @@ def _median(around: np.ndarray) -> np.ndarray:
     return (around[each, (counts - 1) // 2] + around[each, counts // 2]) / 2
 
 
-def _fill_regions(pixels: np.ndarray, indices: np.ndarray, opaque: np.ndarray) -> None:
-    """Fill pixels with no good neighbour: opaque ones as the darkest, others along their row."""
-    frames, places = np.divmod(indices, pixels.shape[1])
-    for index in np.unique(frames).tolist():
-        frame, own = pixels[index], frames == index
-        good = np.flatnonzero(~np.isnan(frame))
-        if not len(good):
+def _fill_regions(frames: np.ndarray, indices: np.ndarray, opaque: np.ndarray) -> None:
+    """Fill pixels with no good neighbour: opaque ones as the darkest, others across the gap."""
+    numbers, places = np.divmod(indices, frames[0].size)
+    for index in np.unique(numbers).tolist():
+        frame, own = frames[index], numbers == index
+        if np.isnan(frame).all():
             raise BlankFrame(index)
-        values = frame[good]
-        frame[places[own & opaque]] = values.min()
-        gaps = places[own & ~opaque]
-        frame[gaps] = np.interp(gaps, good, values)
+        darkest = np.nanmin(frame)
+        rows, columns = np.divmod(places[own & ~opaque], frame.shape[1])
+        if len(rows):
+            along, width = _bridge(frame, rows, columns)
+            down, height = _bridge(frame.T, columns, rows)
+            frame[rows, columns] = np.where(width <= height, along, down)
+        frame.flat[places[own & opaque]] = darkest
+
+
+def _bridge(
+    frame: np.ndarray, rows: np.ndarray, columns: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """NaN pixels interpolated along their rows, and the length of each one's gap."""
+    width, pixels = frame.shape[1], frame.ravel()
+    good, places = np.flatnonzero(~np.isnan(pixels)), rows * width + columns
+    after = np.searchsorted(good, places)
+    left, right = good[np.maximum(after - 1, 0)], good[np.minimum(after, len(good) - 1)]
+    has_left = (left // width == rows) & (left < places)
+    has_right = (right // width == rows) & (right > places)
+    values = np.interp(places, good, pixels[good])
+    values = np.where(has_left == has_right, values, pixels[np.where(has_left, left, right)])
+    reach = np.where(has_left, places - left, right - places)
+    lengths = np.where(has_left & has_right, right - left, 2 * reach)
+    return values, np.where(has_left | has_right, lengths, frame.size)

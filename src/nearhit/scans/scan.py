@@ -1,6 +1,7 @@
 """An open scan: the chosen projections with their angles, flats and darks."""
 
 import math
+from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import replace
 from typing import Self
@@ -14,6 +15,8 @@ from nearhit.scans import stripes
 from nearhit.scans.angles import projection_angles
 from nearhit.scans.frames import Frames
 from nearhit.scans.layout import Layout
+from nearhit.scans.mends import Kind, Mends
+from nearhit.scans.pixel_values import why_no_flats
 from nearhit.scans.references import References, measure_references
 from nearhit.scans.source import ScanSource, selected_range
 
@@ -22,6 +25,8 @@ class Scan:
     """Threads may share one. `height` and `width` are those of prepared frames.
 
     `angles` are in radians, and `pixel_size` is a prepared pixel's in micrometres, or None.
+    `numbers` gives each projection's number in the files. The frames that `source.mends` leaves out
+    are in none of these. The user's rows and columns count in frames as they are stored.
     """
 
     def __init__(self, source: ScanSource, layout: Layout) -> None:
@@ -38,25 +43,27 @@ class Scan:
                 f"for --binning {source.binning}"
             )
         self._rows = rows[: self.height * factor]
+        down, across = (slice(None, None, -1 if flip else 1) for flip in layout.flips)
+        self._view = down, across
+        self._mends = source.mends or Mends()
+        self._content: bytes | None = None
         chosen = selected_range(
             source.start_proj, source.end_proj, len(layout.projections), "--{}-proj", "projections"
         )
-        indices = layout.projections.indices[chosen.start : chosen.stop]
-        self.projections = Frames(layout.projections.stack, indices, self._rows)
-        self.flats, self.darks = self._cropped(layout.flats), self._cropped(layout.darks)
+        self.numbers = np.setdiff1d(np.array(chosen), self._mends.dropped("projection"))
+        self.projections = replace(layout.projections.only(self.numbers), rows=self._rows)
+        self.flats = self._cropped(layout.flats, "flat")
+        self.darks = self._cropped(layout.darks, "dark")
         if self.flats is None and source.normalised is None:
-            raise NearhitError(
-                f"found no flats for {source.path}; pass --flat-file-name or --flat-path, or, if "
-                "the frames are already corrected, --normalised transmission "
-                "(or attenuation, if the logarithm has been taken too)"
-            )
-        angles = projection_angles(layout.angles, layout.projections, chosen, source)
-        self.angles, self.angles_origin = angles.values, angles.origin
+            raise NearhitError(why_no_flats(source.path, self.projections))
+        angles = projection_angles(layout, chosen, source)
+        self._chosen_angles, self.angles_origin = angles.values, angles.origin
+        self.angles = angles.values[self.numbers - chosen.start]
         raw_pixel_size = source.pixel_size or layout.pixel_size
         self.pixel_size = raw_pixel_size * factor if raw_pixel_size else None
         stripes.check_usable(source.remove_stripe_method, len(self.angles), self.width)
 
-    def _cropped(self, frames: Frames | None) -> Frames | None:
+    def _cropped(self, frames: Frames | None, kind: Kind) -> Frames | None:
         if frames is None or self.source.normalised:
             return None
         own, wanted = frames.stack, self.layout.projections.stack
@@ -65,7 +72,8 @@ class Scan:
                 f"the frames of {own.name} are {own.shape[1]}×{own.shape[2]}, "
                 f"but the projections are {wanted.shape[1]}×{wanted.shape[2]}"
             )
-        return replace(frames, rows=self._rows)
+        kept = np.setdiff1d(np.arange(len(frames)), self._mends.dropped(kind))
+        return replace(frames.only(kept), rows=self._rows)
 
     def __enter__(self) -> Self:
         return self
@@ -83,28 +91,52 @@ class Scan:
             raise NearhitError(
                 f"--rotation-axis {column:g} is outside the detector's {self.raw_width} columns"
             )
+        if self.layout.flips[1] and unbinned_column is not None:
+            column = self.raw_width - 1 - column
         return (column + 0.5) / self.source.bin_factor - 0.5
+
+    def column(self, axis: float) -> float:
+        """The `--rotation-axis` that stands for this column of prepared frames."""
+        column = (axis + 0.5) * self.source.bin_factor - 0.5
+        return self.raw_width - 1 - column if self.layout.flips[1] else column
 
     def band(self, rows: range) -> "Scan":
         """The same scan with only these prepared rows. It is open for as long as this one."""
         start, factor = self._rows.start, self.source.bin_factor
+        if self.layout.flips[0]:
+            rows = range(self.height - rows.stop, self.height - rows.start)
         narrowed = msgspec.structs.replace(
             self.source, start_row=start + rows.start * factor, end_row=start + rows.stop * factor
         )
         return Scan(narrowed, self.layout)
 
+    def mended(self, mends: Mends) -> "Scan":
+        """The same scan with these mends. It is open for as long as this one."""
+        scan = Scan(msgspec.structs.replace(self.source, mends=mends), self.layout)
+        scan._content = self._content
+        return scan
+
     def read_raw(self, start: int, stop: int) -> np.ndarray:
-        """The chosen projections `start` to `stop`, as stored but for the choice of rows."""
-        return self.projections.read(start, stop)
+        """The chosen projections `start` to `stop`, in the chosen rows and unflipped."""
+        return self.projections.read(start, stop)[:, *self._view]
 
     def references(self) -> References:
-        return measure_references(self.flats, self.darks)
+        return measure_references(self.projections, self.flats, self.darks, self._view)
 
-    def fingerprint(self) -> str:
-        """A digest of all that decides the prepared projections, but not of paths or dates."""
-        source = self.source
+    def fingerprint(self, visit: Callable[[int, np.ndarray], None] | None = None) -> str:
+        """A digest of all that decides the prepared projections, but not of paths or dates.
+
+        The first call may read every chosen projection, and shows them to `visit` as stored.
+        """
+        source, mends = self.source, self._mends
+        if self._content is None:
+            whole = Scan(msgspec.structs.replace(source, mends=None), self.layout)
+            references = [f.digest() if f else b"none" for f in (whole.flats, whole.darks)]
+            self._content = b"".join([whole.projections.digest(visit), *references])
         options = (source.normalised, source.binning, source.remove_stripe_method)
-        digest = xxhash.xxh3_128(repr(options).encode() + self.angles.tobytes())
-        for frames in (self.projections, self.flats, self.darks):
-            digest.update(b"none" if frames is None else frames.digest())
+        digest = xxhash.xxh3_128(repr(options).encode() + self._chosen_angles.tobytes())
+        digest.update(self._content)
+        changes = (mends.left_out, mends.beam, mends.gap_values, *self.layout.flips)
+        if any(changes):
+            digest.update(msgspec.msgpack.encode(changes))
         return digest.hexdigest()

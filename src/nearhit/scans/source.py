@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 
 from nearhit.errors import NearhitError
+from nearhit.scans.mends import Mends
 
 AngleUnits = Literal["degrees", "radians"]
 Normalised = Literal["transmission", "attenuation"]
@@ -38,6 +39,8 @@ class ScanSource(msgspec.Struct, frozen=True):
     start_proj: int = 0
     end_proj: int = -1
     remove_stripe_method: StripeMethod = "none"
+    mends: Mends | None = None
+    """Not an option: `screening.screen` sets it, so that every node reads the mended scan."""
 
     @property
     def bin_factor(self) -> int:
@@ -50,7 +53,7 @@ class ScanSource(msgspec.Struct, frozen=True):
 
     def checked(self) -> "ScanSource":
         """The same source with absolute paths, once its options are known to make sense."""
-        fields = msgspec.structs.asdict(self)
+        fields = msgspec.structs.asdict(self) | {"mends": msgspec.to_builtins(self.mends)}
         for field in _FILE_FIELDS:
             if fields[field] is not None:
                 fields[field] = os.path.abspath(os.path.expanduser(fields[field]))

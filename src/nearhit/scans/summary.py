@@ -2,11 +2,15 @@
 
 from typing import Any
 
+import msgspec
 import numpy as np
 
+from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames
+from nearhit.scans.mends import Mends
 from nearhit.scans.prepare import Preparer
 from nearhit.scans.scan import Scan
+from nearhit.scans.screening import screen
 
 _SAMPLED_PROJECTIONS = 5
 
@@ -17,6 +21,11 @@ def summarise(scan: Scan) -> dict[str, Any]:
     def origin(frames: Frames | None) -> dict[str, Any] | None:
         return None if frames is None else {"count": len(frames), "from": frames.stack.name}
 
+    try:
+        scan, fault = screen(scan, fingerprint=False), None
+    except NearhitError as error:
+        scan, fault = screen(scan, checks=False, fingerprint=False), str(error)
+    mends = scan.source.mends or Mends()
     preparer = Preparer(scan.source, scan.references())
     picks = np.unique(np.linspace(0, len(scan.angles) - 1, _SAMPLED_PROJECTIONS).astype(int))
     prepared = [preparer.prepare(scan.read_raw(at, at + 1), at) for at in picks.tolist()]
@@ -37,6 +46,9 @@ def summarise(scan: Scan) -> dict[str, Any]:
         "sampled_projections": len(picks),
         "attenuation": [float(frames.min()), float(frames.mean()), float(frames.max())],
         "repaired_pixels": sum(count for _, count in prepared),
+        "left_out": msgspec.to_builtins(mends.left_out),
+        "mended": mends.describe(),
+        "fault": fault,
     }
 
 
@@ -61,7 +73,10 @@ def describe(summary: dict[str, Any]) -> str:
         "Attenuation": f"{low:.3g} to {high:.3g}, mean {mean:.3g}, {sampled}",
         "Repaired": f"{summary['repaired_pixels']} pixels {sampled}",
     }
-    return "\n".join(f"{label:<13}{text}" for label, text in lines.items())
+    rows = [*lines.items(), *(("Mended", line) for line in summary["mended"])]
+    if summary["fault"]:
+        rows.append(("Fault", summary["fault"]))
+    return "\n".join(f"{label:<13}{text}" for label, text in rows)
 
 
 def _describe_angles(degrees: np.ndarray) -> str:

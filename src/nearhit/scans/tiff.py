@@ -1,21 +1,24 @@
 """Frames in TIFF files, and finding a scan's parts in a folder of them."""
 
 import re
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
 import tifffile
 
 from nearhit.errors import NearhitError
-from nearhit.scans.frames import Frames, Stack
+from nearhit.scans.frames import Frames, Stack, check_shape
 from nearhit.scans.layout import Layout
+from nearhit.scans.tiff_order import first_missing, in_order_taken
 
 SUFFIXES = (".tif", ".tiff")
 _WORDS = {
     "flat": {"flat", "flatfield", "white", "whitefield", "bright", "ref", "refhst", "ff", "ob"},
-    "dark": {"dark", "darkfield", "darkend", "df", "dk"},
+    "dark": {"dark", "darkfield", "darkend", "df", "dk", "dc", "darkcurrent"},
     "projection": {"proj", "projection", "tomo", "data", "radio", "sample", "raw"},
 }
+_VOLUME_WORDS = {"rec", "recon", "reconstruction", "slice", "volume", "try"}
 
 
 class TiffStack(Stack):
@@ -27,6 +30,7 @@ class TiffStack(Stack):
         counts = [first[0]] * len(files)
         if first[0] > 1:
             counts = [_inspect(file)[0][0] for file in files]
+        check_shape(name, sum(counts), first[1], first[2])
         self._pages = [
             (file, page, count)
             for file, count in zip(files, counts, strict=True)
@@ -43,17 +47,17 @@ class TiffStack(Stack):
             with tifffile.TiffFile(file) as tiff:
                 if count == 1 and len(tiff.pages) > 1:
                     raise NearhitError(f"{file} holds several frames, unlike the files before it")
-                frame = tiff.pages[page].asarray(maxworkers=1)
+                stored = tiff.pages[page]
+                if stored.shape != self.shape[1:] or stored.dtype != self.dtype:
+                    raise NearhitError(
+                        f"{file} holds a {stored.shape} frame of {stored.dtype}, "
+                        f"but the frames before it are {self.shape[1:]} of {self.dtype}"
+                    )
+                return stored.asarray(maxworkers=1)
         except NearhitError:
             raise
         except Exception as error:  # each codec has errors of its own
             raise NearhitError(f"cannot read {file}: {error}") from None
-        if frame.shape != self.shape[1:] or frame.dtype.newbyteorder("=") != self.dtype:
-            raise NearhitError(
-                f"{file} holds a {frame.shape} frame of {frame.dtype}, "
-                f"but the frames before it are {self.shape[1:]} of {self.dtype}"
-            )
-        return frame
 
 
 def _inspect(file: Path) -> tuple[tuple[int, ...], np.dtype]:
@@ -133,14 +137,38 @@ def read_references(path: Path, role: str) -> Frames:
     return frames
 
 
-def read_layout(path: Path) -> Layout:
+def _add_sub_folders(path: Path, roles: dict[str, list[Path]]) -> None:
+    """Fill the roles that no file in `path` has from the folders in it."""
+    folders = [entry for entry in _visible(path) if entry.is_dir()]
+    for role in ("dark", "flat"):
+        named = [folder for folder in folders if _words(folder) & _WORDS[role]]
+        folders = [folder for folder in folders if folder not in named]
+        roles[role] = roles[role] or [file for folder in named for file in files_in(folder)]
+    own = roles["projection"]
+    if own and (len(_series(own)) < len(own) or _inspect(own[0])[0][0] > 1):
+        return  # a series or a multi-page file, unlike a lone preview
+    named = [folder for folder in folders if _words(folder) & _WORDS["projection"]]
+    if not any(map(files_in, named)):
+        # Any other folder may hold them, unless a series here outnumbers its files.
+        most = max(map(len, _series(files_in(path))), default=1)
+        named = [f for f in folders if len(files_in(f)) > most and not _words(f) & _VOLUME_WORDS]
+        if len(named) > 1:
+            raise NearhitError(
+                f"the projections may be in any of {', '.join(map(str, named))}; name that folder "
+                "as the scan, with --flat-file-name, --dark-file-name and --angles-file"
+            )
+    inside = _by_role([file for folder in named for file in files_in(folder)])
+    if inside["projection"]:
+        roles["projection"] = inside["projection"]
+        for role in ("dark", "flat"):
+            roles[role] = roles[role] or inside[role]
+
+
+def read_layout(path: Path, angles: Callable[[int], np.ndarray | None]) -> Layout:
+    """`angles` gives those of so many projections, which may show the order of the files."""
     roles = _by_role(files_in(path))
     if path.is_dir():
-        folders = [entry for entry in _visible(path) if entry.suffix.lower() not in SUFFIXES]
-        for role in ("dark", "flat", "projection"):
-            named = [f for f in folders if _words(f) & _WORDS[role] and f.is_dir()]
-            folders = [folder for folder in folders if folder not in named]
-            roles[role] = roles[role] or [file for folder in named for file in files_in(folder)]
+        _add_sub_folders(path, roles)
     if not roles["projection"] and (others := _series(files_in(path))):
         roles["projection"] = max(others, key=len)  # a sample whose name has a word such as `dark`
         for role in ("flat", "dark"):
@@ -151,19 +179,34 @@ def read_layout(path: Path) -> Layout:
             f"the projections in {path} are not one numbered series ({examples}); "
             "move the other files away, or name flats `flat_*` and darks `dark_*`"
         )
-    projections = _frames(roles["projection"])
+    files = in_order_taken(roles["projection"], angles(len(roles["projection"])))
+    projections = _frames(files)
     if projections is None:
         raise NearhitError(f"{path} holds no TIFF projections")
-    return Layout("TIFF", projections, _frames(roles["flat"]), _frames(roles["dark"]))
+    reordered = files != roles["projection"]
+    return Layout(
+        "TIFF",
+        projections,
+        _frames(roles["flat"]),
+        _frames(roles["dark"]),
+        missing_file=first_missing(files, roles["flat"] + roles["dark"]),
+        notes=("ordered the files by the number in their names that counts them",) * reordered,
+    )
 
 
 def angles_file_in(folder: Path) -> Path | None:
-    """The one text file in a folder whose name says that it holds angles."""
-    found = [
-        file
-        for file in _visible(folder)
-        if file.suffix.lower() in (".txt", ".csv", ".tsv", ".dat")
-        and _words(file) & {"angle", "theta"}
+    """The one text file whose name says that it holds angles, in a folder or else just below."""
+
+    def named(place: Path) -> list[Path]:
+        return [
+            file
+            for file in _visible(place)
+            if file.suffix.lower() in (".txt", ".csv", ".tsv", ".dat")
+            and _words(file) & {"angle", "theta"}
+        ]
+
+    found = named(folder) or [
+        file for inner in _visible(folder) if inner.is_dir() for file in named(inner)
     ]
     if len(found) > 1:
         raise NearhitError(f"pass --angles-file with one of {', '.join(map(str, found))}")

@@ -1,0 +1,141 @@
+"""From the levels of frames: which darks and flats are sound, and each projection's open beam.
+
+Everything here is a function of `levels.Patches.levels`, and of what the files declare.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from nearhit.scans.frames import Frames
+
+LEAST_CHANGE = 0.005
+"""A beam that changes by less is left alone."""
+
+_UNLIT = 0.3  # of the brightest flat
+_ODD_FLAT = 0.08  # in mean attenuation, against the flats taken with it
+_LIT_DARK = 0.005  # of the beam
+
+Misfit = Callable[[np.ndarray], np.ndarray]
+"""For a guess at each projection's beam, measures of how unevenly the sample then attenuates."""
+
+
+def lit_darks(darks: np.ndarray, flat_level: float) -> np.ndarray:
+    """Marks the darks that are brighter than the darkest by more than noise and drift."""
+    level = darks.mean(axis=1)
+    lowest = level.argmin()
+    noise = np.median((darks - darks[lowest]).std(axis=1)) / np.sqrt(darks.shape[1])
+    allowed = max(_LIT_DARK * (flat_level - level[lowest]), 0.05 * abs(level[lowest]))
+    excess = level - level[lowest]
+    return (excess > allowed) & (excess > min(8 * noise, 10 * allowed))
+
+
+def declared_beam(
+    projections: Frames, flats: Frames, monitor: bool
+) -> tuple[np.ndarray, np.ndarray]:
+    """What the exposure times, and the monitor if asked, say of each projection and each flat."""
+    times = _both(projections, flats, projections.exposures, flats.exposures)
+    readings = _both(projections, flats, projections.monitor, flats.monitor)
+    beam = times
+    if monitor and projections.monitor is not None:
+        integrates = np.log(readings / times).std() < np.log(readings).std()
+        beam = readings if integrates else readings * times
+    beam = beam / beam[len(projections) :].mean()
+    return beam[: len(projections)], beam[len(projections) :]
+
+
+def _both(
+    projections: Frames, flats: Frames, own: np.ndarray | None, theirs: np.ndarray | None
+) -> np.ndarray:
+    """Values for the projections and then the flats. Missing ones are taken from neighbours."""
+    first, second = _valid(own, projections), _valid(theirs, flats)
+    if first is None:
+        return np.ones(len(projections) + len(flats))
+    return np.concatenate([first, np.full(len(flats), first.mean()) if second is None else second])
+
+
+def _valid(values: np.ndarray | None, frames: Frames) -> np.ndarray | None:
+    if values is None:
+        return None
+    values = values[frames.indices]
+    good = np.isfinite(values) & (values > 0)
+    if not good.any():
+        return None
+    good &= values > 0.1 * np.median(values[good])
+    return np.interp(frames.indices, frames.indices[good], values[good])
+
+
+@dataclass(frozen=True)
+class FlatVerdict:
+    """Why each unsound flat is left out, and each projection's beam over the kept flats' mean."""
+
+    reasons: dict[int, str]
+    drift: np.ndarray
+
+
+def judge_flats(
+    flats: np.ndarray, taken_at: np.ndarray | None, times: np.ndarray, misfit: Misfit
+) -> FlatVerdict:
+    """`flats` are levels above the dark, divided by the declared beam.
+
+    `times` counts the projections taken before each projection, and `taken_at` those before each
+    flat. Without it, flats may be in two groups, from before and after, if the projections agree.
+    """
+    level = flats.mean(axis=1)
+    lit = np.flatnonzero(level > _UNLIT * np.sort(level)[len(level) * 9 // 10])
+    unlit = {int(at): "no beam" for at in np.setdiff1d(np.arange(len(flats)), lit)}
+    steady = np.ones(len(times))
+    if not len(lit):
+        return FlatVerdict({}, steady)
+    together = FlatVerdict(unlit | _odd_flats(flats, lit), steady)
+    if len(lit) < 2:
+        return together
+    if taken_at is not None:
+        guesses, allowed = [taken_at[lit]], 2.0
+    else:
+        later = np.arange(len(lit)) > np.abs(np.diff(level[lit])).argmax()
+        end = times[-1] + 1
+        guesses, allowed = [end * later, end * ~later], 0.7
+    for guess in guesses:
+        groups = {float(at): lit[guess == at] for at in np.unique(guess)}
+        odd = {at: why for group in groups.values() for at, why in _odd_flats(flats, group).items()}
+        groups = {at: np.setdiff1d(group, list(odd)) for at, group in groups.items()}
+        drift = _interpolated(level, groups, times)
+        if drift is not None:
+            ratios = misfit(drift) / np.maximum(misfit(steady), 1e-9)
+            if ratios.min() < allowed:
+                return FlatVerdict(unlit | odd, drift)
+    return together
+
+
+def _odd_flats(flats: np.ndarray, group: np.ndarray) -> dict[int, str]:
+    """Flats that are unlike the brighter half of their group, as light is only ever lost."""
+    order = np.argsort(flats[group].mean(axis=1), kind="stable")
+    usual = flats[group[order[len(group) // 2]]]
+    counted = usual > 0.1 * usual.mean()
+    loss = -np.log(np.maximum(flats[group][:, counted] / usual[counted], 1e-3)).mean(axis=1)
+    flicker = np.median(np.abs(loss[order[len(group) // 2 :]]))
+    return {
+        int(at): f"{'dimmer' if lost > 0 else 'brighter'} than the flats taken with it"
+        for at, lost in zip(group, loss, strict=True)
+        if abs(lost) > max(_ODD_FLAT, 6 * flicker)
+    }
+
+
+def _interpolated(
+    level: np.ndarray, groups: dict[float, np.ndarray], times: np.ndarray
+) -> np.ndarray | None:
+    """The beam between groups of flats, or None if they differ by no more than their flicker."""
+    means = np.array([level[group].mean() for group in groups.values()])
+    mean = level[np.concatenate(list(groups.values()))].mean()
+    error = max(level[group].std() / np.sqrt(len(group)) for group in groups.values())
+    if np.ptp(means) <= max(LEAST_CHANGE * mean, 5 * error):
+        return None
+    knots, values = [], []
+    for at, group in groups.items():
+        # The beam also falls while flats are taken, so each side of a group has its own level.
+        line = np.polyfit(group, level[group], 1 if len(group) > 3 else 0)
+        knots += [at - 0.5, at - 0.5 + 1e-3]
+        values += np.polyval(line, group[[0, -1]]).tolist()
+    return np.interp(times, knots, values) / mean

@@ -1,0 +1,55 @@
+"""How bright each frame is, as the means of a coarse grid of patches.
+
+A frame's levels depend on that frame alone, so any process may measure any frames.
+"""
+
+from itertools import pairwise
+
+import numpy as np
+
+from nearhit.scans.frames import Frames, in_threads
+
+_SAMPLED_ROWS = 32
+_GRID = (4, 16)
+_SMALLEST_PATCH = 8  # columns
+
+
+class Patches:
+    """The grid for frames of one shape. Pixels that are not `usable` don't count."""
+
+    def __init__(self, usable: np.ndarray) -> None:
+        self._rows = slice(None, None, max(1, len(usable) // _SAMPLED_ROWS))
+        self._usable = usable[self._rows]
+        rows, columns = self._usable.shape
+        down, across = min(_GRID[0], rows), max(1, min(_GRID[1], columns // _SMALLEST_PATCH))
+        self._starts = np.arange(down) * rows // down, np.arange(across) * columns // across
+        self.count = down * across
+
+    def levels(self, frames: np.ndarray) -> np.ndarray:
+        """`[frame, patch]`. A patch with no finite pixel is NaN."""
+        sampled = frames[:, self._rows]
+        counted = self._usable & np.isfinite(sampled)
+        with np.errstate(all="ignore"):
+            return self._sums(np.where(counted, sampled, 0)) / self._sums(counted)
+
+    def _sums(self, values: np.ndarray) -> np.ndarray:
+        strips = np.add.reduceat(values, self._starts[1], axis=2, dtype=np.float64)
+        return np.add.reduceat(strips, self._starts[0], axis=1).reshape(len(values), -1)
+
+    def measure(self, frames: Frames) -> np.ndarray:
+        """The levels of all these frames. Those that are decoded together are read together."""
+        depth = (frames.stack.decoded_together or (1, 1))[0]
+        batches = frames.batches()
+        if depth > 1:
+            edges = np.flatnonzero(np.diff(frames.indices // depth, prepend=-1, append=-2)).tolist()
+            batches = list(pairwise(edges))
+        return np.concatenate(in_threads(lambda at: self.levels(frames.read(*at)), batches))
+
+
+def cheap_band(frames: Frames) -> range | None:
+    """Middle rows that can be decoded for every frame at a small part of the whole's cost."""
+    together = frames.stack.decoded_together
+    if together is None or 8 * together[1] > len(frames.rows):
+        return None
+    start = frames.rows[len(frames.rows) // 2] // together[1] * together[1]
+    return range(start, start + together[1])

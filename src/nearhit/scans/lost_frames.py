@@ -1,0 +1,77 @@
+"""Which projections had no beam or were blocked, from their mean attenuation alone.
+
+Dark is not enough: a plate darkens as it turns edge-on. But a sample changes smoothly with the
+angle, whereas a shutter or a rig comes in abruptly, after frames that hardly changed.
+"""
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+
+_LEAST_JUMP = 0.1  # of mean attenuation, from one frame to the next
+_LEAST_RAMP = 1.0  # and within `_RAMP_ANGLE`
+_RAMP_ANGLE = np.radians(5)
+_ABRUPT = 8  # times the largest of the `_HISTORY` steps before
+_HISTORY = 4
+_APART = 4  # times the whole range of the other frames
+
+
+def blocked(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
+    """Marks the frames that are darker than the sample can explain."""
+    bad = _apart(attenuation)
+    order = np.argsort(angles, kind="stable")
+    for _ in range(3):  # a blocked frame hides the next one's jump until it is gone
+        kept = order[~bad[order]]
+        for run in (kept, kept[::-1]):
+            bad[run] |= _after_jumps(attenuation[run], angles[run])
+        if not bad[kept].any():
+            break
+    return bad
+
+
+def _apart(attenuation: np.ndarray) -> np.ndarray:
+    """Frames far darker than all the others, however they are scattered among them."""
+    ordered = np.sort(attenuation)
+    gaps = np.diff(ordered)
+    wide = gaps > np.maximum(_LEAST_JUMP, _APART * (ordered[:-1] - ordered[0]))
+    wide[: max(2 * _HISTORY, len(ordered) // 4) - 1] = False
+    return attenuation > ordered[wide.argmax()] if wide.any() else np.zeros(len(ordered), bool)
+
+
+def _after_jumps(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
+    """The dark runs that begin abruptly, going through the frames in the order given."""
+    bad = np.zeros(len(angles), bool)
+    if len(angles) <= _HISTORY + 1:
+        return bad
+    spacing = max(float(np.ptp(angles)) / len(angles), 1e-9)
+    stride = 1
+    while stride == 1 or stride * spacing <= _RAMP_ANGLE:
+        for start, usual in _jumps(attenuation, angles, stride, spacing):
+            if bad[start]:
+                continue
+            excess = attenuation[start + 1 :] - attenuation[start]
+            # The run lasts until most of its depth is gone.
+            over = (excess < 0.3 * np.maximum.accumulate(excess))[stride - 1 :]
+            length = stride - 1 + (int(over.argmax()) if over.any() else len(over))
+            bad[start + 1 :][:length] |= excess[:length] > max(3 * usual, _LEAST_JUMP / 4)
+        stride *= 2
+    return bad
+
+
+def _jumps(
+    attenuation: np.ndarray, angles: np.ndarray, stride: int, spacing: float
+) -> list[tuple[int, float]]:
+    """The frames after which attenuation rises abruptly within `stride`, and the usual step."""
+    steps = attenuation[stride:] - attenuation[:-stride]
+    lead = _HISTORY * stride
+    if len(steps) <= lead:
+        return []
+    spans = np.maximum(np.abs(angles[stride:] - angles[:-stride]), stride * spacing)
+    sizes, lengths = (
+        sliding_window_view(values[:-stride], lead - stride + 1)[:, ::stride]
+        for values in (np.abs(steps), spans)
+    )
+    usual = (sizes * np.maximum(1, spans[lead:, None] / lengths)).max(axis=1)
+    usual = np.maximum(usual, np.median(np.abs(steps)))
+    least = _LEAST_JUMP if stride == 1 else _LEAST_RAMP
+    found = np.flatnonzero(steps[lead:] > np.maximum(least, _ABRUPT * usual))
+    return list(zip((found + lead).tolist(), usual[found].tolist(), strict=True))

@@ -1,0 +1,57 @@
+"""What screening decided about a scan. Light to import, and small enough to send to every node."""
+
+from collections.abc import Iterable
+from itertools import groupby
+from typing import Literal
+
+import msgspec
+
+Kind = Literal["projection", "flat", "dark"]
+
+_MOST_RUNS = 12
+
+
+class LeftOut(msgspec.Struct, frozen=True):
+    """A frame that is not used. `index` counts the scan's frames of its kind, from 0."""
+
+    kind: Kind
+    index: int
+    reason: str
+
+
+class Mends(msgspec.Struct, frozen=True):
+    """The changes that make a scan usable. A clean scan has none."""
+
+    left_out: tuple[LeftOut, ...] = ()
+    beam: tuple[float, ...] = ()
+    """For each projection that is used, its open beam over the mean flat's. Empty if all are 1."""
+    gap_values: tuple[float, ...] = ()
+    """Raw values with which the detector marks pixels that measured nothing."""
+    notes: tuple[str, ...] = ()
+    """For the user: why `beam` and `gap_values` are set, and what the files declared."""
+
+    def dropped(self, kind: Kind) -> list[int]:
+        return [frame.index for frame in self.left_out if frame.kind == kind]
+
+    def describe(self) -> list[str]:
+        """A line for each thing that was mended."""
+        groups: dict[tuple[str, str], list[int]] = {}
+        for frame in self.left_out:
+            groups.setdefault((frame.kind, frame.reason), []).append(frame.index)
+        lines = [
+            f"left out {numbered(kind, indices)}: {reason}"
+            for (kind, reason), indices in groups.items()
+        ]
+        return [*lines, *self.notes]
+
+
+def numbered(kind: str, indices: Iterable[int]) -> str:
+    """Such as `flats 0 to 3, 7`."""
+    ordered = sorted(indices)
+    runs = [
+        [index for _, index in run]
+        for _, run in groupby(enumerate(ordered), lambda pair: pair[1] - pair[0])
+    ]
+    parts = [f"{run[0]} to {run[-1]}" if len(run) > 1 else str(run[0]) for run in runs]
+    more = f", … ({len(ordered)} in all)" if len(parts) > _MOST_RUNS else ""
+    return f"{kind}{'s' * (len(ordered) > 1)} {', '.join(parts[:_MOST_RUNS])}{more}"

@@ -1,0 +1,140 @@
+"""What the values in a few frames show: detector gaps, saturation, and the quantity stored."""
+
+from typing import Literal
+
+import numpy as np
+
+from nearhit.errors import NearhitError
+from nearhit.scans.frames import Frames, in_threads
+from nearhit.scans.source import Normalised
+
+OVERRIDE = "--no-checks solves it as it is"
+
+_MOST_SATURATED = 0.01  # of the pixels
+_MOST_GAPS = 0.25
+_MOST_GAP_VALUES = 4
+_OUT_OF_SCALE = 8  # times an ordinary bright pixel
+_SAMPLED_PIXELS = 1 << 16
+
+
+def few_of(frames: Frames, count: int) -> np.ndarray:
+    """Up to `count` frames, spread over all of them."""
+    picks = sorted({len(frames) * (2 * step + 1) // (2 * count) for step in range(count)})
+    return np.concatenate(in_threads(lambda at: frames.read(at, at + 1), picks))
+
+
+def _thinned(frames: np.ndarray) -> np.ndarray:
+    return frames[:, :: max(1, frames[0].size // _SAMPLED_PIXELS)]
+
+
+def _holds(frames: np.ndarray, value: float) -> np.ndarray:
+    """The pixels that have this value in most frames."""
+    return 2 * (frames == frames.dtype.type(value)).sum(axis=0, dtype=np.uint8) > len(frames)
+
+
+def find_gaps(projections: np.ndarray, flats: np.ndarray | None) -> dict[float, np.ndarray]:
+    """The values that mark gaps, with their pixels: fixed ones that no light could give."""
+    ordinary = _thinned(projections if flats is None else flats)
+    ordinary = ordinary[np.isfinite(ordinary)]
+    bright = float(np.quantile(ordinary, 0.7, method="lower")) if len(ordinary) else 0
+    limit = _OUT_OF_SCALE * max(bright, 1)
+    gaps: dict[float, np.ndarray] = {}
+    for frames in (projections,) if flats is None else (projections, flats):
+        # A detector's largest values mark gaps too, unless the flats may be clipped to them.
+        own = frames is projections and frames.dtype.kind in "ui"
+        floor = min(limit, np.iinfo(frames.dtype).max - 3) if own else limit
+        first, last = frames[0], frames[-1]
+        middle = frames[len(frames) // 2]
+        fixed = middle[(middle > floor) & ((middle == first) | (middle == last))]
+        values, counts = np.unique(fixed[np.isfinite(fixed)], return_counts=True)
+        if len(frames) < 2 and len(values) > _MOST_GAP_VALUES:
+            continue
+        for value in values[np.argsort(-counts, kind="stable")][:_MOST_GAP_VALUES].tolist():
+            if 0 < (pixels := _holds(frames, value)).mean() <= _MOST_GAPS:
+                gaps[float(value)] = gaps.get(value, False) | pixels
+    return gaps
+
+
+def saturation(frames: np.ndarray, usable: np.ndarray) -> tuple[float, float]:
+    """The value at which counts are clipped and the share of pixels at it, or a share of 0."""
+    values = _thinned(frames)[:, _thinned(usable[None])[0]]
+    values = values[np.isfinite(values)]
+    if not len(values):
+        return 0, 0
+    # Hot pixels may lie above a ceiling that the detector's electronics set.
+    top = np.quantile(values, 1 - _MOST_SATURATED / 2, method="lower")
+    at_top = np.count_nonzero(values == top)
+    full_scale = top >= 255 and 2 ** np.ceil(np.log2(top + 1.0)) - top <= max(1, top / 4000)
+    just_below = np.unique(values[(values < top) & (values > 0.9 * top)], return_counts=True)[1]
+    changing = (frames[0] != frames[-1])[::4].mean() > 0.05  # frames made without noise pile up too
+    piled_up = changing and len(just_below) > 20 and at_top > 20 * just_below.max()
+    return float(top), at_top / len(values) if full_scale or piled_up else 0
+
+
+def check_saturation(
+    path: str, projections: np.ndarray, flats: np.ndarray, usable: np.ndarray
+) -> None:
+    """Stop if counts are clipped. `usable` is False in gaps, which clipped air can resemble."""
+    ceiling, in_flats = saturation(flats, usable)
+    ceiling = ceiling if in_flats else saturation(projections, usable)[0]
+    if max(in_flats, saturation(projections, usable)[1]) <= _MOST_SATURATED:
+        return
+    shares = [float((frames == ceiling).mean()) for frames in (flats, projections)]
+    raise NearhitError(
+        f"{path} is saturated: {shares[0]:.0%} of the flats' pixels and {shares[1]:.0%} of the "
+        f"projections' are clipped at {ceiling:.0f}, so densities would be wrong. Scan again with "
+        f"a shorter exposure, or choose unclipped rows with --start-row and --end-row; {OVERRIDE}"
+    )
+
+
+def quantity(frames: np.ndarray) -> Normalised | Literal["counts"] | None:
+    """What frames without flats hold, if their values leave no doubt."""
+    frames = _thinned(frames).astype(np.float64)
+    values = frames[np.isfinite(frames)]
+    rim = frames[:, :, [0, -1]]
+    rim = rim[np.isfinite(rim)]
+    if not len(rim):
+        return None
+    low, middle, high = np.quantile(values, [0.15, 0.5, 0.75])
+    if low >= 0 and high > 20 and (middle > 100 or (values == np.rint(values)).all()):
+        return "counts"
+    # Air, which is most often at the sides, is 1 in transmission and 0 in attenuation.
+    air = float(np.median(rim))
+    even = np.quantile(np.abs(rim - air), 0.5) < 0.05
+    if even and abs(air - 1) < 0.01 and high < 1.05 and values.mean() < 0.97:
+        return "transmission"
+    if middle < 0 or ((rim <= 0).mean() > 0.25 and abs(air) < 0.02 and high < 0.9):
+        return "attenuation"
+    return None
+
+
+def check_quantity(path: str, frames: np.ndarray, stated: Normalised) -> None:
+    """Stop if the frames don't hold what `--normalised` says."""
+    found = quantity(frames)
+    if stated == "transmission" and np.nanquantile(_thinned(frames), 0.6) > 2:
+        found = "counts"
+    if found == "counts":
+        raise NearhitError(
+            f"the frames of {path} hold counts (typically {np.nanmedian(_thinned(frames)):.5g}), "
+            f"not {stated}; leave out --normalised, and pass the flats with --flat-file-name or "
+            f"--flat-path if the scan has none; {OVERRIDE}"
+        )
+    if found not in (None, stated):
+        raise NearhitError(
+            f"the frames of {path} hold {found}, not {stated}: air is "
+            f"{int(found == 'transmission')} in them. Pass --normalised {found}; {OVERRIDE}"
+        )
+
+
+def why_no_flats(path: str, projections: Frames) -> str:
+    """The error for a scan without flats. It offers `--normalised` only where that can be right."""
+    frames = few_of(projections, 3)
+    found = "counts" if frames.dtype.kind in "ui" else quantity(frames)
+    problem = f"found no flats for {path}"
+    if found == "counts":
+        return f"{problem}, whose frames hold counts; pass --flat-file-name or --flat-path"
+    choice = found or "transmission if air is 1 in them, or --normalised attenuation if it is 0"
+    return (
+        f"{problem}; pass --flat-file-name or --flat-path, or, as the frames seem to be corrected "
+        f"already, --normalised {choice}"
+    )
