@@ -5,16 +5,18 @@ The leader decides and tells the others with each iteration's sums. One save run
 
 import logging
 import threading
-import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from enum import IntEnum
 
 import numpy as np
 
+from nearhit.clock import awake
 from nearhit.cluster.registry import RegistryUnavailable
 from nearhit.recon.mesh import Mesh, MeshBroken
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
+from nearhit.state.guard import LOOK_SECONDS, CopyGuard
 from nearhit.state.records import Manifest, Tile
 from nearhit.state.saves import Saver, Staged
 
@@ -32,12 +34,16 @@ CONSTANT = "data"
 
 
 class Order(IntEnum):
+    """What the leader tells every node to save after an iteration."""
+
     NONE = 0
     STATE = 1
     EVERYTHING = 2
 
 
 class Saving:
+    """One worker's saves in one epoch. The leader's also decides when, and commits them."""
+
     def __init__(
         self,
         saver: Saver,
@@ -48,30 +54,40 @@ class Saving:
         state_bytes: int,
     ) -> None:
         self._saver, self._mesh = saver, mesh
-        self._iterations, self._every = iterations, every
+        self.iterations, self._every = iterations, every
         self.saved = list(saved)
         self.seconds: list[float] = []
-        self.notice = "" if saver.can_save else _ONE_DISK
+        self._delay = "" if saver.can_save else _ONE_DISK
         self._constant: list[Tile] = []
         self._manifest: Manifest | None = None
         self._idle = threading.Event()
         self._idle.set()
-        self._began = time.monotonic()
+        self._began = awake()
         self._patience = 10 + state_bytes / _SLOWEST_DISK
+        self._guard = CopyGuard(saver)
+
+    @property
+    def notice(self) -> str:
+        """What the user should know about the saves, if anything."""
+        return self._delay or self._guard.problem
 
     def resume(self, manifest: Manifest) -> None:
         """Take over a loaded generation. The leader restores its second copies."""
-        self._manifest = manifest
         self._constant = [tile for tile in manifest.tiles if tile.name.startswith(CONSTANT)]
-        if self._mesh.rank == 0 and self._saver.can_save:
-            self._in_background(lambda: self._saver.repair(manifest))
+        if self._mesh.rank == 0:
+            self._keep(manifest)
+            if self._saver.can_save:
+                self._in_background(lambda: self._saver.repair(manifest))
 
     def decide(self, iteration: int, urgent: bool) -> Order:
         """The leader's choice after `iteration`."""
         if not self._saver.can_save:
-            self.notice = _ONE_DISK
+            self._delay = _ONE_DISK
             return Order.NONE
-        last = iteration == self._iterations
+        last = iteration == self.iterations
+        if self._guard.lost and self._is_idle() and awake() - self._began > _RETRY_GAP:
+            self._constant = []  # the nodes still have everything in memory
+            return Order.EVERYTHING
         if urgent or (self._every and iteration % self._every == 0):
             due = self.wait()
         elif self._every:
@@ -90,24 +106,25 @@ class Saving:
 
     def wait(self) -> bool:
         """Wait for the running save, unless it has been much slower than saves should be."""
-        self._idle.wait(max(self._began + self._patience - time.monotonic(), 0))
+        while (left := self._began + self._patience - awake()) > 0 and not self._idle.wait(left):
+            pass
         return self._is_idle()
 
     def _is_idle(self) -> bool:
         """Tells the user what an overdue save is waiting for."""
         if self._idle.is_set():
             return True
-        if time.monotonic() >= self._began + self._patience:
+        if awake() >= self._began + self._patience:
             others = [f"node {name} or its partner" for name in self._mesh.awaited("saved")]
             cause = self._saver.waiting_for or ", ".join(others) or "the registry"
-            self.notice = f"saves are delayed, waiting for {cause}"
+            self._delay = f"saves are delayed, waiting for {cause}"
         return False
 
     def start(
         self, iteration: int, tiles: Mapping[str, np.ndarray], meta: bytes, pool: ThreadPoolExecutor
     ) -> None:
         """Every rank calls this on the leader's order. The solver may change `tiles` afterwards."""
-        self._began = time.monotonic()
+        self._began = awake()
         staged: Staged | str
         try:
             staged = self._saver.stage(iteration, tiles, pool)
@@ -122,10 +139,10 @@ class Saving:
             self._saver.hand_off(self._manifest)
 
     def _fits(self, iteration: int) -> bool:
-        gap = time.monotonic() - self._began
-        if self.notice and gap < _RETRY_GAP:
+        gap = awake() - self._began
+        if self._delay and gap < _RETRY_GAP:
             return False
-        if len(self.saved) < LEAST and iteration > len(self.saved) * self._iterations // 3:
+        if len(self.saved) < LEAST and iteration > len(self.saved) * self.iterations // 3:
             return True
         return gap >= min(max([*self.seconds[-1:], 0.1]) / SHARE, LONGEST_GAP)
 
@@ -143,33 +160,51 @@ class Saving:
         if failures := [part for part in parts if isinstance(part, str)]:
             raise SaveDelayed(failures[0])
         tiles = [*self._constant, *(tile for part in parts for tile in part)]
-        self._manifest = self._saver.commit(iteration, tiles, meta)
+        self._keep(self._saver.commit(iteration, tiles, meta))
         self._constant = [tile for tile in tiles if tile.name.startswith(CONSTANT)]
         self.saved.append(iteration)
-        self.seconds.append(time.monotonic() - self._began)
-        self.notice = ""
+        self.seconds.append(awake() - self._began)
+        self._delay = ""
         self._patience = max(4 * self.seconds[-1], 5.0)
+
+    def _keep(self, manifest: Manifest) -> None:
+        """Leader: this is the last save. From the first one on, a thread guards its copies."""
+        first, self._manifest = self._manifest is None, manifest
+        self._guard.follow(manifest)
+        if first:
+            threading.Thread(target=self._guard_copies, name="copies", daemon=True).start()
+
+    def _guard_copies(self) -> None:
+        with self._ending_the_epoch():
+            while not self._mesh.ended.wait(LOOK_SECONDS):
+                self._guard.look(awake())
+
+    @contextmanager
+    def _ending_the_epoch(self) -> Iterator[None]:
+        """For background work, whose failure nobody else would see."""
+        try:
+            yield
+        except (Fenced, MeshBroken) as error:
+            self._mesh.end(str(error))
+        except Exception as error:
+            log.exception("saving failed")
+            self._mesh.end(f"saving failed: {error!r}")
 
     def _blame(self, error: Exception) -> str:
         return f"node {self._mesh.names[self._mesh.rank]}: {error}"
 
     def _in_background(self, task: Callable[[], None]) -> None:
         def run() -> None:
-            try:
-                task()
-            except (OSError, SaveDelayed, RegistryUnavailable) as error:
-                self.notice = f"saves are delayed: {error}"
-            except StateLost as error:
-                # The constant tiles are still in memory, so the next save writes them anew.
-                self._constant = []
-                self.notice = f"saves are delayed: {error}"
-            except (Fenced, MeshBroken) as error:
-                self._mesh.end(str(error))
-            except Exception as error:
-                log.exception("saving failed")
-                self._mesh.end(f"saving failed: {error!r}")
-            finally:
-                self._idle.set()
+            with self._ending_the_epoch():
+                try:
+                    task()
+                except (OSError, SaveDelayed, RegistryUnavailable) as error:
+                    self._delay = f"saves are delayed: {error}"
+                except StateLost as error:
+                    # The constant tiles are still in memory, so the next save writes them anew.
+                    self._constant = []
+                    self._delay = f"saves are delayed: {error}"
+            self._idle.set()
 
         self._idle.clear()
         threading.Thread(target=run, daemon=True).start()

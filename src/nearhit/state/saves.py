@@ -75,6 +75,7 @@ class Saver:
         self._failures: Counter[str] = Counter()
         self._waits: list[str] = []
         self._committing = threading.Lock()  # keeps collection away from a running repair
+        self._repair_failed = False
         self._refresh_placement()
 
     @property
@@ -196,8 +197,21 @@ class Saver:
         """
         with self._committing, self._waiting("second copies of the last save"):
             self._reached("repair.started", manifest.iteration)
+            self._repair_failed = True
             self._copies(refresh=True).ensure_two(self._packs_of(manifest), verify=True)
+            self._repair_failed = False
             self._reached("repair.finished", manifest.iteration)
+
+    def restore(self, manifest: Manifest) -> None:
+        """Like `repair`, but it takes the disks' word for what they hold, and so is quick."""
+        with self._committing, self._waiting("second copies of the last save"):
+            packs = self._packs_of(manifest)
+            self._copies(refresh=True).ensure_two(packs, verify=self._repair_failed)
+            self._repair_failed = False
+
+    def disks_up(self) -> set[tuple[str, str]]:
+        """Changes whenever a node ends, starts or returns, or its disk is replaced."""
+        return {(m.life, m.disk) for m in self._cluster.members() if m.up and not m.cache_only}
 
     def hand_off(self, manifest: Manifest) -> None:
         """Copy the last save into the cluster's folder, for nodes that can't reach these disks."""
