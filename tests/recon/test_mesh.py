@@ -4,16 +4,17 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+from nearhit.recon import mesh as meshes
 from nearhit.recon.door import Door
 from nearhit.recon.mesh import Mesh, MeshBroken
 
 
-def on_each_rank(size, task):
+def on_each_rank(size, task, *options):
     doors = [Door("127.0.0.1", "127.0.0.1", b"a secret of the mesh tests") for _ in range(size)]
     finished = threading.Barrier(size)
 
     def run(rank):
-        mesh = Mesh(rank, [f"node{n}" for n in range(size)])
+        mesh = Mesh(rank, [f"node{n}" for n in range(size)], *options)
         doors[rank].open_mesh(1, mesh, [door.seat for door in doors])
         try:
             return task(mesh)
@@ -50,3 +51,32 @@ def test_a_lost_peer_ends_the_wait_and_is_named():
         return "raised"
 
     assert on_each_rank(2, task)[0] == "raised"
+
+
+@pytest.mark.parametrize("starved", [False, True])
+def test_a_silent_peer_is_lost_unless_it_only_lacks_a_core(monkeypatch, starved):
+    monkeypatch.setattr(meshes, "PULSE", 1000)
+    monkeypatch.setattr(meshes, "SILENCE", 0.6)
+    task = lambda mesh: mesh.ended.wait(2.5 if starved else 60)  # noqa: E731
+    assert on_each_rank(2, task, lambda *_: starved) == [not starved] * 2
+
+
+def test_starvation_is_not_excused_for_ever(monkeypatch):
+    monkeypatch.setattr(meshes, "PULSE", 1000)
+    monkeypatch.setattr(meshes, "SILENCE", 0.6)
+    monkeypatch.setattr(meshes, "LONGEST_STARVATION", 1.5)
+    assert on_each_rank(2, lambda mesh: mesh.ended.wait(60), lambda *_: True) == [True] * 2
+
+
+def test_a_message_that_cannot_be_handled_ends_the_mesh(monkeypatch):
+    monkeypatch.setattr(threading, "excepthook", lambda _: None)
+
+    def task(mesh):
+        mesh.on("want", lambda *_: {}["nothing"])
+        with pytest.raises(MeshBroken):
+            mesh.barrier()
+            mesh.send(1 - mesh.rank, ("want", 0, 0))
+            mesh.receive(1 - mesh.rank, ("never", 0, 0))
+        return "raised"
+
+    assert on_each_rank(2, task) == ["raised"] * 2

@@ -5,26 +5,34 @@ connections tells the other workers at once. The next epoch builds a new mesh, s
 old epoch has nowhere to arrive.
 """
 
+import select
 import threading
-import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from itertools import count
 from typing import Any
 
 import msgspec
 import numpy as np
 
+from nearhit.clock import awake
 from nearhit.wire.connection import Connection
 from nearhit.wire.frames import byte_views
 
 PULSE = 1.0
 SILENCE = 5.0
 """Seconds without a frame after which a peer counts as lost."""
+LONGEST_STARVATION = 120.0
+"""The same, for a peer whose agent says that it is running or waiting for a core."""
 PATIENCE = 3600.0
 """The longest wait for a peer that still answers."""
 _FAN_OUT = 8
+_LOOK = 0.25
+_NAP = 60.0
 _PART_BYTES = 2 << 20
+_SECONDS_PER_PEER = 0.1
+"""Allowed for connecting, on top of `SILENCE`."""
 
 Tag = tuple[str, int, int]
 _PULSE_TAG: Tag = ("pulse", 0, 0)
@@ -64,7 +72,18 @@ def _parts(buffers: Sequence[np.ndarray]) -> Iterator[list[memoryview]]:
 
 
 class Mesh:
-    def __init__(self, rank: int, names: Sequence[str]) -> None:
+    """One worker's connections to the others of its epoch, which are named in order of rank.
+
+    It also finds lost peers. Silence is measured on the `awake` clock, and is excused while
+    `is_starved(peer, timeout)` says that the peer only lacks a core.
+    """
+
+    def __init__(
+        self,
+        rank: int,
+        names: Sequence[str],
+        is_starved: Callable[[int, float], bool] = lambda *_: False,
+    ) -> None:
         self.rank, self.size, self.names = rank, len(names), names
         self.peers = [peer for peer in range(self.size) if peer != rank]
         self.ended = threading.Event()
@@ -77,7 +96,9 @@ class Mesh:
         self._lock = threading.Lock()
         self._links: dict[int, Connection] = {}
         self._outboxes = {peer: ThreadPoolExecutor(1, "outbox") for peer in self.peers}
-        self._heard: dict[int, float] = {}
+        self._is_starved = is_starved
+        self._heard = dict.fromkeys(self.peers, awake() + _SECONDS_PER_PEER * self.size)
+        self._suspects: set[int] = set()
         self._slots: dict[tuple[int, Tag], _Slot] = {}
         self._handlers: dict[str, Callable[[int, Tag], None]] = {}
         self._calls = count()
@@ -90,26 +111,23 @@ class Mesh:
         link.settimeout(None)
         with self._lock:
             self._links[peer] = link
-            self._heard[peer] = time.monotonic()
+            self._heard[peer] = awake()
         self._joined.release()
         try:
             while not self.ended.is_set():
                 header, size = link.receive(_Header)
-                self._heard[peer] = time.monotonic()
+                self._heard[peer] = awake()
                 self._deliver(peer, header.tag, size, link)
         except OSError as error:
             self.end(f"lost node {self.names[peer]}: {error}")
         finally:
+            self.end(f"could not take a message from node {self.names[peer]}")
             link.close()
 
-    def wait_for_peers(self, seconds: float) -> None:
-        deadline = time.monotonic() + seconds
+    def wait_for_peers(self) -> None:
+        """Raises if one doesn't connect, which counts as silence."""
         for _ in self.peers:
             while not self._joined.acquire(timeout=0.05):
-                if time.monotonic() > deadline:
-                    absent = [self.names[peer] for peer in self.peers if peer not in self._links]
-                    self.unreached.update(absent)
-                    self.end(f"no connection from {', '.join(absent)}")
                 self.check()
 
     def end(self, reason: str) -> None:
@@ -165,10 +183,11 @@ class Mesh:
             self.check()
             slot = self._slots.setdefault((peer, tag), _Slot())
         try:
-            return slot.filled.result(PATIENCE)
-        except TimeoutError:
+            for _ in range(round(PATIENCE / _NAP)):  # so that a long pause uses up only one nap
+                with suppress(TimeoutError):
+                    return slot.filled.result(_NAP)
             self.end(f"waited {PATIENCE:.0f} s for {tag[0]!r} from node {self.names[peer]}")
-            raise MeshBroken(self._reason) from None
+            raise MeshBroken(self._reason)
         finally:
             with self._lock:
                 del self._slots[peer, tag]
@@ -248,7 +267,7 @@ class Mesh:
         message = np.empty(0 if slot.into else size, np.uint8)
         for part in _parts(slot.into or [message]):
             link.receive_into(*part)
-            self._heard[peer] = time.monotonic()
+            self._heard[peer] = awake()
         with self._lock:
             if not slot.filled.done():
                 slot.filled.set_result(message)
@@ -259,7 +278,35 @@ class Mesh:
                 self.post(peer, _PULSE_TAG)
 
     def _watch(self) -> None:
-        while not self.ended.wait(PULSE / 4):
-            for peer, heard in list(self._heard.items()):
-                if time.monotonic() - heard > SILENCE:
-                    self.end(f"node {self.names[peer]} was silent for {SILENCE:.0f} s")
+        while not self.ended.wait(_LOOK):
+            since = awake() - SILENCE / 2
+            for peer in {peer for peer in self.peers if self._heard[peer] < since} - self._suspects:
+                self._suspects.add(peer)
+                threading.Thread(target=self._judge, args=(peer, since), daemon=True).start()
+
+    def _judge(self, peer: int, since: float) -> None:
+        """Use the second half of a silence to ask for its cause, so that no verdict is late."""
+        heard = excused = self._heard[peer]
+        while heard < since and self._heard[peer] == heard and not self.ended.is_set():
+            if self._is_starved(peer, max(excused + SILENCE - awake(), _LOOK)):
+                excused = min(awake(), heard + LONGEST_STARVATION - SILENCE)
+                self.ended.wait(SILENCE / 2)
+            if awake() < excused + SILENCE or self._has_unread(peer):
+                self.ended.wait(_LOOK)
+            elif self._heard[peer] == heard:
+                self._give_up(peer, awake() - heard)
+        self._suspects.discard(peer)
+
+    def _has_unread(self, peer: int) -> bool:
+        """Whether the peer has spoken, and it is this worker's reader that is behind."""
+        arrived = select.poll()
+        if (link := self._links.get(peer)) and (descriptor := link.fileno()) >= 0:
+            arrived.register(descriptor, select.POLLIN)
+        return bool(arrived.poll(0))
+
+    def _give_up(self, peer: int, seconds: float) -> None:
+        if peer in self._links:
+            self.end(f"node {self.names[peer]} was silent for {seconds:.0f} s")
+        else:
+            self.unreached.add(self.names[peer])
+            self.end(f"no connection from {self.names[peer]}")

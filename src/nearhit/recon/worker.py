@@ -1,24 +1,34 @@
 """The worker process: it serves one job, epoch after epoch, until the job ends."""
 
+import faulthandler
 import gc
 import logging
+import os
 import sys
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import msgspec
 
-from nearhit.cluster import jobs
+from nearhit.clock import awake
+from nearhit.cluster import control, jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 from nearhit.recon.board import Board
 from nearhit.recon.door import Door
+from nearhit.recon.elector import Elector
 from nearhit.recon.epoch import RECOVERABLE, Epoch
 from nearhit.recon.mesh import Mesh
 from nearhit.recon.spec import read_spec
-from nearhit.recon.team import Election
+from nearhit.recon.team import Team
 from nearhit.state.errors import StateLost
 from nearhit.state.ledger import Ledger
 
 log = logging.getLogger(__name__)
+
+LEAVING = 10.0
+"""Seconds in which a worker must be out of an epoch that has ended."""
 
 
 def serve(assignment: jobs.Assignment) -> None:
@@ -26,21 +36,22 @@ def serve(assignment: jobs.Assignment) -> None:
     spec = read_spec(Ledger(cluster.registry, job).spec())
     door = Door(assignment.host, node.agent[0], cluster.secret)
     Board(cluster.registry, job).seat(node.name).post(door.seat)
-    election = Election(cluster, job, node.name, door, spec)
+    elector = Elector(cluster, job, node.name, door, spec)
     reason, lost = "", None
-    while elected := election.next_epoch(reason):
-        record, team = elected
-        mesh = Mesh(team.seats.index(door.seat), [member.name for member in team.members])
+    while elected := elector.next_epoch(reason):
+        record, team = elected.record, elected.team
+        mesh = _mesh_of(cluster, job, team, team.seats.index(door.seat))
         log.info("epoch %d: rank %d of %d", record.epoch, mesh.rank, mesh.size)
         try:
-            door.open_mesh(record.epoch, mesh, team.seats)
-            if team.recoveries:
-                gc.collect()  # or cycles would keep the last epoch's planes and threads
-            Epoch(cluster, job, spec, record, team, mesh).run()
+            with replaced_if_stuck(mesh.ended):
+                door.open_mesh(record.epoch, mesh, team.seats)
+                if team.recoveries:
+                    gc.collect()  # or cycles would keep the last epoch's planes and threads
+                Epoch(cluster, job, spec, record, team, mesh).run()
         except (*RECOVERABLE, NearhitError) as error:
             if isinstance(error, StateLost) and lost == record.saved:
                 # Every node was reachable twice running, so the copies themselves are damaged.
-                election.refuse(record.epoch, str(error))
+                elector.refuse(record.epoch, str(error))
             lost = record.saved if isinstance(error, StateLost) else lost
             reason = str(error)
             log.warning("epoch %d ended: %s", record.epoch, reason)
@@ -48,7 +59,39 @@ def serve(assignment: jobs.Assignment) -> None:
             log.exception("epoch %d failed", record.epoch)
         finally:
             mesh.end(f"node {node.name} left the epoch")
+            door.serving = False
     jobs.deactivate(cluster, job)
+
+
+def _mesh_of(cluster: Cluster, job: str, team: Team, rank: int) -> Mesh:
+    def is_starved(peer: int, timeout: float) -> bool:
+        return control.is_runnable(team.members[peer], cluster.secret, job, timeout)
+
+    return Mesh(rank, [member.name for member in team.members], is_starved)
+
+
+@contextmanager
+def replaced_if_stuck(ended: threading.Event) -> Iterator[None]:
+    """End the process if the block goes on for long after `ended`. The agent starts a new one.
+
+    A thread that is stuck in a library or on a disk can't be stopped in any other way.
+    """
+    left = threading.Event()
+
+    def watch() -> None:
+        ended.wait()
+        deadline = awake() + LEAVING
+        while not left.wait(0.1):
+            if awake() > deadline:
+                log.error("still in an epoch that ended %.0f s ago; starting afresh", LEAVING)
+                faulthandler.dump_traceback()
+                os._exit(1)
+
+    threading.Thread(target=watch, name="watchdog", daemon=True).start()
+    try:
+        yield
+    finally:
+        left.set()
 
 
 def main() -> None:

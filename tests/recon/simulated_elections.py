@@ -1,0 +1,179 @@
+"""A made-up cluster in made-up time, whose workers run the real `Election`.
+
+Each worker is a generator that yields how long its next step takes. The seed fixes every delay.
+"""
+
+import heapq
+import random
+from dataclasses import dataclass, field
+from itertools import count
+
+import msgspec
+from msgspec.structs import replace
+
+from nearhit.cluster.member import Member
+from nearhit.recon import election
+from nearhit.recon.board import Seat
+from nearhit.recon.door import PROBE_SECONDS
+from nearhit.recon.election import Election, State, Worker
+from nearhit.recon.mesh import SILENCE
+from nearhit.recon.team import Team
+from nearhit.state.records import JobRecord, Saved, Tile
+
+
+@dataclass
+class Node:
+    member: Member
+    seat: Seat | None = None
+    """Of its living worker."""
+    up: bool = True
+    paused_until: float = 0.0
+    starved_until: float = 0.0
+    epoch: int = 0
+    serving: bool = False
+    unreached: set = field(default_factory=set)
+
+
+class World:
+    def __init__(self, seed, nodes, wanted=None):
+        self.chance, self.wanted, self.now = random.Random(seed), wanted, 0.0
+        members = [Member(name=f"node{number}") for number in range(nodes)]
+        self.nodes = {member.name: Node(member) for member in members}
+        self.record, self.team = JobRecord("job.0"), Team([], [], [])
+        self.raised_at, self.failed_at, self.beat = [], None, None
+        self.cut, self.holders, self.registry_away_until = set(), set(), 0.0
+        self._queue, self._order = [], count()
+        for name in self.nodes:
+            self.start(name, self.chance.uniform(0, 2))
+
+    def run(self, seconds, until=lambda: False):
+        """Whether `until` came true in time."""
+        end = self.now + seconds
+        while self._queue and self._queue[0][0] <= end:
+            self.now, _, steps, node, seat = heapq.heappop(self._queue)
+            if node.seat is not seat:
+                continue
+            if (held := max(node.paused_until, node.starved_until)) > self.now:
+                self._later(held - self.now, steps, node)
+            elif (delay := next(steps, None)) is not None:
+                self._later(delay, steps, node)
+            if until():
+                return True
+        self.now = end
+        return until()
+
+    def works(self):
+        """Whether the whole of the latest team is serving, and connected."""
+        names = [member.name for member in self.team.members]
+        return (
+            bool(names)
+            and all(self._serves(n, s) for n, s in zip(names, self.team.seats, strict=True))
+            and all(self._hears(one, other) for one in names for other in names)
+        )
+
+    def start(self, name, after):
+        node = self.nodes[name]
+        node.up, node.serving, node.unreached = True, False, set()
+        node.seat = Seat((name, 0), str(next(self._order)))
+        node.starved_until = self.now + after  # it is importing
+        self._later(after, self._work(node), node)
+
+    def crash(self, name):
+        self.nodes[name].up, self.nodes[name].seat = False, None
+
+    def save(self, holders):
+        saved = Saved(len(self.raised_at), self.record.epoch, Tile("manifest", 0, "pack", 0, ()))
+        self.record, self.holders = replace(self.record, saved=saved), set(holders)
+
+    def _later(self, delay, steps, node):
+        heapq.heappush(self._queue, (self.now + delay, next(self._order), steps, node, node.seat))
+
+    def _serves(self, name, seat):
+        node = self.nodes[name]
+        return node.seat == seat and node.serving and node.epoch == self.record.epoch
+
+    def _hears(self, one, other):
+        return self.nodes[other].paused_until <= self.now and (
+            not self.cut or frozenset((one, other)) not in self.cut
+        )
+
+    def _work(self, node):
+        left, lost = None, 0.0  # the time in which it didn't run, which its clock leaves out
+        while True:
+            machine = Election(node.member.name, node.seat, 64, left, "", self.now - lost)
+            event = None
+            while True:
+                instruction = machine.handle(event, self.now - lost)
+                if isinstance(instruction, election.Join | election.Leave):
+                    break
+                delay = getattr(instruction, "after", 0) + self.chance.expovariate(50)
+                due = self.now + delay
+                yield delay
+                lost += self.now - due
+                event = self._carry_out(node.member.name, instruction)
+                slow = (State.SILENT, State.STARVED)
+                if any(worker.state in slow for worker in getattr(event, "workers", ())):
+                    due = self.now + PROBE_SECONDS
+                    yield PROBE_SECONDS
+                    lost += self.now - due
+            if isinstance(instruction, election.Leave):
+                return
+            assert node.seat in instruction.team.seats
+            assert instruction.record.epoch > (left.record.epoch if left else 0)
+            left = instruction
+            yield from self._serve(node, instruction.record.epoch, instruction.team)
+
+    def _serve(self, node, epoch, team):
+        """As a mesh does: a closed connection ends it at once, and silence after a while."""
+        name, silence = node.member.name, 0.0
+        node.epoch, node.serving, node.unreached = epoch, True, set()
+        peers = [(self.nodes[m.name], s) for m, s in zip(team.members, team.seats, strict=True)]
+        while silence < SILENCE and epoch == self.record.epoch and self.record.status == "running":
+            if any(p.seat != s or (p.epoch == epoch and not p.serving) for p, s in peers):
+                break
+            unheard = {p.member.name for p, _ in peers if not self._hears(name, p.member.name)}
+            silence = silence + 0.5 if unheard else 0.0
+            node.unreached = unheard
+            if node.seat == team.seats[0]:
+                self.beat = (epoch, next(self._order))
+            yield 0.5
+        node.serving = False
+
+    def _carry_out(self, name, instruction):
+        if self.now < self.registry_away_until and not isinstance(instruction, election.ProbeTeam):
+            return None
+        up = [node for node in self.nodes.values() if node.up]
+        match instruction:
+            case election.ReadRegistry():
+                return election.RegistryRead(self.record, self.beat, [n.member.name for n in up])
+            case election.ProbeTeam(_, workers):
+                return election.Probed([self._probe(name, m.name, seat) for m, seat in workers])
+            case election.ProbeAll():
+                found = [self._probe(name, node.member.name, node.seat) for node in up]
+                return election.Probed(found, self.wanted)
+            case election.CheckSave(_, reachable):
+                held = self.holders & {member.name for member in reachable}
+                return election.SaveChecked([] if held else ["tile 0"])
+            case election.Propose(record, team, futile):
+                names = {member.name for member in team.members}
+                assert 0 < len(names) == len(team.seats) <= (self.wanted or 64) and not futile
+                if (record.epoch, "running") == (self.record.epoch, self.record.status):
+                    encoded = msgspec.msgpack.encode(team)
+                    self.record = replace(self.record, epoch=record.epoch + 1, team=encoded)
+                    self.team = team
+                    self.raised_at.append(self.now)
+            case election.ReportLoss(record, _, True) if record.epoch == self.record.epoch:
+                self.record = replace(self.record, status="failed")
+                self.failed_at = self.failed_at or self.now
+        return None
+
+    def _probe(self, asker, name, seat):
+        node = self.nodes[name]
+        if not self._hears(asker, name):
+            return Worker(node.member, State.SILENT)
+        if node.seat != seat:
+            return Worker(node.member, State.GONE)
+        if node.starved_until > self.now:
+            return Worker(node.member, State.STARVED)
+        state = State.SERVING if node.serving else State.FREE
+        return Worker(node.member, state, seat, frozenset(node.unreached))

@@ -1,0 +1,158 @@
+"""The election's decisions, under thousands of seeded schedules."""
+
+import random
+
+import pytest
+
+from nearhit.cluster.member import Member
+from nearhit.recon import election
+from nearhit.recon.board import Seat
+from nearhit.recon.election import FUTILE, LOST_AFTER, Election, State, Worker, fully_connected
+from nearhit.recon.run_report import Recovery
+from nearhit.recon.team import Team
+from nearhit.state.records import JobRecord
+from tests.recon.simulated_elections import World
+
+
+def running(seed):
+    """A job of 2 to 7 nodes, some of them perhaps spares, with a save on two of them."""
+    chance = random.Random(seed)
+    nodes = chance.randint(2, 7)
+    world = World(seed, nodes, chance.choice([None, chance.randint(1, nodes)]))
+    assert world.run(10, world.works), seed
+    assert (len(world.raised_at), len(world.team.seats)) == (1, world.wanted or nodes), seed
+    world.save(chance.sample(sorted(world.nodes), 2))
+    world.run(chance.uniform(0, 1))
+    return world
+
+
+def in_team(world):
+    return world.chance.choice(world.team.members).name
+
+
+def test_one_crash_costs_one_epoch_and_a_few_seconds():
+    for seed in range(1500):
+        world = running(seed)
+        size, name, returns = len(world.team.seats), in_team(world), seed % 2
+        world.crash(name)
+        if returns:
+            world.start(name, world.chance.uniform(0.3, 1.5))
+        assert world.run(10, world.works), seed
+        assert len(world.raised_at) == 2, seed
+        assert len(world.team.seats) == min(size, len(world.nodes) - (not returns)), seed
+        assert [recovery.iteration for recovery in world.team.recoveries] == [1], seed
+
+
+def test_a_node_that_hangs_is_left_out():
+    for seed in range(500):
+        world = running(seed)
+        name = in_team(world)
+        world.nodes[name].paused_until = float("inf")
+        assert world.run(25, world.works), seed
+        assert name not in [member.name for member in world.team.members], seed
+
+
+def test_starved_workers_keep_their_epoch():
+    for seed in range(300):
+        world = running(seed)
+        for node in world.nodes.values():
+            node.starved_until = world.now + world.chance.choice([0, world.chance.uniform(0, 30)])
+        world.run(35)
+        assert world.works() and len(world.raised_at) == 1, seed
+
+
+def test_a_recovery_waits_for_starved_workers():
+    for seed in range(500):
+        world = running(seed)
+        size, name = len(world.team.seats), in_team(world)
+        for node in world.nodes.values():
+            node.starved_until = world.now + world.chance.uniform(0, 40)
+        world.start(name, world.chance.uniform(0, 40))
+        assert world.run(60, world.works), seed
+        assert (len(world.raised_at), len(world.team.seats)) == (2, size), seed
+
+
+def strike(world):
+    chance = world.chance
+    name, other = chance.sample(sorted(world.nodes), 2)
+    node, until = world.nodes[name], world.now + chance.uniform(0, 15)
+    match chance.randrange(7):
+        case 0 if name not in world.holders:
+            world.crash(name)
+        case 0 | 1:
+            world.start(name, chance.uniform(0.3, 3))
+        case 2:
+            node.paused_until = until
+        case 3:
+            node.starved_until = until
+        case 4:
+            world.cut.add(frozenset((name, other)))
+        case 5:
+            world.cut |= {frozenset((name, each)) for each in world.nodes if each != name}
+        case 6:
+            world.registry_away_until = until
+
+
+def test_after_any_faults_a_team_forms_and_lasts():
+    for seed in range(1200):
+        world = running(seed)
+        for _ in range(world.chance.randint(2, 6)):
+            strike(world)
+            world.run(world.chance.uniform(0, 4))
+        world.cut.clear()
+        world.run(world.chance.uniform(15, 16))
+        assert world.run(20, world.works), seed
+        epochs = len(world.raised_at)
+        world.run(12)
+        assert world.works() and len(world.raised_at) == epochs <= 8, seed
+
+
+def test_a_link_that_stays_cut_parts_the_team_once():
+    for seed in range(300):
+        world = running(seed)
+        if len(world.team.seats) > 2:
+            world.cut.add(frozenset(m.name for m in world.chance.sample(world.team.members, 2)))
+            assert world.run(20, world.works), seed
+            assert len(world.raised_at) == 2, seed
+
+
+@pytest.mark.parametrize("returns", [False, True])
+def test_a_lost_save_stops_the_job_unless_a_holder_returns_in_time(returns):
+    for seed in range(150):
+        world = running(seed)
+        holders = {in_team(world)}
+        world.save(holders)
+        world.crash(*holders)
+        lost_at = world.now
+        world.run(LOST_AFTER - 3)
+        assert (len(world.raised_at), world.record.status) == (1, "running"), seed
+        if returns:
+            world.start(*holders, 1)
+            assert world.run(15, world.works), seed
+        else:
+            world.run(20)
+            assert world.failed_at >= lost_at + LOST_AFTER and len(world.raised_at) == 1, seed
+
+
+@pytest.mark.parametrize(("earlier", "stops"), [([0] * 24, True), ([5] + [0] * 23, False)])
+def test_recoveries_that_gain_nothing_stop_the_job(earlier, stops):
+    node, seat, record = Member(name="a"), Seat(("a", 0), "a"), JobRecord("job.0", epoch=FUTILE)
+    team = Team([node], [seat], [Recovery(iteration, "") for iteration in earlier])
+    machine = Election("a", seat, 1, election.Join(record, team), "it broke", 0)
+    assert machine.handle(election.RegistryRead(record, None, ["a"]), 0) == election.ProbeAll(
+        FUTILE
+    )
+    proposal = machine.handle(election.Probed([Worker(node, State.FREE, seat)]), 0)
+    assert ("it broke" in proposal.futile) == stops
+
+
+def test_one_end_of_a_broken_link_is_left_out():
+    assert len(fully_connected({"a": {"c"}, "b": set(), "c": {"a"}}) & {"a", "c"}) == 1
+
+
+def test_a_node_that_nobody_reaches_goes_alone():
+    assert fully_connected({"a": {"d"}, "b": {"d"}, "c": set(), "d": {"c"}}) == {"a", "b", "c"}
+
+
+def test_a_link_to_a_dead_node_costs_nothing():
+    assert fully_connected({"a": {"dead"}, "b": {"dead"}}) == {"a", "b"}
