@@ -2,6 +2,8 @@
 
 import msgspec
 
+from nearhit.scans.mends import LeftOut
+
 
 class Tally(msgspec.Struct):
     """The figures that build up over iterations. They are saved with the state."""
@@ -58,4 +60,6 @@ class RunReport(Tally):
     """The largest resident size of any worker, in bytes."""
     bytes_sent: int = 0
     """Sent between workers in the last epoch, saves excluded."""
+    left_out: list[LeftOut] = []
+    """The projections, flats and darks that were not used. `notices` lists every mend in words."""
     notices: list[str] = []

@@ -28,6 +28,7 @@ from nearhit.recon.trial_folder import Trial, TrialFolder, Trials, folder_beside
 from nearhit.recon.trial_options import TrialOptions, TrialType
 from nearhit.scans.prepare import Preparer
 from nearhit.scans.scan import Scan
+from nearhit.scans.screening import screen
 from nearhit.scans.slab import choose_slab
 from nearhit.scans.source import ScanSource
 from nearhit.scans.stripes import remove_stripes
@@ -73,7 +74,8 @@ def run_trials(
     what is free) take further passes over the scan.
     """
     memory = memory or psutil.virtual_memory().available // 2
-    with open_any(source) as scan, ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+    with open_any(source) as found, ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        scan = screen(found, checks=False, fingerprint=False)
         axis = scan.axis(options.rotation_axis)
         z = _slice_position(scan, options)
         values = options.values(scan.raw_width, source.bin_factor)
