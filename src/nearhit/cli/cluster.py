@@ -65,9 +65,10 @@ def _nodes(count: int) -> str:
 
 def _jobs(cluster: "Cluster") -> list[dict[str, Any]]:
     """Progress is only what a leader last posted, so the ledger has the last word."""
+    from nearhit.recon.admission import Queue
     from nearhit.state.ledger import list_jobs
 
-    jobs = []
+    jobs, queued = [], Queue(cluster).waiting()
     for name, record in list_jobs(cluster.registry).items():
         saved = record.saved.iteration if record.saved else None
         job = json.loads(cluster.registry.peek(f"progress/{name}") or "{}")
@@ -75,6 +76,8 @@ def _jobs(cluster: "Cluster") -> list[dict[str, Any]]:
         job["iteration"] = max(job.get("iteration") or 0, saved or 0)
         if record.status != "running" or "state" not in job:
             job["state"] = record.status
+        if record.status == "running" and name in queued:
+            job["state"] = "queued"
         jobs.append(job)
     return jobs
 

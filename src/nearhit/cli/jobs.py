@@ -15,16 +15,20 @@ _Place = Annotated[
 def list_(cluster: _Place) -> None:
     """Show each job with its state, its last save and its output."""
     from nearhit.cluster.handle import Cluster
+    from nearhit.recon.admission import Queue
     from nearhit.recon.board import Board
     from nearhit.recon.spec import read_spec
     from nearhit.state.ledger import Ledger, list_jobs
 
     handle = Cluster.open(cluster)
+    queued = Queue(handle).waiting()
     print(f"{'JOB':<17} {'STATUS':<11} {'ITERATION':<10} {'SAVED':<6} OUTPUT")
     for job, record in list_jobs(handle.registry).items():
         spec = read_spec(Ledger(handle.registry, job).spec())
         progress = Board(handle.registry, job).progress.peek()
-        status = "unfinished" if record.status == "running" else record.status
+        status: str = record.status
+        if status == "running":
+            status = "queued" if job in queued else "unfinished"
         reached = f"{progress.iteration if progress else 0}/{spec.problem.iterations}"
         saved = record.saved.iteration if record.saved else "-"
         outputs = ", ".join(volume.path for volume in spec.volumes)
@@ -35,7 +39,7 @@ def list_(cluster: _Place) -> None:
 def cancel(cluster: _Place, job: Annotated[str, typer.Argument(help="The job's id.")]) -> None:
     """End a job and delete its saved state."""
     from nearhit.cluster.handle import Cluster
-    from nearhit.recon import driver
+    from nearhit.recon import endings
 
-    driver.cancel(Cluster.open(cluster), job)
+    endings.cancel(Cluster.open(cluster), job)
     print(f"cancelled {job}")

@@ -22,7 +22,7 @@ from nearhit.cluster.member import Member, Pids
 from nearhit.cluster.options import NodeOptions
 from nearhit.cluster.presence import Presence
 from nearhit.cluster.registry import RegistryUnavailable
-from nearhit.cluster.resources import machine_identity
+from nearhit.cluster.resources import machine_identity, machine_memory
 from nearhit.cluster.workers import Workers
 from nearhit.errors import NearhitError
 from nearhit.wire import Address
@@ -51,6 +51,7 @@ class Agent:
         self._cluster = cluster
         self._options = options
         self._host = machine_identity()
+        self._machine_memory = machine_memory()
         self._requests = 0
         self._stopping = False
         self._folder = DataFolder(Path(options.data_dir), cluster.identity)
@@ -214,6 +215,7 @@ class Agent:
             cores=options.cores,
             memory=options.memory,
             cache_memory=options.cache_memory,
+            machine_memory=self._machine_memory,
             pids=Pids(os.getpid(), cache_pid),
         )
 

@@ -40,11 +40,11 @@ class Cluster:
         """Open a folder or an etcd URL. With `create`, a folder need not hold a cluster yet."""
         spec = os.fspath(place)
         if etcd_url.is_url(spec):
-            from nearhit.cluster.etcd_registry import EtcdRegistry
+            from nearhit.cluster.etcd_large_values import LargeValueRegistry
 
             url = etcd_url.parse(spec)
             secret = _given_secret()
-            return cls(url.text, EtcdRegistry(spec, secret), secret, None)
+            return cls(url.text, LargeValueRegistry(spec, secret), secret, None)
         folder = Path(spec).expanduser().resolve()
         nfs.refresh_way_to(folder / home.MARKER)
         home.prepare(folder, create=create)

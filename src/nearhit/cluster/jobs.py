@@ -1,5 +1,7 @@
 """Which jobs the nodes keep workers running for."""
 
+from collections.abc import Iterable
+
 import msgspec
 
 from nearhit.cluster import control, roster
@@ -18,18 +20,28 @@ class Assignment(msgspec.Struct, frozen=True):
 
 def activate(cluster: Cluster, job: str) -> None:
     """Have every node with a disk run a worker for the job, now and whenever it joins."""
-    _announce(cluster, job, active=True)
+    switch(cluster, on=[job])
 
 
 def deactivate(cluster: Cluster, job: str) -> None:
     """Kill the job's workers. Its saved state stays."""
-    _announce(cluster, job, active=False)
+    switch(cluster, off={job}.intersection(active(cluster)))
 
 
 def active(cluster: Cluster) -> list[str]:
     return sorted(cluster.roster.refresh().jobs)
 
 
-def _announce(cluster: Cluster, job: str, *, active: bool) -> None:
-    cluster.registry.publish(roster.job_state(job, active=active))
-    control.wake([m for m in cluster.members() if m.up and not m.cache_only], cluster.secret)
+def switch(cluster: Cluster, *, on: Iterable[str] = (), off: Iterable[str] = ()) -> None:
+    """Activate some jobs and deactivate others in one write."""
+    rows: roster.Rows = {}
+    for job, state in (dict.fromkeys(on, True) | dict.fromkeys(off, False)).items():
+        rows |= roster.job_state(job, active=state)
+    if rows:
+        cluster.registry.publish(rows)
+        control.wake([m for m in cluster.members() if m.up and not m.cache_only], cluster.secret)
+
+
+def forget(cluster: Cluster, job: str) -> None:
+    """Remove the roster's row of a job that ended long ago."""
+    deactivate(cluster, job)

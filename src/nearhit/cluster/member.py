@@ -6,12 +6,16 @@ from nearhit.wire import Address
 
 
 class Pids(msgspec.Struct, frozen=True, gc=False):
+    """The process ids of a node, on its own machine."""
+
     agent: int = 0
     cache: int | None = None
     workers: tuple[int, ...] = ()  # known only to the agent: see `control.probe`
 
 
 class Member(msgspec.Struct, frozen=True, kw_only=True, gc=False):
+    """One node, as the roster lists it."""
+
     name: str
     host: str = ""  # the same for nodes that share a machine, and so its disks and memory
     up: bool = True
@@ -25,5 +29,6 @@ class Member(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     cores: int = 1  # this node's share of its machine
     memory: int | None = None  # the limit for the node's processes together
     cache_memory: int = 0
+    machine_memory: int = 0  # of its whole machine or container; 0 if it did not say
     pids: Pids = Pids()
     life: str = ""  # new whenever the node starts or returns; a verdict names the life it ends

@@ -19,6 +19,8 @@ class Seat(msgspec.Struct, frozen=True):
 
 
 class Progress(msgspec.Struct):
+    """How far a job has come. Its leader posts it, and `reconstruct` hands it to the caller."""
+
     id: str
     iterations: int
     state: str = "starting"
@@ -40,6 +42,8 @@ class Settings(msgspec.Struct, frozen=True):
 
 
 class Orders(msgspec.Struct):
+    """What the latest `recon` command asks of the workers."""
+
     settings: Settings
     relay: Address | None = None
     """Where the command serves the scan and takes the volume, for nodes that see neither."""
@@ -62,6 +66,8 @@ class Notice(Generic[Value]):
 
 
 class Board:
+    """One job's posted values in the registry."""
+
     def __init__(self, registry: Registry, job: str) -> None:
         self._registry, self._job = registry, job
         self.progress = Notice(registry, f"progress/{job}", Progress)
@@ -69,6 +75,22 @@ class Board:
         self.report = Notice(registry, f"reports/{job}", RunReport)
         self.collected = Notice(registry, f"collected/{job}", bool)
         """Whether a command has had the report, which stays for any other that is attached."""
+        self.ended = Notice(registry, f"ended/{job}", float)
+        """When a command first saw that the job had ended."""
+        self.probe = Notice(registry, f"probes/{job}", bool)
+        """Written only to find out whether the registry takes writes."""
 
     def seat(self, node: str) -> Notice[Seat]:
         return Notice(self._registry, f"seats/{self._job}/{node}", Seat)
+
+    def delete_working_records(self) -> None:
+        """Those that only the workers of an unfinished job read."""
+        self._delete("seats", "orders", "probes", "findings")
+
+    def delete_all(self) -> None:
+        self.delete_working_records()
+        self._delete("progress", "reports", "collected", "ended")
+
+    def _delete(self, *kinds: str) -> None:
+        for kind in kinds:
+            self._registry.delete(f"{kind}/{self._job}")  # ids are of one length

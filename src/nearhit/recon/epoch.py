@@ -16,6 +16,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.lamino.fista import Sums
+from nearhit.recon.admission import agree_on_budget
 from nearhit.recon.board import Board, Orders, Progress, Settings
 from nearhit.recon.data_term import compute_data_term
 from nearhit.recon.mesh import Mesh, MeshBroken
@@ -64,7 +65,8 @@ class Epoch:
         with ExitStack() as stack:
             stack.push(self._end_on_failure)
             scratch = Path(self._node.data_dir) / "scratch" / self._job
-            self._share = share = Share(self._spec, mesh, self._team.members, scratch)
+            budget = agree_on_budget(self._cluster, self._job, self._spec, self._team.members, mesh)
+            self._share = share = Share(self._spec, budget, mesh, self._team.members, scratch)
             stack.callback(share.close)
             saver = Saver(
                 self._cluster, self._job, self._record.epoch, self._node, self._team.members,
@@ -201,7 +203,7 @@ class Epoch:
                 self._post("finishing")
                 for number in range(len(self._spec.gathered)):
                     self._files.finish(number)
-            self._board.report.post(self._report(usage))
+            self._files.announce(self._report(usage))
             self._post("done")
             self._ledger.set_status(self._record.epoch, "done")
         mesh.barrier()
@@ -247,4 +249,4 @@ class Epoch:
             progress.saved_iteration = saved[-1] if saved else None
             progress.notice = self._files.notice or self._saving.notice or self._memory_notice()
             progress.beat += 1
-            self._board.progress.post(progress)
+            self._files.announce(progress)

@@ -4,8 +4,8 @@ A node that shares no file system with the command gets raw frames from it, and 
 """
 
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from typing import Any, Protocol
 
 import msgspec
@@ -13,9 +13,11 @@ import numpy as np
 
 from nearhit.cluster.registry import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon.board import Board
+from nearhit.recon.board import Board, Progress
 from nearhit.recon.mesh import PATIENCE, Mesh
-from nearhit.recon.spec import JobSpec, stamp
+from nearhit.recon.run_report import RunReport
+from nearhit.recon.scan_stamp import ScanStamp
+from nearhit.recon.spec import JobSpec
 from nearhit.recon.synthetic import open_any
 from nearhit.scans import volumes
 from nearhit.scans.references import References
@@ -23,10 +25,14 @@ from nearhit.wire import WireError
 from nearhit.wire.connection import Connection
 
 _ANSWER_SECONDS = 120.0
+_ANNOUNCE_SECONDS = 5.0
 _RETRY_SECONDS = 0.5
+WAITING = "waiting for the recon command: the nodes cannot see its files as they were submitted"
 
 
 class Frames(Protocol):
+    """What a worker reads of a scan."""
+
     def references(self) -> References: ...
     def read_raw(self, start: int, stop: int, /) -> np.ndarray: ...
 
@@ -38,6 +44,14 @@ class _References(msgspec.Struct, tag=True):
 class _Read(msgspec.Struct, tag=True):
     start: int
     stop: int
+
+
+class _CheckScan(msgspec.Struct, tag=True):
+    pass
+
+
+class _Announce(msgspec.Struct, tag=True):
+    final: bool
 
 
 class _Write(msgspec.Struct, tag=True):
@@ -56,7 +70,7 @@ class _Answer(msgspec.Struct):
     shape: tuple[int, ...] = (-1,)
 
 
-_Request = _References | _Read | _Write | _Finish
+_Request = _References | _Read | _CheckScan | _Announce | _Write | _Finish
 
 
 def is_published(volume: volumes.VolumeSpec) -> bool:
@@ -70,26 +84,40 @@ def is_published(volume: volumes.VolumeSpec) -> bool:
         return False
 
 
-def serve(spec: JobSpec, scan: Frames, link: Connection) -> None:
-    """The command's side: answer one request."""
-    request, _ = link.receive(_Request)
-    result = np.empty(0, np.uint8)
-    try:
-        match request:
-            case _References():
-                result = np.frombuffer(msgspec.msgpack.encode(scan.references()), np.uint8)
-            case _Read(start, stop):
-                result = np.ascontiguousarray(scan.read_raw(start, stop))
-            case _Write(volume, y0, shape):
-                rows = np.frombuffer(link.receive_bytes(), np.float32).reshape(shape)
-                if not is_published(spec.volumes[volume]):
-                    volumes.write_rows(spec.volumes[volume], y0, rows)
-            case _Finish(volume):
-                volumes.finish(spec.volumes[volume])
-    except NearhitError as error:
-        link.send(_Answer(str(error)))
-    else:
-        link.send(_Answer("", result.dtype.str, result.shape), result.view(np.uint8))
+class Relay:
+    """The command's side. `progress` and `report` are what the leader could not post."""
+
+    def __init__(self, spec: JobSpec, scan: Frames, stamp: ScanStamp) -> None:
+        self._spec, self._scan, self._stamp = spec, scan, stamp
+        self.progress: Progress | None = None
+        self.report: RunReport | None = None
+
+    def answer(self, link: Connection) -> None:
+        request, _ = link.receive(_Request)
+        spec, scan = self._spec, self._scan
+        result = np.empty(0, np.uint8)
+        try:
+            match request:
+                case _References():
+                    result = np.frombuffer(msgspec.msgpack.encode(scan.references()), np.uint8)
+                case _Read(start, stop):
+                    result = np.ascontiguousarray(scan.read_raw(start, stop))
+                case _CheckScan():
+                    self._stamp.check()
+                case _Write(volume, y0, shape):
+                    rows = np.frombuffer(link.receive_bytes(), np.float32).reshape(shape)
+                    if not is_published(spec.volumes[volume]):
+                        volumes.write_rows(spec.volumes[volume], y0, rows)
+                case _Finish(volume):
+                    volumes.finish(spec.volumes[volume])
+                case _Announce(final=False):
+                    self.progress = msgspec.json.decode(link.receive_bytes(), type=Progress)
+                case _Announce(final=True):
+                    self.report = msgspec.json.decode(link.receive_bytes(), type=RunReport)
+        except NearhitError as error:
+            link.send(_Answer(str(error)))
+        else:
+            link.send(_Answer("", result.dtype.str, result.shape), result.view(np.uint8))
 
 
 class Files:
@@ -101,11 +129,36 @@ class Files:
 
     @contextmanager
     def frames(self) -> Iterator[Frames]:
-        if stamp(self._spec.source) == self._spec.scan_stamp:
-            with open_any(self._spec.source) as scan:
-                yield scan
-        else:
+        """The scan that was submitted. Leaving the block raises if it changed meanwhile."""
+        with ExitStack() as stack:
+            stamp = None
+            with suppress(NearhitError):
+                scan = stack.enter_context(open_any(self._spec.source))
+                stamp = ScanStamp(scan)
+            if stamp and stamp.text == self._spec.scan_stamp:
+                with stamp.unchanged():
+                    yield scan
+                return
+        self._ask(_CheckScan())
+        try:
             yield self
+        except NearhitError:
+            if not self.notice and not self._mesh.ended.is_set():
+                self._ask(_CheckScan())  # a change would explain the error
+            raise
+        self._ask(_CheckScan())
+
+    def announce(self, news: Progress | RunReport) -> None:
+        """Post it, or tell the command itself if the registry takes no writes."""
+        try:
+            if isinstance(news, Progress):
+                self._board.progress.post(news)
+            else:
+                self._board.report.post(news)
+        except RegistryUnavailable:
+            request = _Announce(final=isinstance(news, RunReport))
+            if self._try(request, [msgspec.json.encode(news)], _ANNOUNCE_SECONDS) is None:
+                raise
 
     def references(self) -> References:
         return msgspec.msgpack.decode(self._ask(_References()).data, type=References)
@@ -128,18 +181,23 @@ class Files:
 
     def _ask(self, request: _Request, *payload: Any) -> np.ndarray:
         for _ in range(int(PATIENCE / _RETRY_SECONDS)):
-            with suppress(WireError, RegistryUnavailable):
-                orders = self._board.orders.peek()
-                if orders and orders.relay:
-                    with Connection.open(orders.relay, self._secret, _ANSWER_SECONDS) as link:
-                        link.send(request, *payload)
-                        answer, _ = link.receive(_Answer)
-                        if answer.error:
-                            raise NearhitError(answer.error)
-                        self.notice = ""
-                        received = link.receive_bytes()
-                        return np.frombuffer(received, answer.dtype).reshape(answer.shape)
-            self.notice = "waiting for the recon command: the nodes cannot see its files"
+            if (answer := self._try(request, payload, _ANSWER_SECONDS)) is not None:
+                self.notice = ""
+                return answer
+            self.notice = WAITING
             self._mesh.ended.wait(_RETRY_SECONDS)
             self._mesh.check()
         raise NearhitError(f"gave up {self.notice}. Run the command again to go on.")
+
+    def _try(self, request: _Request, payload: Sequence[Any], timeout: float) -> np.ndarray | None:
+        """None if no command answers."""
+        with suppress(WireError, RegistryUnavailable):
+            orders = self._board.orders.peek()
+            if orders and orders.relay:
+                with Connection.open(orders.relay, self._secret, timeout) as link:
+                    link.send(request, *payload)
+                    answer, _ = link.receive(_Answer)
+                    if answer.error:
+                        raise NearhitError(answer.error)
+                    return np.frombuffer(link.receive_bytes(), answer.dtype).reshape(answer.shape)
+        return None

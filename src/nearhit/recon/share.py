@@ -20,10 +20,9 @@ from nearhit.cluster.member import Member
 from nearhit.lamino.planes import Planes
 from nearhit.lamino.ztransform import ZTransform
 from nearhit.parallel import parallel_map
-from nearhit.recon.capacity import agree_on_budget
 from nearhit.recon.exchange import Exchange, Work
 from nearhit.recon.mesh import Mesh
-from nearhit.recon.needs import row_bytes
+from nearhit.recon.needs import Budget, row_bytes
 from nearhit.recon.partition import Partition, batches, length, split
 from nearhit.recon.shared_exchange import SharedExchange
 from nearhit.recon.socket_exchange import SocketExchange
@@ -33,8 +32,10 @@ from nearhit.state.offload import Pager, in_memory
 
 
 class Share:
-    def __init__(self, spec: JobSpec, mesh: Mesh, team: list[Member], scratch: Path) -> None:
-        self.budget = agree_on_budget(spec, team, mesh)
+    def __init__(
+        self, spec: JobSpec, budget: Budget, mesh: Mesh, team: list[Member], scratch: Path
+    ) -> None:
+        self.budget = budget
         team = [replace(member, cores=min(member.cores, self.budget.cores)) for member in team]
         node = team[mesh.rank]
         self.spec, self.mesh, self.node = spec, mesh, node

@@ -136,6 +136,11 @@ class Ledger:
 
         return self._change(give_up)
 
+    def delete(self) -> None:
+        """Remove an ended job from the registry."""
+        self._registry.delete(_RECORDS + self._job)
+        self._registry.delete(_SPECS + self._job)
+
     def _require(self, record: JobRecord, epoch: int) -> None:
         if record.epoch != epoch:
             raise Fenced(f"Job {self._job} is in epoch {record.epoch}, not {epoch}")

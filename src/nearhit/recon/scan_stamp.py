@@ -1,0 +1,53 @@
+"""Telling whether a scan's files are still the ones that a job was made from."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from nearhit.errors import NearhitError
+from nearhit.recon.spec import digest, stamp
+from nearhit.recon.synthetic import is_recipe
+from nearhit.scans.scan import Scan
+
+_Status = tuple[int, int, int] | None
+
+
+class ScanStamp:
+    """The inode, size and date of every file that an open scan reads, as they are now."""
+
+    def __init__(self, scan: Scan) -> None:
+        self._found = {path: _status(path) for path in filter(os.path.isfile, scan.source.files)}
+        # Equal on machines that see the same files. Any copy of a recipe gives the same frames.
+        self.text = stamp(scan.source) if is_recipe(scan.source) else digest(*self._found.values())
+
+    def check(self) -> None:
+        """A file that has gone is no change: it is either still open, or fails when it is read."""
+        for path, found in self._found.items():
+            if _status(path) not in (found, None):
+                raise NearhitError(
+                    f"{path} has changed since the job was submitted; "
+                    "run the command again once the scan is complete"
+                )
+
+    @contextmanager
+    def unchanged(self) -> Iterator[None]:
+        """Raise if what the block read can't be trusted. That also explains its own failure."""
+        try:
+            yield
+        except Exception:
+            self.check()
+            raise
+        self.check()
+
+
+def _status(path: str) -> _Status:
+    try:
+        # Opening a file makes an NFS client ask the server, rather than trust what it remembers.
+        file = os.open(path, os.O_RDONLY)
+    except OSError:
+        return None
+    try:
+        found = os.fstat(file)
+    finally:
+        os.close(file)
+    return found.st_ino, found.st_size, found.st_mtime_ns
