@@ -28,27 +28,44 @@ class Network:
         for senders, receivers in [(side, other), (other, side)][: 1 if one_way else 2]:
             addresses = ", ".join(f"10.0.0.{sender + 1}" for sender in senders)
             for receiver in receivers:
-                self._run(receiver, f"nft 'add rule ip cut in ip saddr {{ {addresses} }} drop'")
+                self.run(receiver, f"nft 'add rule ip cut in ip saddr {{ {addresses} }} drop'")
 
     def heal(self):
         for machine in range(len(self._holders) - 1):
-            self._run(machine, "nft flush chain ip cut in")
+            self.run(machine, "nft flush chain ip cut in")
+
+    def add(self, name, subnet):
+        """Another network, on which machine i has the interface `name` at 10.0.{subnet}.{i + 1}."""
+        self.run(None, f"ip link add {name} type bridge; ip link set {name} up")
+        for index, holder in enumerate(self._holders[1:]):
+            self.run(
+                None,
+                f"ip link add {name}{index} type veth peer name {name} netns {holder.pid};"
+                f"ip link set {name}{index} master {name} up",
+            )
+            address = f"10.0.{subnet}.{index + 1}/24"
+            self.run(index, f"ip addr add {address} dev {name}; ip link set {name} up")
+
+    def throttle(self, machine, interface):
+        """Let in only 1 MB a second."""
+        limit = "limit rate over 1 mbytes/second drop"
+        self.run(machine, f"nft add rule ip cut in iifname {interface} {limit}")
 
     def _build(self, count, folder):
         if not self._hold(["unshare", "-rn"]):
             pytest.skip("this system does not allow network namespaces")
-        self._run(None, "ip link add switch type bridge; ip link set switch up")
+        self.run(None, "ip link add switch type bridge; ip link set switch up")
         hosts = folder / "hosts"
         names = (f"10.0.0.{index + 1} machine{index}\n" for index in range(count))
         hosts.write_text("127.0.0.1 localhost\n" + "".join(names))
         for index in range(count):
             assert self._hold([*self.on(None), "unshare", "-n", "-u", "-m"])
-            self._run(
+            self.run(
                 None,
                 f"ip link add port{index} type veth peer name eth0 netns {self._holders[-1].pid};"
                 f"ip link set port{index} master switch up",
             )
-            self._run(
+            self.run(
                 index,
                 f"hostname machine{index}; mount --bind {hosts} /etc/hosts; ip link set lo up;"
                 f"ip addr add 10.0.0.{index + 1}/24 dev eth0; ip link set eth0 up;"
@@ -60,7 +77,7 @@ class Network:
         self._holders.append(holder)
         return holder.stdout.readline()
 
-    def _run(self, machine, script):
+    def run(self, machine, script):
         subprocess.run([*self.on(machine), "sh", "-ec", script], check=True)
 
 
