@@ -59,9 +59,10 @@ def decode_prefix(prefix: Buffer, max_payload: int = MAX_PAYLOAD) -> tuple[int, 
 
 
 def decode_header(encoded: Buffer, kind: Any) -> Any:
+    decoder = _decoder(kind)
     try:
-        return _decoder(kind).decode(encoded)
-    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        return decoder.decode(encoded)
+    except (msgspec.DecodeError, UnicodeError, RecursionError, TypeError) as error:
         raise WireError(f"malformed header: {error}") from None
 
 
