@@ -95,6 +95,18 @@ def _lines(label: str) -> Iterator[Callable[[Progress], None]]:
     yield show
 
 
+def _fit(report: RunReport) -> Iterator[str]:
+    """How well the volume explains the scan, and with which geometry."""
+    used = report.parameters
+    yield "misfit not measured" if report.misfit is None else f"misfit {report.misfit:.3g}"
+    if isinstance(axis := used.get("rotation_axis"), float):
+        yield f"rotation axis {axis:.2f}"
+    if isinstance(roll := used.get("rotation_axis_roll"), float) and roll:
+        yield f"roll {roll:.2f}°"
+    if isinstance(slab := used.get("solved_slices"), list):
+        yield f"solved slices {slab[0]} to {slab[1] - 1} of {used['slices']}"
+
+
 def summary(report: RunReport) -> str:
     nodes = f"{report.nodes} node" + "s" * (report.nodes != 1)
     parts = [f"{report.iterations} iterations on {nodes} in {report.seconds:.1f} s"]
@@ -106,4 +118,5 @@ def summary(report: RunReport) -> str:
     if report.repaired_pixels:
         parts.append(f"{report.repaired_pixels} bad pixels repaired")
     lines = [f"wrote {path}" for path in report.volumes]
-    return "\n".join([*lines, ", ".join(parts), *(f"note: {n}" for n in report.notices)])
+    lines += [", ".join(parts), ", ".join(_fit(report))]
+    return "\n".join([*lines, *(f"note: {n}" for n in report.notices)])

@@ -88,6 +88,8 @@ def render(run: RunReport, folder: Path) -> str:
 
 def _cards(run: RunReport) -> _Html:
     cards = [(f"{run.seconds:.1f} s", f"for {run.iterations} iterations")]
+    if run.misfit is not None:
+        cards.append((f"{run.misfit:.3g}", "misfit: the share of the data left unexplained"))
     if run.cache:
         outcome = "saved" if run.seconds_saved >= 0 else "lost"
         cards += [

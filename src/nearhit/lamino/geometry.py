@@ -9,6 +9,9 @@ With tilt `a`, rotation angle `t` and rotation axis `c`, voxel `(iz, iy, ix)` la
 The solver sees a *padded detector*, centred on the volume and just large enough for its shadow. It
 may be smaller than the real one: pixels that the volume cannot reach are left out. The model is
 periodic, and what lies beyond one period is folded back, in the data and in the projector alike.
+
+In an *offset scan* the axis is near the detector's edge, so each view holds one side of the sample
+and a full turn holds it all. The grid then reaches as far from the axis as the far edge does.
 """
 
 import math
@@ -21,6 +24,10 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.fft import Fft, fast_length
 
 _UNFOLDED = 0.85  # of a sample's diameter; less begins to cost image quality
+_MOST_TILT = 85
+_MOST_SLICES = 1 << 16
+_NEAR_EDGE = 0.3  # of the detector's width
+_WIDEST_GAP = math.radians(10)  # in a full turn, or three even steps if that is more
 
 
 class Geometry(msgspec.Struct, frozen=True):
@@ -47,6 +54,10 @@ class Geometry(msgspec.Struct, frozen=True):
     """Whether the sample reaches past the detector, so that the margin must be filled."""
     z_offset: int = 0
     """How many slices the slab's centre lies from the one that the detector's middle row sees."""
+    roll: float = 0.0
+    """Radians by which the axis leans in the detector's plane. Frames are turned upright first."""
+    offset_scan: bool = False
+    """Whether the misfit leaves out the side of the axis that the detector does not cover."""
 
     @property
     def planes(self) -> int:
@@ -56,7 +67,7 @@ class Geometry(msgspec.Struct, frozen=True):
     @property
     def crop(self) -> slice:
         """The range of y, and of x, that is output."""
-        size = min(self.n, self.width - self.width % 2)
+        size = min(self.n, field_width(self.width, self.axis, self.offset_scan))
         return slice((self.n - size) // 2, (self.n + size) // 2)
 
     @property
@@ -75,6 +86,26 @@ class Geometry(msgspec.Struct, frozen=True):
         return self.padded_width // 2 - round(self.axis)
 
 
+def default_slices(height: int, tilt_degrees: float) -> int:
+    """The depth that the detector's rows see on the axis. Untilted, row r is slice r."""
+    if not tilt_degrees:
+        return height
+    return 2 * math.ceil(height / math.cos(math.radians(tilt_degrees)) / 2)
+
+
+def field_width(width: int, axis: float, offset_scan: bool) -> int:
+    """The output's size in y and in x."""
+    return 2 * round(max(axis, width - 1 - axis)) if offset_scan else width - width % 2
+
+
+def suits_offset_scan(angles: ArrayLike, width: int, axis: float) -> bool:
+    """Whether the axis is near the detector's edge, and the angles make a full turn."""
+    turn = np.sort(np.mod(angles, 2 * np.pi))
+    gap = np.diff(turn, append=turn[0] + 2 * np.pi).max()
+    full = gap <= min(max(_WIDEST_GAP, 3 * 2 * np.pi / len(turn)), np.pi / 2)
+    return bool(full and min(axis, width - 1 - axis) < _NEAR_EDGE * (width - 1))
+
+
 def make_geometry(
     angles: ArrayLike,
     tilt_degrees: float,
@@ -85,6 +116,8 @@ def make_geometry(
     weighting: float = 0.0,
     grid: int | None = None,
     z_offset: int = 0,
+    roll_degrees: float = 0.0,
+    offset_scan: bool = False,
 ) -> Geometry:
     """Choose the grid and the padded detector for a scan whose `angles` are in radians.
 
@@ -95,10 +128,10 @@ def make_geometry(
     axis = width / 2 if axis is None else float(axis)
     if angles.ndim != 1 or not angles.size or not np.isfinite(angles).all():
         raise NearhitError("The rotation angles must be a list of one or more finite numbers.")
-    if not abs(tilt_degrees) < 90:
+    if not abs(tilt_degrees) <= _MOST_TILT:
         raise NearhitError(
-            f"The lamino angle must lie between -90 and 90 degrees, not {tilt_degrees:g}. "
-            "It is measured from plain tomography, which is 0."
+            f"The lamino angle must lie between -{_MOST_TILT} and {_MOST_TILT} degrees, "
+            f"not {tilt_degrees:g}. It is measured from plain tomography, which is 0."
         )
     if height < 1 or width < 2:
         raise NearhitError(f"A detector of {height} rows by {width} columns is too small.")
@@ -110,8 +143,13 @@ def make_geometry(
         raise NearhitError(f"The weighting must lie between 0 and 1, not {weighting:g}.")
 
     tilt = math.radians(tilt_degrees)
-    nz = 2 * math.ceil(height / math.cos(tilt) / 2) if slices is None else slices
-    n = width - width % 2
+    nz = default_slices(height, tilt_degrees) if slices is None else slices
+    if nz > _MOST_SLICES:
+        raise NearhitError(
+            f"The volume would have {nz} slices, and at most {_MOST_SLICES} are allowed. "
+            "Pass a smaller --slices."
+        )
+    n = field_width(width, axis, offset_scan)
     if grid is not None:
         n = max(n, grid + grid % 2)
     diameter = n if grid is None else n * math.sqrt(2)
@@ -136,4 +174,6 @@ def make_geometry(
         weighting=float(weighting),
         wide=grid is not None,
         z_offset=int(z_offset),
+        roll=math.radians(roll_degrees),
+        offset_scan=offset_scan,
     )

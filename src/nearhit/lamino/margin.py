@@ -17,6 +17,8 @@ from nearhit.parallel import parallel_map
 
 
 class Group(Protocol):
+    """The ranks that share the projections."""
+
     def allreduce(self, array: np.ndarray, /) -> np.ndarray: ...
 
 
@@ -78,12 +80,13 @@ def solve_coarse(
     sin, cos = abs(math.sin(g.tilt)), math.cos(g.tilt)
     u = np.arange(g.width) - g.axis
     v = np.arange(g.height) - g.centre_row
-    cell = max(g.width / effort.columns, 1)
+    field = max(g.width, g.crop.stop - g.crop.start)
+    cell = max(field / effort.columns, 1)
     layer = max(cell / 2, g.nz / effort.most_layers, 1)
     cols = _Axis(u, g.column_offset, g.padded_width, cell, effort.fade * cell)
     rows = _Axis(v, g.row_offset, g.padded_height, layer, effort.fade * cell)
     lit = math.hypot(abs(u).max(), (abs(v).max() + g.nz * cos / 2) / max(sin, 1e-3))
-    reach = max(min(lit, effort.reach * g.width), g.n / 2) + cell
+    reach = max(min(lit, effort.reach * field), g.n / 2) + cell
     lateral = Cells.covering(-reach, reach, cell)
     depth = Cells.covering(-(g.nz // 2) - 0.5, g.nz - g.nz // 2 - 0.5, layer)
 

@@ -14,6 +14,11 @@ Since T(-d) is the conjugate of T(d), two quadrants of `d` give all of T, and it
 Two symmetries of the angles each halve a kernel's memory and the time to make it. If they come in
 opposite pairs, T is real and even. If `-t` is an angle whenever `t` is, T is even in X. An even
 number of equal steps over a full turn has the first, and if it starts at 0, both.
+
+An offset scan's misfit also has a factor for each detector column, on both sides of the weight.
+That is no convolution, so its normal operator projects and backprojects, and a plane's kernel holds
+only the plane's number. But untilted, opposite views are mirror images. If every view has its
+opposite, weighting the data alone joins each pair into one whole view, and the convolution holds.
 """
 
 import math
@@ -27,9 +32,17 @@ from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.gridding import Gridding, plane_tables, plane_work
 from nearhit.lamino.lipschitz import lipschitz
 from nearhit.lamino.scratch import release, scratch
-from nearhit.lamino.spectra import column_frequencies, misfit_weights, row_frequencies
+from nearhit.lamino.spectra import (
+    column_frequencies,
+    column_phases,
+    column_shares,
+    misfit_weights,
+    row_frequencies,
+)
 
 _SYMMETRY_PIXELS = 2e-3  # how far a point n pixels from the axis may be from its mirror image
+_JOIN = 0.5  # the same, for views that are joined
+_OFFSET_NORM = 2  # the most that a column of an offset scan counts
 
 
 class Planes:
@@ -44,6 +57,7 @@ class Planes:
         self._angles = np.array(geometry.angles)
         self._offsets = row_frequencies(geometry) * math.sin(geometry.tilt)
         self._weights = (misfit_weights(geometry) / math.sqrt(width)).astype(np.float32)
+        self._unweighted = np.full(width, 1 / math.sqrt(width), np.float32)
         # Untilted, opposite angles sample the same line, so half a turn is as good as a whole one.
         turn = self._angles if geometry.tilt else np.r_[self._angles, self._angles + np.pi]
         self._paired = _same_angles(turn, turn + np.pi, _SYMMETRY_PIXELS / n)
@@ -66,11 +80,15 @@ class Planes:
         self._columns = columns, columns[self._opposite]  # where a gain is, and that of -kX
         blocks = fft.length // lanes + 1 if self._paired else size // lanes
         self.kernel_shape = (blocks, int(columns.max()) + 1, lanes)
+        joined = not geometry.tilt and _same_angles(self._angles, self._angles + np.pi, _JOIN / n)
+        self._convolves = joined or not geometry.offset_scan
+        if not self._convolves:
+            self.kernel_shape = (1, 1, lanes)
 
     @cached_property
     def lipschitz(self) -> float:
         """The norm of the whole normal operator."""
-        return lipschitz(self.geometry)
+        return lipschitz(self.geometry) * (1 if self._convolves else _OFFSET_NORM)
 
     @property
     def norm(self) -> float:
@@ -82,7 +100,9 @@ class Planes:
 
         The layout suits this processor's vectors, so a kernel must not move between machines.
         """
-        if self.geometry.tilt:
+        if not self._convolves:
+            out[:] = p
+        elif self.geometry.tilt:
             self._make_kernel(p, out)
         else:
             out[:] = self._untilted_kernel
@@ -100,20 +120,41 @@ class Planes:
 
     def apply(self, kernel: np.ndarray, plane: np.ndarray) -> None:
         """Replace `plane` by `backproject(project(plane))`."""
+        if not self._convolves:
+            p = int(kernel.flat[0])
+            self.backproject(p, self.project(p, plane), plane)
+            return
         release("grid", "quadrant")  # set-up is over, and they are five times a plane's size
         work = plane_work(self.geometry.n, self._fft)
         self._native.convolve(self._convolution, plane[::-1], work, kernel, *self._columns)
 
     def backproject(self, p: int, spectrum: np.ndarray, out: np.ndarray) -> None:
         """Weight plane `p`'s `[angle, column]` spectrum and apply the adjoint of `project`."""
-        self._gridding.from_lines(
-            self._angles, self._offsets[p], spectrum, self._weights, out[::-1]
-        )
+        weights = self._weights
+        if self.geometry.offset_scan:
+            spectrum, weights = self._weigh_by_column(spectrum), self._unweighted
+        self._gridding.from_lines(self._angles, self._offsets[p], spectrum, weights, out[::-1])
 
     def project(self, p: int, plane: np.ndarray) -> np.ndarray:
         """Plane `p`'s `[angle, column]` spectrum, unweighted."""
-        weights = np.full_like(self._weights, 1 / math.sqrt(len(self._weights)))
-        return self._gridding.to_lines(self._angles, self._offsets[p], weights, plane[::-1])
+        return self._gridding.to_lines(
+            self._angles, self._offsets[p], self._unweighted, plane[::-1]
+        )
+
+    def _weigh_by_column(self, spectrum: np.ndarray) -> np.ndarray:
+        from scipy import fft  # slow to import, but several times as fast as NumPy's on many rows
+
+        g = self.geometry
+        phases, shares = column_phases(g), column_shares(g).astype(np.float32)
+        before = shares if self._convolves else np.sqrt(shares)
+        after = 1 if self._convolves else before
+        lines = spectrum * phases.conj()
+        for by_column, factors in (before, misfit_weights(g).astype(np.float32)), (after, phases):
+            lines = fft.ifft(lines, overwrite_x=True)
+            lines *= by_column
+            lines = fft.fft(lines, overwrite_x=True)
+            lines *= factors
+        return lines
 
     @cached_property
     def _untilted_kernel(self) -> np.ndarray:

@@ -39,6 +39,25 @@ def misfit_weights(geometry: Geometry) -> np.ndarray:
     return weights
 
 
+def column_shares(geometry: Geometry) -> np.ndarray:
+    """How much each padded column of an offset scan counts in the misfit.
+
+    The share rises smoothly from 0 at the detector's near edge to 2 as far beyond the axis. So a
+    column and its mirror image, which the opposite view sees, count as two columns together.
+    """
+    g = geometry
+    side = 1 if 2 * g.axis < g.width else -1
+    shared = max(min(g.axis, g.width - 1 - g.axis) + 0.5, 0.5)
+    beyond = side * (np.arange(g.padded_width) - g.column_offset - g.axis)
+    return 1 + np.sin(np.pi / 2 * np.clip(beyond / shared, -1, 1))
+
+
+def column_phases(geometry: Geometry) -> np.ndarray:
+    """The factors that make a padded row's FFT refer to the rotation axis."""
+    column = geometry.axis + geometry.column_offset
+    return np.exp(1j * column * column_frequencies(geometry)).astype(np.complex64)
+
+
 def overlap(geometry: Geometry) -> tuple[tuple[slice, slice], tuple[slice, slice]]:
     """The (rows, columns) that both detectors have: on the real one, and on the padded one."""
 
@@ -95,5 +114,4 @@ def from_spectra(geometry: Geometry, spectra: np.ndarray) -> np.ndarray:
 def _transforms(geometry: Geometry) -> tuple[RealDft, np.ndarray]:
     row = geometry.centre_row + geometry.row_offset
     down = RealDft(geometry.padded_height, row, geometry.period, plane_scales(geometry))
-    column = geometry.axis + geometry.column_offset
-    return down, np.exp(1j * column * column_frequencies(geometry)).astype(np.complex64)
+    return down, column_phases(geometry)

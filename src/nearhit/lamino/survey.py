@@ -4,8 +4,9 @@ import math
 
 import msgspec
 import numpy as np
+from numpy.typing import ArrayLike
 
-from nearhit.lamino.geometry import Geometry, fast_length
+from nearhit.lamino.geometry import Geometry, fast_length, field_width, suits_offset_scan
 from nearhit.lamino.spectra import misfit_weights
 
 DEFAULT_WEIGHTING = 0.5
@@ -23,12 +24,16 @@ _TV_PER_NOISE = 0.4
 
 
 class Survey(msgspec.Struct, frozen=True):
+    """What the `recon` command measures on a few projections, before the nodes read any."""
+
     grid: int | None
     """The width to solve on if the detector cuts the sample's shadow."""
     noise: float
     """The standard deviation of one pixel's attenuation."""
     peak: float
     """The attenuation through the thickest parts of the sample."""
+    cut_at: tuple[str, ...] = ()
+    """The detector's edges that cut the shadow: left, right, top or bottom."""
 
 
 def survey(projections: np.ndarray, tilt: float) -> Survey:
@@ -38,15 +43,29 @@ def survey(projections: np.ndarray, tilt: float) -> Survey:
     peak = float(np.quantile(np.abs(lines), 0.99))
     bends = np.abs(np.diff(lines, 2))
     noise = 1.4826 * float(np.median(bends)) / math.sqrt(6) if bends.size else 0.0
-    rims = [projections[..., 0], projections[..., -1]]
+    rims = {"left": projections[..., 0], "right": projections[..., -1]}
     if tilt:  # untilted, what is above or below the rows casts no shadow on them
-        rims += [projections[:, 0], projections[:, -1]]
-    cut = any(
-        np.abs(part.mean(axis=1)).max() > _AIR * peak + 4.5 * noise / math.sqrt(part.shape[1])
-        for rim in rims
-        for part in np.array_split(rim, min(_RIM_PARTS, rim.shape[1]), axis=1)
-    )
-    return Survey(wide_grid(width, tilt) if cut else None, noise, peak)
+        rims |= {"top": projections[:, 0], "bottom": projections[:, -1]}
+
+    def is_cut(rim: np.ndarray) -> bool:
+        return any(
+            np.abs(part.mean(axis=1)).max() > _AIR * peak + 4.5 * noise / math.sqrt(part.shape[1])
+            for part in np.array_split(rim, min(_RIM_PARTS, rim.shape[1]), axis=1)
+        )
+
+    cut_at = tuple(edge for edge, rim in rims.items() if is_cut(rim))
+    return Survey(wide_grid(width, tilt) if cut_at else None, noise, peak, cut_at)
+
+
+def choose_grid(
+    found: Survey, angles: ArrayLike, tilt: float, width: int, axis: float
+) -> tuple[int | None, bool]:
+    """`make_geometry`'s `grid` and `offset_scan`, for a scan with this axis."""
+    near = "left" if 2 * axis < width else "right"
+    if near not in found.cut_at or not suits_offset_scan(angles, width, axis):
+        return found.grid, False
+    fits = found.cut_at == (near,)
+    return None if fits else wide_grid(field_width(width, axis, True), tilt), True
 
 
 def wide_grid(width: int, tilt: float) -> int:

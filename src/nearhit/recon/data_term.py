@@ -5,7 +5,10 @@ from collections.abc import Callable
 import numpy as np
 
 from nearhit.lamino import margin, spectra
+from nearhit.lamino.misfit import Probe
+from nearhit.lamino.roll import upright
 from nearhit.parallel import parallel_map
+from nearhit.recon.findings import Findings
 from nearhit.recon.needs import BATCH_BYTES
 from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.relay import Frames
@@ -25,7 +28,8 @@ class _Projections:
         self.repaired: dict[int, int] = {}
 
     def __getitem__(self, index: int) -> np.ndarray:
-        return self._prepare(slice(index, index + 1))[0][0]
+        g = self._share.geometry
+        return upright(self._prepare(slice(index, index + 1))[0], g.axis, g.roll)[0]
 
     def read(self, batch: slice) -> np.ndarray:
         prepared, self.repaired[batch.start] = self._prepare(batch)
@@ -37,18 +41,24 @@ class _Projections:
         return self._preparer.prepare(self._frames.read_raw(span.start, span.stop), span.start)
 
 
-def compute_data_term(share: Share, frames: Frames, data_term: np.ndarray) -> int:
+def compute_data_term(
+    share: Share, frames: Frames, findings: Findings, data_term: np.ndarray
+) -> int:
     """Collective. Fills this node's rows, and returns how many of its pixels were repaired."""
     projections = _Projections(share, frames)
     with share.timed("read"):
-        detector = _spectra(share, projections)
+        detector, samples = _spectra(share, projections)
+        samples = share.mesh.allreduce(samples)
+        if share.mesh.rank == 0:
+            findings.samples.keep(samples.tobytes())
     with share.timed("backproject"):
         share.each_plane(detector, share.operator.backproject, share.planes)
         share.each_tile(share.z.adjoint, share.planes, [data_term], write=False)
     return sum(projections.repaired.values())
 
 
-def _spectra(share: Share, projections: _Projections) -> Stack:
+def _spectra(share: Share, projections: _Projections) -> tuple[Stack, np.ndarray]:
+    """This node's spectra, and its share of the samples for the misfit."""
     g, mine = share.geometry, projections.angles
     coarse = None
     if g.wide:
@@ -61,19 +71,22 @@ def _spectra(share: Share, projections: _Projections) -> Stack:
     cleaned = _cleaned(share, projections, cuts).bands(read=True, write=False) if stripes else None
     angles = share.partition.angles
     detector = share.stack("spectra", g.planes, angles, cuts, (g.padded_width,), np.complex64)
+    probe = Probe(g)
+    samples = np.zeros((len(probe.views), 2, *probe.shape[1:]), np.float32)
 
     def transform(batch: slice, out: np.ndarray, held: np.ndarray | None = None) -> None:
         frames = projections.read(batch) if held is None else held.swapaxes(0, 1)
-        if coarse is None:
-            padded = spectra.pad(g, frames)
-        else:
-            padded = margin.fill(g, coarse, frames, shifted(batch, mine.start))
+        frames, span = upright(frames, g.axis, g.roll), shifted(batch, mine.start)
+        padded = spectra.pad(g, frames) if coarse is None else margin.fill(g, coarse, frames, span)
         spectra.to_spectra(g, padded, out)
+        for number, view in enumerate(probe.views):
+            if 0 <= (index := view - span.start) < len(frames):
+                samples[number] = probe.sample(frames[index], out[:, index])
 
     passes = [detector.bands(read=False, write=True), *([cleaned] if cleaned else [])]
     for cut, *bands in zip(cuts, *passes, strict=True):
         _each_batch(share, transform, cut, bands)
-    return detector
+    return detector, samples
 
 
 def _cleaned(share: Share, projections: _Projections, cuts: list[slice]) -> Stack:

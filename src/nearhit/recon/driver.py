@@ -20,8 +20,10 @@ from nearhit.recon import endings, relay
 from nearhit.recon.admission import OutputTaken, Queue, Ticket
 from nearhit.recon.board import Board, Orders, Progress, Settings
 from nearhit.recon.capacity import OutputDisk, check_nodes, check_thickness, solving_nodes
+from nearhit.recon.findings import as_solved
 from nearhit.recon.job import make_job
 from nearhit.recon.options import Options
+from nearhit.recon.released import released_job
 from nearhit.recon.run_report import RunReport
 from nearhit.recon.scan_stamp import ScanStamp
 from nearhit.recon.spec import JobSpec, read_spec
@@ -52,6 +54,12 @@ def drive(
         if options.slices:
             check_thickness(spec.problem.geometry)
         cluster = ready()
+        if released := released_job(cluster.registry, scan, options, spec):
+            record = Ledger(cluster.registry, released[0]).read()
+            if record and record.saved and not options.restart:
+                job, spec = released
+            else:
+                endings.cancel(cluster, released[0])
         run = _Run(cluster, job, spec, options)
         report = run.finished_unseen()
         if report is None:
@@ -133,7 +141,9 @@ class _Run:
         record = self._ledger.read()
         others = Queue(self._cluster).holdings(but=self._job)
         resumes = bool(record and record.needs_state)
-        check_nodes(self._cluster, self._spec, nodes[: self._most_nodes], others, resumes)
+        # The leader checks again once it has found the slab.
+        spec = as_solved(self._cluster.registry, self._spec, record) if record else self._spec
+        check_nodes(self._cluster, spec.least(), nodes[: self._most_nodes], others, resumes)
 
     def ticket(self) -> Ticket | None:
         if not self._options.cluster:

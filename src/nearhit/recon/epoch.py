@@ -19,7 +19,10 @@ from nearhit.lamino.fista import Sums
 from nearhit.recon.admission import agree_on_budget
 from nearhit.recon.board import Board, Orders, Progress, Settings
 from nearhit.recon.data_term import compute_data_term
+from nearhit.recon.examination import settle
+from nearhit.recon.findings import Findings
 from nearhit.recon.mesh import Mesh, MeshBroken
+from nearhit.recon.misfit import measure_misfit
 from nearhit.recon.normal import Normal
 from nearhit.recon.output import write_volumes
 from nearhit.recon.relay import Files
@@ -54,20 +57,35 @@ class Epoch:
         self._orders = self._board.orders.peek() or Orders(Settings())
         self._ledger = Ledger(cluster.registry, job)
         self._files = Files(spec, self._board, cluster.secret, mesh)
+        self._findings = Findings(cluster.registry, record.run)
         self._first = record.saved.iteration + 1 if record.saved else 1
         self._tally = Tally()
         self._progress = Progress(job, spec.problem.iterations, nodes=mesh.size, epoch=record.epoch)
-        self._posting = threading.Lock()
+        self._posting, self._started = threading.Lock(), False
 
     def run(self) -> None:
         """Returns once the job is done or suspended. Raises if the epoch ends first."""
-        problem, mesh = self._spec.problem, self._mesh
+        mesh = self._mesh
         with ExitStack() as stack:
             stack.push(self._end_on_failure)
+            if self._leads:
+                threading.Thread(target=self._beat, daemon=True).start()
+            began = time.perf_counter()
+            self._spec = settle(
+                self._cluster,
+                self._job,
+                self._spec,
+                self._findings,
+                self._files,
+                self._team.members,
+                mesh,
+            )
+            problem, examining = self._spec.problem, time.perf_counter() - began
             scratch = Path(self._node.data_dir) / "scratch" / self._job
             budget = agree_on_budget(self._cluster, self._job, self._spec, self._team.members, mesh)
             self._share = share = Share(self._spec, budget, mesh, self._team.members, scratch)
             stack.callback(share.close)
+            share.seconds["examine"] = examining
             saver = Saver(
                 self._cluster, self._job, self._record.epoch, self._node, self._team.members,
                 share.pager, share.budget.snapshot,
@@ -97,8 +115,7 @@ class Epoch:
                 self._orders.settings.save_every,
                 sum(tile.nbytes for tile in self._tiles(Order.EVERYTHING).values()),
             )
-            if self._leads:
-                threading.Thread(target=self._beat, daemon=True).start()
+            self._started = True
             self._start(saver)
             if self._solve(Normal(share, cache)):
                 self._finish()
@@ -139,7 +156,7 @@ class Epoch:
         else:
             self._progress.state = "reading"
             with self._files.frames() as frames:
-                repaired = compute_data_term(share, frames, self._solver.data_term)
+                repaired = compute_data_term(share, frames, self._findings, self._solver.data_term)
             self._tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
 
     def _solve(self, normal: Normal) -> bool:
@@ -189,9 +206,10 @@ class Epoch:
         with share.timed("write"):
             # A command that has attached since may have asked for the volumes in another way.
             latest = read_spec(self._ledger.spec()) if self._leads else None
-            self._spec = mesh.share(latest, JobSpec)
+            self._spec = mesh.share(latest, JobSpec).settle(self._spec.settled)
             self._files = Files(self._spec, self._board, self._cluster.secret, mesh)
             solved = [each.volume for each in self._solver.solves]
+            misfit = measure_misfit(share, self._findings, solved[0])
             parts = write_volumes(share, self._spec, self._files, solved)
             peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
             usage = mesh.gather((peak, mesh.bytes_sent, parts), _Usage)
@@ -203,12 +221,12 @@ class Epoch:
                 self._post("finishing")
                 for number in range(len(self._spec.gathered)):
                     self._files.finish(number)
-            self._files.announce(self._report(usage))
+            self._files.announce(self._report(usage, misfit))
             self._post("done")
             self._ledger.set_status(self._record.epoch, "done")
         mesh.barrier()
 
-    def _report(self, usage: list[_Usage]) -> RunReport:
+    def _report(self, usage: list[_Usage], misfit: float | None) -> RunReport:
         spec = self._spec
         return RunReport(
             **msgspec.structs.asdict(self._tally),
@@ -223,7 +241,8 @@ class Epoch:
             save_seconds=self._saving.seconds,
             nodes=self._mesh.size,
             cache=spec.problem.tolerance is not None,
-            parameters=dict(spec.volumes[0].parameters),
+            misfit=misfit,
+            parameters=dict(spec.solved_volumes[0].parameters),
             phases=dict(self._share.seconds),
             peak_memory=max(peak for peak, _, _ in usage),
             bytes_sent=sum(sent for _, sent, _ in usage),
@@ -243,10 +262,13 @@ class Epoch:
             self._mesh.ended.wait(_BEAT)
 
     def _post(self, state: str | None = None) -> None:
-        progress, saved = self._progress, self._saving.saved
+        progress = self._progress
+        saved = self._saving.saved if self._started else self._record.saves
         with self._posting:
             progress.state = state or progress.state
             progress.saved_iteration = saved[-1] if saved else None
-            progress.notice = self._files.notice or self._saving.notice or self._memory_notice()
+            progress.notice = self._files.notice
+            if self._started and not progress.notice:
+                progress.notice = self._saving.notice or self._memory_notice()
             progress.beat += 1
             self._files.announce(progress)

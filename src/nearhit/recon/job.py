@@ -6,10 +6,10 @@ import numpy as np
 from nearhit.cache.gates import DEFAULT_TOLERANCE
 from nearhit.errors import NearhitError
 from nearhit.lamino import survey
-from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.geometry import default_slices, make_geometry
 from nearhit.recon.options import Options
 from nearhit.recon.partition import tile_count
-from nearhit.recon.spec import JobSpec, Problem, digest, stamp
+from nearhit.recon.spec import JobSpec, Problem, Request, Settled, digest, stamp
 from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare import Preparer
 from nearhit.scans.scan import Scan
@@ -19,12 +19,13 @@ from nearhit.scans.volume_spec import VolumeSpec, format_for
 
 
 def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, JobSpec]:
-    """The job's id and its specification."""
+    """The job's id and its specification. What the user left open has a default for now."""
     scan_stamp = stamp(source)
     axis = scan.axis(options.rotation_axis)
     shape = (scan.angles, options.lamino_angle, scan.height, scan.width, axis)
+    make_geometry(*shape, slices=1)  # refuses a bad tilt before any frame is read
     nz, z_offset = choose_slab(
-        make_geometry(*shape).nz,
+        default_slices(scan.height, options.lamino_angle),
         source.bin_factor,
         options.slices,
         options.lamino_start_row,
@@ -37,7 +38,15 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     found = survey.survey(sample, options.lamino_angle)
     weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
     tolerance = DEFAULT_TOLERANCE if options.tolerance is None else options.tolerance
-    geometry = make_geometry(*shape, nz, weighting, found.grid, z_offset)
+    grid, offset_scan = survey.choose_grid(
+        found, scan.angles, options.lamino_angle, scan.width, axis
+    )
+    roll = options.rotation_axis_roll
+    geometry = make_geometry(*shape, nz, weighting, grid, z_offset, roll or 0.0, offset_scan)
+    whole = (options.slices, options.lamino_start_row, options.lamino_end_row) == (None, 0, -1)
+    given = None if options.rotation_axis is None else axis, roll, None if whole else (nz, z_offset)
+    columns = scan.column(0), scan.column(1)
+    request = Request(options.lamino_angle, *given, not options.no_checks, columns)
     problem = Problem(
         geometry,
         options.tv_weight,
@@ -51,8 +60,9 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
             f"--out {options.out} names a folder; add a file name such as volume.h5, "
             "or pass --save-format tiff or zarr"
         )
-    # The survey is left out: its last digits may differ between machines.
-    job = digest(list(map(str, options.outputs)), formats, scan.fingerprint(), problem)
+    # The survey's figures are left out: their last digits may differ between machines.
+    outputs = list(map(str, options.outputs))
+    job = digest(outputs, formats, scan.fingerprint(), problem, given, found.cut_at)
     parameters = {
         "job": job,
         "lamino_angle": options.lamino_angle,
@@ -67,7 +77,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     } | {
         name: value
         for name, value in msgspec.structs.asdict(source).items()
-        if value is not None and value not in source.files
+        if value is not None and value not in source.files and name != "mends"
     }
     size = geometry.crop.stop - geometry.crop.start
     volumes = tuple(
@@ -81,9 +91,14 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         )
         for path, kind, weight in zip(options.outputs, formats, options.tv_weight, strict=True)
     )
-    return job, JobSpec(
-        problem, source, scan_stamp, found, volumes, tile_count(geometry), options.out_on_nodes
+    # An axis that is still to be found may make the grid narrower, down to the detector's width.
+    tiles = tile_count(make_geometry(*shape, nz) if request.axis is None else geometry)
+    spec = JobSpec(
+        problem, source, scan_stamp, found, volumes, tiles, options.out_on_nodes, request=request
     )
+    # Labelled so, the volumes need no remaking if the nodes settle on these defaults.
+    expected = spec.settle(Settled(axis, roll or 0.0, (nz, z_offset)))
+    return job, msgspec.structs.replace(spec, volumes=expected.solved_volumes)
 
 
 def _spread_over(total: int, count: int) -> list[int]:

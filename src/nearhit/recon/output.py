@@ -19,7 +19,13 @@ _BYTES_AT_ONCE = 64 << 20
 
 
 def write_volumes(share: Share, spec: JobSpec, files: Files, solved: list[np.ndarray]) -> list[str]:
-    """Returns `NODE:PATH` for each file that stays on this node."""
+    """Collective. Returns `NODE:PATH` for each file that stays on this node."""
+    labelled = spec.solved_volumes
+    if spec.gathered and spec.settled:
+        if share.mesh.rank == 0:
+            for number, volume in enumerate(labelled):
+                files.remake(number, volume)
+        share.mesh.barrier()
     crop = share.geometry.crop
     kept = slice(max(share.rows.start, crop.start), min(share.rows.stop, crop.stop))
     if length(kept) <= 0:
@@ -29,7 +35,7 @@ def write_volumes(share: Share, spec: JobSpec, files: Files, solved: list[np.nda
     for number, whole in enumerate(solved):
         rows = whole[shifted(kept, -share.rows.start), :, crop]
         if spec.out_on_nodes:
-            part = _part(spec.volumes[number], place, Path(share.node.data_dir) / "volumes")
+            part = _part(labelled[number], place, Path(share.node.data_dir) / "volumes")
             volumes.create(part)
             _write(share, rows, 0, partial(volumes.write_rows, part))
             volumes.finish(part)

@@ -60,6 +60,11 @@ class _Write(msgspec.Struct, tag=True):
     shape: tuple[int, int, int]
 
 
+class _Remake(msgspec.Struct, tag=True):
+    volume: int
+    wanted: volumes.VolumeSpec
+
+
 class _Finish(msgspec.Struct, tag=True):
     volume: int
 
@@ -70,7 +75,7 @@ class _Answer(msgspec.Struct):
     shape: tuple[int, ...] = (-1,)
 
 
-_Request = _References | _Read | _CheckScan | _Announce | _Write | _Finish
+_Request = _References | _Read | _CheckScan | _Announce | _Remake | _Write | _Finish
 
 
 def is_published(volume: volumes.VolumeSpec) -> bool:
@@ -108,6 +113,9 @@ class Relay:
                     rows = np.frombuffer(link.receive_bytes(), np.float32).reshape(shape)
                     if not is_published(spec.volumes[volume]):
                         volumes.write_rows(spec.volumes[volume], y0, rows)
+                case _Remake(volume, wanted):
+                    if not is_published(spec.volumes[volume]):
+                        volumes.remake(spec.volumes[volume], wanted)
                 case _Finish(volume):
                     volumes.finish(spec.volumes[volume])
                 case _Announce(final=False):
@@ -165,6 +173,12 @@ class Files:
 
     def read_raw(self, start: int, stop: int) -> np.ndarray:
         return self._ask(_Read(start, stop))
+
+    def remake(self, volume: int, wanted: volumes.VolumeSpec) -> None:
+        if volumes.is_staged(self._spec.volumes[volume]):
+            volumes.remake(self._spec.volumes[volume], wanted)
+        elif not is_published(self._spec.volumes[volume]):
+            self._ask(_Remake(volume, wanted))
 
     def write_rows(self, volume: int, y0: int, rows: np.ndarray) -> None:
         if volumes.is_staged(self._spec.volumes[volume]):

@@ -46,6 +46,8 @@ class RunReport(Tally):
     seconds: float = 0.0
     """From the start of the command that collected the result to the finished volume."""
     iterations: int = 0
+    misfit: float | None = None
+    """An estimate of |projection of the volume - data| / |data| (first TV weight)."""
     saved: list[int] = []
     resumed_from: list[int] = []
     recoveries: list[Recovery] = []

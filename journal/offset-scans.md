@@ -1,0 +1,40 @@
+# A full turn with the axis near the detector's edge
+
+## The problem
+
+Each view holds one side of the sample. The released solver wrote only the detector's width, 256 of
+450 measured columns, and that was smeared: contrast 0.7 against 0.93 for a centred scan. It filled
+the unmeasured side from the coarse solve, so half of all views told each voxel that it has no detail.
+
+## Options
+
+Balls over a field of 214 columns, seen by 128 with the axis at 20.3, 20 slices, 20,000 photons a
+pixel. Error in the field and seconds on 4 shared cores (`python -m experiments.offset_scans`). The
+centred scan has a detector of the whole width, and so twice the dose on most of the sample.
+
+| Scan | Centred | Coarse fill | Weights on the data | Shares in the misfit |
+|---|---|---|---|---|
+| Untilted, 360 views | 0.054, 0.8 s | 0.348, 1.5 s | 0.060, 0.9 s | the same as weights |
+| Untilted, 361 views | 0.051, 0.9 s | 0.349, 1.2 s | 0.066, 1.1 s | 0.060, 3.1 s |
+| 25° | 0.055, 1.7 s | 0.320, 2.4 s | 0.413, 1.9 s | 0.065, 8.1 s |
+| 25°, sample twice the field | 0.056, 4.2 s | 0.327, 4.3 s | 0.390, 2.8 s | 0.066, 17.1 s |
+
+- **Weights on the data** is the usual remedy in tomography: a smooth ramp from 0 to 2 across the
+  overlap. It keeps the convolution. Under a tilt it is worse than no remedy, because the opposite
+  view is no mirror image: the two views that hold a frequency are not half a turn apart.
+- **Shares in the misfit** puts the same ramp into the objective. A factor for each column commutes
+  with the transform along rows, so planes stay independent, and the cache, the saves and the
+  exchange don't change. The plane's operator is no convolution any more. At 1024 columns and 1024
+  views it takes 122 ms against 16 ms.
+- **Filling the missing side again from the fine volume** was our first plan, and was not built. It
+  changes the data term, which is saved once, and needs several rounds.
+
+We use shares, except untilted with every view's opposite present, where weights give the same volume.
+
+## What remains
+
+- Under a tilt the job takes four to five times as long as a centred scan of the same field.
+- At 45° the error was 0.100 against 0.072 (other balls, same sizes). Some frequencies of the outer
+  voxels are in no measured view, and the share of those grows with the tilt.
+- The output widens when the axis is in the outer 30% of the detector. Nearer the middle, programs
+  rely on the documented width, and the coarse fill has less to supply.
