@@ -165,7 +165,7 @@ class Epoch:
         self._progress.state = "solving"
         while iteration < (last := self._spec.problem.iterations + tally.discarded):
             iteration, began = iteration + 1, time.perf_counter()
-            self._progress.iterations = last
+            self._progress.iterations = self._saving.iterations = last
             mine = self._solver.step(normal, iteration, tally)
             with share.timed("agree"):
                 stop = self._leads and self._orders.suspend and iteration < last
