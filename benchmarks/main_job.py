@@ -1,6 +1,7 @@
 """The main job, from command to finished volume: seconds, drift, peak memory and three ratios.
 
     python -m benchmarks.main_job --size 512 --slices 128 --nodes 8
+    python -m benchmarks.main_job --gbit 2 --quick         each node on an imitation machine
 
 The cached and the exact command take turns. Every cached volume is checked against the drift
 limits, and the exit status is 1 if one breaks them.
@@ -13,8 +14,10 @@ import subprocess
 import sys
 import tempfile
 import time
+from contextlib import ExitStack
 from pathlib import Path
 
+from benchmarks import imitation
 from nearhit.lamino.simulation import Simulation, Simulator
 from nearhit.lamino.simulation_file import write_scan
 from nearhit.scans import drift
@@ -25,8 +28,8 @@ SWEEP = "0.67,1,1.5,2.25"
 
 
 class Job:
-    def __init__(self, arguments, folder):
-        self.folder = folder
+    def __init__(self, arguments, folder, machines=None):
+        self.folder, self.machines, self.python = folder, machines, arguments.python
         self.simulator = Simulator(
             Simulation(
                 phantom=arguments.phantom,
@@ -40,7 +43,8 @@ class Job:
         self.scan = folder / "scan.h5"
         write_scan(self.simulator, self.scan)
         self.geometry = ["--lamino-angle", TILT, "--slices", arguments.slices]
-        self.words = ["--nodes", arguments.nodes, *arguments.more]
+        nodes = ["--cluster", folder / "cluster"] if machines else ["--nodes", arguments.nodes]
+        self.words = [*nodes, *arguments.more]
         if arguments.weighting is not None:
             self.geometry += ["--weighting", arguments.weighting]
 
@@ -53,9 +57,13 @@ class Job:
         self.path(name).unlink(missing_ok=True)
         line = ["recon", self.scan, *self.geometry, *self.words, *words]
         line += ["--out", self.path(name), "--report", report]
-        began = time.perf_counter()
-        run(sys.executable, "-m", "nearhit", *line)
-        return json.loads(report.read_text()) | {"seconds": time.perf_counter() - began}
+        machines = self.machines
+        before, began = machines and machines.bytes_sent(), time.perf_counter()
+        run(*(machines.on(0) if machines else ()), self.python, "-m", "nearhit", *line)
+        measured = {"seconds": time.perf_counter() - began}
+        if machines:
+            measured["wire_bytes"] = machines.bytes_sent() - before
+        return json.loads(report.read_text()) | measured
 
     def drift(self, name):
         """From the exact volume: over all of it, over the sample, and in faint features."""
@@ -92,6 +100,10 @@ def run(*words):
     return done.stdout
 
 
+def sent(runs):
+    return statistics.median(one["wire_bytes"] for one in runs)
+
+
 def describe(name, runs):
     seconds = [one["seconds"] for one in runs]
     last = runs[-1]
@@ -100,6 +112,7 @@ def describe(name, runs):
         f"{name:<7}{statistics.median(seconds):6.2f} s ({' '.join(f'{s:.2f}' for s in seconds)}), "
         f"hits {hits:.0%}, saves {' '.join(str(len(one['saved'])) for one in runs)}, "
         f"largest worker {last['peak_memory'] / 2**20:.0f} MiB"
+        + (f", sent {sent(runs) / 1e9:.2f} GB" if "wire_bytes" in last else "")
     )
     print("   " + " ".join(f"{phase} {s:.2f}" for phase, s in last["phases"].items() if s >= 0.01))
     return statistics.median(seconds)
@@ -117,14 +130,20 @@ def parse_arguments():
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--quick", action="store_true", help="only the first ratio")
     parser.add_argument("--sweep", action="store_true", help="also time four TV weights as one job")
+    parser.add_argument("--python", default=sys.executable, help="with the nearhit to time")
+    imitation.add_arguments(parser)
     parser.add_argument("more", nargs="*", help="after --, more options for recon")
     return parser.parse_args()
 
 
 def main():
     arguments = parse_arguments()
-    with tempfile.TemporaryDirectory() as folder:
-        job = Job(arguments, Path(folder))
+    with ExitStack() as stack:
+        folder, machines = Path(stack.enter_context(tempfile.TemporaryDirectory())), None
+        if arguments.gbit:
+            cluster = imitation.cluster(arguments.nodes, arguments, folder, arguments.python)
+            machines = stack.enter_context(cluster)
+        job = Job(arguments, folder, machines)
         exact_runs, cached_runs, drifts = [], [], []
         for _ in range(arguments.repeats):
             exact_runs.append(job.recon("exact", "--no-cache"))
@@ -134,6 +153,8 @@ def main():
         worst = [max(each) for each in zip(*drifts, strict=True)]
         print("drift {:.3%}, in the sample {:.3%}, faint features {:.1%}".format(*worst))
         print(f"1. against --no-cache: {exact / cached:.2f}x")
+        if machines:
+            print(f"   bytes sent: {sent(cached_runs) / sent(exact_runs):.1%} of --no-cache's")
         if arguments.sweep:
             sweep = describe("sweep", [job.recon("sweep", "--tv-weight", SWEEP, "--overwrite")])
             drifts.append(job.drift("sweep_tv1.0"))

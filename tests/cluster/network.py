@@ -60,17 +60,18 @@ class Network:
         hosts.write_text("127.0.0.1 localhost\n" + "".join(names))
         for index in range(count):
             assert self._hold([*self.on(None), "unshare", "-n", "-u", "-m"])
-            self.run(
-                None,
-                f"ip link add port{index} type veth peer name eth0 netns {self._holders[-1].pid};"
-                f"ip link set port{index} master switch up",
-            )
+            self._cable(index, self._holders[-1].pid)
+            self.run(None, f"ip link set port{index} master switch up")
             self.run(
                 index,
                 f"hostname machine{index}; mount --bind {hosts} /etc/hosts; ip link set lo up;"
                 f"ip addr add 10.0.0.{index + 1}/24 dev eth0; ip link set eth0 up;"
                 "nft 'add table cut; add chain cut in { type filter hook input priority 0; }'",
             )
+
+    def _cable(self, machine, pid):
+        """Join the switch's `port{machine}` to `eth0` in the namespace of that process."""
+        self.run(None, f"ip link add port{machine} type veth peer name eth0 netns {pid}")
 
     def _hold(self, prefix):
         holder = subprocess.Popen(prefix + _HOLD, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
@@ -82,10 +83,10 @@ class Network:
 
 
 @contextmanager
-def machines(count, folder):
+def machines(count, folder, network=None):
     if subprocess.run("type ip && type nft", shell=True, capture_output=True).returncode:
         pytest.skip("ip and nft are not installed (Debian: iproute2, nftables)")
-    network = Network()
+    network = network or Network()
     try:
         network._build(count, folder)
         yield network
