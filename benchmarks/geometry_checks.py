@@ -1,0 +1,109 @@
+"""How often the checks and the tilt trial are right, on the varied scans, and what they cost.
+
+    python -m benchmarks.geometry_checks checks [FIRST STOP]    right and wrong geometries
+    python -m benchmarks.geometry_checks tilt [FIRST STOP]      the tilt, from 3 degrees away
+    python -m benchmarks.geometry_checks cost                   on the 1024 x 1024 x 256 job
+
+The limits were chosen on scans 0 to 99. Scans 100 to 199 were kept for measuring.
+"""
+
+import os
+import sys
+import time
+from collections import defaultdict
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+
+import numpy as np
+from threadpoolctl import threadpool_limits
+
+from benchmarks import varied_scans
+from nearhit.lamino.examine import Given, Verdict, examine
+from nearhit.lamino.sampling import Sampling
+from nearhit.lamino.simulation import Simulation, Simulator
+
+
+def verdict(frames: np.ndarray, degrees: np.ndarray, given: Given) -> Verdict:
+    sampling = Sampling(np.radians(degrees), *frames.shape[1:])
+    return examine(sampling, np.array([sampling.shrink(frames[i]) for i in sampling.views]), given)
+
+
+def checks(seed: int) -> dict[str, bool | float]:
+    scan = varied_scans.make(seed)
+    frames, degrees, tilt, axis = scan.attenuation(), scan.degrees, scan.tilt, scan.axis
+    low, high = scan.depth
+    first, end = int(np.floor(low + 0.5)), int(np.ceil(high + 0.5))
+    right = Given(tilt, axis, 0.0, (end - first, first + (end - first) // 2))
+
+    def cause(frames=frames, degrees=degrees, **wrong) -> str | None:
+        finding = verdict(frames, degrees, right._replace(**wrong)).finding
+        return finding and finding.cause
+
+    start = time.process_time()
+    found = verdict(frames, degrees, Given(tilt))
+    result = {
+        "CPU seconds": time.process_time() - start,
+        "right geometry goes on": not cause() and not found.finding,
+        "a tilt 0.3 degrees off goes on": not cause(tilt=tilt + 0.3 * bool(tilt)),
+        "axis error, pixels": abs(found.axis - axis),
+        "axis within 0.25 pixels": abs(found.axis - axis) <= 0.25,
+        "no roll is invented": found.roll == 0,
+        "stops: axis 1.5 pixels off": cause(axis=axis + 1.5) == "axis",
+        "stops: axis 6 pixels off": cause(axis=axis - 6) == "axis",
+        "stops: radians": cause(degrees=np.radians(degrees)) == "radians",
+        "stops: degrees": cause(degrees=np.degrees(degrees)) == "degrees",
+        "stops: negative": cause(frames=-frames) == "negative",
+        "stops: order": cause(frames=np.random.default_rng(0).permutation(frames)) == "order",
+    }
+    if tilt:
+        nz, z_offset = found.slab or (10_000, 0)
+        bottom = z_offset - nz // 2 - 0.5
+        rolled = verdict(varied_scans.make(seed, roll=3).attenuation(), degrees, Given(tilt))
+        result |= {
+            "slab holds the sample": bottom <= low and high <= bottom + nz,
+            "slab, over the sample's thickness": min(nz, frames.shape[1]) / (high - low),
+            "slab at most twice as thick": nz <= 2 * (high - low),
+            "stops: other sign": cause(tilt=-tilt) == "tilt",
+            "stops: half the slices": cause(slab=((end - first) // 2, right.slab[1])) == "slab",
+            "a roll of 3 degrees found to 0.2": abs(rolled.roll - 3) <= 0.2,
+        }
+    return result
+
+
+def cost() -> None:
+    simulator = Simulator(Simulation(size=1024, slices=256))
+    sampling = Sampling(simulator.angles, simulator.height, simulator.width)
+    cores = len(os.sched_getaffinity(0))
+    with ThreadPoolExecutor(cores) as pool:
+        frames = list(pool.map(simulator.line_integrals, sampling.views))
+        for _ in range(3):
+            start, cpu = time.perf_counter(), time.process_time()
+            copy = np.array(list(pool.map(sampling.shrink, frames)))
+            found = examine(sampling, copy, Given(20.0), pool)
+            wall, cpu = time.perf_counter() - start, time.process_time() - cpu
+            print(
+                f"{len(frames)} views: {wall:.2f} s on {cores} cores, {cpu:.2f} s of CPU; {found}"
+            )
+
+
+def tabulate(measure, seeds: range) -> None:
+    results = defaultdict(dict)
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        for seed, result in zip(seeds, pool.map(measure, seeds), strict=True):
+            for name, value in result.items():
+                results[name][seed] = value
+    for name, by_seed in results.items():
+        values = np.array(list(by_seed.values()))
+        if values.dtype == bool:
+            missed = [seed for seed, value in by_seed.items() if not value]
+            print(f"{name:36} {values.sum()} of {len(values)}; missed {missed}")
+        else:
+            print(f"{name:36} median {np.median(values):.3f}, largest {values.max():.3f}")
+
+
+if __name__ == "__main__":
+    threadpool_limits(1)
+    if sys.argv[1] == "cost":
+        cost()
+    else:
+        seeds = range(*map(int, sys.argv[2:])) if sys.argv[2:] else range(varied_scans.COUNT)
+        tabulate({"checks": checks}[sys.argv[1]], seeds)

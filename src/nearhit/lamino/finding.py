@@ -1,0 +1,44 @@
+"""Why a job should stop before it solves, in words for its user."""
+
+from collections.abc import Callable
+from typing import Literal
+
+import msgspec
+
+Cause = Literal["tilt", "axis", "roll", "slab", "radians", "degrees", "negative", "order"]
+
+
+class Finding(msgspec.Struct, frozen=True):
+    """An explanation that fits the scan decisively better than the one that the user gave."""
+
+    cause: Cause
+    value: float = 0.0
+    """The better tilt or roll in degrees, axis in prepared columns, or number of slices."""
+    misfits: tuple[float, float] | None = None
+    """Under the user's geometry and under the better one."""
+
+    def message(self, bin_factor: int = 1, column: Callable[[float], float] = float) -> str:
+        """`column` turns a prepared column into the value of `--rotation-axis`."""
+        value = column(self.value) if self.cause == "axis" else self.value
+        figures = " (misfit {1:.2f} against {0:.2f})".format(*self.misfits) if self.misfits else ""
+        return _MESSAGES[self.cause].format(value=value, figures=figures)
+
+
+_MESSAGES: dict[Cause, str] = {
+    "tilt": "the scan fits another tilt much better{figures}; pass --lamino-angle {value:g}. "
+    "It is measured from plain tomography, and its sign depends on which way the stage turns",
+    "axis": "the scan fits another rotation axis much better{figures}; "
+    "pass --rotation-axis {value:.2f}, or leave the option out",
+    "roll": "the scan fits another lean of the axis much better{figures}; "
+    "pass --rotation-axis-roll {value:.2f}, or leave the option out",
+    "slab": "the sample is thicker than the slices to be solved, which would give false features; "
+    "pass --slices {value:.0f}, or leave the choice of slices to nearhit",
+    "radians": "the angles were read as degrees, but fit the scan much better as radians{figures}; "
+    "pass --angle-units radians",
+    "degrees": "the angles were read as radians, but fit the scan much better as degrees{figures}; "
+    "pass --angle-units degrees",
+    "negative": "the sample is negative in the projections, as in phase data, and a volume without "
+    "negative values can't explain that; pass --allow-negative",
+    "order": "the projections are not in the order of their angles: frames that look alike are "
+    "given angles far apart; name the files, or list the angles, so that the two orders match",
+}

@@ -1,0 +1,79 @@
+"""The small binned copy of a scan on which its geometry is examined."""
+
+import math
+
+import numpy as np
+
+_PIXELS = 32_768  # in a view
+_VALUES = 3_000_000  # in the copy
+_MOST_VIEWS = 256
+
+
+class Sampling:
+    """Which frames make up the copy, and how they are binned. Angles are in radians.
+
+    `effort` multiplies the size of the copy.
+    """
+
+    def __init__(self, angles: np.ndarray, height: int, width: int, effort: int = 1) -> None:
+        self.height, self.width = height, width
+        factor = math.ceil(math.sqrt(height * width / (_PIXELS * effort)))
+        self.factor = min(factor, height, width)
+        self.shape = height // self.factor, width // self.factor
+        self.size = math.prod(self.shape)
+        self.scan_angles = angles = np.asarray(angles, np.float64)
+        self.views = _choose(angles, min(_MOST_VIEWS * effort, _VALUES * effort // self.size))
+        self.angles = angles[self.views]
+
+    def shrink(self, frame: np.ndarray) -> np.ndarray:
+        """One `[row, col]` frame as a row of the copy. Thread-safe."""
+        (rows, cols), f = self.shape, self.factor
+        bands = frame[: rows * f, : cols * f].reshape(rows, f, -1).sum(axis=1, dtype=np.float32)
+        return bands.reshape(-1, f) @ np.full(f, 1 / f**2, np.float32)
+
+    def binned(self, position: float) -> float:
+        """Where a row or a column of the detector lies in the copy."""
+        return (position + 0.5) / self.factor - 0.5
+
+    def unbinned(self, position: float) -> float:
+        return (position + 0.5) * self.factor - 0.5
+
+
+def around_the_arc(angles: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """The order of the angles, starting after their widest gap, and their distances from there."""
+    order = np.argsort(angles % (2 * np.pi), kind="stable")
+    turn = angles[order] % (2 * np.pi)
+    start = int(np.diff(turn, append=turn[0] + 2 * np.pi).argmax()) + 1
+    turn = np.roll(turn, -start)
+    return np.roll(order, -start), (turn - turn[0]) % (2 * np.pi)
+
+
+def nearest(angles: np.ndarray, targets: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """For each target, the index of the nearest angle round the circle, and how far off it is."""
+    order = np.argsort(angles % (2 * np.pi), kind="stable")
+    after = np.searchsorted(angles[order] % (2 * np.pi), targets % (2 * np.pi))
+    both = order[np.stack([after - 1, after % len(order)])]
+    off = abs((angles[both] - targets + np.pi) % (2 * np.pi) - np.pi)
+    return np.where(off[0] <= off[1], both[0], both[1]), off.min(axis=0)
+
+
+def usual_step(angles: np.ndarray) -> float:
+    """The typical gap between neighbouring angles. Repeated angles count once."""
+    gaps = np.diff(around_the_arc(angles)[1])
+    return float(gaps @ gaps / gaps.sum()) if gaps.any() else 0.0
+
+
+def _choose(angles: np.ndarray, count: int) -> np.ndarray:
+    """Views spread over the arc, in opposite pairs where there are any, and those at its ends."""
+    if len(angles) <= count:
+        return np.arange(len(angles))
+    order, along = around_the_arc(angles)
+    spread = np.arange(count - 4) * len(angles) // (count - 4)
+    first = order[spread[along[spread] < np.pi]]
+    # Where two views are equally near the opposite angle, take each side in turn.
+    nudge = 1e-7 * (-1) ** np.arange(len(first))
+    opposite, off = nearest(angles, angles[first] + np.pi + nudge)
+    chosen = np.r_[first, opposite[off <= usual_step(angles)], order[:2], order[-2:]]
+    if len(np.unique(chosen)) < 0.8 * count:  # the arc has gaps, so that few views have opposites
+        chosen = np.r_[chosen, order[spread]]
+    return np.unique(chosen)
