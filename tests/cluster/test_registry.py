@@ -5,9 +5,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from nearhit.cluster import folder_registry
+from nearhit.cluster.etcd_large_values import LargeValueRegistry
 from nearhit.cluster.etcd_registry import EtcdRegistry
 from nearhit.cluster.folder_registry import FolderRegistry
 from nearhit.cluster.registry import Record, RegistryUnavailable
+from nearhit.cluster.rolling import RollingRecord
 from nearhit.errors import NearhitError
 from tests.cluster.etcd import running_etcd
 
@@ -164,13 +167,73 @@ def test_a_malformed_url_says_what_is_expected(url):
         EtcdRegistry(url, SECRET)
 
 
-def test_a_newcomer_reads_a_summary_of_the_roster_or_else_its_history(tmp_path):
+def test_the_roster_stays_small_and_nobody_misses_a_row(tmp_path):
     registry = FolderRegistry(tmp_path)
-    for number in range(70):
-        registry.publish({f"row/{number % 50}": b"%d" % number})
-    expected = (70, {f"row/{number % 50}": b"%d" % number for number in range(70)})
-    (tmp_path / "roster" / "1").rename(tmp_path / "first")
-    assert registry.changes(0) == expected
-    (tmp_path / "first").rename(tmp_path / "roster" / "1")
-    (tmp_path / "roster" / "summary").write_bytes(b"")  # as after a power loss
-    assert registry.changes(0) == expected
+    registry.publish({"first": b"1"})
+    behind, _ = registry.changes(0)
+
+    def write(writer):
+        mine, cursor, seen = FolderRegistry(tmp_path), 0, {}
+        for number in range(60):
+            mine.publish({f"row/{writer}/{number}": b"set", f"empty/{writer}/{number}": b""})
+            cursor, rows = mine.changes(cursor)
+            seen |= rows
+            assert f"row/{writer}/{number}" in seen
+
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(write, range(6)))
+    assert len(list((tmp_path / "roster").iterdir())) < 110
+    for cursor in (0, behind):
+        rows = registry.changes(cursor)[1]
+        assert sum(row.startswith("row/") for row in rows) == 360
+        assert sum(row.startswith("empty/") for row in rows) <= 32
+    assert registry.changes(0)[1]["first"] == b"1"
+
+
+def test_a_row_is_not_lost_to_a_number_that_was_freed_meanwhile(tmp_path, monkeypatch):
+    registry, claim = FolderRegistry(tmp_path), folder_registry.claim
+
+    def sleep_first(source, name):
+        monkeypatch.undo()
+        for _ in range(130):
+            registry.publish({"busy": b"1"})
+        return claim(source, name)
+
+    monkeypatch.setattr(folder_registry, "claim", sleep_first)
+    registry.publish({"late": b"1"})
+    assert registry.changes(0)[1] == {"busy": b"1", "late": b"1"}
+
+
+def test_a_rolling_record_loses_no_change_and_keeps_no_history(connect):
+    def add(name):
+        def update(old):
+            return old if name in old.split() else old + b" " + name
+
+        RollingRecord(connect(), "names").change(update)
+
+    names = [b"%d" % number for number in range(70)]
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(add, names))
+    registry = connect()
+    assert sorted(RollingRecord(registry, "names").read().split()) == sorted(names)
+    [key] = registry.keys("names/")
+    assert registry.get(key).version <= 16
+
+
+@pytest.mark.parametrize("compressible", [True, False])
+def test_etcd_holds_values_past_its_request_limit(etcd, tmp_path, compressible):
+    url = f"{etcd.url}/{tmp_path.name}"
+    registry, plain = LargeValueRegistry(url, SECRET), EtcdRegistry(url, SECRET)
+    for version in range(3):
+        value = b"%d" % version * (5 << 20) if compressible else os.urandom(3 << 20)
+        registry.post("job/report", value)
+        assert registry.swap("job/spec", version, value)
+        assert not registry.swap("job/spec", version, value[::-1])
+        assert (registry.peek("job/report"), registry.get("job/spec")) == (
+            value,
+            (version + 1, value),
+        )
+    assert registry.keys("") == ["job/report", "job/spec"]
+    assert len(plain.keys("")) == (2 if compressible else 2 + 2 * 4)
+    registry.delete("job/")
+    assert plain.keys("") == []

@@ -92,6 +92,9 @@ class EtcdRegistry:
         for start in range(0, len(puts), _MAX_OPERATIONS):
             self._transact(success=[*puts[start : start + _MAX_OPERATIONS], _put(self._head, b"")])
 
+    def withdraw(self, row: str) -> None:
+        self._transact(success=[{"request_delete_range": {"key": _text(self._roster + row)}}])
+
     def changes(self, cursor: int) -> tuple[int, dict[str, bytes]]:
         # The head key spares etcd a scan of the roster when nothing has changed.
         moved = {"target": "MOD", "result": "GREATER", "mod_revision": cursor}

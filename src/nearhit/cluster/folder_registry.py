@@ -2,11 +2,12 @@
 
     records/KEY/1, 2, ...    each version: written, fsynced, linked to the next number
     posts/KEY                replaced by rename
-    roster/1, 2, ...         batches of rows
-    roster/summary           all rows up to a recent batch, which spares a newcomer the history
+    roster/N, N+1, ...       the latest batches of rows
+    roster/summary-N         all rows up to batch N
 
-`link` fails if the name exists, which makes it a compare-and-swap. No number is freed until its
-key is deleted, so a writer that slept through later versions still finds its number taken.
+`link` fails if the name exists, which makes it a compare-and-swap. No version is freed until its
+key is deleted, so a writer that slept through later versions still finds its number taken. Old
+batches are freed, so their writers check afterwards that the number was still a recent one.
 """
 
 import errno
@@ -24,7 +25,9 @@ from nearhit.cluster.files import claim, draft, make_folder, sync_folder
 from nearhit.cluster.registry import Record, RegistryUnavailable, seal, unseal
 from nearhit.errors import NearhitError
 
+_SUMMARY = "summary-"
 _SUMMARY_EVERY = 32
+_BATCHES_KEPT = 64
 _READ_ATTEMPTS = 20
 _MARK = "="  # starts every key's file name, which sets keys apart from drafts and from ".."
 
@@ -112,29 +115,59 @@ class FolderRegistry:
 
     def publish(self, rows: Mapping[str, bytes]) -> None:
         sealed = seal(self._secret, "roster", msgspec.msgpack.encode(dict(rows)))
-        with self._operation():
-            with draft(self._roster, sealed, durable=True) as source:
-                number = _last_number(self._roster) + 1
+        with self._operation(), draft(self._roster, sealed, durable=True) as source:
+            while True:
+                number = max(_numbers(self._roster), default=0) + 1
                 while not claim(source, self._roster / str(number)):
                     number += 1
+                if number > max(_numbers(self._roster, _SUMMARY), default=0) - _BATCHES_KEPT:
+                    break
+                (self._roster / str(number)).unlink(missing_ok=True)  # freed while it slept
             sync_folder(self._roster)
         if number % _SUMMARY_EVERY == 0:
-            sealed = seal(self._secret, "summary", msgspec.msgpack.encode(self.changes(0)))
-            with suppress(OSError), draft(self._roster, sealed, durable=False) as source:
-                source.replace(self._roster / "summary")
+            with suppress(OSError, RegistryUnavailable):  # the next summary will do
+                self._summarise()
+
+    def withdraw(self, row: str) -> None:
+        """There is nothing to do, since summaries leave out empty rows."""
 
     def changes(self, cursor: int) -> tuple[int, dict[str, bytes]]:
         rows: dict[str, bytes] = {}
         with self._operation():
             nfs.refresh(self._roster)
-            if cursor == 0:
-                with suppress(FileNotFoundError, NearhitError):  # the batches say the same
-                    summary = _read_latest(self._roster / "summary")
-                    cursor, rows = msgspec.msgpack.decode(unseal(self._secret, "summary", summary))
-            while (path := self._roster / str(cursor + 1)).exists():
-                rows |= msgspec.msgpack.decode(unseal(self._secret, "roster", path.read_bytes()))
-                cursor += 1
+            for _ in range(_READ_ATTEMPTS):
+                try:
+                    if not (self._roster / str(cursor)).exists():  # new here, or far behind
+                        last = max(_numbers(self._roster, _SUMMARY), default=0)
+                        if last > cursor:
+                            cursor, rows = last, rows | self._rows(f"{_SUMMARY}{last}")
+                    while (self._roster / str(cursor + 1)).exists():
+                        rows |= self._rows(str(cursor + 1))
+                        cursor += 1
+                except OSError as error:
+                    if error.errno not in (errno.ENOENT, errno.ESTALE):
+                        raise
+                    nfs.refresh(self._roster)
+                else:
+                    if not cursor or (self._roster / str(cursor)).exists():
+                        break
         return cursor, rows
+
+    def _rows(self, name: str) -> dict[str, bytes]:
+        sealed = (self._roster / name).read_bytes()
+        return msgspec.msgpack.decode(unseal(self._secret, "roster", sealed), type=dict[str, bytes])
+
+    def _summarise(self) -> None:
+        last, rows = self.changes(0)
+        kept = msgspec.msgpack.encode({row: value for row, value in rows.items() if value})
+        with draft(self._roster, seal(self._secret, "roster", kept), durable=True) as source:
+            claim(source, self._roster / f"{_SUMMARY}{last}")
+        sync_folder(self._roster)
+        nfs.announce(self._roster)
+        old = [str(n) for n in sorted(_numbers(self._roster)) if n <= last - _BATCHES_KEPT]
+        old += [f"{_SUMMARY}{n}" for n in _numbers(self._roster, _SUMMARY) if n < last]
+        for name in old:  # oldest first: while a batch is there, so are all after it
+            (self._roster / name).unlink(missing_ok=True)
 
     @contextmanager
     def _operation(self) -> Iterator[None]:
@@ -153,6 +186,13 @@ def _matching(folder: Path, prefix: str) -> list[tuple[str, Path]]:
     start = _file_name(prefix)
     names = (name for name in os.listdir(folder) if name.startswith(start))
     return [(unquote(name.removeprefix(_MARK)), folder / name) for name in names]
+
+
+def _numbers(folder: Path, prefix: str = "") -> list[int]:
+    """The numbers of the files that are named `prefix` and a number."""
+    nfs.refresh(folder)
+    endings = (name[len(prefix) :] for name in os.listdir(folder) if name.startswith(prefix))
+    return [int(ending) for ending in endings if ending.isdigit()]
 
 
 def _read_latest(path: Path) -> bytes:

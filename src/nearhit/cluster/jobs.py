@@ -45,3 +45,5 @@ def switch(cluster: Cluster, *, on: Iterable[str] = (), off: Iterable[str] = ())
 def forget(cluster: Cluster, job: str) -> None:
     """Remove the roster's row of a job that ended long ago."""
     deactivate(cluster, job)
+    for row in roster.job_state(job, active=False):
+        cluster.registry.withdraw(row)

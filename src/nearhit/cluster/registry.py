@@ -49,6 +49,9 @@ class Registry(Protocol):
     def publish(self, rows: Mapping[str, bytes]) -> None:
         """Durably set rows of the roster, the one table that every node follows."""
 
+    def withdraw(self, row: str) -> None:
+        """Free a row that was set to empty. A node that lags far behind may never hear of that."""
+
     def changes(self, cursor: int) -> tuple[int, dict[str, bytes]]:
         """The next cursor, and the roster's rows that were set since `cursor` (at first 0)."""
 

@@ -15,6 +15,7 @@ from nearhit.clock import awake
 from nearhit.cluster import control, jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
+from nearhit.recon.admission import Queue
 from nearhit.recon.board import Board
 from nearhit.recon.door import Door
 from nearhit.recon.elector import Elector
@@ -33,7 +34,12 @@ LEAVING = 10.0
 
 def serve(assignment: jobs.Assignment) -> None:
     cluster, job, node = Cluster.open(assignment.cluster), assignment.job, assignment.node
-    spec = read_spec(Ledger(cluster.registry, job).spec())
+    ledger = Ledger(cluster.registry, job)
+    if not ((found := ledger.read()) and found.status == "running"):
+        Queue(cluster).advance()
+        jobs.switch(cluster, off=[job])  # even if it is off: this node's agent has not heard so
+        return
+    spec = read_spec(ledger.spec())
     door = Door(assignment.host, node.agent[0], cluster.secret)
     Board(cluster.registry, job).seat(node.name).post(door.seat)
     elector = Elector(cluster, job, node.name, door, spec)
@@ -60,6 +66,7 @@ def serve(assignment: jobs.Assignment) -> None:
         finally:
             mesh.end(f"node {node.name} left the epoch")
             door.serving = False
+    Queue(cluster).advance()  # first, since deactivating ends this process
     jobs.deactivate(cluster, job)
 
 

@@ -1,0 +1,188 @@
+"""Jobs on one standing cluster take turns, and leave nothing behind."""
+
+import json
+import os
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+
+import nearhit
+from nearhit import NearhitError
+from nearhit.cluster import control, jobs, launch
+from nearhit.cluster.member import Member
+from nearhit.recon import capacity, endings, watching
+from nearhit.recon.admission import Queue
+from nearhit.recon.capacity import Reservation
+from nearhit.state.ledger import list_jobs
+from nearhit.state.protocol import Space
+from tests.recon.jobs import TILT, command, distance, read, simulate, start_recon, wait_for
+
+ONE_JOB = 400 << 20
+"""A `--memory` that holds one small job at a time."""
+ENDLESS = ("--iterations", 10_000, "--no-cache")
+
+
+@pytest.fixture
+def up(tmp_path):
+    """Nodes get one core each, so that their needs are the same on any machine."""
+
+    def up(memory=None):
+        cores = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, sorted(cores)[:2])
+        try:
+            return launch.up(tmp_path / "cluster", 2, memory=memory)
+        finally:
+            os.sched_setaffinity(0, cores)
+
+    yield up
+    launch.down(tmp_path / "cluster")
+
+
+def solve(cluster, scan, out, **options):
+    options = {"slices": 16, "iterations": 10, "no_cache": True} | options
+    return nearhit.reconstruct(scan, lamino_angle=TILT, out=out, cluster=cluster.spec, **options)
+
+
+def submit_and_leave(cluster, scan, out, *words):
+    """Kills the command once its job is in the queue, and returns the job's id."""
+
+    def queued():
+        return [t.job for t in Queue(cluster).tickets() if str(out) in t.outputs]
+
+    process = start_recon(scan, out, "--cluster", cluster.spec, *words)
+    try:
+        return wait_for(queued, "the job's ticket")[0]
+    finally:
+        process.kill()
+        process.communicate()
+
+
+def test_eight_jobs_of_mixed_sizes_all_finish_within_the_memory(up, tmp_path):
+    limit = 600 << 20
+    cluster, most = up(limit), []
+    sizes = [32, 160, 48, 96, 160, 32, 64, 128]
+    for size in set(sizes):
+        simulate(tmp_path / f"{size}.h5", size=size, angles=24)
+
+    def run(number):
+        def progress(now):
+            states.add(now.state)
+            held = [holding.reservation.memory for holding in Queue(cluster).holdings(but="")]
+            most.append((len(held), sum(held)))
+
+        scan = tmp_path / f"{sizes[number]}.h5"
+        together.wait()
+        out = tmp_path / f"v{number}.h5"
+        return solve(cluster, scan, out, slices=sizes[number] // 2, progress=progress)
+
+    states, together = set(), threading.Barrier(8)
+    with ThreadPoolExecutor(8) as pool:
+        reports = list(pool.map(run, range(8)))
+    assert not any(report.recoveries for report in reports)
+    assert "queued" in states
+    assert max(count for count, _ in most) > 1
+    assert max(memory for _, memory in most) <= limit
+    assert distance(read(tmp_path / "v1.h5"), read(tmp_path / "v4.h5")) < 1e-4
+    assert Queue(cluster).tickets() == jobs.active(cluster) == []
+
+
+def test_nodes_without_a_limit_share_their_machine():
+    a, b, c = (Member(name=name, host="one", machine_memory=10 << 30) for name in "abc")
+    far = Member(name="far", host="two", machine_memory=2 << 30)
+    nodes, running = [a, b, c, far], [Reservation(("a", "b"), 2 << 30, 0)]
+    assert capacity.memory_left([a, b], nodes)[0] == 9 << 29
+    assert capacity.memory_left([c], nodes, running)[0] == (5 << 30) - (64 << 20)
+    assert capacity.memory_left([a, far], nodes, running)[1] == far
+
+
+def test_of_racing_jobs_only_one_gets_the_output(up, scan, tmp_path):
+    cluster, together = up(), threading.Barrier(4)
+
+    class Admitted(Exception):
+        pass
+
+    def leave(progress):
+        if progress.iteration:
+            raise Admitted
+
+    def run(weight):
+        together.wait()
+        options = {"iterations": 10_000, "tv_weight": weight, "progress": leave}
+        with pytest.raises((Admitted, NearhitError)) as outcome:
+            solve(cluster, scan, tmp_path / "v.h5", overwrite=True, **options)
+        return str(outcome.value)
+
+    with ThreadPoolExecutor(4) as pool:
+        said = list(pool.map(run, (1, 2, 3, 4)))
+    assert sum("is still making" in text for text in said) == 3, said
+    assert len(list(tmp_path.glob(".*.partial"))) == len(jobs.active(cluster)) == 1
+
+
+def test_queued_jobs_are_listed_and_run_without_their_commands(up, scan, tmp_path):
+    cluster = up(ONE_JOB)
+    first = submit_and_leave(cluster, scan, tmp_path / "first.h5", *ENDLESS)
+    later = [submit_and_leave(cluster, scan, tmp_path / f"{n}.h5", "--iterations", 3) for n in "ab"]
+    rows = subprocess.check_output(command("jobs", "list", cluster.spec), text=True).splitlines()
+    listed = dict(row.split()[:2] for row in rows[1:])
+    assert listed == {first: "unfinished"} | dict.fromkeys(later, "queued")
+    status = json.loads(
+        subprocess.check_output(command("cluster", "status", cluster.spec, "--json"))
+    )
+    assert {job["id"] for job in status["jobs"] if job["state"] == "queued"} == set(later)
+    endings.cancel(cluster, first)
+    wait_for((tmp_path / "b.h5").exists, "the last job")
+    assert (tmp_path / "a.h5").exists()
+
+
+def test_a_job_whose_workers_are_stuck_gives_way_and_keeps_its_save(
+    up, scan, tmp_path, monkeypatch
+):
+    cluster = up(ONE_JOB)
+    stuck = submit_and_leave(cluster, scan, tmp_path / "stuck.h5", *ENDLESS)
+    saved = wait_for(lambda: list_jobs(cluster.registry)[stuck].saved, "a save").iteration
+    for node in cluster.members():
+        subprocess.run(
+            ["kill", "-STOP", str(control.probe(node, cluster.secret).workers[stuck].pid)]
+        )
+
+    def patient_once_started(progress):
+        monkeypatch.setattr(watching, "SILENCE", 120 if jobs.active(cluster) != [stuck] else 4)
+
+    solve(cluster, scan, tmp_path / "v.h5", progress=patient_once_started)
+    wait_for(lambda: list_jobs(cluster.registry)[stuck].epoch > 1, "its next turn")
+    assert list_jobs(cluster.registry)[stuck].saved.iteration >= saved
+
+
+def test_a_job_waits_for_disk_that_another_has_reserved(up, scan, tmp_path, monkeypatch):
+    cluster, notices = up(), []
+    first = submit_and_leave(cluster, scan, tmp_path / "first.h5", *ENDLESS)
+    [held] = Queue(cluster).holdings(but="")
+    space = Space(-1, 3 * held.reservation.disk)  # for one job on two nodes, but not for two
+    monkeypatch.setattr(capacity, "free_space", lambda _, nodes: [(node, space) for node in nodes])
+
+    def make_room(progress):
+        if progress.state == "queued":
+            notices.append(progress.notice)
+            endings.cancel(cluster, first)
+
+    solve(cluster, scan, tmp_path / "v.h5", progress=make_room)
+    assert "on the disk of" in notices[0]
+
+
+def test_the_registry_does_not_grow_with_finished_jobs(up, scan, tmp_path, monkeypatch):
+    monkeypatch.setattr(endings, "KEPT", 2)
+    cluster, ids = up(), []
+    with suppress(NearhitError):
+        solve(cluster, scan, tmp_path / "c.h5", iterations=10_000, progress=cancelling(cluster))
+    for number in range(5):
+        ids.append(solve(cluster, scan, tmp_path / f"{number}.h5", iterations=2).job)
+    keys = [key for key in cluster.registry.keys("") if not key.startswith("queue/")]
+    assert {key.split("/")[1] for key in keys} == set(ids[-2:])
+    assert solve(cluster, scan, tmp_path / "0.h5", iterations=2, overwrite=True).job == ids[0]
+
+
+def cancelling(cluster):
+    return lambda progress: endings.cancel(cluster, progress.id)
