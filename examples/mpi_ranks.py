@@ -54,7 +54,10 @@ with nearhit.connect(
     iterations=ITERATIONS,
     node=nodes[world.rank % len(nodes)].name,
 ) as cache:
-    volume = solve(cache.operator("normal", linear=True).wrap(normal), cache.next_iteration)
+    volume = solve(
+        cache.operator("normal", linear=True, solver="plain-fista").wrap(normal),
+        cache.next_iteration,
+    )
     stats = cache.stats()
     local, remote = (world.allreduce(stats[name]) for name in ("hits_local", "hits_remote"))
 

@@ -62,7 +62,9 @@ def plane_stage(operator: serial.Operator, cached: bool) -> Iterator[Callable[[n
     options = {"tolerance": DEFAULT_TOLERANCE, "iterations": 80, "memory": 4 * operator.work.nbytes}
     with nearhit.connect(None, job="rivals", geometry={}, **options) as store:
         shape = {"locations": planes, "rows": (0, n), "shape": (n, 2, n)}
-        split = store.split_operator("planes", Alone(), norm=operator.planes.norm, **shape)
+        split = store.split_operator(
+            "planes", Alone(), norm=operator.planes.norm, solver="plain-fista", **shape
+        )
 
         def stage(v: np.ndarray) -> None:
             keys = split.keys(v, operator.z.matrix, operator.pool)

@@ -46,7 +46,7 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
     with connect(
         team.cluster.spec, job=job, geometry={}, tolerance=workload.TOLERANCE, node=team.node
     ) as cache:
-        operator = cache.operator("double")
+        operator = cache.operator("double", solver="plain-fista")
         wrapped = operator.wrap(load.compute) if how == "wrap" else None
         team.meet()
         marks = [time.perf_counter()]

@@ -45,7 +45,7 @@ def wrapped(size: int, locations: int, near: bool, told: bool) -> tuple[float, d
     with nearhit.connect(
         None, job="no-harm", geometry={}, tolerance=0.1, iterations=iterations if told else None
     ) as cache:
-        transform = cache.operator("f", linear=True).wrap(function)
+        transform = cache.operator("f", linear=True, solver="plain-fista").wrap(function)
         started = time.perf_counter()
         for i in range(iterations):
             for location in range(locations):
@@ -69,7 +69,13 @@ def split(size: int, locations: int, near: bool, told: bool) -> tuple[float, dic
     ) as cache:
         shape = out.shape[1:]
         operator = cache.split_operator(
-            "f", Alone(), locations=locations, rows=(0, shape[0]), shape=shape, norm=2
+            "f",
+            Alone(),
+            locations=locations,
+            rows=(0, shape[0]),
+            shape=shape,
+            norm=2,
+            solver="plain-fista",
         )
         started = time.perf_counter()
         for i in range(ITERATIONS):

@@ -18,7 +18,7 @@ from nearhit.lamino import serial
 
 SCANS = [Case("chip", seed=1), Case("tissue", tilt=30, seed=2), Case("particles", width=2.5)]
 WEIGHTINGS = [0.5, 0.0, 1.0]
-OPEN_LOOP = {"wobble": 0, "stride": np.inf, "blend_stride": np.inf}
+OPEN_LOOP = {"wobble": 0, "bend": np.inf, "stride": np.inf, "blend_stride": np.inf}
 PROMISED = {
     "default": {},
     "blend of 2": {"blend": True},

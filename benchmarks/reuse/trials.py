@@ -149,6 +149,7 @@ class Trial:
             norm=self.operator.planes.norm,
             streams=streams,
             blend=blend,
+            solver="plain-fista",
         )
         return cache, split
 

@@ -1,19 +1,19 @@
-"""The cost rule, on a simulated clock where a computation takes one second."""
+"""The cost model, on a simulated clock where a computation takes one second."""
 
 import numpy as np
 import pytest
 
-from nearhit.cache.costs import CostRule
+from nearhit.cache.costs import CostModel
 
 
 def run(locations, overhead, hit_chance, rounds=400, told=False):
     """Time with the cache over time without. A location hits only after two rounds in use."""
     rng = np.random.default_rng(0)
-    rule, warmth, total = CostRule(0.0, range(rounds * told)), np.zeros(locations), 0.0
-    lots = [0.0, *rng.random(locations - 1)]
+    rule, warmth, total = CostModel(0.0, range(rounds * told)), np.zeros(locations), 0.0
+    positions = [0.0, *rng.random(locations - 1)]
     for i in range(rounds):
-        for p, lot in enumerate(lots):
-            used = rule.allows(lot)
+        for p, position in enumerate(positions):
+            used = rule.allows(position)
             hit = used and warmth[p] >= 2 and rng.random() < hit_chance(i)
             warmth[p] = warmth[p] + 1 if used else 0
             rule.record(1.0, overhead if used else None, float(hit), warmth[p] == 1)

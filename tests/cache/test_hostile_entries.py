@@ -30,6 +30,10 @@ NOTES = [
     *(note("<f8", shape) for shape in ([999], [-1000], [-1, -1000], [1 << 60], [1000] + [1] * 99)),
     note("<f8", [1 << 63, 0]),
     note("<f8", [1000], b"odd"),
+    *(
+        note("<f8", [1000], b"", b"", [[part]])
+        for part in (["array", "|O", [1000]], ["array", "<f8", [999]], ["number", "<f8", [1000]])
+    ),
     note("<f8"),
     note(8, "shape"),
     {"note": b""},
@@ -60,12 +64,12 @@ def cluster(tmp_path_factory):
 
 def publish(cache, job, location, x, change):
     """Publish an entry with valid checksums for its note, and any other fields as they come."""
-    operator = cache.operator("f", linear=True)
+    operator = cache.operator("f", linear=True)._entries
     store, traits = operator.context.store, operator.traits
     traits.publish = False
-    where, encoded = operator.encode(x, location, None)
+    where, key = operator.scope(x, location, False), operator.context.sketch.of(x)[0]
     told = (note("<f8", [1000]) | change)["note"]
-    entry = msgspec.structs.replace(store.put(where, encoded.key, Y, told, traits), **change)
+    entry = msgspec.structs.replace(store.put(where, key, Y, told, traits), **change)
     entry.seal = entry.description_sum()
     (owner,) = store._remote.placement.ring.owners([entry.bucket])
     call = Call(owner, protocol.Publish(job, [entry], []))

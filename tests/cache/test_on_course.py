@@ -22,5 +22,5 @@ def test_half_the_planes_hit_within_the_drift_limits_at_any_tolerance(trial, tol
 
 
 def test_without_the_closed_loop_the_same_gates_leave_the_course(trial):
-    outcome, _ = trial.cached(tolerance=1000, gates=Gates(wobble=0, stride=np.inf))
+    outcome, _ = trial.cached(tolerance=1000, gates=Gates(wobble=0, bend=np.inf, stride=np.inf))
     assert outcome.drift > 0.01

@@ -38,7 +38,12 @@ def blend(request):
 
 
 def solve(
-    cuts=(0, NY), options=lambda rank: {}, meddle=lambda *_: None, shrinks=(0.0,), blend=False
+    cuts=(0, NY),
+    options=lambda rank: {},
+    meddle=lambda *_: None,
+    shrinks=(0.0,),
+    blend=False,
+    solver="plain-fista",
 ):
     """FISTA for each shrinkage. Returns the volumes, each node's misses, and node 0's figures."""
     nodes = len(cuts) - 1
@@ -69,6 +74,7 @@ def solve(
                 norm=1.0,
                 streams=len(shrinks),
                 blend=blend,
+                solver=solver,
             )
             for i in range(80):
                 meddle(rank, i, cache, outs)
@@ -134,7 +140,7 @@ def test_a_late_piece_is_a_miss(blend, monkeypatch):
 
 @pytest.mark.parametrize(("threshold", "blending"), [(0, True), (1e9, False)])
 def test_blending_starts_on_all_nodes_if_computing_is_dear(monkeypatch, threshold, blending):
-    monkeypatch.setattr("nearhit.cache.split._WORTH_BLENDING", threshold)
+    monkeypatch.setattr("nearhit.cache.costs._WORTH_BLENDING", threshold)
     x, stats = solve((0, 9, NY), blend=None)
     assert stats["blending"] == blending
     assert drift(x) < 0.01
@@ -151,7 +157,8 @@ def test_nodes_step_aside_together_when_reuse_costs_more_than_it_saves(monkeypat
     monkeypatch.setattr("nearhit.cache.split._GRACE", 0.0)
     x, stats = solve((0, 9, NY), lambda rank: {"cost_rule": True})
     assert stats["bypassed"] > stats["lookups"]
-    assert stats["stepped_aside"]
+    assert "has lost" in stats["stepped_aside"]
+    assert stats["seconds_saved"] < 0
     assert drift(x) < 0.01
 
 
@@ -160,3 +167,11 @@ def test_each_stream_of_a_sweep_stays_on_its_own_course(blend):
     x, stats = solve((0, 9, NY), shrinks=shrinks, blend=blend)
     assert drift(x, shrinks=shrinks) < 0.01
     assert all(np.mean(stream["hits"]) > 0.3 for stream in stats["streams"])
+
+
+def test_a_solver_that_is_not_declared_gets_only_close_blends():
+    x, stats = solve((0, 9, NY), blend=None, solver=None)
+    assert stats["blending"]
+    assert stats["hits_local"] > 0.3 * stats["lookups"]
+    assert drift(x) < 0.002
+    assert solve((0, 9, NY), blend=False, solver=None)[1]["hits_local"] == 0

@@ -7,7 +7,6 @@ import pytest
 from scipy.sparse.linalg import lsqr
 
 import nearhit
-from nearhit import NearhitError
 from nearhit.cache.adapters import cached_linear_operator
 
 SIZE = 2048
@@ -47,10 +46,12 @@ def drift(x, exact):
 
 @pytest.mark.parametrize("tolerance", [0.1, 100.0])
 @pytest.mark.parametrize("told", [True, False])
-@pytest.mark.parametrize("linear", [True, False])
-def test_a_solve_reuses_results_and_stays_on_course(tolerance, told, linear):
+@pytest.mark.parametrize(
+    ("linear", "solver"), [(True, None), (True, "plain-fista"), (False, "plain-fista")]
+)
+def test_a_solve_reuses_results_and_stays_on_course(tolerance, told, linear, solver):
     with connect(tolerance) as cache:
-        wrapped = cache.operator("n", linear=linear).wrap(normal)
+        wrapped = cache.operator("n", linear=linear, solver=solver).wrap(normal)
         x = fista(wrapped, cache.next_iteration if told else lambda: None)
         stats = cache.stats()
     assert drift(x, fista(normal)) < 0.01
@@ -68,7 +69,8 @@ def test_threads_may_share_a_client():
     assert stats["hits_local"] > 0.4 * stats["lookups"]
 
 
-def test_audits_catch_an_operator_that_is_not_what_its_history_says():
+@pytest.mark.parametrize("solver", [None, "plain-fista"])
+def test_audits_catch_an_operator_that_is_not_what_its_history_says(solver, caplog):
     rng = np.random.default_rng(1)
     start, heading = rng.random((2, SIZE))
     turned = False
@@ -77,26 +79,27 @@ def test_audits_catch_an_operator_that_is_not_what_its_history_says():
         return x + (rng.random(SIZE) if turned else 0)
 
     with connect() as cache:
-        wrapped = cache.operator("t", linear=True).wrap(treacherous)
+        wrapped = cache.operator("t", linear=True, solver=solver).wrap(treacherous)
         hits = []
-        for i in range(60):
-            turned = i >= 10
+        for i in range(70):
+            turned = i >= 20
             for location in range(100):
                 wrapped(start + 1e-3 * i * heading + 1e-6 * rng.random(SIZE), location)
             cache.next_iteration()
             hits.append(cache.stats()["hits_local"])
         stats = cache.stats()["operators"]["t"]
-    assert hits[9] - hits[4] > 450
+    assert hits[19] - hits[14] > 450
     assert stats["audit_alarms"] > 0
     assert stats["audit_error_max"] > 0.1
-    assert hits[-1] - hits[-21] < 100
+    assert hits[-1] - hits[21] < 100
+    assert "an audit found a large error" in caplog.text
 
 
 def test_locations_that_never_repeat_do_not_cost_the_others_their_hits():
     rng = np.random.default_rng(4)
     start, heading = rng.random((2, SIZE))
     with connect() as cache:
-        wrapped = cache.operator("f").wrap(lambda x: 2 * x)
+        wrapped = cache.operator("f", solver="plain-fista").wrap(lambda x: 2 * x)
         for i in range(40):
             wrapped(start + 2e-4 * i * heading, "slow")
             wrapped(start + 2e-3 * i * heading, "fast")
@@ -147,8 +150,6 @@ def test_non_finite_values_and_errors_pass_through_and_are_not_stored():
         assert wrapped(np.ones(3)).all()
         assert not wrapped(np.full(3, np.nan)).any()
         assert cache.stats()["bypassed"] == 1
-        with pytest.raises(NearhitError, match="must return one NumPy array"):
-            cache.operator("g").wrap(lambda x: (x, x))(np.ones(3))
 
 
 def test_with_fresh_directions_the_cache_steps_aside_and_says_why(monkeypatch, caplog):
@@ -165,3 +166,72 @@ def test_with_fresh_directions_the_cache_steps_aside_and_says_why(monkeypatch, c
     assert stats["bypassed"] > 3 * stats["lookups"]
     assert "fresh direction" in stats["operators"]["A"]["stepped_aside"]
     assert "stepping aside for A" in caplog.text
+    assert stats["operators"]["A"]["seconds_saved"] == -stats["operators"]["A"]["seconds_spent"] < 0
+
+
+def test_an_audit_catches_a_function_that_changes_for_an_identical_input():
+    factor, x = 1, np.arange(9.0)
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(lambda x: factor * x)
+        wrapped(x)
+        factor = 2
+        results = [wrapped(x)[1] for _ in range(110)]
+        factor = 3
+        assert results[-1] == 2
+        assert [wrapped(x)[1] for _ in range(6)][-1] == 3
+
+
+@pytest.mark.parametrize("solver", [None, "plain-fista"])
+def test_a_double_precision_solve_reaches_a_precision_that_keys_cannot_see(solver):
+    gains, truth = np.linspace(0.2, 1, SIZE), np.random.default_rng(0).random(SIZE)
+
+    def descend(apply):
+        x = np.zeros(SIZE)
+        for count in range(1000):
+            x = x - (gradient := apply(x) - gains * truth)
+            if np.linalg.norm(gradient) < 1e-10:
+                return count
+        return np.inf
+
+    with connect() as cache:
+        wrapped = cache.operator("n", linear=True, solver=solver).wrap(lambda x: gains * x)
+        assert descend(wrapped) <= 1.2 * descend(lambda x: gains * x)
+
+
+@pytest.mark.parametrize("solver", [None, "plain-fista"])
+def test_inputs_that_differ_by_less_than_the_keys_rounding_are_not_taken_for_equal(solver):
+    rng = np.random.default_rng(5)
+    with connect() as cache:
+        wrapped = cache.operator("d", linear=True, solver=solver).wrap(np.diff)
+        for background in [1e6] * 30 + [1e10] * 30:
+            x = background + rng.random(SIZE)
+            np.testing.assert_array_equal(wrapped(x), np.diff(x))
+
+
+@pytest.mark.parametrize("solver", [None, "plain-fista"])
+@pytest.mark.parametrize("form", ["chunks", "chunks with a scale", "tuple"])
+def test_dim_chunks_stay_on_course_beside_a_bright_one(solver, form):
+    brightness = np.array([1000, 1, 1, 1])[:, None]
+    data = brightness * SPECTRUM**1.75 * np.random.default_rng(6).random((4, SIZE))
+
+    def solve(wrap):
+        each, whole = (
+            wrap("each", lambda x: SPECTRUM * x),
+            wrap("all", lambda xs: tuple(SPECTRUM * xs)),
+        )
+        x = v = np.zeros_like(data)
+        for i in range(100):
+            scale = np.linalg.norm(v) / 2 if "scale" in form else None
+            if form == "tuple":
+                product = whole(tuple(v))
+            else:
+                product = [each(row, location=p, scale=scale) for p, row in enumerate(v)]
+            new = v - product + data
+            x, v = new, new + i / (i + 3) * (new - x)
+        return x
+
+    exact = solve(lambda _, function: lambda x, **_: function(x))
+    with connect(iterations=100) as cache:
+        x = solve(lambda name, f: cache.operator(name, linear=True, solver=solver).wrap(f))
+        assert cache.stats()["hits_local"] > 0.25 * cache.stats()["lookups"]
+    assert max(map(drift, x, exact)) < 0.01

@@ -5,11 +5,15 @@ import os
 import threading
 from typing import Any, Self
 
+import numpy as np
+
 from nearhit.cache.context import Context
 from nearhit.cache.gates import Gates
-from nearhit.cache.keepers import Layout
+from nearhit.cache.keepers import SplitLayout
 from nearhit.cache.key import FOLDS, Sketch
 from nearhit.cache.operator import Operator
+from nearhit.cache.operator_entries import Declaration
+from nearhit.cache.policy import gates_for
 from nearhit.cache.scope import digest
 from nearhit.cache.split import Group, SplitOperator
 from nearhit.cache.store import Store
@@ -49,46 +53,50 @@ def connect(
         raise NearhitError(f"job must be a name, not {job!r}")
     if not 0 <= tolerance < math.inf:
         raise NearhitError(f"tolerance must be finite and not negative, not {tolerance}")
+    if isinstance(iterations, int | np.integer):
+        iterations = range(iterations)
+    if iterations is not None and not isinstance(iterations, range):
+        raise NearhitError(f"iterations must be a whole number or a range, not {iterations!r}")
     identity = digest(job, geometry, key_folds)
     seed = int.from_bytes(identity[:8], "little")
     if isinstance(cluster, str | os.PathLike):
         cluster = Cluster.open(os.fspath(cluster))
     return Cache(
         Context(
-            store=Store(cluster, job, node, memory),
+            store=Store(cluster, job, node, None if memory is None else int(memory)),
             identity=identity,
             tolerance=float(tolerance),
             sketch=Sketch(seed, key_folds),
             gauge=Sketch(seed, 1),
             gates=gates or Gates(),
-            iterations=range(iterations) if isinstance(iterations, int) else iterations,
+            iterations=iterations,
             cost_rule=cost_rule,
         )
     )
 
 
 class Cache:
-    """Made by `connect`. Threads may share one."""
+    """One job's client of the cache. Made by `connect`; threads may share one."""
 
     def __init__(self, context: Context) -> None:
         self._context = context
         self._operators: dict[str, Operator | SplitOperator] = {}
         self._lock = threading.Lock()
 
-    def operator(self, name: str, linear: bool = False, per_location: bool = True) -> Operator:
+    def operator(
+        self, name: str, linear: bool = False, per_location: bool = True, solver: str | None = None
+    ) -> Operator:
         """The operator of this name. One name stands for one function, on every node.
 
         Results of a `linear` operator may be blended. With `per_location=False` the operator is
-        the same everywhere, so a result from one location may serve another.
+        the same everywhere, so a result from one location may serve another. `solver="plain-fista"`
+        says that it is the gradient or normal operator in FISTA with a fixed step and number of
+        iterations and no restarts, which bears larger errors.
         """
+        declared = Declaration(name, linear, per_location, gates_for(solver, self._context.gates))
         with self._lock:
-            operator = self._operators.setdefault(
-                name, Operator(self._context, name, linear, per_location)
-            )
-        if not (
-            isinstance(operator, Operator)
-            and (operator.linear, operator.per_location) == (linear, per_location)
-        ):
+            operator = self._operators.setdefault(name, Operator(self._context, declared))
+        if not isinstance(operator, Operator) or operator.declared != declared:
             raise NearhitError(f"the operator {name!r} has already been declared differently")
         return operator
 
@@ -103,19 +111,21 @@ class Cache:
         norm: float,
         streams: int = 1,
         blend: bool | None = None,
+        solver: str | None = None,
     ) -> SplitOperator:
         """A linear operator on float32 arrays of `shape`, of which this node holds `rows`.
 
         `norm` bounds how much it amplifies any input. `streams` solves run in lockstep through it.
         With `blend`, results are stored, blended and shared among the streams; without, each is
-        reused where it lies. By default the measured costs decide.
+        reused where it lies. By default the measured costs decide. `solver` is as for `operator`.
         """
         if name in self._operators:
             raise NearhitError(f"the operator {name!r} has already been declared")
         scope = digest(self._context.identity, name, shape, rows)
         piece = 4 * (rows[1] - rows[0]) * math.prod(shape[1:])
-        layout = Layout(scope, locations, streams, rows[0], piece, math.prod(shape[1:-1]))
-        operator = SplitOperator(self._context, group, layout, norm, blend)
+        gates, images = gates_for(solver, self._context.gates), math.prod(shape[1:-1])
+        layout = SplitLayout(scope, locations, streams, rows[0], piece, images, gates.depth)
+        operator = SplitOperator(self._context, group, layout, gates, norm, blend)
         with self._lock:
             self._operators[name] = operator
         return operator

@@ -9,11 +9,13 @@ from nearhit.cache.store import Store
 
 @dataclass(frozen=True)
 class Context:
+    """One client's store, and the settings given to `connect`."""
+
     store: Store
     identity: bytes  # of the job and the geometry
     tolerance: float
     sketch: Sketch  # of inputs
     gauge: Sketch  # of results; smaller, since it only measures errors
-    gates: Gates
+    gates: Gates  # of the operators that are declared to be FISTA's
     iterations: range | None
     cost_rule: bool

@@ -1,33 +1,38 @@
-"""The cost rule: use the cache where it pays, and elsewhere only probe.
+"""The cost model: use the cache where it pays, and elsewhere only probe.
 
 Time is counted in rounds, one for each iteration of the solver. While reuse pays, every call uses
 the cache. Otherwise only a share of the locations does, small enough that keys, lookups and stores
-cost `PROBE_BUDGET` of the compute time. A probe lasts `STINT` rounds, since a location has to be
-seen several times before it can hit. Clients with like costs probe the same locations.
+cost `PROBE_BUDGET` of the compute time. A probe lasts `PROBE_ROUNDS` rounds, since a location has
+to be seen several times before it can hit. Clients with like costs probe the same locations.
 """
 
 import math
+from typing import Any
+
+from nearhit.cache.tally import Tally
 
 PROBE_BUDGET = 0.015
 _LOSS_LIMIT = 0.02  # of the compute time; probes are rarer while more has been lost
 _FADE = 0.9
-STINT = 6
+PROBE_ROUNDS = 6
 _CONVINCING_CALLS, _CONVINCING_RATIO = 6, 2.0  # enough to act on before the round ends
 _GROWTH = 3  # of the share, after a round that paid on thinner evidence
+# Blending pays once computing every result takes this many times as long as reading them all.
+_WORTH_BLENDING = 100
 _GOLDEN = 0.6180339887498949
 
 
-class CostRule:
+class CostModel:
     """The time that the cache has saved and spent on one operator."""
 
-    def __init__(self, grace: float, iterations: range | None = None, sure: float = 0.0) -> None:
+    def __init__(self, grace: float, iterations: range | None = None, warm_up: float = 0.0) -> None:
         """`grace` is a loss in seconds too small to step aside for; infinite turns the rule off.
 
         A solve that says how many `iterations` it has may spend its whole budget at the start.
-        The share `sure` of them uses the cache whatever it costs.
+        The cache is always used for the first `warm_up` fraction of them.
         """
         self._expected_rounds = len(iterations or ())
-        self._sure_rounds = sure * self._expected_rounds
+        self._warm_up_rounds = warm_up * self._expected_rounds
         self.rounds = 0
         self.saved = 0.0
         self.spent = 0.0
@@ -39,7 +44,8 @@ class CostRule:
         self._last_gain = 0.0
         self._paying_until = 0
         self._paying_share = 1.0
-        self._stints = 0
+        self._opened = -math.inf  # the round in which the share last rose to all locations
+        self._probe = 0  # from the round alone, so that clients in lockstep probe together
         self._gain_on_opening = -math.inf
         self._in_debt = False
 
@@ -63,7 +69,7 @@ class CostRule:
             if calls >= _CONVINCING_CALLS and all_saved > _CONVINCING_RATIO * all_spent:
                 self._open(1.0)
             elif calls >= 2 * _CONVINCING_CALLS and all_saved < all_spent / 4 and self._owes():
-                self._paying_until = 0
+                self._close()
 
     def next_round(self) -> None:
         in_debt = self._owes()
@@ -72,10 +78,10 @@ class CostRule:
         if gain > max(0, -self._last_gain):
             self._open(min(1.0, _GROWTH * share))
         elif gain < 0 and in_debt and self._evidence[0] >= _CONVINCING_CALLS:
-            self._paying_until = 0
-        if self.rounds % STINT == 0 and not self._paying:
-            self._stints += 1
-        if self.rounds % STINT == 0 or self._expected_rounds:
+            self._close()
+        if self.rounds % PROBE_ROUNDS == 0 and not self._paying:
+            self._probe = self.rounds // PROBE_ROUNDS
+        if self.rounds % PROBE_ROUNDS == 0 or self._expected_rounds:
             self._in_debt = in_debt
         self._evidence, self._last_gain = [0, 0.0, 0.0], gain
 
@@ -95,7 +101,14 @@ class CostRule:
         if gain > self._gain_on_opening or not self._owes():
             if not self._paying:
                 self._gain_on_opening = gain
-            self._paying_until, self._paying_share = self.rounds + STINT, share
+            if self.share < 1 == share:
+                self._opened = self.rounds
+            self._paying_until, self._paying_share = self.rounds + PROBE_ROUNDS, share
+
+    def _close(self) -> None:
+        """Go back to probing, unless most locations have only just begun to use the cache."""
+        if self.rounds > self._opened + 2:
+            self._paying_until = 0
 
     @property
     def _advance(self) -> float:
@@ -106,27 +119,44 @@ class CostRule:
     @property
     def share(self) -> float:
         """The share of locations that use the cache now."""
-        if self.spent <= self._advance or self.rounds < self._sure_rounds:
+        if self.spent <= self._advance or self.rounds < self._warm_up_rounds:
             return 1.0
         if self._paying:
             return self._paying_share
         budget = PROBE_BUDGET / 3 if self._in_debt else PROBE_BUDGET
         return min(1.0, budget * self._recent_work / self._recent_spent)
 
-    def allows(self, lot: float) -> bool:
-        """Whether a location uses the cache now. `lot` is its own fixed number in [0, 1)."""
-        return (lot + self._stints * _GOLDEN) % 1 < self.share
+    def allows(self, position: float) -> bool:
+        """Whether a location uses the cache now. `position` is its own fixed number in [0, 1)."""
+        return (position + self._probe * _GOLDEN) % 1 < self.share
 
-    def why_aside(self, lookups: int, near: int, hits: int) -> str | None:
-        """Why the cache is stepping aside, if it is. `near` lookups passed the tolerance gate."""
+    @staticmethod
+    def blending_pays(computing: float, keeping: float) -> bool:
+        """Given the seconds to compute a set of results, and to read them once."""
+        return computing > _WORTH_BLENDING * keeping
+
+    def report(self, tally: Tally) -> dict[str, Any]:
+        """`seconds_saved` is net of `seconds_spent`, so it is negative where the cache has lost."""
+        return {
+            "seconds_saved": self.saved - self.spent,
+            "seconds_spent": self.spent,
+            "stepped_aside": self.why_aside(tally),
+        }
+
+    def why_aside(self, tally: Tally) -> str | None:
+        """Why the cache is stepping aside, if it is."""
         if self.share >= 1 or self._paying:
             return None
-        cost = f"the cache spent {self.spent:.3g} s to save {self.saved:.3g} s"
+        lookups, near, hits = tally.lookups, tally.near, tally.hits
+        net = self.saved - self.spent
+        if net > 0:
+            return f"reuse has stopped paying, after saving {net:.3g} s"
+        loss = f"the cache has lost {-net:.3g} s"
         if near <= lookups // 20:
             return (
                 f"only {near} of {lookups} inputs were within the tolerance of an earlier one, "
-                f"as with solvers that transform a fresh direction each time; {cost}"
+                f"as with solvers that transform a fresh direction each time; {loss}"
             )
         if hits <= lookups // 20:
-            return f"only {hits} of {lookups} results could be reused safely and in time; {cost}"
-        return f"recomputing is cheaper than reuse: {cost}"
+            return f"only {hits} of {lookups} results could be reused safely and in time; {loss}"
+        return f"recomputing is cheaper than reuse: {loss}"

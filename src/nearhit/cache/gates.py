@@ -7,7 +7,7 @@ Everything here works on many locations at once, and on keys alone. With `k` an 
 2. Real weights `c` are fitted by least squares, leaving the residual `r = ‖k − Σ cᵢ kᵢ‖`.
 3. Step gate: `r` is small beside the solver's step, so errors shrink as the solve converges.
 4. Gain gate: so is `r × gain`, where `gain` is how much of the residual the operator passed on the
-   last time that this location was computed, as a share of the operator's norm.
+   last time that this location was computed.
 """
 
 from dataclasses import dataclass
@@ -30,24 +30,38 @@ class Fit(NamedTuple):
     weights: np.ndarray  # [locations, depth] zero where not used
     residual: np.ndarray  # [locations] infinite where there is no blend
     norm: np.ndarray  # [locations] of the input's key
+    nearest: np.ndarray  # [locations] which entry is nearest to the input
+    distance: np.ndarray  # [locations] to that entry
 
 
 @dataclass(frozen=True)
 class Gates:
-    """The constants of the rule. `docs/tolerance.md` says how the defaults were measured."""
+    """The constants of the rule. The defaults are those for the gradient of plain FISTA.
+
+    `docs/tolerance.md` says how they were measured.
+    """
 
     depth: int = 2  # entries in a blend
     step: float = 3.0  # the step gate, in steps
     gain: float = 1.25  # the gain gate, in steps
     wobble: float = 2.0  # how sharply both close when the solver's path stops being straight
+    bend: float = 2.0  # both shut once a step differs from the last by this many times its length
     stride: float = 0.0027  # no step counts for more than this share of the input, at the end
     blend_stride: float = 0.0013  # the same for blends, whose errors are oscillation, not mere lag
+    lag: bool = True
+    """Whether the solver bears results that lag behind it. If so, gains are shares of the
+    operator's norm. If not, they are measured against the change in the result itself."""
 
-    def load(self, fit: Fit, gain: np.ndarray, step: np.ndarray) -> np.ndarray:
+    def load(self, fit: Fit, gain: np.ndarray, allowance: np.ndarray) -> np.ndarray:
         """How much of its allowance each blend would use. The gates admit loads up to 1."""
-        if_passed_on = fit.residual * np.maximum(1 / self.step, gain / self.gain)
-        load = if_passed_on / np.maximum(step, 1e-150)
-        return np.where(fit.residual <= ROUNDING * fit.norm, 0.0, load)
+        # Keys can't show that a residual is smaller than their own rounding.
+        residual = np.maximum(fit.residual, ROUNDING * fit.norm)
+        if_passed_on = residual * np.maximum(1 / self.step, gain / self.gain)
+        return if_passed_on / np.maximum(allowance, 1e-150)
+
+
+# For a solver of which nothing is known. It may use the difference between successive results.
+CAUTIOUS = Gates(depth=3, step=0.3, gain=0.75, bend=0.5, stride=0.01, blend_stride=0.01, lag=False)
 
 
 def inner_products(keys: np.ndarray, stored: np.ndarray) -> np.ndarray:
@@ -70,10 +84,11 @@ def fit_blends(gram: np.ndarray, radius: float, linear: bool) -> Fit:
     own, cross, among = gram[:, 0, 0], gram[:, 0, 1:], gram[:, 1:, 1:]
     theirs = among.diagonal(0, 1, 2)
     apart = np.where(theirs > 0, np.sqrt(np.abs(own[:, None] - 2 * cross + theirs)), np.inf)
-    nearest = apart.min(1)
+    nearest, distance = apart.argmin(1), apart.min(1)
     norm = np.sqrt(own)
-    alone = (np.arange(depth) == apart.argmin(1)[:, None]) & (apart <= radius)
-    single = Fit(alone, alone.astype(float), np.where(nearest <= radius, nearest, np.inf), norm)
+    alone = (np.arange(depth) == nearest[:, None]) & (apart <= radius)
+    residual = np.where(distance <= radius, distance, np.inf)
+    single = Fit(alone, alone.astype(float), residual, norm, nearest, distance)
     if not linear:
         return single
 
@@ -83,16 +98,25 @@ def fit_blends(gram: np.ndarray, radius: float, linear: bool) -> Fit:
     system = np.where(used[:, :, None] & used[:, None, :], among, 0.0) + ridge
     weights = np.linalg.solve(system, np.where(used, cross, 0.0)[..., None])[..., 0]
     explained = (weights * (2 * cross - (among @ weights[..., None])[..., 0])).sum(1)
-    blend = used.any(1) & (np.abs(weights).sum(1) < WEIGHT_LIMIT) & (nearest > ROUNDING * norm)
+    blend = used.any(1) & (np.abs(weights).sum(1) < WEIGHT_LIMIT) & (distance > ROUNDING * norm)
     return Fit(
         np.where(blend[:, None], used, alone),
         np.where(blend[:, None], weights, single.weights),
         np.where(blend, np.sqrt(np.abs(own - explained)), single.residual),
         norm,
+        nearest,
+        distance,
     )
 
 
-def squared_errors(exact: np.ndarray, stored: np.ndarray, weights: np.ndarray) -> np.ndarray:
-    """`‖y − Σ cᵢ yᵢ‖²` from the keys of results: `exact[p]`, `stored[p, i]` and `weights[p, i]`."""
-    error = exact - (weights[:, None, :] @ stored)[:, 0]
-    return np.einsum("pk,pk->p", error, error)
+def compare_results(
+    exact: np.ndarray, stored: np.ndarray, weights: np.ndarray, nearest: np.ndarray
+) -> np.ndarray:
+    """What computed results show, from their keys `exact[p]` and those of entries, `stored[p, i]`.
+
+    Returns three rows of squares, which add up over the parts of a result: the error of the blend
+    with `weights[p, i]`, the distance from the result of the entry `nearest[p]`, and the size.
+    """
+    blends = (weights[:, None, :] @ stored)[:, 0]
+    vectors = np.array([exact - blends, exact - stored[np.arange(len(exact)), nearest], exact])
+    return np.einsum("rpk,rpk->rp", vectors, vectors)

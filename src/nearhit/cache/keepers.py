@@ -1,7 +1,7 @@
 """The two places where a split operator can keep this node's pieces of its results.
 
 `InPlace` leaves each result where it was computed, so a hit costs one read, to verify it.
-`Shelved` stores copies, and blends them: more hits, for about three times the memory traffic.
+`Stored` stores copies, and blends them: more hits, for about three times the memory traffic.
 """
 
 from concurrent.futures import Executor
@@ -11,16 +11,16 @@ import numpy as np
 
 from nearhit.cache.context import Context
 from nearhit.cache.entry import DEADLINE, Entry, Traits
-from nearhit.cache.gates import Fit, squared_errors
-from nearhit.cache.runs import in_runs
+from nearhit.cache.gates import Fit, compare_results
 from nearhit.cache.scope import digest
 from nearhit.cache.seal import seal
+from nearhit.parallel import in_runs
 
 _ENTRY_OVERHEAD = 6 << 10  # bookkeeping, and rounding up to a page
 _WORTH_THREADS = 1 << 20
 
 
-class Layout(NamedTuple):
+class SplitLayout(NamedTuple):
     """What one node holds of a split operator."""
 
     scope: bytes
@@ -29,9 +29,12 @@ class Layout(NamedTuple):
     first_row: int
     piece_bytes: int
     images: int  # in each input; each has a key
+    depth: int  # entries in a blend
 
 
-class _New(NamedTuple):
+class _NewEntries(NamedTuple):
+    """Results that have just been computed: their locations, and the slots that they take."""
+
     places: np.ndarray
     slots: np.ndarray
     checksums: np.ndarray
@@ -42,7 +45,7 @@ class Keeper:
 
     blends: bool
 
-    def __init__(self, context: Context, layout: Layout, slots: int) -> None:
+    def __init__(self, context: Context, layout: SplitLayout, slots: int) -> None:
         self.late = 0
         self._context = context
         shape = (layout.locations, slots)
@@ -61,18 +64,20 @@ class Keeper:
     ) -> np.ndarray:
         """Take `out[places]` as new entries, in place of their locations' oldest.
 
-        Returns this node's share of the squared errors of their blends, and of their squared sizes.
+        Returns this node's share of `compare_results`.
         """
         sums, _, result_keys = self._seal(places, out, pool, self._context.gauge.size)
-        errors = squared_errors(result_keys, self._result_keys[places], fit.weights[places])
+        squares = compare_results(
+            result_keys, self._result_keys[places], fit.weights[places], fit.nearest[places]
+        )
         slots = self._next_slot[places]
         self._next_slot[places] = (slots + 1) % self.keys.shape[1]
         self.keys[places, slots] = keys[places]
         self._result_keys[places, slots] = result_keys
-        self._hold(_New(places, slots, sums), out, pool)
-        return np.array([errors, np.einsum("pk,pk->p", result_keys, result_keys, dtype=float)])
+        self._hold(_NewEntries(places, slots, sums), out, pool)
+        return squares
 
-    def _hold(self, new: _New, out: np.ndarray, pool: Executor | None) -> None:
+    def _hold(self, new: _NewEntries, out: np.ndarray, pool: Executor | None) -> None:
         raise NotImplementedError
 
     def _seal(
@@ -98,7 +103,7 @@ class InPlace(Keeper):
 
     blends = False
 
-    def __init__(self, context: Context, layout: Layout) -> None:
+    def __init__(self, context: Context, layout: SplitLayout) -> None:
         super().__init__(context, layout, 1)
         self._sums = np.zeros(layout.locations, np.uint64)
 
@@ -109,17 +114,17 @@ class InPlace(Keeper):
         self.late += int(np.count_nonzero(seconds > DEADLINE))
         return (sums == self._sums[places]) & (seconds <= DEADLINE)
 
-    def _hold(self, new: _New, out: np.ndarray, pool: Executor | None) -> None:
+    def _hold(self, new: _NewEntries, out: np.ndarray, pool: Executor | None) -> None:
         self._sums[new.places] = new.checksums
 
 
-class Shelved(Keeper):
+class Stored(Keeper):
     """Entries in the store, shared by all streams."""
 
     blends = True
 
-    def __init__(self, context: Context, layout: Layout) -> None:
-        slots = context.gates.depth * layout.streams
+    def __init__(self, context: Context, layout: SplitLayout) -> None:
+        slots = layout.depth * layout.streams
         super().__init__(context, layout, slots)
         self._traits = Traits(publish=False)
         self._scopes = [digest(layout.scope, p) for p in range(layout.locations)]
@@ -127,9 +132,9 @@ class Shelved(Keeper):
         context.store.reserve(layout.locations * slots * layout.piece_bytes)
 
     @staticmethod
-    def fits(context: Context, layout: Layout) -> bool:
+    def fits(context: Context, layout: SplitLayout) -> bool:
         """Whether the store has room for all entries, and can blend those of a location."""
-        slots = context.gates.depth * layout.streams
+        slots = layout.depth * layout.streams
         entry = layout.piece_bytes + 8 * layout.images * context.sketch.size + _ENTRY_OVERHEAD
         return slots <= 16 and layout.locations * slots * entry <= context.store.capacity
 
@@ -150,7 +155,7 @@ class Shelved(Keeper):
         )
         return verified
 
-    def _hold(self, new: _New, out: np.ndarray, pool: Executor | None) -> None:
+    def _hold(self, new: _NewEntries, out: np.ndarray, pool: Executor | None) -> None:
         store = self._context.store
         pairs = list(zip(new.places.tolist(), new.slots.tolist(), strict=True))
         for p, slot in pairs:

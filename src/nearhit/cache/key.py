@@ -11,14 +11,15 @@ margin, which has a chance of 4 / 256³, or 2.4e-7, over the job's seed.
 
 import math
 from concurrent.futures import Executor
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
 import xxhash
 
 from nearhit.cache import _key
-from nearhit.cache.runs import in_runs
 from nearhit.errors import NearhitError
+from nearhit.parallel import in_runs
 
 FOLDS = 4
 MARGIN = 0.7
@@ -56,7 +57,7 @@ class Sketch:
         key = np.zeros(self.size, np.float32)
         if not x.size:
             return key, 0.0
-        squares = _key.fold(_as_floats(x).reshape(1, 1, -1), 0, self.signs, self.seed, key)
+        squares = _key.fold(as_floats(x).reshape(1, 1, -1), 0, self.signs, self.seed, key)
         return key, math.sqrt(squares)
 
     def of_rows(self, rows: np.ndarray, y0: int, pool: Executor | None = None) -> np.ndarray:
@@ -83,7 +84,7 @@ class Sketch:
         """`encode` for each. Small inputs of one shape and type share a pass."""
         if len(xs) < 4 or len({(x.shape, x.dtype) for x in xs}) > 1 or not 0 < xs[0].size < 4096:
             return [self.encode(x, tolerance, scale) for x in xs]
-        lines = _as_floats(np.array(xs)).reshape(len(xs), -1)
+        lines = as_floats(np.array(xs)).reshape(len(xs), -1)
         norms = np.sqrt(np.einsum("ij,ij->i", lines, lines)).tolist()
         each = zip(xs, self.of_rows(lines[None], 0), norms, strict=True)
         return [self._encoded(x, key, norm, tolerance, scale) for x, key, norm in each]
@@ -99,9 +100,37 @@ class Sketch:
                 return Encoded(key, norm, accepted_distance(reach, norm), False)
         elif not np.isfinite(x).all():
             return None
-        digest = xxhash.xxh3_128_digest(np.ascontiguousarray(x).reshape(-1).view(np.uint8).data)
-        key[:] = np.resize(np.frombuffer(digest, np.uint8), self.size)
+        return self.exact(fingerprint(x))
+
+    def exact(self, digest: bytes) -> Encoded:
+        """The key of an input that may match only itself, from the `fingerprint` of its bytes."""
+        key = np.resize(np.frombuffer(digest, np.uint8), self.size).astype(np.float32)
         return Encoded(key, float(np.linalg.norm(key)), 0.5, True)
+
+    def structure(self, x: np.ndarray, key: np.ndarray) -> float:
+        """The norm of `x` without its uniform background, estimated from its `key`."""
+        uniform = _keys_of_uniform(self, x.size, x.dtype.kind == "c")
+        return float(np.linalg.norm(key - uniform @ (key @ uniform)))
+
+
+@lru_cache(64)
+def _keys_of_uniform(sketch: Sketch, size: int, is_complex: bool) -> np.ndarray:
+    """Orthonormal columns that span the keys of uniform arrays."""
+    values = np.array([1, 1j], "F") if is_complex else np.ones(1, "f")
+    keys = np.array([sketch.of(np.full(size, value))[0] for value in values], float)
+    return np.linalg.qr(keys.T)[0]
+
+
+def fingerprint(*arrays: np.ndarray) -> bytes:
+    """A digest of the arrays' bytes."""
+    digest = xxhash.xxh3_128()
+    for x in arrays:
+        digest.update(as_bytes(x).data)
+    return digest.digest()
+
+
+def as_bytes(x: np.ndarray) -> np.ndarray:
+    return np.ascontiguousarray(x).reshape(-1).view(np.uint8)
 
 
 def accepted_distance(reach: float, norm: float) -> float:
@@ -109,7 +138,7 @@ def accepted_distance(reach: float, norm: float) -> float:
     return MARGIN * reach - 2 * ROUNDING * norm
 
 
-def _as_floats(x: np.ndarray) -> np.ndarray:
+def as_floats(x: np.ndarray) -> np.ndarray:
     """The real numbers of `x` in C order, in single or double precision."""
     if x.dtype.kind not in "biufc":
         raise NearhitError(f"only arrays of numbers can be cached, not arrays of {x.dtype}")

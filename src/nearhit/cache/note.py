@@ -1,6 +1,7 @@
 """The note that travels with an entry."""
 
 from functools import lru_cache
+from typing import Literal
 
 import msgspec
 import numpy as np
@@ -14,6 +15,22 @@ _NUMBERS = {
 }
 
 
+class Part(msgspec.Struct, array_like=True, frozen=True):
+    """One array or number in an input or a result."""
+
+    kind: Literal["array", "tensor", "scalar", "number"]  # a scalar is NumPy's, a number Python's
+    dtype: str
+    shape: tuple[int, ...]
+
+
+class Form(msgspec.Struct, array_like=True, frozen=True):
+    """How a value is made of arrays. Without parts, it is one plain array."""
+
+    parts: tuple[Part, ...] = ()
+    is_tuple: bool = False
+    returns_none: bool = False  # the function only fills `out`
+
+
 class Note(msgspec.Struct, array_like=True, frozen=True):
     """What a reader must know about a stored result."""
 
@@ -21,7 +38,7 @@ class Note(msgspec.Struct, array_like=True, frozen=True):
     shape: tuple[int, ...]
     result_key: bytes = b""
     input_digest: bytes = b""  # tells an identical input from one that only has the same key
-    form: bytes = b""  # how to make a tuple or tensor from the array; empty for a plain array
+    form: Form = Form()
 
     def empty(self) -> np.ndarray:
         return np.empty(self.shape, self.dtype)
@@ -39,7 +56,14 @@ def describes_payload(entry: Entry, result_key_bytes: int) -> bool:
     return (
         len(note.result_key) in (0, result_key_bytes)
         and _size(note.dtype, note.shape) == entry.size
+        and (not note.form.parts or _fills(note.form.parts, entry.size))
     )
+
+
+def _fills(parts: tuple[Part, ...], size: int) -> bool:
+    sizes = [_size(part.dtype, part.shape) for part in parts]
+    numbers_alone = all(not part.shape or part.kind in ("array", "tensor") for part in parts)
+    return numbers_alone and None not in sizes and sum(filter(None, sizes)) == size
 
 
 @lru_cache(256)

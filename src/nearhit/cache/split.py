@@ -18,17 +18,16 @@ from typing import Any, NamedTuple, Protocol
 import numpy as np
 
 from nearhit.cache.context import Context
-from nearhit.cache.costs import CostRule
-from nearhit.cache.course import Course, follow
-from nearhit.cache.gates import Fit, fit_blends, inner_products
-from nearhit.cache.keepers import InPlace, Keeper, Layout, Shelved
-from nearhit.cache.key import RESOLUTION, ROUNDING, accepted_distance
+from nearhit.cache.costs import CostModel
+from nearhit.cache.course import Course
+from nearhit.cache.gates import Gates, fit_blends, inner_products
+from nearhit.cache.keepers import InPlace, Keeper, SplitLayout, Stored
+from nearhit.cache.key import RESOLUTION, accepted_distance
+from nearhit.cache.policy import Decision, ReusePolicy
 from nearhit.cache.tally import Tally
 
 _GRACE = 0.05
-_SURE = 0.15  # a solve's first steps are too long for hits, so they say nothing of the rest
-# Blending pays once computing every result takes this many times as long as reading them all.
-_WORTH_BLENDING = 100
+_WARM_UP = 0.15  # a solve's first steps are too long for hits, so they say nothing of the rest
 _ROUNDS_TO_CHOOSE = 3
 
 
@@ -58,49 +57,56 @@ class Alone:
 class _Stream:
     """One of the solves that run in lockstep."""
 
+    policy: ReusePolicy
     course: Course
     keeper: Keeper
-    gain: np.ndarray
-    last: np.ndarray | None = None
-    heading: np.ndarray | None = None
     hits: list[np.ndarray] = field(default_factory=list)
 
 
-class _Lesson(NamedTuple):
-    """What one call measured on this node. It is summed along with the next call's keys."""
+class _Measurements(NamedTuple):
+    """What one call measured on this node. They are summed along with the next call's keys."""
 
     stream: _Stream
-    fit: Fit
+    decision: Decision
     missed: np.ndarray
-    audited: np.ndarray
-    squares: np.ndarray  # of the errors of the missed locations' blends, and of their results
+    squares: np.ndarray  # `compare_results` of the missed locations
     seconds: np.ndarray  # computing, in the cache, and of those, keeping results
 
 
 class SplitOperator:
-    """Made by `Cache.split_operator`. For one thread; all nodes make the same calls."""
+    """A linear operator split by rows over a group of nodes, which all make the same calls.
+
+    Made by `Cache.split_operator`, for one thread.
+    """
 
     def __init__(
-        self, context: Context, group: Group, layout: Layout, norm: float, blend: bool | None
+        self,
+        context: Context,
+        group: Group,
+        layout: SplitLayout,
+        gates: Gates,
+        norm: float,
+        blend: bool | None,
     ) -> None:
         self.tally = Tally()
-        self._context, self._group, self._layout, self._norm = context, group, layout, norm
+        self._context, self._group, self._layout = context, group, layout
         self._streams = [
             _Stream(
-                Course(context.gates, context.iterations),
+                ReusePolicy(gates, context.iterations, norm),
+                Course(layout.locations),
                 InPlace(context, layout),
-                np.ones(layout.locations),
             )
             for _ in range(layout.streams)
         ]
         grace = _GRACE if context.cost_rule else math.inf
-        self._costs = CostRule(grace, context.iterations, _SURE)
-        self._lesson: _Lesson | None = None
+        self._costs = CostModel(grace, context.iterations, _WARM_UP)
+        self._unsummed: _Measurements | None = None
         self._key_seconds = 0.0
         # The least that computing, and keeping, every location has been seen to take.
         self._computing = self._keeping = math.inf
-        self._undecided = blend is None
-        if blend:
+        # A result left in place always lags, so a solver that can't bear that needs blends.
+        self._undecided = blend is None and gates.lag
+        if blend or (blend is None and not gates.lag):
             self._start_blending()
 
     def keys(
@@ -134,14 +140,13 @@ class SplitOperator:
         """
         started = time.perf_counter()
         solve, count = self._streams[stream], len(out)
-        fit = None if keys is None else self._fit(solve, keys)
-        if keys is None or fit is None:
+        decision = None if keys is None else self._decide(solve, keys)
+        if keys is None or decision is None:
             self._bypass(solve, count)
             compute(np.arange(count))
             return
 
-        passed, audited = solve.course.admit(fit, solve.gain)
-        wanted = np.flatnonzero(passed & ~audited)
+        fit, wanted = decision.fit, np.flatnonzero(decision.reuse)
         verified = np.zeros(count, bool)
         verified[wanted] = solve.keeper.fetch(wanted, fit, out, pool)
         hit = self._agree(verified, fit.used)
@@ -160,7 +165,7 @@ class SplitOperator:
         seconds = np.array(
             [after - before, self._key_seconds + before - started + keeping, keeping]
         )
-        self._lesson = _Lesson(solve, fit, missed, audited[missed], squares, seconds)
+        self._unsummed = _Measurements(solve, decision, missed, squares, seconds)
 
     def next_iteration(self) -> None:
         self._costs.next_round()
@@ -169,13 +174,11 @@ class SplitOperator:
         """Counts, and for each stream its audited errors and hits by iteration and location."""
         tally = self.tally
         tally.late = sum(solve.keeper.late for solve in self._streams)
-        return tally.as_dict() | {
-            "seconds_saved": self._costs.saved,
-            "seconds_spent": self._costs.spent,
-            "stepped_aside": self._costs.why_aside(tally.lookups, tally.near, tally.hits),
+        totals = tally.as_dict() | self._costs.report(tally)
+        return totals | {
             "blending": self._streams[0].keeper.blends,
             "streams": [
-                solve.course.report() | {"hits": np.array(solve.hits, np.uint8).tolist()}
+                solve.policy.report() | {"hits": np.array(solve.hits, np.uint8).tolist()}
                 for solve in self._streams
             ],
         }
@@ -183,65 +186,47 @@ class SplitOperator:
     def _bypass(self, solve: _Stream, count: int) -> None:
         self.tally.bypassed += count
         solve.hits.append(np.zeros(count, bool))
-        solve.last = solve.heading = None
+        solve.course.interrupt()
         if math.isfinite(self._computing):
             self._costs.record(self._computing, None)
 
-    def _fit(self, solve: _Stream, keys: np.ndarray) -> Fit | None:
-        """Sum what the nodes know, and fit every location. None if the keys are out of range."""
+    def _decide(self, solve: _Stream, keys: np.ndarray) -> Decision | None:
+        """Sum what the nodes know, and ask the policy. None if the keys are out of range."""
         if self._undecided and self._costs.rounds >= _ROUNDS_TO_CHOOSE:
             self._undecided = False
-            if self._computing > _WORTH_BLENDING * self._keeping:
+            if self._costs.blending_pays(self._computing, self._keeping):
                 self._start_blending()
-        lesson, self._lesson = self._lesson, None
+        last, self._unsummed = self._unsummed, None
         gram, travel, *measured = self._sum(
             inner_products(keys, solve.keeper.keys),
-            self._follow(solve, keys),
-            *((lesson.squares, lesson.seconds) if lesson else ()),
+            solve.course.follow(2 * keys[:, ::4]),  # a sample of each key is enough
+            *((last.squares, last.seconds) if last else ()),
         )
-        if lesson:
-            self._learn(lesson, np.sqrt(measured[0]), *(measured[1] / self._group.size).tolist())
-        size = math.sqrt(gram[:, 0, 0].max())
-        if not 1e-12 < size < 1e17 or not np.isfinite(gram).all():
+        if last:
+            # The sums are the same bits on every node, so the nodes' policies stay alike.
+            last.stream.policy.learn(last.decision, last.missed, measured[0])
+            self._account(len(last.missed), *(measured[1] / self._group.size).tolist())
+        squares = gram[:, 0, 0]
+        if not 1e-12 < math.sqrt(squares.max()) < 1e17 or not np.isfinite(gram).all():
             return None
-        size = math.sqrt(gram[:, 0, 0].mean())
-        step, progress = np.sqrt(travel / len(keys))
-        solve.course.advance(len(solve.hits), step, progress, size)
-        radius = accepted_distance(self._context.tolerance * size, size)
-        return fit_blends(gram, radius, linear=solve.keeper.blends)
+        scale = math.sqrt(squares.mean())
+        radius = accepted_distance(self._context.tolerance * scale, scale)
+        fit = fit_blends(gram, radius, linear=solve.keeper.blends)
+        return solve.policy.decide(solve.course, len(solve.hits), travel, fit.norm, fit)
 
     def _sum(self, *arrays: np.ndarray) -> list[np.ndarray]:
         total = self._group.allreduce(np.concatenate([array.ravel() for array in arrays]))
         parts = np.split(total, np.cumsum([array.size for array in arrays[:-1]]))
         return [part.reshape(array.shape) for part, array in zip(parts, arrays, strict=True)]
 
-    def _follow(self, solve: _Stream, keys: np.ndarray) -> np.ndarray:
-        """This node's share of the squared step and progress, summed over locations."""
-        # A sample of each key is enough for a mean over locations.
-        last, solve.last = solve.last, 2 * keys[:, ::4]
-        if last is None:
-            return np.zeros(2)
-        with np.errstate(all="ignore"):
-            solve.heading, step, progress = follow(solve.last - last, solve.heading)
-        return np.array([step, progress])
-
     def _agree(self, verified: np.ndarray, used: np.ndarray) -> np.ndarray:
         """The locations at which every node has verified the same entries."""
         votes = self._group.allreduce(np.column_stack([verified, used]).astype(np.float32))
         return (votes[:, 0] > 0) & (votes % self._group.size == 0).all(1)
 
-    def _learn(
-        self, lesson: _Lesson, norms: np.ndarray, computing: float, spent: float, keeping: float
-    ) -> None:
-        """Take in the group's measurements. They are the same bits on every node."""
-        solve, missed, (errors, sizes) = lesson.stream, lesson.missed, norms
-        residual = lesson.fit.residual[missed]
-        telling = np.isfinite(residual + errors) & (residual > ROUNDING * lesson.fit.norm[missed])
-        solve.gain[missed[telling]] = errors[telling] / (residual[telling] * self._norm)
-        for i in np.flatnonzero(lesson.audited):
-            solve.course.audited(int(missed[i]), float(errors[i]), float(sizes[i]), self._norm)
-
-        share = len(missed) / self._layout.locations
+    def _account(self, misses: int, computing: float, spent: float, keeping: float) -> None:
+        """Tell the cost model of one call's seconds, which are means over the nodes."""
+        share = misses / self._layout.locations
         if share >= 0.5:
             self._computing = min(self._computing, computing / share)
             self._keeping = min(self._keeping, keeping / share)
@@ -249,8 +234,8 @@ class SplitOperator:
 
     def _start_blending(self) -> None:
         """Move to the store, if every node has room."""
-        room = np.array([float(Shelved.fits(self._context, self._layout))])
+        room = np.array([float(Stored.fits(self._context, self._layout))])
         if self._group.allreduce(room)[0] == self._group.size:
-            shared = Shelved(self._context, self._layout)
+            shared = Stored(self._context, self._layout)
             for solve in self._streams:
                 solve.keeper = shared

@@ -1,30 +1,27 @@
-"""`Operator.wrap`: the gates, the closed loop and the cost rule around a user's function."""
-
-from __future__ import annotations
+"""`Operator.wrap`: the reuse policy and the cost model around a user's function."""
 
 import functools
-import inspect
 import logging
 import math
 import time
 from collections import OrderedDict, deque
 from collections.abc import Callable, Hashable
-from typing import TYPE_CHECKING, Any, NamedTuple
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from nearhit.cache.costs import STINT, CostRule
-from nearhit.cache.course import Course, follow
-from nearhit.cache.entry import Entry
-from nearhit.cache.gates import Fit, fit_blends, inner_products, squared_errors
-from nearhit.cache.key import ROUNDING, Encoded
-from nearhit.cache.note import read_note
+from nearhit.cache import values
+from nearhit.cache.calls import Call, Function
+from nearhit.cache.costs import PROBE_ROUNDS, CostModel
+from nearhit.cache.course import Course
+from nearhit.cache.entry import DEADLINE, Entry
+from nearhit.cache.gates import CAUTIOUS, Fit, compare_results, fit_blends, inner_products
+from nearhit.cache.key import ROUNDING, Encoded, as_floats, fingerprint
+from nearhit.cache.note import Form, Note, read_note
+from nearhit.cache.operator_entries import OperatorEntries
+from nearhit.cache.policy import Decision, ReusePolicy
 from nearhit.cache.scope import digest
-from nearhit.cache.store import DEADLINE
-from nearhit.errors import NearhitError
-
-if TYPE_CHECKING:
-    from nearhit.cache.operator import Operator
 
 log = logging.getLogger("nearhit.cache")
 
@@ -33,68 +30,77 @@ _SETTLING_CALLS = 2  # these also pay, once, for connections and first use of me
 _MAX_LOCATIONS = 1 << 15
 # Calls without a location may interleave several sequences of inputs.
 _UNPLACED_HISTORY = 32
+_SAME_SEQUENCE = 0.3  # the farthest that an input may be from the last, as a share of its norm
 _BLENDABLE = frozenset(np.dtype(code).str for code in "fdFD")
+_ONLY = np.zeros(1, int)  # the policy works on arrays of locations, and a call has one
 
 
-class _Trail:
-    """What this client has seen at one location."""
+@dataclass(slots=True, eq=False)
+class _Sequence:
+    """Inputs of one scope that follow one another closely."""
 
-    __slots__ = (
-        "entries",
-        "gain",
-        "heading",
-        "history",
-        "keys",
-        "location",
-        "lot",
-        "seconds",
-        "seen",
-    )
+    scope: bytes
+    course: Course = field(default_factory=lambda: Course(1))
+    round: int = -1  # of its last input
+    unseen: int = 0  # its location's count of bypassed calls, at that time
 
-    def __init__(self, location: Hashable, depth: int) -> None:
-        self.location = location
-        self.lot = int.from_bytes(digest(location)[:4], "little") / 2**32
-        self.history = _UNPLACED_HISTORY if location is None else depth
-        self.keys: deque[np.ndarray] = deque(maxlen=self.history)
-        self.heading: np.ndarray | None = None
-        self.entries: deque[Entry] = deque()
-        self.gain: float | None = None
-        self.seconds = 0.0  # of its last computation
-        self.seen = 0  # the last round in which it used the cache
+
+@dataclass(slots=True)
+class _Location:
+    """What this client has seen at one location, with one set of further arguments."""
+
+    position: float  # for `CostModel.allows`
+    function: Callable[..., Any]  # the first that was called here
+    unplaced: bool  # nothing but the input tells its calls apart
+    entries: deque[Entry] = field(default_factory=deque)  # that this client made
+    sequences: list[_Sequence] = field(default_factory=list)  # the latest last
+    seconds: float = 0.0  # of its last computation
+    round: int = 0  # the last in which it used the cache
+    bypassed: int = 0
+    streak: int = 0  # calls that have used the cache since the last that did not
+
+
+class _Input(NamedTuple):
+    """A call's input as the cache sees it."""
+
+    scope: bytes
+    encoded: Encoded
+    size: float  # without its uniform background
+    digest: Callable[[], bytes]  # of its bytes; worked out on first use
 
 
 class _Offer(NamedTuple):
-    """Entries that could stand in for an input."""
+    """The entries near an input, and their best blend."""
 
     entries: list[Entry]
-    weights: np.ndarray
+    notes: list[Note]
     fit: Fit
+    identical: bool
 
 
 class Reuser:
-    """The state that the wrapped functions of one operator share."""
+    """Answers the calls of one operator's wrapped functions, from the cache or by computing."""
 
-    def __init__(self, operator: Operator) -> None:
-        self._operator = operator
-        self._context = context = operator.context
-        self._lock = operator.lock
-        self._course = Course(context.gates, context.iterations)
-        self._costs = CostRule(_GRACE if context.cost_rule else math.inf, context.iterations)
-        self._trails: OrderedDict[Hashable, _Trail] = OrderedDict()
-        self._norm = 0.0  # the most that the operator has been seen to amplify anything
-        self._typical_gain: float | None = None
+    def __init__(self, entries: OperatorEntries) -> None:
+        self._entries, self._declared, self._tally = entries, entries.declared, entries.tally
+        self._context = context = entries.context
+        self._lock = entries.lock
+        self._policy = ReusePolicy(self._declared.gates, context.iterations)
+        self._costs = CostModel(_GRACE if context.cost_rule else math.inf, context.iterations)
+        self._depth = (
+            max(self._declared.gates.depth, CAUTIOUS.depth) if self._declared.linear else 1
+        )
+        self._locations: OrderedDict[Hashable, _Location] = OrderedDict()
         self._told_of_iterations = False
-        self._said_why = False
-        self._calls = 0  # in this round, like the sums below
-        self._steps = 0
-        self._squares = np.zeros(3)  # of the step, the progress and the input
+        self._calls = 0  # in this round
+        self._warnings: set[str] = set()
 
-    def wrap(self, function: Callable[..., np.ndarray]) -> Callable[..., np.ndarray]:
-        compute = _with_location(function)
+    def wrap(self, function: Callable[..., Any]) -> Callable[..., Any]:
+        described = Function(function, self._declared.name)
 
-        @functools.wraps(function)
-        def reusing(x: Any, location: Hashable = None, scale: float | None = None) -> np.ndarray:
-            return self._call(compute, x, location, scale)
+        @functools.wraps(function, updated=())
+        def reusing(*args: Any, **kwargs: Any) -> Any:
+            return self._call(Call(described, args, kwargs))
 
         del reusing.__wrapped__  # its signature is not the function's
         return reusing
@@ -107,207 +113,225 @@ class Reuser:
 
     def report(self) -> dict[str, Any]:
         with self._lock:
-            return self._course.report() | {
-                "seconds_saved": self._costs.saved,
-                "seconds_spent": self._costs.spent,
-                "stepped_aside": self._why_aside(),
-            }
+            return self._policy.report() | self._costs.report(self._tally)
 
-    def _call(
-        self, compute: Callable[..., Any], x: Any, location: Hashable, scale: float | None
-    ) -> Any:
-        started = time.perf_counter()
-        operator, tally = self._operator, self._operator.tally
+    def _call(self, call: Call) -> Any:
+        started, tally = time.perf_counter(), self._tally
         with self._lock:
-            expected = location in self._trails or not self._costs.rounds
-            trail = self._trail(location)
-            warming = expected and len(trail.entries) <= operator.linear
-            allowed = self._costs.allows(trail.lot)
-        found = operator.encode(np.asarray(x), location, scale) if allowed else None
-        if found is None:
-            y = compute(x, location)
+            expected = call.site in self._locations or not self._costs.rounds
+            place = self._location(call)
+            allowed = self._is_own(call, place) and self._costs.allows(place.position)
+        x = self._encode(call) if allowed else None
+        if x is None:
+            returned = call.compute()
+            call.result(returned[0])  # refuses the same results as when the cache is in use
             with self._lock:
                 tally.bypassed += 1
+                place.bypassed += 1
+                place.streak = 0
                 self._costs.record(time.perf_counter() - started, None)
-            return y
+            return values.private(returned) if call.out is None else returned[0]
 
-        scope, encoded = found
         deadline = time.monotonic() + DEADLINE
         # A location that was elsewhere last round has newer entries there than here.
-        offer = self._find(scope, encoded, deadline, self._costs.rounds - trail.seen > 1)
+        offer = self._find(x, deadline, moved=self._costs.rounds - place.round > 1)
         with self._lock:
             tally.lookups += 1
-            tally.near += offer is not None
-            self._follow(trail, encoded)
-            passed, audited = self._admit(trail, offer) if offer else (False, False)
-        if offer and passed and not audited and (y := self._read(offer, deadline)) is not None:
-            remote = any(entry.node != self._context.store.node for entry in offer.entries)
-            worth = trail.seconds or operator.traits.cost or offer.entries[0].cost
+            place.streak += 1
+            tally.near += bool(offer.entries)
+            decision = self._decide(place, x, offer)
+        if decision.reuse[0] and (stored := self._read(offer, deadline)) is not None:
+            result = call.deliver(stored, offer.notes[0].form)
+            used = zip(offer.entries, offer.fit.used[0], strict=True)
+            remote = any(use and entry.node != self._context.store.node for entry, use in used)
+            worth = place.seconds or self._entries.traits.cost or offer.entries[0].cost
             with self._lock:
                 tally.hits_remote += remote
                 tally.hits_local += not remote
                 self._costs.record(worth, time.perf_counter() - started, saved=worth)
-            return y
+            return result
 
+        warming = expected and place.streak <= self._depth
+        x.digest()  # before the function can change its input
         before = time.perf_counter()
-        y = compute(x, location)
-        trail.seconds = seconds = time.perf_counter() - before
-        if not isinstance(y, np.ndarray | np.generic):
-            raise NearhitError(f"{operator.name} must return one NumPy array, not {type(y)}")
-        operator.traits.cost += (seconds - operator.traits.cost) * (
-            0.1 if operator.traits.cost else 1.0
-        )
-        self._keep(trail, scope, encoded, np.asarray(y), offer, audited)
+        returned = call.compute()
+        place.seconds = seconds = time.perf_counter() - before
+        traits = self._entries.traits
+        traits.cost += (seconds - traits.cost) * (0.1 if traits.cost else 1.0)
+        self._keep(call, call.result(returned[0]), place, x, offer, decision)
+        result = values.private(returned) if call.out is None else returned[0]
         with self._lock:
             spent = time.perf_counter() - started - seconds
             if tally.lookups <= _SETTLING_CALLS:
                 spent = min(spent, seconds)
             self._costs.record(seconds, spent, 0.0, warming)
-        return y
+        return result
 
-    def _trail(self, location: Hashable) -> _Trail:
-        """The location's trail. Also counts the call, and the rounds of a caller who doesn't."""
-        known = min(max(len(self._trails), 1), _MAX_LOCATIONS // 8)
-        if self._calls >= known and not self._told_of_iterations and location in self._trails:
+    def _location(self, call: Call) -> _Location:
+        """The call's location. Also counts the call, and the rounds of a caller who doesn't."""
+        place = self._locations.get(call.site)
+        known = min(max(len(self._locations), 1), _MAX_LOCATIONS // 8)
+        if place and self._calls >= known and not self._told_of_iterations:
             self._next_round()
         self._calls += 1
-        trail = self._trails.get(location)
-        if trail is None:
-            trail = self._trails[location] = _Trail(location, self._context.gates.depth)
-            if len(self._trails) == 1:
-                trail.lot = 0.0  # a solve with one location must not wait for its first probe
-            elif len(self._trails) > _MAX_LOCATIONS:
-                self._trails.popitem(last=False)
-        return trail
+        if place is None:
+            position = int.from_bytes(digest(*call.site)[:4], "little") / 2**32
+            # A solve with one location must not wait for its first probe.
+            place = _Location(
+                position if self._locations else 0.0, call.function.run, call.unplaced
+            )
+            if not self._declared.per_location and self._locations:
+                place.function = next(iter(self._locations.values())).function
+            self._locations[call.site] = place
+            if len(self._locations) > _MAX_LOCATIONS:
+                self._locations.popitem(last=False)
+        return place
+
+    def _is_own(self, call: Call, place: _Location) -> bool:
+        """Whether the entries at the call's location are those of its function."""
+        if place.function == call.function.run:
+            return True
+        self._warn("a second function is called under this name, and will never be cached")
+        return False
 
     def _next_round(self) -> None:
-        if self._steps:
-            self._course.advance(self._costs.rounds + 1, *np.sqrt(self._squares / self._steps))
-        self._calls = self._steps = 0
-        self._squares[:] = 0
+        self._calls = 0
         self._costs.next_round()
-        if not self._said_why and self._costs.rounds > 3 * STINT and (why := self._why_aside()):
-            self._said_why = True
-            log.warning("the cache is stepping aside for %s: %s", self._operator.name, why)
+        if self._costs.rounds > 3 * PROBE_ROUNDS and (why := self._costs.why_aside(self._tally)):
+            self._warn("%s", why, about="the cache is stepping aside for")
 
-    def _why_aside(self) -> str | None:
-        tally = self._operator.tally
-        return self._costs.why_aside(tally.lookups, tally.near, tally.hits)
+    def _warn(self, message: str, *details: object, about: str = "the operator") -> None:
+        if message not in self._warnings:
+            self._warnings.add(message)
+            log.warning(f"{about} %s: {message}", self._declared.name, *details)
 
-    def _follow(self, trail: _Trail, x: Encoded) -> None:
-        """Add this input's distance from the location's last ones to the solver's step."""
-        if x.exact:
-            return
-        # One fold of the key is enough for a mean over locations.
-        gauge = self._context.gauge.size
-        key = x.key[:gauge] * math.sqrt(len(x.key) / gauge)
-        rounds = self._costs.rounds - trail.seen
-        if trail.keys:
-            changes = (key - np.array(trail.keys, float)) / max(rounds, 1)
-            change = changes[(changes * changes).sum(1).argmin(), None]
-            trail.heading, step, progress = follow(change, trail.heading)
-            # A location that jumps beyond the tolerance is never reused, so its path is no warning.
-            if step <= x.radius**2:
-                self._squares += (step, progress, x.norm**2)
-                self._steps += 1
-        trail.keys.append(key)
-        trail.seen = self._costs.rounds
+    def _encode(self, call: Call) -> _Input | None:
+        """None if the input is not finite."""
+        sketch = self._context.sketch
+        array, encoded, identity = call.encode(sketch, self._context.tolerance)
+        if encoded is None:
+            return None
+        return _Input(
+            self._entries.scope(array, call.location, encoded.exact, *identity),
+            encoded,
+            0.0 if encoded.exact else sketch.structure(array, encoded.key),
+            functools.cache(lambda: fingerprint(*call.inputs)),
+        )
 
-    def _find(self, scope: bytes, x: Encoded, deadline: float, moved: bool) -> _Offer | None:
-        operator = self._operator
-        limit = self._context.gates.depth if operator.linear else 1
+    def _find(self, x: _Input, deadline: float, moved: bool) -> _Offer:
+        store, (key, norm, radius, exact) = self._context.store, x.encoded
 
         def within(radius: float) -> list[Entry]:
-            store = self._context.store
-            return store.find(scope, x.key, radius, limit, deadline, operator.traits, "paying")
+            traits = self._entries.traits
+            return store.find(x.scope, key, radius, self._depth, deadline, traits, "paying")
 
-        entries = within(x.radius)
-        if moved and entries and entries[0].node == self._context.store.node:
+        entries = within(radius)
+        if moved and entries and entries[0].node == store.node:
             # Other clients are asked only for what this one lacks: here, something nearer.
-            distance = float(np.linalg.norm(x.key - entries[0].key))
-            nearer = within(0.99 * distance) if distance > ROUNDING * x.norm else []
-            entries = [*nearer, *entries][:limit]
-        if not entries:
-            return None
+            distance = float(np.linalg.norm(key - entries[0].key))
+            nearer = within(0.99 * distance) if distance > ROUNDING * norm else []
+            entries = [*nearer, *entries][: self._depth]
         notes = [read_note(entry.note) for entry in entries]
+        same = [
+            i
+            for i, entry in enumerate(entries)
+            if exact or (entry.key_bytes == key.tobytes() and notes[i].input_digest == x.digest())
+        ][:1]
+        if same:
+            entries, notes = [entries[same[0]]], [notes[same[0]]]
         blendable = (
-            operator.linear
+            self._declared.linear
+            and not same
+            and len({(note.dtype, note.shape, note.form) for note in notes}) == 1
             and notes[0].dtype in _BLENDABLE
-            and len({(note.dtype, note.shape) for note in notes}) == 1
         )
-        gram = inner_products(x.key[None], np.array([[entry.key for entry in entries]]))
-        fit = fit_blends(gram, x.radius, blendable)
-        used = [entry for entry, use in zip(entries, fit.used[0], strict=True) if use]
-        return _Offer(used, fit.weights[fit.used], fit) if used else None
+        keys = [entry.key for entry in entries] or [np.zeros_like(key)]
+        fit = fit_blends(inner_products(key[None], np.array([keys])), radius, blendable)
+        return _Offer(entries, notes, fit, bool(same))
 
-    def _admit(self, trail: _Trail, offer: _Offer) -> tuple[bool, bool]:
-        measured = self._typical_gain if trail.gain is None else trail.gain
-        gain = measured / self._norm if measured is not None and self._norm else 1.0
-        passed, audited = self._course.admit(offer.fit, np.array([gain]))
-        return bool(passed[0]), bool(audited[0])
+    def _sequence(self, place: _Location, x: _Input) -> _Sequence:
+        """The sequence that an input continues, or a new one."""
+        reach = _SAME_SEQUENCE * x.encoded.norm if place.unplaced else math.inf
+        nearest = None
+        for each in place.sequences:
+            if each.scope == x.scope and each.course.last is not None:
+                distance = np.linalg.norm(x.encoded.key - each.course.last[0])
+                if distance <= reach:
+                    nearest, reach = each, float(distance)
+        if nearest:
+            place.sequences.remove(nearest)
+        place.sequences.append(nearest or _Sequence(x.scope))
+        del place.sequences[: -_UNPLACED_HISTORY if place.unplaced else -1]
+        return place.sequences[-1]
+
+    def _decide(self, place: _Location, x: _Input, offer: _Offer) -> Decision:
+        sequence = self._sequence(place, x)
+        now = self._costs.rounds
+        # Calls may have gone to other clients, or past the cache.
+        calls = max(now - sequence.round, place.bypassed - sequence.unseen + 1)
+        again = self._told_of_iterations and sequence.round == now
+        place.round = sequence.round = now
+        sequence.unseen = place.bypassed
+        travel = sequence.course.follow(x.encoded.key[None], calls)
+        size = np.array([x.size])
+        decision = self._policy.decide(
+            sequence.course, now, travel, size, offer.fit, offer.identical, again
+        )
+        if self._policy.doubt:
+            self._warn("less is reused, since %s", self._policy.doubt)
+        return decision
 
     def _read(self, offer: _Offer, deadline: float) -> np.ndarray | None:
-        store, traits = self._context.store, self._operator.traits
-        out = read_note(offer.entries[0].note).empty()
-        if offer.weights.tolist() == [1.0]:
-            good = store.read(offer.entries[0], out, deadline, traits=traits)
+        store, traits, used = self._context.store, self._entries.traits, offer.fit.used[0]
+        entries = [entry for entry, use in zip(offer.entries, used, strict=True) if use]
+        weights, out = offer.fit.weights[0, used], offer.notes[0].empty()
+        if weights.tolist() == [1.0]:
+            good = store.read(entries[0], out, deadline, traits=traits)
         else:
-            good = store.blend(offer.entries, offer.weights, out, deadline, traits=traits)
+            good = store.blend(entries, weights, out, deadline, traits=traits)
         return out if good else None
 
     def _keep(
         self,
-        trail: _Trail,
-        scope: bytes,
-        x: Encoded,
-        y: np.ndarray,
-        offer: _Offer | None,
-        audited: bool,
+        call: Call,
+        result: tuple[list[np.ndarray], Form] | None,
+        place: _Location,
+        x: _Input,
+        offer: _Offer,
+        decision: Decision,
     ) -> None:
         """Store a computed result, and learn from how wrong the offer would have been."""
-        result_key, size = self._context.gauge.of(y)
-        if not math.isfinite(size) and not np.isfinite(y).all():
+        if result is None or call.wrote_to_arguments(result[0], x.digest()):
+            self._warn("it has effects beyond its result, so it is not cached")
             return
-        measurable = not x.exact and math.isfinite(size)
-        error = self._error(offer, result_key) if offer and measurable else None
+        arrays, form = result
+        y = values.joined(arrays)
+        numbers = y if y.dtype == arrays[0].dtype else np.concatenate(list(map(as_floats, arrays)))
+        result_key, size = self._context.gauge.of(numbers)
+        if math.isfinite(size):
+            self._learn(call.location, offer, decision, result_key, x.encoded.exact)
+        elif not np.isfinite(numbers).all():
+            return
         with self._lock:
-            if measurable:
-                self._norm = max(self._norm, size / x.norm)
-            if offer and error is not None:
-                self._learn(trail, offer.fit, error)
-                if audited:
-                    self._course.audited(trail.location, error, size, self._norm)
-            oldest = trail.entries.popleft() if len(trail.entries) >= trail.history else None
+            full = len(place.entries) >= (_UNPLACED_HISTORY if place.unplaced else self._depth)
+            oldest = place.entries.popleft() if full else None
         if oldest:
             self._context.store.supersede(oldest)
-        if entry := self._operator.store(scope, x, y, result_key.tobytes()):
-            trail.entries.append(entry)
+        if offer.identical:  # and audited, so the new result may be a correction
+            self._context.store.supersede(offer.entries[0])
+        note = Note(y.dtype.str, y.shape, result_key.tobytes(), x.digest(), form)
+        if entry := self._entries.put(x.scope, x.encoded.key, y, note):
+            place.entries.append(entry)
 
-    def _error(self, offer: _Offer, result_key: np.ndarray) -> float | None:
-        keys = [read_note(entry.note).result_key for entry in offer.entries]
-        if not all(keys):
-            return None
-        stored = np.frombuffer(b"".join(keys), np.float32).reshape(1, len(keys), -1)
-        return math.sqrt(squared_errors(result_key[None], stored, offer.weights[None])[0])
-
-    def _learn(self, trail: _Trail, fit: Fit, error: float) -> None:
-        residual = float(fit.residual[0])
-        if residual > 10 * ROUNDING * fit.norm[0]:
-            trail.gain = gain = error / residual
-            self._norm = max(self._norm, gain)
-            # For locations never computed here: it leans to the worst that has been seen lately.
-            self._typical_gain = max(gain, 0.9 * (self._typical_gain or 0.0) + 0.1 * gain)
-
-
-def _with_location(function: Callable[..., Any]) -> Callable[[Any, Hashable], Any]:
-    """`function` as one of an input and a location, whether or not it wants the location."""
-    try:
-        parameters = inspect.signature(function).parameters
-    except ValueError:  # compiled functions need not have a signature
-        return lambda x, location: function(x)
-    if "location" in parameters:
-        return lambda x, location: function(x, location=location)
-    positional = (inspect.Parameter.POSITIONAL_ONLY, inspect.Parameter.POSITIONAL_OR_KEYWORD)
-    if sum(p.kind in positional and p.default is p.empty for p in parameters.values()) == 2:
-        return function
-    return lambda x, location: function(x)
+    def _learn(
+        self, location: Hashable, offer: _Offer, decision: Decision, key: np.ndarray, exact: bool
+    ) -> None:
+        # Results that were stored with `put` have no key, and teach nothing.
+        unknown = np.full_like(key, np.nan).tobytes()
+        keys = b"".join(note.result_key or unknown for note in offer.notes) or unknown
+        stored = np.frombuffer(keys, np.float32).reshape(1, -1, len(key))
+        squares = compare_results(key[None], stored, offer.fit.weights, offer.fit.nearest)
+        if exact:  # the norm of a digest says nothing of the operator's
+            decision = decision._replace(fit=offer.fit._replace(norm=np.zeros(1)))
+        with self._lock:
+            self._policy.learn(decision, _ONLY, squares, [location])

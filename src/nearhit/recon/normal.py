@@ -35,6 +35,7 @@ class Normal:
                 shape=(geometry.n, 2, geometry.n),
                 norm=share.operator.norm,
                 streams=solves,
+                solver="plain-fista",
             )
 
     def apply(self, rows: np.ndarray, solve: int) -> Stack:

@@ -1,0 +1,179 @@
+"""One call of a wrapped function: which argument is what, and the key of its input."""
+
+import inspect
+import math
+from collections.abc import Callable, Hashable
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from nearhit.cache import values
+from nearhit.cache.key import Encoded, Sketch, as_floats, fingerprint
+from nearhit.cache.note import Form
+from nearhit.cache.scope import digest
+from nearhit.errors import NearhitError
+
+_Parameter = inspect.Parameter
+_OWN = ("location", "scale")  # the wrapper's own parameters, in their order after the input
+
+
+class Function:
+    """A user's function, and what its signature says."""
+
+    def __init__(self, function: Callable[..., Any], name: str) -> None:
+        self.run, self.name = function, name
+        try:
+            # Of a PyTorch module, only `forward` says what it takes.
+            described = inspect.signature(getattr(function, "forward", function))
+            parameters = list(described.parameters.values())
+        except (ValueError, TypeError):  # compiled functions need not have a signature
+            parameters = [_Parameter("args", _Parameter.VAR_POSITIONAL)]
+        positional = [p for p in parameters if p.kind <= _Parameter.POSITIONAL_OR_KEYWORD]
+        self.names = {p.name for p in parameters}
+        self.input_name = positional[0].name if positional else "x"
+        self.positional = [p.name for p in positional[1:]]  # after the input
+        self.takes_any_number = any(p.kind == _Parameter.VAR_POSITIONAL for p in parameters)
+        self.needs_second = sum(p.default is p.empty for p in positional) == 2
+
+
+class Call:
+    """The arguments of one call, sorted into the input, `out`, the wrapper's own and the rest."""
+
+    def __init__(self, function: Function, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+        self.function = function
+        if not args and function.input_name not in kwargs:
+            raise NearhitError(f"{function.name} needs its input as the first argument")
+        self._x, *rest = args or (kwargs.pop(function.input_name),)
+        own = {name: kwargs.pop(name) for name in _OWN if name in kwargs.keys() - function.names}
+        if not function.takes_any_number and len(function.positional) < len(rest) <= len(_OWN):
+            taken = len(function.positional)
+            own = dict(zip(_OWN[taken:], rest[taken:], strict=False)) | own
+            del rest[taken:]
+        named = {
+            function.positional[i] if i < len(function.positional) else i: value
+            for i, value in enumerate(rest)
+        }
+        given: dict[Any, Any] = named | kwargs
+        self.location: Hashable = given.pop("location", own.get("location"))
+        self.scale: float | None = own.get("scale")
+        self.out = given.pop("out", None)
+        if "location" in function.names:
+            if (
+                "location" not in named | kwargs
+                and function.positional[:1] == ["location"]
+                and function.needs_second
+            ):
+                rest.append(None)
+        elif function.needs_second and not rest and function.positional[0] not in kwargs:
+            rest.append(self.location)
+        if not isinstance(self.location, Hashable):
+            raise NearhitError(
+                f"a location must be a number, text or a tuple of those, not {self.location!r}; "
+                f"does {function.name} take another argument?"
+            )
+        self._args, self._kwargs = rest, kwargs
+        self.inputs, form = values.take_apart(self._x, f"the input of {function.name}")
+        if self.out is not None:
+            given["out"] = (
+                values.check_result(self.out, f"`out` of {function.name}")[1],
+                [(each.dtype.str, each.shape) for each in self._outs()],
+            )
+        self._others = given
+        # All that must be equal, besides the location, for two calls to have comparable results.
+        self.identity = [self._identity(form)] if given or form.parts else []
+        self.site = (self.location, *self.identity)
+        self.unplaced = self.location is None and given.keys() <= {"out"}
+
+    def compute(self) -> list[Any]:
+        """The function's result, in a list that is the only reference to it."""
+        return [self.function.run(self._x, *self._args, **self._kwargs)]
+
+    def result(self, returned: Any) -> tuple[list[np.ndarray], Form] | None:
+        """The arrays that the function made. None if a hit could not repeat all that it did."""
+        what = f"the result of {self.function.name}"
+        if self.out is None:
+            return values.check_result(returned, what)
+        arrays, form = values.check_result(self.out, what)
+        if returned is None:
+            return arrays, msgspec.structs.replace(form, returns_none=True)
+        same = list(map(id, values.members(returned))) == list(map(id, values.members(self.out)))
+        return (arrays, form) if same else None
+
+    def wrote_to_arguments(self, arrays: list[np.ndarray], input_digest: bytes) -> bool:
+        """Whether the result `arrays` were made in place of the input or of another argument."""
+        if self.out is not None:
+            return False
+        others = [
+            v for v in self._others.values() if isinstance(v, np.ndarray) or values.is_tensor(v)
+        ]
+        if any(np.may_share_memory(y, np.asarray(v)) for y in arrays for v in others):
+            return True
+        shared = any(np.may_share_memory(y, x) for y in arrays for x in self.inputs)
+        return shared and fingerprint(*self.inputs) != input_digest
+
+    def deliver(self, stored: np.ndarray, form: Form) -> Any:
+        """Return, and write to `out`, what the function would have."""
+        result = values.rebuilt(stored, form)
+        if self.out is None:
+            return result
+        for target, source in zip(self._outs(), values.members(result), strict=True):
+            np.copyto(target, values.as_array(source, "a stored result"))
+        return None if form.returns_none else self.out
+
+    def encode(
+        self, sketch: Sketch, tolerance: float
+    ) -> tuple[np.ndarray, Encoded | None, list[bytes]]:
+        """The input as one array, its key, and the identity of the calls with comparable keys."""
+        if len(self.inputs) == 1:
+            return (
+                self.inputs[0],
+                sketch.encode(self.inputs[0], tolerance, self.scale),
+                self.identity,
+            )
+        # Members are scaled to like sizes, or a bright one would hide the changes of a dim one.
+        # Powers of four seldom change, and lose no bits.
+        floats = [as_floats(x) for x in self.inputs]
+        norms = [sketch.of(x)[1] for x in floats]
+        powers = [2 * (math.frexp(norm)[1] // 2) for norm in norms]
+        x = np.concatenate([np.ldexp(x, -power) for x, power in zip(floats, powers, strict=True)])
+        sizes = [math.ldexp(norm, -power) for norm, power in zip(norms, powers, strict=True)]
+        scale = min((size for size in sizes if 0 < size < math.inf), default=0.0)
+        if self.scale is not None:
+            scale = min(math.ldexp(self.scale, -max(powers)), scale)
+        encoded = sketch.encode(x, tolerance, scale)
+        if encoded and encoded.exact:
+            encoded = sketch.exact(fingerprint(*self.inputs))
+        return x, encoded, [*self.identity, digest(powers, [norm == 0 for norm in norms])]
+
+    def _outs(self) -> list[np.ndarray]:
+        return [values.as_array(each, "`out`") for each in values.members(self.out)]
+
+    def _identity(self, form: Form) -> bytes:
+        parts = {}
+        for name, value in self._others.items():
+            what = f"the argument {name!r} of {self.function.name}"
+            try:
+                parts[str(name)] = digest(_described(value, what))
+            except NearhitError as error:
+                raise NearhitError(
+                    f"{what} is a {type(value).__name__} that the cache can't compare between "
+                    "calls: pass numbers, text or plain arrays, or bind it with functools.partial"
+                ) from error
+        return digest(form, parts)
+
+
+def _described(value: Any, what: str) -> Any:
+    """`value` as plain data that also tells its types apart, and is short for a large array."""
+    if isinstance(value, np.ndarray | np.generic) or values.is_tensor(value):
+        array = values.as_array(value, what)
+        return type(value).__name__, array.dtype.str, array.shape, fingerprint(array)
+    if isinstance(value, list | tuple):
+        return type(value).__name__, [_described(each, what) for each in value]
+    if isinstance(value, dict):
+        return "dict", [(_described(k, what), _described(v, what)) for k, v in value.items()]
+    if isinstance(value, np.dtype) or (
+        isinstance(value, type) and issubclass(value, (np.generic, float, complex, int))
+    ):
+        return "dtype", np.dtype(value).str
+    return type(value).__name__, value

@@ -1,0 +1,140 @@
+"""What a wrapped function takes and returns: arrays, CPU tensors, numbers, and tuples."""
+
+import math
+import sys
+from typing import Any, Literal
+
+import numpy as np
+
+from nearhit.cache.key import as_bytes
+from nearhit.cache.note import Form, Part
+from nearhit.errors import NearhitError
+
+_PLAIN = (np.ndarray, np.memmap)
+_NUMBERS = (bool, int, float, complex)
+
+
+def is_tensor(value: Any) -> bool:
+    # Nobody can hold a tensor without having imported PyTorch.
+    return (torch := sys.modules.get("torch")) is not None and isinstance(value, torch.Tensor)
+
+
+def as_array(value: Any, what: str) -> np.ndarray:
+    """The numbers in `value`, uncopied if possible. Refuses whatever has more to it than those."""
+    if type(value) is np.ndarray:
+        array = value
+    elif type(value) in (*_PLAIN, *_NUMBERS) or isinstance(value, np.generic):
+        array = np.asarray(value)
+    elif type(value) in (list, tuple):
+        members = [each if type(each) in _NUMBERS else as_array(each, what) for each in value]
+        try:
+            array = np.asarray(members)
+        except ValueError as error:
+            raise NearhitError(f"{what} is a list of arrays of unequal shapes") from error
+    elif is_tensor(value):
+        try:
+            array = value.resolve_conj().resolve_neg().numpy()
+        except (TypeError, RuntimeError) as error:  # on a GPU, needing gradients, bfloat16, sparse
+            raise NearhitError(f"{what} is a tensor that the cache can't hold: {error}") from error
+    else:
+        raise NearhitError(
+            f"{what} is a {type(value).__module__}.{type(value).__qualname__}; the cache takes "
+            "plain NumPy arrays, PyTorch CPU tensors, numbers and tuples of those"
+        )
+    if array.dtype.kind not in "biufc":
+        raise NearhitError(f"{what} must be an array of numbers, not of {array.dtype}")
+    return array
+
+
+def members(value: Any) -> tuple[Any, ...]:
+    return value if type(value) is tuple else (value,)
+
+
+def take_apart(value: Any, what: str) -> tuple[list[np.ndarray], Form]:
+    """The arrays in an input or a result, and how it is made of them."""
+    if type(value) is np.ndarray:
+        return [as_array(value, what)], Form()
+    if not members(value):
+        raise NearhitError(f"{what} is an empty tuple")
+    arrays = [as_array(each, what) for each in members(value)]
+    parts = tuple(
+        Part(_kind(each), array.dtype.str, array.shape)
+        for each, array in zip(members(value), arrays, strict=True)
+    )
+    return arrays, Form(parts, type(value) is tuple)
+
+
+def check_result(value: Any, what: str) -> tuple[list[np.ndarray], Form]:
+    """`take_apart`, for a value that has to be made again as it was."""
+    for each in members(value):
+        if isinstance(each, list | tuple):
+            raise NearhitError(f"{what} has a {type(each).__name__}; make it one flat, plain tuple")
+    return take_apart(value, what)
+
+
+def joined(arrays: list[np.ndarray]) -> np.ndarray:
+    """One array to store. Arrays of different types are joined as bytes, which can't be blended."""
+    if len(arrays) == 1:
+        return arrays[0]
+    alike = len({array.dtype for array in arrays}) == 1 and arrays[0].dtype.isnative
+    return np.concatenate([array.ravel() if alike else as_bytes(array) for array in arrays])
+
+
+def rebuilt(stored: np.ndarray, form: Form) -> Any:
+    """The result that was `joined` into `stored`."""
+    if not form.parts:
+        return stored
+    values, rest = [], as_bytes(stored)
+    for part in form.parts:
+        size = math.prod(part.shape) * np.dtype(part.dtype).itemsize
+        array, rest = rest[:size].view(part.dtype).reshape(part.shape), rest[size:]
+        values.append(_of_kind(np.require(array, requirements="A"), part.kind))
+    return tuple(values) if form.is_tuple else values[0]
+
+
+def private(holder: list[Any]) -> Any:
+    """The one value in `holder`, copied if the function that made it might write to it again.
+
+    The list must be the caller's only reference to the value.
+    """
+    if type(holder[0]) is tuple:
+        parts = [[each] for each in holder.pop()]
+        return tuple(private(part) for part in parts)
+    if is_tensor(holder[0]):
+        return holder[0].clone()
+    if type(holder[0]) not in _PLAIN or _unshared(holder):
+        return holder[0]
+    return np.array(holder[0])
+
+
+def _references(holder: list[np.ndarray]) -> tuple[int, int]:
+    return sys.getrefcount(holder[0]), sys.getrefcount(holder[0].base)
+
+
+_ONE_REFERENCE = _references([np.empty(1)[:]])
+
+
+def _unshared(holder: list[np.ndarray]) -> bool:
+    """Whether nothing else can reach the array's memory. Copying every result would cost more."""
+    to_array, to_base = _references(holder)
+    if to_array > _ONE_REFERENCE[0]:
+        return False
+    if (base := holder[0].base) is None:
+        return holder[0].flags.owndata
+    return to_base <= _ONE_REFERENCE[1] and type(base) is np.ndarray and base.flags.owndata
+
+
+def _kind(value: Any) -> Literal["array", "tensor", "scalar", "number"]:
+    if is_tensor(value):
+        return "tensor"
+    if isinstance(value, np.generic):
+        return "scalar"
+    return "number" if type(value) in _NUMBERS else "array"
+
+
+def _of_kind(array: np.ndarray, kind: str) -> Any:
+    if kind == "tensor":
+        import torch
+
+        return torch.from_numpy(array)
+    return array[()] if kind == "scalar" else array.item() if kind == "number" else array
