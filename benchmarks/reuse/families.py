@@ -1,0 +1,127 @@
+"""Hits and drift of many solvers through `Operator.wrap`, with the cost rule off.
+
+    python -m benchmarks.reuse.families [--seeds 3 4] [--only ADMM] [--misdeclare] [--quick]
+
+Each solver runs on five kinds of problem for each seed, at four tolerances, with and without
+`iterations` and `next_iteration`. The gates were tuned on seeds 1 and 2. Fails if a solve ends over
+1% from its exact answer, or stops after a number of iterations that differs by over 20%.
+"""
+
+import argparse
+import logging
+import sys
+from collections.abc import Callable
+from functools import cache, partial
+from itertools import product
+from typing import NamedTuple
+
+import numpy as np
+
+import nearhit
+from benchmarks.reuse.problems import KINDS, problem
+from benchmarks.reuse.solvers import FAMILIES, Run
+from benchmarks.reuse.trials import on_each_core
+
+DRIFT_LIMIT, ITERATIONS_LIMIT = 0.01, 0.2
+TOLERANCES = (1e-3, 1e-2, 0.1, 1.0)
+
+
+class Setting(NamedTuple):
+    """One solve through the cache."""
+
+    family: str
+    kind: str
+    seed: int
+    tolerance: float = 0.1
+    gives_iterations: bool = True
+    marks_iterations: bool = True
+
+
+class Outcome(NamedTuple):
+    """How a solve differs from the exact one."""
+
+    hits: float
+    drift: float
+    iterations: float  # the relative change in their number
+
+    @property
+    def on_course(self) -> bool:
+        return self.drift <= DRIFT_LIMIT and self.iterations <= ITERATIONS_LIMIT
+
+
+def _solve(
+    family: str, kind: str, seed: int, wrap: Callable, after: Callable
+) -> tuple[np.ndarray, int]:
+    ticks, (solve, iterations, _) = [], FAMILIES[family]
+    image = solve(problem(kind, seed), Run(wrap, lambda *_: ticks.append(after()), iterations))
+    return image, len(ticks)
+
+
+@cache
+def _exact(family: str, kind: str, seed: int) -> tuple[np.ndarray, int]:
+    return _solve(family, kind, seed, lambda name, function, linear=True: function, lambda: None)
+
+
+def measure(setting: Setting, misdeclare: bool = False) -> Outcome:
+    family = FAMILIES[setting.family]
+    solver = "plain-fista" if misdeclare else family.declared
+    with nearhit.connect(
+        None,
+        job="families",
+        geometry=setting[:3],
+        tolerance=setting.tolerance,
+        iterations=family.iterations if setting.gives_iterations else None,
+        cost_rule=False,
+        memory=1 << 24,
+    ) as client:
+
+        def wrap(name: str, function: Callable, linear: bool = True) -> Callable:
+            return client.operator(name, linear, solver=solver).wrap(function)
+
+        after = client.next_iteration if setting.marks_iterations else lambda: None
+        image, count = _solve(*setting[:3], wrap, after)
+        stats = client.stats()
+    exact, exact_count = _exact(*setting[:3])
+    drift = problem(setting.kind, setting.seed).drift(image, exact)
+    return Outcome(stats["hits_local"] / stats["lookups"], drift, abs(count / exact_count - 1))
+
+
+def _measure_each(settings: list[Setting], misdeclare: bool) -> list[Outcome]:
+    logging.getLogger("nearhit").setLevel(logging.ERROR)
+    return [measure(setting, misdeclare) for setting in settings]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[3, 4])
+    parser.add_argument("--only", default="", help="families whose name contains this")
+    parser.add_argument("--misdeclare", action="store_true", help="declare every solver")
+    parser.add_argument("--quick", action="store_true", help="two settings of the sixteen")
+    options = parser.parse_args()
+    ways = list(product(TOLERANCES, (True, False), (True, False)))
+    ways = [(0.1, True, True), (1.0, False, False)] if options.quick else ways
+    names = [name for name in FAMILIES if options.only in name]
+    problems = list(product(KINDS, options.seeds))
+    batches = [[Setting(name, *each, *way) for way in ways] for name in names for each in problems]
+    results = on_each_core(partial(_measure_each, misdeclare=options.misdeclare), batches)
+    print("| Solver | Hits at tolerance 0.1 | Worst drift | Worst change in iterations |")
+    print("|---|---|---|---|")
+    remaining, failures = iter(batches), []
+    for name in names:
+        runs = [pair for _ in problems for pair in zip(next(remaining), next(results), strict=True)]
+        failures += [(setting, outcome) for setting, outcome in runs if not outcome.on_course]
+        hits = np.mean([outcome.hits for setting, outcome in runs if setting.tolerance == 0.1])
+        _, drift, iterations = np.max([outcome for _, outcome in runs], axis=0)
+        print(f"| {name} | {hits:.0%} | {drift:.2%} | {iterations:.0%} |", flush=True)
+    for setting, outcome in failures:
+        print(
+            "OFF COURSE",
+            *setting,
+            f"drift {outcome.drift:.2%}, iterations {outcome.iterations:.0%}",
+        )
+    print(f"{len(failures)} of {len(batches) * len(ways)} solves off course")
+    sys.exit(bool(failures))
+
+
+if __name__ == "__main__":
+    main()
