@@ -64,6 +64,8 @@ class Door:
 
     def open_mesh(self, epoch: int, mesh: Mesh, seats: Sequence[Seat]) -> None:
         """Call the lower ranks, and wait for the higher ones to call."""
+        here = self.seat.address[0]
+        mesh.trust_links_to({rank for rank, seat in enumerate(seats) if seat.address[0] == here})
         with self._changed:
             self._epoch, self._mesh, self.serving = epoch, mesh, True
             self._changed.notify_all()

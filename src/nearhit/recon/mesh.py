@@ -7,7 +7,7 @@ old epoch has nowhere to arrive.
 
 import select
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from itertools import count
@@ -98,6 +98,7 @@ class Mesh:
         self._outboxes = {peer: ThreadPoolExecutor(1, "outbox") for peer in self.peers}
         self._is_starved = is_starved
         self._heard = dict.fromkeys(self.peers, awake() + _SECONDS_PER_PEER * self.size)
+        self._watched = self.peers
         self._suspects: set[int] = set()
         self._slots: dict[tuple[int, Tag], _Slot] = {}
         self._handlers: dict[str, Callable[[int, Tag], None]] = {}
@@ -106,12 +107,21 @@ class Mesh:
         for task in (self._pulse, self._watch):
             threading.Thread(target=task, daemon=True).start()
 
+    def trust_links_to(self, alongside: Collection[int]) -> None:
+        """Of the ranks on this machine, whose links can't be cut, watch only the two neighbours.
+
+        Pulses between all of 64 workers would take several cores.
+        """
+        self._watched = [p for p in self.peers if p not in alongside or abs(p - self.rank) == 1]
+
     def serve(self, peer: int, link: Connection) -> None:
         """Read from a peer until the mesh ends. Never waits on anything but the peer."""
         link.settimeout(None)
         with self._lock:
             self._links[peer] = link
-            self._heard[peer] = awake()
+            now = self._heard[peer] = awake()
+            for absent in self._absent():  # it may be waiting its turn
+                self._heard[absent] = max(self._heard[absent], now)
         self._joined.release()
         try:
             while not self.ended.is_set():
@@ -274,13 +284,18 @@ class Mesh:
 
     def _pulse(self) -> None:
         while not self.ended.wait(PULSE):
-            for peer in list(self._links):
-                self.post(peer, _PULSE_TAG)
+            for peer in self._watched:
+                if peer in self._links:
+                    self.post(peer, _PULSE_TAG)
+
+    def _absent(self) -> list[int]:
+        return [peer for peer in self.peers if peer not in self._links]
 
     def _watch(self) -> None:
         while not self.ended.wait(_LOOK):
             since = awake() - SILENCE / 2
-            for peer in {peer for peer in self.peers if self._heard[peer] < since} - self._suspects:
+            judged = [peer for peer in self._watched if peer in self._links] + self._absent()[:1]
+            for peer in {peer for peer in judged if self._heard[peer] < since} - self._suspects:
                 self._suspects.add(peer)
                 threading.Thread(target=self._judge, args=(peer, since), daemon=True).start()
 
