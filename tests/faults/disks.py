@@ -31,15 +31,9 @@ class Copy:
 class Disks:
     def __init__(self, history):
         self._syncs = defaultdict(list)
-        moves = history.of("folder moved")
         for event in history.of("fsync"):
-            path = event.path
-            for (
-                move
-            ) in moves:  # a sync that a wipe overtook is recorded under the folder's new name
-                if path.startswith(move.to + "/"):
-                    path = move.path + path.removeprefix(move.to).removesuffix(" (deleted)")
-            self._syncs[event.host, path].append((event.began, event.t))
+            self._syncs[event.host, event.path].append((event.began, event.t))
+        self._moves = history.of("folder moved")
         for syncs in self._syncs.values():
             syncs.sort()
         self.copies = defaultdict(list)
@@ -55,18 +49,29 @@ class Disks:
         held = [c for c in copies if c.durable <= at < c.deleted and c.lost > since]
         return list({copy.disk: copy for copy in held if copy.node != "handoff"}.values())
 
-    def _synced(self, host, path, after):
-        """When the first fsync that began after a time had ended."""
-        syncs = self._syncs.get((host, str(path)), [])
-        return min((end for _, end in syncs[bisect_left(syncs, (after,)) :]), default=NEVER)
+    def _synced(self, host, path, after, named):
+        """When the first fsync that began after a time had ended, for a pack `named` at another.
+
+        A sync that a wipe overtook is recorded under the name to which the rig moved the folder.
+        It was one of the old disk, so it counts only for packs that were named before the wipe.
+        """
+        names = [str(path)]
+        for move in self._moves:
+            if named < move.done and PurePath(path).is_relative_to(move.path):
+                moved = move.to + str(path).removeprefix(move.path)
+                names += [moved, f"{moved} (deleted)"]
+                break
+        syncs = [self._syncs.get((host, name), []) for name in names]
+        later = (each[bisect_left(each, (after,)) :] for each in syncs)
+        return min((end for each in later for _, end in each), default=NEVER)
 
     def _rename(self, event):
         path, host = PurePath(event.path), event.host
         made = self._made[path.parents[2]]
         times = [
-            self._synced(host, event.source, 0),
-            self._synced(host, path.parent, event.t),
-            *(self._synced(host, folder, made) for folder in path.parents[1:3]),
+            self._synced(host, event.source, 0, event.t),
+            self._synced(host, path.parent, event.t, event.t),
+            *(self._synced(host, folder, made, event.t) for folder in path.parents[1:3]),
         ]
         self.copies[path.name].append(Copy(host, path, event.t, max(times)))
 
