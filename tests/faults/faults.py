@@ -3,18 +3,23 @@
 import signal
 import time
 
+import psutil
+
 from tests.faults.disks import Disks
 from tests.faults.pacing import (
     TWO_SAVES,
     force_recovery,
     goes_on,
     in_flight,
+    no_replacement,
     no_rollback,
+    no_verdicts,
     some_lookups,
     victim,
     with_a_save,
 )
-from tests.faults.rig import ITERATIONS
+from tests.faults.rig import ITERATIONS, Broken
+from tests.faults.traps import STARVED_SECONDS
 
 
 def saves(rig, chance):
@@ -64,6 +69,75 @@ def pause(rig, chance, what, who):
     rig.release(4)
     rig.signal(targets, signal.SIGCONT)
     rig.advance(2)
+
+
+def kill_in_exchange(rig, chance):
+    """The survivors have groups of planes under way, and more waiting for their threads."""
+    name, *others = chance.sample(rig.team(), len(rig.team()))
+    trap = rig.trap("exchange.plane", "dawdle", node=others[0], times=None)
+    rig.release(4)
+    rig.sprung(trap)
+    rig.kill(name)
+    with no_replacement(rig, others):
+        time.sleep(1.5)
+        rig.clear(trap)
+        goes_on(rig, without=[name])
+    rig.start_nodes(name)
+
+
+def stick_in_epoch(rig, chance):
+    """A solver thread never comes back, and then its epoch ends. Its node must work again."""
+    name, other = chance.sample(rig.team(), 2)
+    trap = rig.trap("solver.step", "stall", node=name)
+    rig.release(2)
+    stuck = psutil.Process(rig.sprung(trap).pid)
+    rig.signal(rig.family(other, "worker"), signal.SIGKILL)
+    rig.wait(lambda: not rig.alive([stuck]), "the stuck worker to be replaced")
+    goes_on(rig)
+
+
+def pause_everything(rig, chance):
+    """As a batch system suspends a job, for longer than anyone waits for a silent peer."""
+    with no_rollback(rig, "a pause of all processes"), no_verdicts(rig):
+        in_flight(rig, chance)
+        everyone = [process for name in rig.processes for process in rig.family(name)]
+        rig.signal(everyone, signal.SIGSTOP)
+        time.sleep(STARVED_SECONDS)
+        rig.signal(everyone, signal.SIGCONT)
+        time.sleep(1)  # for any watcher to look at its clock
+        goes_on(rig)
+
+
+def starve(rig, chance, who):
+    with no_rollback(rig, "a starved worker"):
+        trap = rig.trap("solver.step", "starve", node=victim(rig, chance, who))
+        rig.release(2)
+        rig.sprung(trap)
+        goes_on(rig)
+
+
+def lose_spare(rig, chance, how):
+    """A spare holds second copies. They must be back with no new save, and then be enough."""
+    with_a_save(rig)
+    rig.wait_until_idle()
+    holders = {name for pack in rig.last_save().packs for name in rig.holders(pack)}
+    if not (spares := holders - {*rig.team()}):
+        raise Broken("the rig itself", "no spare holds a copy")
+    name, save = chance.choice(sorted(spares)), rig.last_save()
+    partners = {n for p in save.packs if name in rig.holders(p) for n in rig.holders(p)} - {name}
+    with no_rollback(rig, f"the loss of the spare {name}"):
+        if how == "pause":
+            rig.signal(rig.family(name), signal.SIGSTOP)
+        elif how == "kill":
+            rig.kill(name)
+        else:
+            rig.replace_disk(name)
+        rig.wait_for_two_copies(without=[name] * (how != "wipe"))
+    partner = chance.choice(sorted(partners))
+    rig.kill(partner)
+    goes_on(rig, without=[partner, *[name] * (how != "wipe")])
+    rig.signal(rig.family(name), signal.SIGCONT)
+    rig.start_nodes(partner, *[name] * (how == "kill"))
 
 
 def fail_cache(rig, chance, how):

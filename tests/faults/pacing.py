@@ -37,10 +37,33 @@ def with_a_save(rig):
 
 @contextmanager
 def no_rollback(rig, what):
-    before = rig.epoch()
+    def epochs():
+        return {(event.job, event.epoch) for event in rig.history.of("epoch")}
+
+    before = epochs()
     yield
-    if rig.epoch() != before:
-        raise Broken("no needless rollback", f"{what} ended epoch {before}")
+    if new := epochs() - before:
+        raise Broken("no needless rollback", f"{what} led to the epochs {new}")
+
+
+@contextmanager
+def no_replacement(rig, names):
+    """Replacing a stuck worker is the last resort, and must not hide a deadlock."""
+    workers = [process for name in names for process in rig.family(name, "worker")]
+    yield
+    if not all(rig.alive([worker]) for worker in workers):
+        raise Broken("no hang", f"a worker of {names} could not leave its epoch")
+
+
+@contextmanager
+def no_verdicts(rig):
+    def verdicts():
+        return sum(rig.log(name).read_text().count(" is silent") for name in rig.names)
+
+    before = verdicts()
+    yield
+    if verdicts() > before:
+        raise Broken("no needless rollback", "a living node was found dead")
 
 
 def some_lookups(rig, rounds=4):

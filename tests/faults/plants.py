@@ -2,6 +2,7 @@
 
 import os
 import threading
+from concurrent.futures import FIRST_EXCEPTION, wait
 
 from tests.faults.recorder import around, on_import
 
@@ -31,6 +32,19 @@ def early_acknowledgement(module):
             return finish(self)
         os.replace(self.partial, self._path)
         threading.Timer(60, os.fsync, [os.dup(self._descriptor())]).start()
+
+
+@plant("nearhit.parallel")
+def deaf_to_cancelling(module):
+    """The map raises at the first failure, and never hears of calls that a shutdown cancels."""
+
+    def run(call, items, pool, here):
+        futures = [pool.submit(call, item) for item in items]
+        for future in wait(futures, return_when=FIRST_EXCEPTION).done:
+            future.result()
+        return [future.result() for future in futures]
+
+    module._run = run
 
 
 @plant("nearhit.state.packs")

@@ -39,10 +39,13 @@ class Rig(ExitStack):
         self.processes = {}
         self.network = None
         self.volume, self.report = folder / "volume.h5", folder / "run.json"
+        self.other_jobs = {f"job{n}": folder / f"job{n}.h5" for n in range(1, scenario.jobs)}
+        """The volumes of the other jobs, by the names of their commands."""
         self._trap_numbers, self._gate = count(), 0
         for part in ("traps", "fired", "logs"):
             (folder / part).mkdir(parents=True)
-        settings = {"seed": scenario.seed, "blend": scenario.blend, "plant": scenario.plant}
+        names = "seed", "blend", "plant", "groups", "offload"
+        settings = {name: getattr(scenario, name) for name in names}
         self._write("settings.json", json.dumps(settings))
         self.note = history.Writer(folder / "history")
         self.history = history.Reader(folder / "history")
@@ -70,6 +73,12 @@ class Rig(ExitStack):
                 self._start_client(rank)
         self.start_command()
         self.advance(0)
+        for name, volume in self.other_jobs.items():
+            self._start_recon(name, ["--out", volume])
+        self.wait(
+            lambda: len({event.job for event in self.history.of("iteration")}) == scenario.jobs,
+            "the other jobs to start",
+        )
         started = "load started"
         self.wait(lambda: len(self.history.of(started)) == scenario.clients, "the cache clients")
 
@@ -77,6 +86,9 @@ class Rig(ExitStack):
 
     def spawn(self, name, command, machine=None, **variables):
         prefix = self.network.on(machine) if self.network else []
+        if self.scenario.one_core:
+            cores = sorted(os.sched_getaffinity(0))
+            prefix = [*prefix, "taskset", "-c", str(cores[self.scenario.seed % len(cores)])]
         with open(self.log(name), "ab") as log:
             self.processes[name] = subprocess.Popen(
                 ["env", "--default-signal", *prefix, *map(str, command)],
@@ -116,15 +128,18 @@ class Rig(ExitStack):
         self.wait(lambda: all(joins(name) > before[name] for name in names), f"{names} to join")
 
     def start_command(self, nodes=None):
+        self._start_recon("command", ["--out", self.volume, "--report", self.report], nodes)
+
+    def _start_recon(self, name, outputs, nodes=None):
         scenario = self.scenario
-        words = ["recon", *self._scan_options, "--out", self.volume, "--report", self.report]
+        words = ["recon", *self._scan_options, *outputs]
         words += [] if scenario.cached else ["--no-cache"]
         words += ["--save-every", scenario.save_every] if scenario.save_every else []
         if scenario.venue == "private":
             words += ["--nodes", nodes or scenario.nodes, "--work-dir", self.cluster]
         else:
             words += ["--cluster", self.cluster, "--nodes", scenario.nodes - scenario.spare]
-        self.spawn("command", [*NEARHIT, *words], scenario.nodes)
+        self.spawn(name, [*NEARHIT, *words], scenario.nodes)
 
     def start_etcd(self, *members):
         peers = [f"http://{self._etcd_address(index, 1)}" for index in range(3)]
@@ -188,16 +203,21 @@ class Rig(ExitStack):
     def replace_disk(self, name, old=None):
         began, path = time.time(), self.data_dir(name)
         removed = path.rename(self.folder / f"removed-{began}")
+        moved = time.time()
         if old:
             old.rename(path)
         packs = [pack.name for pack in self.packs(name)] if old else []
         self.note("disk replaced", path=str(path), began=began, packs=packs, wiped=not old)
-        self.note("folder moved", path=str(path), to=str(removed))
+        self.note("folder moved", path=str(path), to=str(removed), done=moved)
         shutil.rmtree(removed, ignore_errors=True)
 
     def last_save(self):
-        saves = [save for record in check_saves.records(self.history) for save in record.saves]
+        saves = self.saves()
         return saves[-1] if saves else None
+
+    def saves(self, job=None):
+        records = [r for r in check_saves.records(self.history) if r.job == (job or self.job())]
+        return [save for record in records for save in record.saves]
 
     def holders(self, pack, disks=None):
         """The nodes that have an undamaged, durable copy now."""
@@ -207,12 +227,25 @@ class Rig(ExitStack):
 
     def wait_for_two_copies(self, without=()):
         def restored():
-            save, disks = self.last_save(), Disks(self.history)
-            return save and all(len(self.holders(p, disks) - {*without}) > 1 for p in save.packs)
+            disks, jobs = Disks(self.history), {event.job for event in self.history.of("epoch")}
+            return all(
+                (saves := self.saves(job))
+                and all(len(self.holders(p, disks) - {*without}) > 1 for p in saves[-1].packs)
+                for job in jobs
+            )
 
         self.wait(restored, "two copies of the last save", rule="second copies")
 
     # The job
+
+    def job(self):
+        """The id of the first job, at which faults are aimed."""
+        return next((event.job for event in self.history.of("epoch")), None)
+
+    def events(self, *kinds):
+        """Those of the first job."""
+        job = self.job()
+        return [event for event in self.history.of(*kinds) if event.job == job]
 
     def release(self, iterations):
         """Let the job run this many iterations past its gate."""
@@ -225,21 +258,26 @@ class Rig(ExitStack):
         self.wait(lambda: self.iteration() >= self._gate, f"iteration {self._gate}")
 
     def iteration(self):
-        return max((event.iteration for event in self.history.of("iteration")), default=0)
+        """The furthest that every job has been."""
+        reached = {}
+        for event in self.history.of("iteration"):
+            reached[event.job] = max(reached.get(event.job, 0), event.iteration)
+        return min(reached.values(), default=0)
 
     def epoch(self):
-        return max(event.epoch for event in self.history.of("epoch"))
+        return max(event.epoch for event in self.events("epoch"))
 
     def team(self):
         """The nodes of the latest epoch, its leader first."""
-        return max(self.history.refresh().of("epoch"), key=lambda event: event.epoch).team
+        self.history.refresh()
+        return max(self.events("epoch"), key=lambda event: event.epoch).team
 
     def wait_until_idle(self):
         """Until no save or repair is running, so that the next one starts when it is due."""
 
         def idle():
             leader = self.team()[0], self.epoch()
-            kinds = [e.kind for e in self.history.of("busy", "idle") if (e.node, e.epoch) == leader]
+            kinds = [e.kind for e in self.events("busy", "idle") if (e.node, e.epoch) == leader]
             return kinds.count("busy") == kinds.count("idle")
 
         self.wait(idle, "the running save to end")
@@ -278,14 +316,14 @@ class Rig(ExitStack):
                 raise Broken(rule, f"waited {PATIENCE:.0f} s for {what}")
             time.sleep(min(0.01 + waited / 20, 0.2))
 
-    def command_ends(self):
-        """Wait for the command, and return its exit code."""
-        command = self.processes["command"]
+    def command_ends(self, name="command"):
+        """Wait for a command, and return its exit code."""
+        command = self.processes[name]
         self.wait(lambda: command.poll() is not None, "the command to end")
-        return self.processes.pop("command").returncode
+        return self.processes.pop(name).returncode
 
-    def said(self):
-        return " ".join(self.log("command").read_text().split())[-600:]
+    def said(self, name="command"):
+        return " ".join(self.log(name).read_text().split())[-600:]
 
     def _write(self, name, text):
         (self.folder / "draft").write_text(text)

@@ -8,7 +8,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 from nearhit.scans.drift import measure_drift
-from tests.faults import check_saves, data_faults, faults
+from tests.faults import data_faults, faults
 from tests.faults.check import check
 from tests.faults.history import Violation
 from tests.faults.rig import ITERATIONS, NEARHIT, Broken, Rig
@@ -53,7 +53,9 @@ def run(scenario, folder, scans):
             if not scenario.plant:
                 _finish(rig)
                 off = distance(read(rig.volume), read(reference))
-                found += _judge(rig, off, reference)
+                for volume in (rig.volume, *rig.other_jobs.values()):
+                    found += _judge_volume(rig, read(volume), read(reference))
+                found += _judge_report(rig)
         except Broken as broken:
             during = [event.what for event in rig.history.refresh().of("fault")][-1:]
             found.append(Violation(broken.args[0], f"{broken.args[1]} (after {during})"))
@@ -64,8 +66,9 @@ def run(scenario, folder, scans):
 
 def _finish(rig):
     rig.release(ITERATIONS)
-    if rig.command_ends():
-        raise Broken("job survives", rig.said())
+    for name in ("command", *rig.other_jobs):
+        if rig.command_ends(name):
+            raise Broken("job survives", rig.said(name))
     clients = [name for name in rig.processes if name.startswith("client")]
     for name in clients:
         rig.processes[name].terminate()
@@ -73,16 +76,20 @@ def _finish(rig):
     rig.wait(lambda: not any(map(rig.packs, rig.names)), "its packs to go", rule="clean-up")
 
 
-def _judge(rig, off, reference):
+def _judge_volume(rig, volume, reference):
+    off = distance(volume, reference)
     if not rig.scenario.cached and not off <= ROUNDING:
         yield Violation("same volume", f"{off:.2g} from the uninterrupted volume")
     if rig.scenario.cached:
-        sample = measure_drift(read(rig.volume), read(reference)).sample
+        sample = measure_drift(volume, reference).sample
         if not (off <= DRIFT and sample <= SAMPLE_DRIFT):
             yield Violation("drift", f"{off:.2%} in all and {sample:.2%} over the sample")
+
+
+def _judge_report(rig):
     report = json.loads(rig.report.read_text())
-    saves = {save.iteration for record in check_saves.records(rig.history) for save in record.saves}
-    resumed = {event.iteration for event in rig.history.of("load")}
+    saves = {save.iteration for save in rig.saves()}
+    resumed = {event.iteration for event in rig.events("load")}
     if not {*report["saved"]} <= saves or not resumed <= {*report["resumed_from"]} <= saves | {0}:
         said = f"saved {report['saved']} and resumed from {report['resumed_from']}"
         yield Violation("honest progress", f"the report has {said}, not {saves} and {resumed}")

@@ -1,11 +1,12 @@
 """What each seed stands for: a cluster, a job and three faults.
 
 Seeds take the entries of `CATALOGUE` in turn as their first fault, so any `len(CATALOGUE)` seeds
-in a row cover them all. Everything else is drawn from the seed. The seed doesn't fix the timing.
+in a row cover them all. Seeds from `HARDER_FROM` on take those of `HARDER` instead, under one
+more of `HARDSHIPS` each. Everything else is drawn from the seed. The seed doesn't fix the timing.
 """
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import get_args
 
 from nearhit.state.steps import Step
@@ -31,7 +32,15 @@ class Scenario:
     """Two nodes to a host."""
     etcd: bool = False
     sockets: bool = False
+    groups: bool = False
+    """The socket exchange has several groups of planes, each larger than a node's threads."""
     memory: str | None = None
+    offload: str | None = None
+    """With `memory`, what goes to disk though it would fit: `volumes`, or `planes` as well."""
+    jobs: int = 1
+    """The others solve the same problem on the same nodes, and are held at the same gate."""
+    one_core: bool = False
+    """For all processes together."""
     scan: str = "chip"
     cached: bool = False
     blend: bool = False
@@ -87,8 +96,50 @@ CATALOGUE = [
 ]
 _WITH_DEFAULT_SAVING = {"kill", "pause", "partition", "fail_cache", "flip_tiles", "flip_arenas"}
 
+HARDER_FROM = 200
+_OF_SPARES = [("lose_spare", how) for how in ("kill", "pause", "wipe")]
+_FOR_ANY_JOB = [
+    *_both(*(("kill", what) for what in ("worker", "node"))),
+    *_both(("pause", "node"), ("wipe", "stopped"), ("starve",)),
+    ("pause_everything",),
+    ("kill_workers",),
+]
+HARDER = [*_FOR_ANY_JOB, *_OF_SPARES, ("stick_in_epoch",), ("kill_in_exchange",)]
+HARDSHIPS = [
+    {"sockets": True, "groups": True},
+    {"memory": "1G", "offload": "volumes"},
+    {"memory": "1G", "offload": "planes"},
+    {"jobs": 3},
+    {"one_core": True},
+    {"one_core": True, "sockets": True, "groups": True},
+]
+
 
 def scenario(seed):
+    return _first_set(seed) if seed < HARDER_FROM else _harder(seed)
+
+
+def _harder(seed):
+    """The two lists' lengths share no factor, so every pair comes up."""
+    chance, number = random.Random(seed), seed - HARDER_FROM
+    first, hardship = HARDER[number % len(HARDER)], HARDSHIPS[number % len(HARDSHIPS)]
+    nodes = chance.choice((4, 5) if first in _OF_SPARES else (3, 4, 5))
+    drawn = Scenario(
+        (first, *chance.sample(_FOR_ANY_JOB, 2)),
+        seed,
+        nodes=nodes,
+        spare=first in _OF_SPARES or (nodes > 3 and chance.random() < 0.5),
+        sockets=chance.random() < 0.5,
+        scan=chance.choice(list(SCANS)),
+        cached="offload" not in hardship and chance.random() < 0.5,
+        blend=chance.random() < 0.5,
+        save_every=chance.randint(1, 4),
+        clients=0,
+    )
+    return replace(drawn, **hardship | (HARDSHIPS[0] if first == ("kill_in_exchange",) else {}))
+
+
+def _first_set(seed):
     chance = random.Random(seed)
     first = CATALOGUE[seed % len(CATALOGUE)]
     venue = "machines" if first in _PARTITIONS or chance.random() < 0.25 else "loopback"

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from tests.faults.check import summary
-from tests.faults.scenarios import CATALOGUE, Scenario, scenario
+from tests.faults.scenarios import CATALOGUE, HARDER, Scenario, scenario
 
 SHORT = {
     "paused while finishing": Scenario((("pause_at_the_end", "volume.finished"),), clients=0),
@@ -54,6 +54,15 @@ SHORT = {
     "flipped messages": Scenario((("flip_wire", "epoch"), ("flip_wire", "keep")), clients=0),
     "stalled disk": Scenario((("stalled_first_save", "member"),), save_every=None, clients=0),
     "both copies damaged": Scenario((("lose_both_copies", "damaged"),), clients=0),
+    "spare lost": Scenario((("lose_spare", "kill"),), nodes=4, spare=True, clients=0),
+    "crash in the exchange": Scenario(
+        (("kill_in_exchange",),), sockets=True, groups=True, one_core=True, clients=0
+    ),
+    "stuck worker": Scenario((("stick_in_epoch",),), clients=0),
+    "all paused": Scenario((("pause_everything",),), nodes=4, spare=True, clients=0),
+    "leader starved": Scenario((("starve", "leader"),), nodes=4, spare=True, clients=0),
+    "offloaded": Scenario((("kill", "node", "member"),), memory="1G", offload="planes", clients=0),
+    "two jobs": Scenario((("kill", "node", "leader"),), jobs=2, clients=0),
 }
 
 
@@ -69,6 +78,6 @@ def test_no_promise_is_broken(play, name):
 
 
 def test_a_campaign_covers_the_catalogue_and_its_seeds_repeat():
-    scenarios = [scenario(seed) for seed in range(200)]
-    assert {fault for one in scenarios for fault in one.faults} >= {*CATALOGUE}
-    assert scenarios == [scenario(seed) for seed in range(200)]
+    scenarios = [scenario(seed) for seed in range(302)]
+    assert {fault for one in scenarios for fault in one.faults} >= {*CATALOGUE, *HARDER}
+    assert scenarios == [scenario(seed) for seed in range(302)]

@@ -8,7 +8,9 @@ from tests.faults.scenarios import Scenario
 
 _SAVING = {"faults": (("saves",),), "clients": 0}
 _LOAD = {"faults": (("lookups",),)}
+_EXCHANGE = {"faults": (("kill_in_exchange",),), "sockets": True, "groups": True, "clients": 0}
 CASES = [
+    ("deaf_to_cancelling", "no hang", _EXCHANGE),
     ("early_acknowledgement", "two disks", _SAVING),
     ("unsynced_folder", "two disks", _SAVING),
     ("early_collection", "safe collection", _SAVING),

@@ -1,6 +1,6 @@
 """Faults that fire inside a process, at a named step. A rig sets them by writing files.
 
-RIG/settings.json   how to run the cache, and a bug to plant
+RIG/settings.json   how to run the cache and the solver, and a bug to plant
 RIG/gate            the leader waits at this iteration, so a short job outlasts its faults
 RIG/traps/NAME      one trap: step, action, and optionally node, role and times
 """
@@ -22,6 +22,8 @@ from pathlib import Path
 from tests.faults import history, plants
 from tests.faults.recorder import around, on_import
 
+STARVED_SECONDS = 12
+"""Longer than both a worker and a spare wait for a silent leader."""
 _EXPONENT = 1 << 29  # of a float32
 _FIELDS = {"epoch": rb"\xa5epoch(?=[\x01-\x3f])", "keep": rb"(?s)\xa4keep..\d+-\d+-"}
 """What precedes a number or a pack's name in MessagePack."""
@@ -44,6 +46,7 @@ def install(rig, note):
 
     _add_steps(rig, reach, note)
     _insist_on_reuse(settings["blend"])
+    _act_large(settings["groups"], settings["offload"])
     if settings["plant"]:
         plants.PLANTS[settings["plant"]]()
     return reach
@@ -77,6 +80,10 @@ def _act(action, trap, subject, chance):
         case "stall":
             while trap.exists():
                 time.sleep(0.01)
+        case "dawdle":
+            time.sleep(0.3)
+        case "starve":
+            _keep_other_threads_from_running(STARVED_SECONDS)
         case "ENOSPC" | "EIO":
             raise OSError(getattr(errno, action), os.strerror(getattr(errno, action)))
         case "flip":
@@ -86,6 +93,16 @@ def _act(action, trap, subject, chance):
         case "flip planes":
             for plane in subject:
                 plane.view("u4").flat[chance.randrange(plane.size)] ^= _EXPONENT
+
+
+def _keep_other_threads_from_running(seconds):
+    """The process stays runnable and says nothing, as one does that gets no core."""
+    usual, end = sys.getswitchinterval(), time.monotonic() + seconds
+    sys.setswitchinterval(1000)
+    time.sleep(0.01)  # so that threads which are waiting now take up the new interval
+    while time.monotonic() < end:
+        pass
+    sys.setswitchinterval(usual)
 
 
 def _add_steps(rig, reach, note):
@@ -119,6 +136,23 @@ def _add_steps(rig, reach, note):
                         reach(f"wire.{field}", message[found.end() :])
             elif caller().startswith("nearhit.state."):
                 reach("wire.tile", memoryview(buffers[0]))
+
+    @on_import("nearhit.recon.socket_exchange")
+    def _(module):
+        @around(module.SocketExchange, "run")
+        def _(run, self, planes, source, work, target):
+            def announced(*arguments):
+                reach("exchange.plane")
+                work(*arguments)
+
+            run(self, planes, source, announced, target)
+
+    @on_import("nearhit.recon.solver")
+    def _(module):
+        @around(module.Solver, "step")
+        def _(step, *arguments, **options):
+            reach("solver.step")
+            return step(*arguments, **options)
 
     @on_import("nearhit.scans.volumes")
     def _(module):
@@ -158,6 +192,24 @@ def _look(rig, run, tiles):
                     if tile.pack == pack
                 }
     return copies
+
+
+def _act_large(groups, offload):
+    """Take the paths of a large job, which one of this size would never need."""
+
+    @on_import("nearhit.recon.socket_exchange")
+    def _(module):
+        if groups:
+            module.group_size = lambda plane_bytes, threads: 2 * threads
+
+    @on_import("nearhit.recon.needs")
+    def _(module):
+        @around(module.Needs, "budget")
+        def _(budget, self, *arguments):
+            if not offload:
+                return budget(self, *arguments)
+            window, fit = self.least_window, offload != "planes"
+            return module.Budget(self.cores, 0, window, planes_fit=fit, cached=False)
 
 
 def _insist_on_reuse(blend):
