@@ -114,7 +114,8 @@ class _Focus:
         cos, tan = math.cos(self._tilt), abs(math.tan(self._tilt))
         z = (np.arange(self._height) - centre_row) / cos
         peak = self.energy.max()
-        if not peak > _CLEAR * self.noise[self.energy.argmax()]:
+        noise = self.noise[self.energy.argmax()] + 1e-30
+        if not peak > _CLEAR * noise:
             return None
         energy = np.where(self._layers(), self.energy / peak, 0)
         blur = 1 + 2 * tan
@@ -124,10 +125,9 @@ class _Focus:
         rim = self.round > np.maximum(3 * self.flaws, max(_CORE * self.round.max(), _FAR * peak))
         held = z[(energy > least) | lone | rim]
         # The faint outskirts of a sample are the first thing that noise hides.
-        hidden = self.noise[self.energy.argmax()] / peak
-        margin = 1 + _MARGIN * np.ptp(held) + hidden * (4 + 0.2 * np.ptp(held))
+        margin = 1 + _MARGIN * np.ptp(held) + noise / peak * (4 + 0.2 * np.ptp(held))
         sure = z[
-            (energy > _SURE)
+            (energy > _SURE) & (self.energy >= min(_GHOST, 0.5 * peak / noise) * self.noise)
             | (lone & (self.brightest > _SURE * self.brightest.max()))
             | (rim & (self.round > max(self.round.max() / 2, _CORE * peak)))
         ]

@@ -175,7 +175,8 @@ def _rolled_by(own: _Explanation, sampling: Sampling) -> float:
         return 0.0
     gain = own.unrolled.misfit - best.misfit
     moved = abs(math.radians(own.roll)) * sampling.width / 2
-    real = gain > max(0.02 * best.agreement, 18 * best.noise * best.chance / best.agreement)
+    variance = best.chance * min(best.chance, 4 * best.noise)
+    real = gain > max(0.02 * best.agreement, 25 * variance / best.agreement)
     return moved if real and moved > 2 * _SAME else 0.0
 
 

@@ -17,7 +17,7 @@ class Finding(msgspec.Struct, frozen=True):
     misfits: tuple[float, float] | None = None
     """Under the user's geometry and under the better one."""
 
-    def message(self, bin_factor: int = 1, column: Callable[[float], float] = float) -> str:
+    def message(self, column: Callable[[float], float] = float) -> str:
         """`column` turns a prepared column into the value of `--rotation-axis`."""
         value = column(self.value) if self.cause == "axis" else self.value
         figures = " (misfit {1:.2f} against {0:.2f})".format(*self.misfits) if self.misfits else ""
