@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from nearhit.scans import pyramid
 from nearhit.scans.volume_spec import SaveFormat, VolumeSpec
 
 DATASET = "/exchange/data"
@@ -18,9 +19,14 @@ PARAMETERS_FILE = "parameters.json"
 VALUES = "attenuation per pixel"
 
 
-def slice_file(volume: Path, format: SaveFormat, z: int) -> Path:
+def slice_file(volume: Path, format: SaveFormat, z: int, level: int = 0) -> Path:
     """The file that holds a slice, in the formats that are folders."""
-    return volume / (f"recon_{z:05d}.tiff" if format == "tiff" else f"0/{z}/0/0")
+    return volume / (f"recon_{z:05d}.tiff" if format == "tiff" else f"{level}/{z}/0/0")
+
+
+def level_count(volume: Path) -> int:
+    """How many levels a Zarr volume has. One that 0.1.0 began has no pyramid."""
+    return len(json.loads((volume / ".zattrs").read_bytes())["multiscales"][0]["datasets"])
 
 
 def create_empty(spec: VolumeSpec, volume: Path) -> int:
@@ -87,25 +93,36 @@ def _tiff(spec: VolumeSpec, volume: Path) -> int:
 
 def _zarr(spec: VolumeSpec, volume: Path) -> int:
     """OME-Zarr 0.4, the version that Fiji and napari both read, with one chunk for each slice."""
-    (volume / "0").mkdir(parents=True)
+    volume.mkdir(parents=True)
+    shapes = pyramid.shapes(spec.shape)
     unit = {"unit": "micrometer"} if spec.pixel_size else {}
-    scale = {"type": "scale", "scale": [spec.pixel_size or 1.0] * 3}
     image = {
         "version": "0.4",
         "name": Path(spec.path).stem,
         "axes": [{"name": name, "type": "space", **unit} for name in "zyx"],
-        "datasets": [{"path": "0", "coordinateTransformations": [scale]}],
+        "datasets": [_zarr_level(level, spec.pixel_size or 1.0) for level in range(len(shapes))],
+        "type": "mean",
     }
     _write_json(volume / ".zgroup", {"zarr_format": 2})
     _write_json(volume / ".zattrs", {"multiscales": [image], "nearhit": _description(spec)})
-    array = {"zarr_format": 2, "shape": spec.shape, "chunks": (1, *spec.shape[1:]), "dtype": "<f4"}
     plain = {"compressor": None, "filters": None, "fill_value": 0.0, "order": "C"}
-    _write_json(volume / "0/.zarray", array | plain | {"dimension_separator": "/"})
-    for z in range(spec.shape[0]):
-        chunk = slice_file(volume, "zarr", z)
-        chunk.parent.mkdir(parents=True)
-        _write_sparse(chunk, b"", 4 * math.prod(spec.shape[1:]))
+    for level, shape in enumerate(shapes):
+        for z in range(shape[0]):
+            chunk = slice_file(volume, "zarr", z, level)
+            chunk.parent.mkdir(parents=True)
+            _write_sparse(chunk, b"", 4 * math.prod(shape[1:]))
+        array = {"zarr_format": 2, "shape": shape, "chunks": (1, *shape[1:]), "dtype": "<f4"}
+        _write_json(volume / f"{level}/.zarray", array | plain | {"dimension_separator": "/"})
     return 0
+
+
+def _zarr_level(level: int, pixel_size: float) -> dict[str, object]:
+    """A coarse voxel lies at the centre of the fine ones that it is the mean of."""
+    size = pixel_size * 2**level
+    transforms = [{"type": "scale", "scale": [size] * 3}]
+    if level:
+        transforms.append({"type": "translation", "translation": [(size - pixel_size) / 2] * 3})
+    return {"path": str(level), "coordinateTransformations": transforms}
 
 
 def _write_sparse(path: Path, header: bytes, length: int) -> None:

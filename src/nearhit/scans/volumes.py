@@ -10,7 +10,8 @@ import re
 import shutil
 import tempfile
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -18,11 +19,14 @@ import numpy as np
 import xxhash
 from msgspec.structs import replace
 
+from nearhit.cluster import nfs
+from nearhit.cluster.files import sync_folder
 from nearhit.errors import NearhitError
-from nearhit.scans.frames import in_threads
-from nearhit.scans.volume_formats import PARAMETERS_FILE, create_empty, slice_file
+from nearhit.scans import pyramid
+from nearhit.scans.frames import in_threads, read_at
+from nearhit.scans.volume_formats import PARAMETERS_FILE, create_empty, level_count, slice_file
 from nearhit.scans.volume_reader import Volume, open_volume
-from nearhit.scans.volume_spec import VolumeSpec, format_for
+from nearhit.scans.volume_spec import SaveFormat, VolumeSpec, format_for
 
 __all__ = [
     "Volume",
@@ -83,7 +87,8 @@ def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
         _check_replaceable(spec)
         with tempfile.TemporaryFile(dir=target.parent) as probe:
             probe.write(b"probe")
-        needed = 4 * math.prod(spec.shape) + _SPARE_BYTES
+        levels = pyramid.shapes(spec.shape) if spec.format == "zarr" else [spec.shape]
+        needed = 4 * sum(map(math.prod, levels)) + _SPARE_BYTES
         held = sum(file.stat().st_blocks * 512 for file in _Stage(spec).folder.rglob("*"))
         free = shutil.disk_usage(target.parent).free
     if needed - held > free:
@@ -94,6 +99,7 @@ def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
 
 def _check_replaceable(spec: VolumeSpec) -> None:
     target = Path(spec.path)
+    nfs.refresh_way_to(target)
     try:
         target.lstat()
     except FileNotFoundError:
@@ -103,8 +109,10 @@ def _check_replaceable(spec: VolumeSpec) -> None:
         if not names and spec.format != "h5":
             return
         others = {name for name in names if not _SLICE_OR_HIDDEN.fullmatch(name)}
-        marker, own = (".zgroup", "0") if spec.format == "zarr" else (PARAMETERS_FILE,) * 2
-        if spec.format == "h5" or marker not in names or others != {own}:
+        marker, own = PARAMETERS_FILE, {PARAMETERS_FILE}
+        if spec.format == "zarr":
+            marker, own = ".zgroup", {str(level) for level in range(max(len(others), 1))}
+        if spec.format == "h5" or marker not in names or others != own:
             raise NearhitError(
                 f"{target} is a folder that holds something other than a {spec.format} volume; "
                 "choose another --out"
@@ -118,6 +126,7 @@ def _check_replaceable(spec: VolumeSpec) -> None:
 def is_staged(spec: VolumeSpec) -> bool:
     """Whether this process can see the unfinished volume, and so can write rows to it."""
     stage = _Stage(spec)
+    nfs.refresh_way_to(stage.offset)
     return stage.offset.exists() and stage.volume.exists()
 
 
@@ -134,6 +143,7 @@ def create(spec: VolumeSpec) -> None:
         draft.write_text(str(offset))
         list(in_threads(_sync, list(stage.folder.rglob("*"))))
         draft.rename(stage.offset)
+        nfs.announce(stage.folder)
 
 
 def remake(spec: VolumeSpec, wanted: VolumeSpec) -> None:
@@ -158,7 +168,7 @@ def remake(spec: VolumeSpec, wanted: VolumeSpec) -> None:
             stage.volume.rename(draft / "replaced")
         for path in (stage.volume, stage.offset, stage.remade):
             (draft / path.name).rename(path)
-        _sync(stage.folder)
+        sync_folder(stage.folder)
         shutil.rmtree(draft)
 
 
@@ -174,19 +184,61 @@ def write_rows(spec: VolumeSpec, y0: int, rows: np.ndarray) -> None:
     if not len(rows):
         return
     with _explained(spec):
-        start = int(stage.offset.read_text()) + 4 * y0 * width
+        offset = int(stage.offset.read_text())
         if spec.format == "h5":
+            start = offset + 4 * y0 * width
             with _open_for_writing([stage.volume]) as [file]:
                 for z in slab:
                     _write_at(file, rows[:, z - slab.start], start + 4 * z * height * width)
         else:
-            for first in range(0, len(slab), _FILES_AT_ONCE):
-                group = slab[first : first + _FILES_AT_ONCE]
-                paths = [slice_file(stage.volume, spec.format, z) for z in group]
-                with _open_for_writing(paths) as files:
-                    for z, file in zip(group, files, strict=True):
-                        _write_at(file, rows[:, z - slab.start], start)
+            part = pyramid.Rows(y0, slab.start, rows)
+            _write_slices(stage.volume, spec.format, 0, part, offset)
+            for level, finer in _coarser_levels(stage.volume, held):
+                part = pyramid.halve(part, finer)
+                if not len(part.values):
+                    break
+                _write_slices(stage.volume, "zarr", level, part)
         (stage.written / f"{y0}-{y0 + len(rows)}").touch()
+
+
+def _coarser_levels(volume: Path, spec: VolumeSpec) -> Iterator[tuple[int, pyramid.Shape]]:
+    """Each level of the pyramid from 1 on, with the shape of the one before."""
+    count = level_count(volume) if spec.format == "zarr" else 1
+    return enumerate(pyramid.shapes(spec.shape)[: count - 1], 1)
+
+
+def _write_slices(
+    volume: Path, format: SaveFormat, level: int, rows: pyramid.Rows, offset: int = 0
+) -> None:
+    _, count, width = rows.values.shape
+    for first in range(0, count, _FILES_AT_ONCE):
+        group = range(first, min(first + _FILES_AT_ONCE, count))
+        paths = [slice_file(volume, format, rows.z0 + z, level) for z in group]
+        with _open_for_writing(paths) as files:
+            for z, file in zip(group, files, strict=True):
+                _write_at(file, rows.values[:, z], offset + 4 * rows.y0 * width)
+
+
+def _write_across_seams(volume: Path, spec: VolumeSpec, seams: list[int]) -> None:
+    """Make the pyramid's rows that no one writer had all the data for."""
+
+    def make_slice(level: int, finer: pyramid.Shape, rows: list[int], z: int) -> None:
+        depth, height, width = finer
+        paths = [slice_file(volume, "zarr", at, level - 1) for at in range(depth)[2 * z :][:2]]
+        with ExitStack() as stack:
+            sources = [stack.enter_context(path.open("rb", buffering=0)) for path in paths]
+            [file] = stack.enter_context(_open_for_writing([slice_file(volume, "zarr", z, level)]))
+            for y in rows:
+                block = np.empty((len(paths), min(2, height - 2 * y), width), "<f4")
+                for source, into in zip(sources, block, strict=True):
+                    read_at(source.fileno(), into, 8 * y * width, source.name)
+                row = pyramid.halve(pyramid.Rows(2 * y, 2 * z, block.swapaxes(0, 1)), finer).values
+                _write_at(file, row, y * row.nbytes)
+
+    for level, finer in _coarser_levels(volume, spec):
+        if rows := pyramid.rows_across(seams, level):
+            slices = list(range(-(-finer[0] // 2)))
+            list(in_threads(partial(make_slice, level, finer, rows), slices))
 
 
 @contextmanager
@@ -217,6 +269,8 @@ def _sync(path: Path) -> None:
     file = os.open(path, os.O_RDONLY)
     try:
         os.fsync(file)
+        # NFS sends a cached page back whole, over what other machines have since written to it.
+        os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
     finally:
         os.close(file)
 
@@ -226,7 +280,8 @@ def finish(spec: VolumeSpec) -> None:
     stage = _Stage(spec)
     with _explained(spec):
         if is_staged(spec):
-            _check_complete(spec, stage)
+            held = stage.contents(spec)
+            _write_across_seams(stage.volume, held, _seams_if_complete(held, stage))
             try:
                 _check_replaceable(spec)
             except NearhitError as error:
@@ -234,22 +289,25 @@ def finish(spec: VolumeSpec) -> None:
             if stage.volume.is_dir() and os.path.lexists(stage.target):
                 stage.target.rename(stage.folder / "replaced")
             stage.volume.rename(stage.target)
-            _sync(stage.target.parent)
+            sync_folder(stage.target.parent)
         elif not stage.target.exists():
             raise NearhitError(f"the unfinished volume {stage.folder} has been removed")
     abandon(spec)
 
 
-def _check_complete(spec: VolumeSpec, stage: _Stage) -> None:
-    written = np.zeros(stage.contents(spec).shape[1], bool)
+def _seams_if_complete(spec: VolumeSpec, stage: _Stage) -> list[int]:
+    """The rows at which some writer began or ended."""
+    written, seams = np.zeros(spec.shape[1], bool), set()
     for marker in stage.written.iterdir():
         start, stop = map(int, marker.name.split("-"))
         written[start:stop] = True
+        seams |= {start, stop}
     if not written.all():
         raise NearhitError(
             f"{np.count_nonzero(~written)} rows of {spec.path} were never written, "
             f"from y = {written.argmin()} on"
         )
+    return sorted(seams - {0, len(written)})
 
 
 def abandon(spec: VolumeSpec) -> None:
