@@ -65,8 +65,11 @@ def marked_standing(folder: Path) -> bool:
     return any(any(folder.glob(mark)) for mark in marks)
 
 
-def clear(folder: Path) -> None:
-    """Delete what a private cluster made, by name. Whatever else is in the folder stays."""
+def clear(folder: Path) -> bool:
+    """Delete what a private cluster made, by name. Whatever else is in the folder stays.
+
+    Returns whether the cluster made the folder too, which may then be removed.
+    """
     made_here = (folder / _MADE).exists() or folder.suffix == ".work"
     for pattern in _OWN_TREES:
         for tree in folder.glob(pattern):
@@ -84,8 +87,7 @@ def clear(folder: Path) -> None:
             for name in ("secret", _MADE):
                 (folder / name).unlink(missing_ok=True)
             (folder / MARKER).unlink()
-            if made_here:
-                folder.rmdir()
+    return made_here
 
 
 def _create(folder: Path) -> None:

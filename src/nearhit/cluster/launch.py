@@ -13,7 +13,7 @@ from typing import Any, BinaryIO
 
 import msgspec
 
-from nearhit.cluster import children, control, data_folder, home, resources, roster
+from nearhit.cluster import children, control, data_folder, etcd_url, home, resources, roster
 from nearhit.cluster.data_folder import ClusterBusy
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.options import NodeOptions, Plan, Programs
@@ -161,7 +161,10 @@ def remove(folder: Place) -> None:
         with _exclusive(path):
             if any(data_folder.in_use(node, _POLITE) for node in path.glob("nodes/*/")):
                 raise ClusterBusy(f"a node is still running in {path}")
-            home.clear(path)
+            made_here = home.clear(path)
+        if made_here:  # only now, since NFS keeps the deleted lock under another name while open
+            with suppress(OSError):
+                path.rmdir()
 
 
 def is_standing(folder: Place) -> bool:
@@ -194,7 +197,7 @@ def down(place: Place) -> int:
 
 
 def open_folder(folder: Place) -> tuple[Cluster, Path]:
-    if os.fspath(folder).startswith("etcd:"):
+    if etcd_url.is_url(os.fspath(folder)):
         raise NearhitError("a cluster in etcd is started with `nearhit node` on each machine")
     cluster = Cluster.open(folder, create=True)
     return cluster, Path(cluster.spec)
