@@ -23,6 +23,9 @@ shift 2
 # NEARHIT_DATA_DIR names a folder on each machine's own disk, which is faster:
 # export NEARHIT_DATA_DIR=/scratch/$USER
 
+# Every task runs the same command, so one that does not turn up is an error.
+export NEARHIT_RANKS=all
+
 # --kill-on-bad-exit=0 and --no-kill let the job go on when it loses a task or a machine.
 srun --kill-on-bad-exit=0 --no-kill --cpu-bind=none \
     nearhit recon "$scan" --out "$volume" --work-dir "$volume.work" "$@"

@@ -1,13 +1,15 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 
+import msgspec
 import psutil
 import pytest
 
-from nearhit.cluster import jobs, ranks
+from nearhit.cluster import jobs, networks, ranks
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.status import live_members
 from nearhit.errors import NearhitError
@@ -15,20 +17,22 @@ from tests.cluster.network import machines
 from tests.cluster.rig import eventually, living, up_names
 
 PROGRAM = """
-import json, signal, sys
-from nearhit.cluster import jobs, ranks
+import json, os, signal, sys
+from nearhit.cluster import jobs, ranks, tasks
 from nearhit.cluster.status import live_members
 from tests.cluster.rig import STAND_INS, eventually, seen
 
 folder, until = sys.argv[1:]
-with ranks.cluster_of_ranks(folder, ranks.detect(), programs=STAND_INS) as (cluster, rank):
+options = {"programs": STAND_INS, "interface": os.environ.get("INTERFACE")}
+with ranks.cluster_of_ranks(folder, tasks.detect(), **options) as (cluster, rank):
     if rank == 0:
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        told = []
+        signal.signal(signal.SIGTERM, lambda *_: told.append(True))
         jobs.activate(cluster, "job")
         eventually(lambda: all(seen(cluster, "job", m.name) for m in cluster.members() if m.up))
         if until == "sigterm":
             print(flush=True)
-            signal.sigwait([signal.SIGTERM])
+            eventually(lambda: told)
             jobs.activate(cluster, "save")
             eventually(lambda: all(seen(cluster, "save", m.name) for m in cluster.members()))
         print(json.dumps({m.name: m.control[0] for m in live_members(cluster) if m.up}))
@@ -51,23 +55,6 @@ def descendants(processes):
     return [child for p in processes for child in psutil.Process(p.pid).children(recursive=True)]
 
 
-@pytest.mark.parametrize(
-    ("environment", "expected"),
-    [
-        ({}, None),
-        ({"SLURM_PROCID": "0", "SLURM_NTASKS": "8"}, None),
-        ({"SLURM_PROCID": "0", "SLURM_STEP_NUM_TASKS": "1"}, None),
-        ({"SLURM_PROCID": "3", "SLURM_STEP_NUM_TASKS": "8"}, (3, 8)),
-        (
-            {"PMI_RANK": "1", "PMI_SIZE": "2", "SLURM_PROCID": "0", "SLURM_STEP_NUM_TASKS": "4"},
-            (1, 2),
-        ),
-    ],
-)
-def test_ranks_are_found_in_the_environment(environment, expected):
-    assert ranks.detect(environment) == expected
-
-
 @pytest.mark.skipif(not shutil.which("mpirun"), reason="mpirun is not installed")
 def test_mpirun_forms_a_cluster_and_then_another_in_the_same_folder(tmp_path):
     for size in (3, 2):
@@ -79,15 +66,16 @@ def test_mpirun_forms_a_cluster_and_then_another_in_the_same_folder(tmp_path):
         assert not up_names(Cluster.open(tmp_path))
 
 
-def test_every_node_stays_up_through_sigterm_until_rank_0_is_done(tmp_path, start):
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGUSR1])
+def test_every_node_stays_up_through_sigterm_until_rank_0_is_done(tmp_path, start, number):
     with machines(3, tmp_path) as network:
         processes = srun(start, 3, tmp_path / "work", "sigterm", network.on)
         processes[0].stdout.readline()
         nodes = descendants(processes)
         for process in [*nodes, *reversed(processes)]:
-            process.terminate()
+            process.send_signal(number)
         assert json.loads(processes[0].stdout.read()) == {
-            f"node{i}": f"machine{i}" for i in range(3)
+            f"node{i}": f"10.0.0.{i + 1}" for i in range(3)
         }
         assert [process.wait(60) for process in processes] == [0, 0, 0]
         assert not living(nodes)
@@ -117,3 +105,72 @@ def test_a_rank_whose_node_cannot_start_stops_the_others(tmp_path, start, capfd)
     (tmp_path / "nodes" / "node1").touch()
     assert [process.wait(60) for process in srun(start, 3, tmp_path, "done")] == [1, 1, 1]
     assert capfd.readouterr().err.count("rank 1: cannot use the data folder") == 2
+
+
+@pytest.fixture
+def several_networks(tmp_path):
+    """Two machines with the host names' network, a bridge each, and two more networks.
+
+    `fabric` connects them, and `closed` lets nothing in.
+    """
+    with machines(2, tmp_path) as network:
+        network.add("closed", 1)
+        network.add("fabric", 2)
+        for machine in range(2):
+            network.run(machine, "nft add rule ip cut in iifname closed drop")
+            network.run(
+                machine,
+                "ip link add docker0 type bridge; ip addr add 10.0.9.1/24 dev docker0;"
+                "ip link set docker0 up",
+            )
+        yield network
+
+
+@pytest.mark.parametrize(
+    ("slow", "interface", "expected"),
+    [
+        ("eth0", "", "10.0.2.{}"),
+        ("fabric", "", "10.0.0.{}"),
+        ("fabric", "fab*", "10.0.2.{}"),
+        ("eth0", "10.0.0.0/24", "10.0.0.{}"),
+    ],
+)
+def test_ranks_use_the_fastest_network_or_the_named_one(
+    tmp_path, start, several_networks, monkeypatch, slow, interface, expected
+):
+    several_networks.throttle(1, slow)
+    monkeypatch.setenv("INTERFACE", interface)
+    processes = srun(start, 2, tmp_path / "work", "done", several_networks.on)
+    addresses = {f"node{i}": expected.format(i + 1) for i in range(2)}
+    assert json.loads(processes[0].stdout.read()) == addresses
+    assert [process.wait(60) for process in processes] == [0, 0]
+
+
+@pytest.mark.parametrize(
+    ("interface", "message"),
+    [
+        ("ib0", "--interface ib0 matches nothing on machine0, which has closed (10.0.1.0/24)"),
+        ("closed", "cannot all reach each other"),
+    ],
+)
+def test_a_named_network_that_is_no_use_stops_every_rank(
+    tmp_path, start, several_networks, monkeypatch, capfd, interface, message
+):
+    monkeypatch.setenv("INTERFACE", interface)
+    processes = srun(start, 2, tmp_path / "work", "done", several_networks.on)
+    assert [process.wait(60) for process in processes] == [1, 1]
+    assert capfd.readouterr().err.count(message) == 2
+
+
+def test_stated_speeds_decide_between_networks_that_measure_alike():
+    def host(number):
+        ethernet = networks.Interface("eth0", f"10.0.0.{number}", "10.0.0.0/24", 25_000)
+        routed = networks.Interface("hsn0", f"10.1.{number}.1", f"10.1.{number}.0/24", 200_000)
+        return networks.Host(f"machine{number}", f"host{number}", ethernet, [ethernet, routed])
+
+    found = networks.candidates([host(1), host(2)])
+    assert [network.addresses[1] for network in found] == ["10.0.0.2", "10.1.2.1"]
+    assert networks.fastest(found, [2e9, 1.5e9]) == found[1]
+    assert networks.fastest(found, [2e9, 1e8]) == found[0]
+    unknown = [msgspec.structs.replace(host(number), behind_name=None) for number in (1, 2)]
+    assert networks.candidates(unknown)[0].addresses == ("host1", "host2")

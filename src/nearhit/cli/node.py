@@ -25,6 +25,12 @@ def node(
             metavar="HOST", help="How others reach this node. By default --listen or the host name."
         ),
     ] = None,
+    interface: Annotated[
+        str | None,
+        typer.Option(
+            metavar="NAME|SUBNET", help="Listen on this network alone: ib0, 'hsn*' or 10.1.0.0/16."
+        ),
+    ] = None,
     port: Annotated[
         int, typer.Option(min=0, max=65532, help="The first of four ports in a row. 0 takes any.")
     ] = 0,
@@ -45,13 +51,15 @@ def node(
     ] = None,
 ) -> None:
     """Join a cluster and serve until stopped. The same command works on every machine."""
-    from nearhit.cluster import home, resources
+    from nearhit.cluster import home, networks, resources
     from nearhit.cluster import node as this_node
     from nearhit.cluster.handle import SECRET_FILE_VARIABLE, Cluster
     from nearhit.cluster.options import NodeOptions
 
     if secret_file:
         os.environ[SECRET_FILE_VARIABLE] = str(secret_file.resolve())  # workers inherit it
+    if interface:
+        (listen,) = networks.named([networks.this_host("")], interface).addresses
     cache_memory = resources.choose_cache_memory(cache_memory, memory, nodes_here=1)
     opened = Cluster.open(cluster, create=True)
     if opened.folder:

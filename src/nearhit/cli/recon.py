@@ -93,6 +93,15 @@ def recon(
     work_dir: Annotated[
         str | None, _option(_NODES, "Where a private cluster keeps state.", show_default="OUT.work")
     ] = None,
+    interface: Annotated[
+        str | None,
+        _option(
+            _NODES,
+            "The network between ranks: ib0, 'hsn*' or 10.1.0.0/16.",
+            metavar="NAME|SUBNET",
+            show_default="the fastest",
+        ),
+    ] = None,
     restart: Annotated[
         bool, _option(_NODES, "Delete this job's saved state and start afresh.", "--restart")
     ] = False,

@@ -10,49 +10,36 @@ import signal
 import socket
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
-from nearhit.cluster import jobs, launch, resources
+from nearhit.cluster import jobs, launch, networks, resources
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.options import LOOPBACK, NodeOptions, Programs
 from nearhit.cluster.registry import RegistryUnavailable
+from nearhit.cluster.tasks import Ranks
 from nearhit.errors import NearhitError
+from nearhit.wire.server import Server
 
 DATA_VARIABLE = "NEARHIT_DATA_DIR"
-_VARIABLES = (  # mpirun first: inside a Slurm job its ranks see Slurm's variables too
-    ("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE"),
-    ("PMI_RANK", "PMI_SIZE"),
-    ("SLURM_PROCID", "SLURM_STEP_NUM_TASKS"),  # a batch script itself has no step
-)
 _ORPHANED = 10.0  # seconds that ranks stay on with neither rank 0's node nor a job
 _LEAVING = 5.0
+_EVERYWHERE = "0.0.0.0"
 T = TypeVar("T")
 
 
-class Ranks(NamedTuple):
-    rank: int
-    size: int
-
-
 class _Answer(msgspec.Struct):
+    """What a rank tells the others about itself."""
+
     call: bytes
     nonce: bytes
-    machine: str
+    host: networks.Host
     cores: list[int]
-
-
-def detect(environment: Mapping[str, str] = os.environ) -> Ranks | None:
-    """This process's place, if it is one of several that a launcher started."""
-    for rank, size in _VARIABLES:
-        with suppress(KeyError, ValueError):
-            found = Ranks(int(environment[rank]), int(environment[size]))
-            return found if found.size > 1 else None
-    return None
+    quota: int  # cores that its control group allows
 
 
 @contextmanager
@@ -62,26 +49,35 @@ def cluster_of_ranks(
     memory: int | None = None,
     cache_memory: int | None = None,
     *,
+    interface: str | None = None,
     timeout: float = 120.0,
     programs: Programs | None = None,
 ) -> Iterator[tuple[Cluster, int]]:
     """Make this rank a node, and yield the cluster and the rank once every node is up.
 
     Rank 0 drives the job inside the block. The others leave it at once, and then keep their nodes
-    up, through SIGTERM too, until rank 0 has left it. Call it from the main thread.
+    up, through SIGTERM too, until rank 0 has left it. SIGUSR1 counts as SIGTERM. `interface` names
+    the network to use in place of the fastest. Call it from the main thread.
     """
     cluster, home = launch.open_folder(folder)
     with ExitStack() as stack:
+        # Open MPI 5 kills its ranks just after SIGTERM, but passes SIGUSR1 on and lets them be.
+        # The nodes' processes inherit this setting, since Slurm signals them all.
+        stack.callback(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, signal.SIG_IGN))
         lock = stack.enter_context(launch.take_over(cluster, home)) if ranks.rank == 0 else None
         meeting = _Meeting(cluster, ranks, timeout)
         answers = meeting.convene() if ranks.rank == 0 else meeting.attend()
+        address = meeting.choose_network(answers, interface)
         call = answers[0].call
         try:
             node = _node(cluster, answers, ranks.rank, memory, cache_memory, programs or Programs())
+            listen = address if interface or address == LOOPBACK else _EVERYWHERE
+            node = msgspec.structs.replace(node, listen=listen, advertise=address)
             stack.enter_context(launch.tied_nodes(cluster, [node], lock)).wait_until_ready()
         except NearhitError as error:
             cluster.registry.post("ranks/failed", call + f"rank {ranks.rank}: {error}".encode())
             raise
+        signal.signal(signal.SIGUSR1, lambda *_: signal.raise_signal(signal.SIGTERM))
         meeting.await_nodes(call)
         if ranks.rank == 0:
             stack.callback(meeting.adjourn, call)
@@ -94,6 +90,8 @@ def cluster_of_ranks(
 
 
 class _Meeting:
+    """One rank's side of what the ranks settle through the registry."""
+
     def __init__(self, cluster: Cluster, ranks: Ranks, timeout: float) -> None:
         self._cluster = cluster
         self._registry = cluster.registry
@@ -107,7 +105,7 @@ class _Meeting:
 
         def answer_of(rank: int) -> _Answer | None:
             posted = self._registry.peek(f"ranks/answer/{rank}")
-            answer = msgspec.msgpack.decode(posted, type=_Answer) if posted else None
+            answer = _decode(posted, _Answer)
             return answer if answer and answer.call == self._nonce else None
 
         for rank in range(1, self._ranks.size):
@@ -124,10 +122,37 @@ class _Meeting:
                 encoded = msgspec.msgpack.encode(self._answer(call))
                 self._registry.post(f"ranks/answer/{self._ranks.rank}", encoded)
             posted = self._registry.peek("ranks/plan")
-            answers = msgspec.msgpack.decode(posted, type=list[_Answer]) if posted else []
+            answers = _decode(posted, list[_Answer]) or []
             return answers if any(answer.nonce == self._nonce for answer in answers) else None
 
         return self._wait(plan, "rank 0")
+
+    def choose_network(self, answers: list[_Answer], interface: str | None) -> str:
+        """This rank's address. Each rank tries every network to a rank on the next machine."""
+        rank, hosts = self._ranks.rank, [answer.host for answer in answers]
+        ring = [*range(rank, len(hosts)), *range(rank)]
+        peer = next((other for other in ring if hosts[other].machine != hosts[rank].machine), None)
+        if peer is None:
+            return LOOPBACK
+        found = [networks.named(hosts, interface)] if interface else networks.candidates(hosts)
+        call, secret = answers[0].call, self._cluster.secret
+        listen = found[0].addresses[rank] if interface else _EVERYWHERE
+        with Server(listen, secret, networks.take_trial) as trials:
+            self._tell("port", call, trials.address[1])
+            port = self._hear("port", call, peer)
+            rates = [networks.measure((each.addresses[peer], port), secret) for each in found]
+            self._tell("rates", call, rates)
+            if rank == 0:
+                everyone = [self._hear("rates", call, other) for other in range(len(hosts))]
+                self._tell("lowest", call, [min(each) for each in zip(*everyone, strict=True)])
+            lowest = self._hear("lowest", call, 0)
+        if best := networks.fastest(found, lowest):
+            return best.addresses[rank]
+        tried = ", ".join(network.addresses[rank] for network in found)
+        raise NearhitError(
+            f"the ranks cannot all reach each other on any network (this one is {tried}); "
+            "check the firewall, or name another network with --interface"
+        )
 
     def await_nodes(self, call: bytes) -> None:
         def all_up() -> bool | None:
@@ -170,7 +195,19 @@ class _Meeting:
 
     def _answer(self, call: bytes) -> _Answer:
         cores = sorted(os.sched_getaffinity(0))
-        return _Answer(call, self._nonce, resources.machine_identity(), cores)
+        host = networks.this_host(resources.machine_identity())
+        return _Answer(call, self._nonce, host, cores, resources.machine_cores())
+
+    def _tell(self, topic: str, call: bytes, news: object) -> None:
+        key = f"ranks/{topic}/{self._ranks.rank}"
+        self._registry.post(key, call + msgspec.msgpack.encode(news))
+
+    def _hear(self, topic: str, call: bytes, speaker: int) -> Any:
+        def heard() -> bytes | None:
+            posted = self._registry.peek(f"ranks/{topic}/{speaker}") or b""
+            return posted.removeprefix(call) if posted.startswith(call) else None
+
+        return msgspec.msgpack.decode(self._wait(heard, f"rank {speaker}"))
 
     def _wait(self, attempt: Callable[[], T | None], what: str) -> T:
         started = time.monotonic()
@@ -183,6 +220,12 @@ class _Meeting:
                 )
             time.sleep(min(0.5, 0.01 + waited / 10))
         return result
+
+
+def _decode(posted: bytes | None, kind: type[T]) -> T | None:
+    with suppress(msgspec.ValidationError):  # left by a run of another version
+        return msgspec.msgpack.decode(posted, type=kind) if posted else None
+    return None
 
 
 def _name(rank: int) -> str:
@@ -198,9 +241,9 @@ def _node(
     programs: Programs,
 ) -> NodeOptions:
     me = answers[rank]
-    here = [answer for answer in answers if answer.machine == me.machine]
+    here = [answer for answer in answers if answer.host.machine == me.host.machine]
     users = Counter(core for answer in here for core in answer.cores)
-    alone = len(here) == len(answers)
+    share = sum(1 / users[core] for core in me.cores) * me.quota / len(me.cores)
     data_dir = Path(cluster.spec, "nodes", _name(rank))
     if scratch := os.environ.get(DATA_VARIABLE):  # found again whichever rank the machine gets
         place = f"{socket.gethostname()}-{here.index(me)}"
@@ -208,10 +251,8 @@ def _node(
     return NodeOptions(
         name=_name(rank),
         data_dir=str(data_dir),
-        cores=max(1, round(sum(1 / users[core] for core in me.cores))),
+        cores=max(1, round(share)),
         memory=memory,
         cache_memory=resources.choose_cache_memory(cache_memory, memory, len(here)),
-        listen=LOOPBACK if alone else "0.0.0.0",
-        advertise=LOOPBACK if alone else socket.gethostname(),
         programs=programs,
     )

@@ -3,6 +3,7 @@
 import os
 import time
 from collections.abc import Callable
+from contextlib import nullcontext
 from typing import Any
 
 import msgspec
@@ -12,6 +13,7 @@ from nearhit.errors import NearhitError
 from nearhit.recon.board import Progress
 from nearhit.recon.options import Options
 from nearhit.recon.run_report import RunReport
+from nearhit.recon.task_group import task_group
 from nearhit.recon.venue import cluster_for
 from nearhit.scans.source import ScanSource
 
@@ -28,7 +30,8 @@ def reconstruct(
 
     The options are those of `nearhit recon`, with underscores: `rotation_axis=1290.5`,
     `no_cache=True`, `tv_weight=[0.5, 1]`, `memory="16G"`. `progress` is called as the job runs.
-    Under `srun` or `mpirun`, only rank 0 gets the figures and the other ranks get None.
+    Under `srun` or `mpirun`, the lowest of the ranks that make the same call gets the figures, and
+    the others get None.
     """
     began = time.monotonic()
     options |= {"path": scan, "lamino_angle": lamino_angle, "out": out}
@@ -40,7 +43,8 @@ def reconstruct(
 def run(
     source: ScanSource, options: Options, watcher: Callable[[Progress], None], began: float
 ) -> RunReport | None:
-    with cluster_for(options) as ready:
+    group = task_group(source, options, options.out, options.work_dir, together=not options.cluster)
+    with group as place, cluster_for(options, place) if place else nullcontext() as ready:
         if ready is None:
             return None
         # Imported only now, so that the workers import NumPy at the same time.

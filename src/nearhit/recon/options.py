@@ -39,6 +39,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     cache_memory: int | None = None
     save_every: int | None = None
     work_dir: str | None = None
+    interface: str | None = None
     report: str | None = None
     restart: bool = False
 
@@ -63,7 +64,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
             raise NearhitError(
                 "--out-on-nodes needs --cluster: a private cluster's folders are removed"
             )
-        for name in ("memory", "cache_memory", "work_dir"):
+        for name in ("memory", "cache_memory", "work_dir", "interface"):
             if self.cluster and getattr(self, name) is not None:
                 raise NearhitError(
                     f"--{name.replace('_', '-')} is for a private cluster; "

@@ -2,11 +2,13 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 
 from nearhit.cluster import launch, ranks
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.resources import machine_cores
+from nearhit.cluster.tasks import Ranks
 from nearhit.errors import NearhitError
 from nearhit.recon.options import Options
 from nearhit.state.ledger import list_jobs
@@ -16,14 +18,13 @@ _MOST_NODES = 8
 
 
 @contextmanager
-def cluster_for(options: Options) -> Iterator[Callable[[], Cluster] | None]:
+def cluster_for(options: Options, place: Ranks) -> Iterator[Callable[[], Cluster] | None]:
     """Gives a function that waits for the cluster, so that the caller can work while it starts.
 
     Gives None on a rank that only lends its machine to rank 0's job.
     """
-    place = ranks.detect()
     if standing := options.cluster:
-        yield None if place and place.rank else lambda: Cluster.open(standing)
+        yield lambda: Cluster.open(standing)
         return
     out = Path(options.out).expanduser().absolute()
     if not out.parent.is_dir():
@@ -34,20 +35,21 @@ def cluster_for(options: Options) -> Iterator[Callable[[], Cluster] | None]:
             f"{folder} holds a standing cluster; name it with --cluster, or pass another --work-dir"
         )
     limits = options.memory, options.cache_memory
-    if place and place.rank:
-        with ranks.cluster_of_ranks(folder, place, *limits):
+    joining = partial(ranks.cluster_of_ranks, folder, place, *limits, interface=options.interface)
+    if place.rank:
+        with joining():
             yield None
         return
     nodes = options.nodes or min(max(machine_cores() // _CORES_PER_NODE, 2), _MOST_NODES)
     empty = False
     try:
         with ExitStack() as stack:
-            if place:
-                cluster, _ = stack.enter_context(ranks.cluster_of_ranks(folder, place, *limits))
+            if place.size > 1:
+                cluster, _ = stack.enter_context(joining())
             else:
                 ready = stack.enter_context(launch.starting(folder, nodes, *limits))
             try:
-                yield (lambda: cluster) if place else ready
+                yield (lambda: cluster) if place.size > 1 else ready
             finally:
                 records = list_jobs(Cluster.open(folder).registry).values()
                 empty = not any(record.needs_state for record in records)
