@@ -134,11 +134,13 @@ def test_a_job_finishes_on_a_full_work_disk_and_names_it(scan, tmp_path):
                 except OSError:
                     time.sleep(0.001)
         said = process.communicate()[0]
+        left = os.listdir(small)
     finally:
         process.kill()
         subprocess.run(["umount", "--lazy", small], check=True)
     assert process.returncode == 0, said
     assert "No space left" in said and str(small) in said
+    assert left == ["filler"]
     assert len(json.loads((tmp_path / "run.json").read_text())["change"]) >= 800
     assert read(tmp_path / "v.h5").max() > 0
 

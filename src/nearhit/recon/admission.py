@@ -19,6 +19,7 @@ from nearhit.cluster.rolling import RollingRecord
 from nearhit.errors import NearhitError
 from nearhit.recon import capacity
 from nearhit.recon.capacity import Holding, OutputDisk, Reservation
+from nearhit.recon.findings import as_solved
 from nearhit.recon.mesh import Mesh
 from nearhit.recon.needs import Budget, size_text
 from nearhit.recon.spec import JobSpec, read_spec
@@ -128,7 +129,10 @@ class Queue:
         nodes = capacity.solving_nodes(self._cluster)
         if not (team := nodes[: ticket.nodes]):
             return "a node that is up"
-        spec = read_spec(Ledger(self._cluster.registry, ticket.job).spec())
+        ledger = Ledger(self._cluster.registry, ticket.job)
+        spec = read_spec(ledger.spec())
+        if record := ledger.read():
+            spec = as_solved(self._cluster.registry, spec, record)
         needs = capacity.needs_of(spec, team)
         left, node = capacity.memory_left(team, nodes, [other.reservation for other in others])
         if others and left < needs.memory:
@@ -157,13 +161,22 @@ def agree_on_budget(
     cluster: Cluster, job: str, spec: JobSpec, team: list[Member], mesh: Mesh
 ) -> Budget:
     """Collective. The job's reservation sets it, or else the node with the least memory."""
-    mine = Queue(cluster).renew(job, spec, team) if mesh.rank == 0 else 0
+    queue = Queue(cluster)
+    mine = queue.renew(job, spec, team) if mesh.rank == 0 else 0
     limit = int(mesh.allreduce(np.array([mine], np.int64))[0])
     if team[mesh.rank].memory:
         # Or each thread's heap would keep tens of megabytes of the arrays that it has freed.
         ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 1 << 20)
     _, tightest = capacity.memory_left(team, team)
-    return capacity.budget_within(capacity.needs_of(spec, team), limit, tightest)
+    needs = capacity.needs_of(spec, team)
+    budget = capacity.budget_within(needs, limit, tightest)
+    if mesh.rank == 0 and spec.request and spec.request.slab is None:
+        # The command could check the disks only for the thinnest slab that the nodes might find.
+        record = Ledger(cluster.registry, job).read()
+        if record and not record.saved:
+            wanted = Holding(capacity.reserve(spec, needs, team, limit), None)
+            capacity.check_disks(cluster, wanted, queue.holdings(but=job))
+    return budget
 
 
 def _joined(tickets: list[Ticket], new: Ticket) -> list[Ticket]:

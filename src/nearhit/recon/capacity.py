@@ -158,10 +158,14 @@ def check_nodes(
     needs, nodes = needs_of(spec, team), solving_nodes(cluster)
     limit, tightest = memory_left(team, nodes)
     budget_within(needs, limit, tightest)
-    if resumes:  # its own files take up the space
-        return
-    mine = Holding(reserve(spec, needs, team, limit), OutputDisk.of(spec))
-    for disk in disk_use(cluster, nodes, mine, others):
+    if not resumes:  # or else its own files take up the space
+        check_disks(
+            cluster, Holding(reserve(spec, needs, team, limit), OutputDisk.of(spec)), others
+        )
+
+
+def check_disks(cluster: Cluster, mine: Holding, others: Sequence[Holding]) -> None:
+    for disk in disk_use(cluster, solving_nodes(cluster), mine, others):
         if disk.needed > disk.free + disk.reserved:
             raise NearhitError(
                 f"this job needs {size_text(disk.needed)} on {disk.name}, "

@@ -171,7 +171,8 @@ class _Run:
         for volume in superseded:
             volumes.abandon(volume)
         try:
-            watch.start()
+            with suppress(RegistryUnavailable):  # the wait tries again
+                watch.start()
         except OutputTaken as taken:
             if not record.saved:
                 endings.cancel(self._cluster, self._job)
@@ -194,14 +195,18 @@ class _Run:
             if record := self._ledger.read():
                 for store in shared_stores(self._cluster.folder, record.run):
                     store.discard()
-            self._board.report.post(report)
-            self._ledger.set_status(None, "done")
+            try:
+                self._board.report.post(report)
+                Ledger(self._cluster.registry, self._job, patience=2.0).set_status(None, "done")
+            except RegistryUnavailable:
+                self._ledger.delete()  # takes no room, and ends the job just as well
 
     def clean_up(self) -> None:
         """The job is finished whether or not the registry answers. A later command tidies up."""
         with suppress(RegistryUnavailable):
-            self._board.collected.post(True)
-            endings.release(self._cluster, self._job)
+            if self._ledger.read():
+                self._board.collected.post(True)
+                endings.release(self._cluster, self._job)
             endings.forget_old_jobs(self._cluster)
 
 

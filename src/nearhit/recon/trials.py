@@ -23,6 +23,7 @@ from nearhit.lamino.trial_slices import (
     rows_needed,
 )
 from nearhit.parallel import parallel_map
+from nearhit.recon.capacity import check_thickness
 from nearhit.recon.synthetic import open_any
 from nearhit.recon.trial_folder import Trial, TrialFolder, Trials, folder_beside
 from nearhit.recon.trial_options import TrialOptions, TrialType
@@ -125,7 +126,10 @@ def _slice_position(scan: Scan, options: TrialOptions) -> int:
     """The slice's Z: `nsino` of the way through the slab that a full run would solve."""
     if not 0 <= options.nsino <= 1:
         raise NearhitError(f"--nsino must be from 0 to 1, not {options.nsino:g}")
-    whole = make_geometry(scan.angles, options.lamino_angle, scan.height, scan.width).nz
+    shape = (scan.angles, options.lamino_angle, scan.height, scan.width)
+    if options.slices is not None:
+        check_thickness(make_geometry(*shape, slices=options.slices))
+    whole = make_geometry(*shape).nz
     nz, z_offset = choose_slab(
         whole,
         scan.source.bin_factor,
