@@ -169,7 +169,8 @@ def test_memory_stays_within_the_limit_under_mixed_sizes():
 def test_superseded_memory_is_used_again_before_fresh_memory(store):
     for i in range(100):
         store.supersede(store.put(scope(i), floats(i), np.zeros(MB, np.uint8)))
-    assert resident(store) <= 6 * MB
+    assert store._shelf._space.top <= 2 * MB
+    assert resident(store) <= 4 * MB  # with the huge page that is made ready ahead of need
 
 
 def test_shrinking_returns_memory_to_the_system(store):
