@@ -18,8 +18,9 @@ _log = logging.getLogger(__name__)
 
 
 class Presence:
-    """Runs in a thread of its own, so that a slow registry holds up neither pings nor restarts.
+    """A node's membership: it publishes the node's row, and rejoins if wrongly found dead.
 
+    It runs in a thread of its own, so that a slow registry holds up neither pings nor restarts.
     `describe` gives the node as it is now. `changed` is called when the view has changed, or when
     `ended` says that the node must exit.
     """

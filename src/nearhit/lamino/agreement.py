@@ -17,7 +17,6 @@ Spectra are whitened, and compared at frequencies drawn where the sample stands 
 """
 
 import math
-from collections.abc import Callable
 from concurrent.futures import Executor
 from typing import NamedTuple
 
@@ -25,6 +24,7 @@ import numpy as np
 
 from nearhit.lamino.fft import fast_length
 from nearhit.lamino.sampling import around_the_arc, nearest, usual_step
+from nearhit.parallel import parallel_map
 
 _TAPER = 0.1  # of each side of a view, so that a sample that the detector cuts has no edge there
 _HIGHEST = 2.2  # radians a pixel; above this much of the signal is aliased
@@ -119,7 +119,7 @@ class Agreement:
         if not tilted:
             views, self._opposites = _opposite_views(views, angles)
             still = _stripes(still)
-        self._spectra = _spectra(views, still, pool.map if pool else map)
+        self._spectra = _spectra(views, still, pool)
         _, rows, cols = self._spectra.shape
         self._cells = complex(cols / (2 * np.pi), (rows - 1) / np.pi)  # in a radian a pixel
         kv, ku = np.arange(rows) / self._cells.imag, np.fft.fftshift(np.fft.fftfreq(cols))
@@ -208,7 +208,7 @@ def taper(length: int) -> np.ndarray:
     return np.sin(np.pi / 2 * np.minimum(from_end / (_TAPER * length), 1), dtype=np.float32) ** 2
 
 
-def _spectra(views: np.ndarray, still: np.ndarray, each: Callable) -> np.ndarray:
+def _spectra(views: np.ndarray, still: np.ndarray, pool: Executor | None) -> np.ndarray:
     """`[view, kv >= 0, ku]` on a grid twice as fine, with phases about the middle pixel."""
     count, height, width = views.shape
     rows, cols = 2 * fast_length(height), 2 * fast_length(width)
@@ -227,7 +227,7 @@ def _spectra(views: np.ndarray, still: np.ndarray, each: Callable) -> np.ndarray
         spectra[part, :, x] = np.fft.rfft(padded, axis=1, norm="ortho")
         np.fft.fft(spectra[part], norm="ortho", out=spectra[part])
 
-    list(each(transform, range(0, count, _VIEWS_PER_TASK)))
+    parallel_map(transform, range(0, count, _VIEWS_PER_TASK), pool)
     return spectra
 
 

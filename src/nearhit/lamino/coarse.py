@@ -9,7 +9,6 @@ from __future__ import annotations
 
 import math
 import operator
-from collections.abc import Callable
 from concurrent.futures import Executor
 from dataclasses import dataclass
 from functools import reduce
@@ -19,6 +18,7 @@ import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.lamino.fista import momentum
+from nearhit.parallel import parallel_map
 
 if TYPE_CHECKING:
     from scipy import sparse
@@ -122,21 +122,21 @@ def fit(
     It is kept non-negative unless the views are not. The work is cut in the same places whatever
     the pool, so the result does not depend on it.
     """
-    each: Callable = pool.map if pool else map
     parts = [slice(a, a + _VIEWS_PER_TASK) for a in range(0, len(angles), _VIEWS_PER_TASK)]
-    turns = list(each(lambda part: projector.turn(angles[part]), parts))
+    turns = parallel_map(lambda part: projector.turn(angles[part]), parts, pool)
     ones = np.ones((projector.lateral.count**2, projector.depth.count), np.float32)
-    lengths = np.concatenate(list(each(lambda turn: projector.forward(turn, ones), turns)))
+    lengths = np.concatenate(parallel_map(lambda turn: projector.forward(turn, ones), turns, pool))
     if not lengths.any():
         raise NearhitError("None of the chosen slices is seen by the chosen detector rows.")
     per_ray = (lengths > 0) / np.maximum(lengths, _SHORTEST_RAY * lengths.max())
 
     def gradient(volume: np.ndarray, target: np.ndarray) -> np.ndarray:
-        def share(turn: sparse.csr_array, part: slice) -> np.ndarray:
+        def share(task: int) -> np.ndarray:
+            turn, part = turns[task], parts[task]
             misfit = projector.forward(turn, volume) - target[part]
             return projector.adjoint(turn, misfit * per_ray[part])
 
-        return reduce(operator.iadd, each(share, turns, parts))
+        return reduce(operator.iadd, parallel_map(share, range(len(parts)), pool))
 
     seen = gradient(ones, np.zeros_like(views))
     step = 1 / np.maximum(seen, _LEAST_SEEN * seen.max())

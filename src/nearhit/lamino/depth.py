@@ -10,7 +10,6 @@ A layer with no structure and no edge in view has no depth that any scan could s
 
 import math
 import operator
-from collections.abc import Callable
 from concurrent.futures import Executor
 from functools import cached_property, reduce
 from typing import NamedTuple
@@ -21,6 +20,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from nearhit.lamino.agreement import taper
 from nearhit.lamino.fft import fast_length
 from nearhit.lamino.sampling import around_the_arc, usual_step
+from nearhit.parallel import parallel_map
 
 _SPACING = 2.0  # pixels between the points at which focus is measured
 _RIM = 4  # pixels mirrored around a view before it is filtered
@@ -54,7 +54,7 @@ def find_depths(
         return None
     found, scale = None, 1
     while min(views.shape[1:]) >= _FEWEST_PIXELS and scale <= 4:
-        level = _Focus(views, angles, tilt, axis, pool.map if pool else map).depths(centre_row)
+        level = _Focus(views, angles, tilt, axis, pool).depths(centre_row)
         if level and found:  # a coarser look adds only what lies well beyond its own blur
             found = found._replace(whole=_union(found.whole, scale * np.array(level.sure)))
         elif level:
@@ -74,7 +74,7 @@ class _Focus:
     """The energy of structure at the depth that each detector row sees on the axis."""
 
     def __init__(
-        self, views: np.ndarray, angles: np.ndarray, tilt: float, axis: float, each: Callable
+        self, views: np.ndarray, angles: np.ndarray, tilt: float, axis: float, pool: Executor | None
     ) -> None:
         self._tilt, self._axis = tilt, axis
         _, self._height, self._width = views.shape
@@ -99,7 +99,7 @@ class _Focus:
                     halves[half] += self._back(spectrum * part, turned)
             return halves
 
-        one, other = reduce(operator.iadd, each(share, range(_TASKS)))
+        one, other = reduce(operator.iadd, parallel_map(share, range(_TASKS), pool))
         both, apart = (one + other) ** 2, (one - other) ** 2
         self.noise = apart.mean(axis=0)
         self.energy = both.mean(axis=0) - self.noise

@@ -106,8 +106,8 @@ class Saving:
 
     def wait(self) -> bool:
         """Wait for the running save, unless it has been much slower than saves should be."""
-        while (left := self._began + self._patience - awake()) > 0 and not self._idle.wait(left):
-            pass
+        while awake() < self._began + self._patience and not self._idle.wait(LOOK_SECONDS):
+            self._mesh.check()
         return self._is_idle()
 
     def _is_idle(self) -> bool:

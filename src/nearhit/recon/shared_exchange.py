@@ -24,6 +24,8 @@ _SKEW = 5 * 64
 
 
 class SharedExchange:
+    """The `Exchange` for workers on one machine."""
+
     def __init__(self, mesh: Mesh, pool: Executor, allocate: Allocate | None = None) -> None:
         """With `allocate`, planes have fixed owners, who keep their tables to themselves."""
         self._mesh, self._pool, self._allocate = mesh, pool, allocate

@@ -12,7 +12,10 @@ _NAP_NANOSECONDS = 50_000_000
 
 
 class SharedSums:
-    """Calls alternate between two sets of slots, so that one barrier is enough for each."""
+    """`Mesh.allreduce` through shared memory.
+
+    Calls alternate between two sets of slots, so that one barrier is enough for each.
+    """
 
     def __init__(self, mesh: Mesh, memory: mmap.mmap) -> None:
         self._mesh, self._memory, self._calls = mesh, memory, 0

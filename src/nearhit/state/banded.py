@@ -30,7 +30,9 @@ _Task = list[tuple[int, memoryview]]
 
 
 class Banded:
-    """Made by `Pager.banded`. For one thread, and one pass at a time.
+    """An array that is partly on disk, and is worked on in passes over its bands or its groups.
+
+    `Pager.banded` makes it. It is for one thread, and one pass at a time.
 
     A pass reads only if `read`, and keeps changes only if `write`. Without `read`, the caller must
     fill what it is given. A pass must be run to its end.

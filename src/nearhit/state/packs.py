@@ -97,6 +97,8 @@ def open_direct(path: Path, flags: int) -> int:
 
 
 class PackReader:
+    """An open pack file on this machine. The caller verifies what it reads."""
+
     def __init__(self, path: Path) -> None:
         self._path = path
         self._file = open_direct(path, os.O_RDONLY)

@@ -69,7 +69,10 @@ def sync_seconds(size: int) -> float:
 
 
 class Peers:
-    """Speaks for one epoch of one run. With `epoch` None it is never fenced, and cannot write."""
+    """A client of other nodes' disks, for one epoch of one run.
+
+    With `epoch` None it is never fenced, and cannot write.
+    """
 
     def __init__(self, secret: bytes, run: str, epoch: int | None) -> None:
         self.run = run

@@ -55,6 +55,8 @@ class Read(_Message, frozen=True):
 
 
 class Verify(_Message, frozen=True):
+    """Read a pack through, and refuse if an extent fails its checksum."""
+
     pack: PackName
     extents: list[Extent]
 
@@ -69,7 +71,7 @@ class Restore(_Message, frozen=True):
 
 
 class List(_Message, frozen=True):
-    pass
+    """Only list the packs that each disk holds."""
 
 
 class Collect(_Message, frozen=True):
@@ -98,6 +100,8 @@ Operation = Put | Read | Verify | Restore | Relay | Measure
 
 
 class Space(msgspec.Struct, frozen=True):
+    """A disk's free bytes, and its device, which nodes on one machine may share."""
+
     device: int
     free: int
 
@@ -116,11 +120,15 @@ class Working(_Message, frozen=True):
 
 
 class Done(_Message, frozen=True):
+    """The last reply to a request that succeeded."""
+
     packs: dict[str, list[str]] = {}  # by disk id
     space: Space | None = None
 
 
 class Refused(_Message, frozen=True):
+    """The last reply to a request that failed. `fenced` says that its epoch is over."""
+
     reason: str
     fenced: bool = False
 

@@ -26,7 +26,7 @@ _log = logging.getLogger(__name__)
 
 
 class StateService:
-    """Pass `handle` to a `wire.server.Server`.
+    """Serves one node's disk to the other nodes. Pass `handle` to a `wire.server.Server`.
 
     At start, and then every minute, it deletes the state of runs that have finished or been
     discarded. That covers whatever ended while this node was down.

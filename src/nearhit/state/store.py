@@ -58,6 +58,8 @@ def _names(folder: Path) -> list[str]:
 
 
 class Store:
+    """The folder in which one disk keeps the packs of one run."""
+
     def __init__(self, data_dir: Path, run: str) -> None:
         self.data_dir = data_dir
         self.folder = data_dir / _STATE / run
