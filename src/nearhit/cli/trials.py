@@ -7,6 +7,7 @@ from typing import Any, Literal
 import typer
 
 from nearhit.cli.scan_options import Command, extend, options_from, parameter
+from nearhit.recon.task_group import task_group
 from nearhit.recon.trial_options import TrialOptions
 from nearhit.scans.source import ScanSource
 
@@ -36,7 +37,9 @@ def with_trials(command: Command) -> Command:
             command(**{name: value for name, value in given.items() if name not in own})
         else:
             options = TrialOptions(**{name: given[name] for name in TrialOptions.__struct_fields__})
-            _try(given["source"], options, given["out"])
+            with task_group(given["source"], options, given["out"], together=False) as leads:
+                if leads:
+                    _try(given["source"], options, given["out"])
 
     return extend(command, run, added)
 

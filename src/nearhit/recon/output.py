@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from nearhit.parallel import parallel_map
-from nearhit.recon.partition import batches, length, shifted
+from nearhit.recon.partition import length, shifted
 from nearhit.recon.relay import Files
 from nearhit.recon.share import Share
 from nearhit.recon.spec import JobSpec
@@ -69,4 +69,7 @@ def _write(
     window = share.budget.window
     size = min(_BYTES_AT_ONCE, window // share.node.cores) if window else _BYTES_AT_ONCE
     most = min(_ROWS_AT_ONCE, size // rows.strides[0])
-    parallel_map(write_batch, batches(len(rows), most), share.pool)
+    # Batches end on multiples of a power of two, so that they hold whole rows of a Zarr pyramid.
+    step = 2 ** (max(most, 1).bit_length() - 1)
+    ends = [0, *range(step - first % step, len(rows), step), len(rows)]
+    parallel_map(write_batch, list(map(slice, ends, ends[1:])), share.pool)
