@@ -1,7 +1,7 @@
 """How well screening finds faults that are planted in the varied scans, and what it costs.
 
-    python -m benchmarks.screening faults [COUNT]
-    python -m benchmarks.screening cost FOLDER      writes scans of 1.2 GB there, one at a time
+python -m benchmarks.screening faults [COUNT]
+python -m benchmarks.screening cost FOLDER      writes scans of 1.2 GB there, one at a time
 """
 
 import sys
@@ -131,7 +131,11 @@ def outcome(scan: varied_scans.VariedScan, fault: Callable[[Spoilt], None], seed
     if found - spoilt.bad:
         return "good frames left out"
     wanted = 1 if spoilt.beam is None else spoilt.beam
-    if spoilt.stops or spoilt.bad - found or np.abs(np.array(mends.beam or 1) - wanted).max() > 0.02:
+    if (
+        spoilt.stops
+        or spoilt.bad - found
+        or np.abs(np.array(mends.beam or 1) - wanted).max() > 0.02
+    ):
         return "missed"
     return "right"
 
@@ -167,7 +171,11 @@ def cost(folder: Path) -> None:
         with h5py.File(path, "w") as file:
             data = frames(shape[0], 7000)
             data[517] = frames(1, 70)
-            for part, values in {"": data, "_white": frames(20, 1e4), "_dark": frames(20, 1)}.items():
+            for part, values in {
+                "": data,
+                "_white": frames(20, 1e4),
+                "_dark": frames(20, 1),
+            }.items():
                 own = storage | {"chunks": whole["chunks"]} if storage and part else storage
                 file.create_dataset(f"exchange/data{part}", data=values, **own)
             file["exchange/theta"] = np.arange(shape[0]) * 360 / shape[0]

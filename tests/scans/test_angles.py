@@ -127,3 +127,30 @@ def test_angles_that_were_never_recorded(tmp_path, made, degrees, message):
     made.degrees = degrees
     with pytest.raises(NearhitError, match=message):
         read(write_exchange(tmp_path / "scan.h5", made))
+
+
+@pytest.mark.parametrize(
+    "form, at, spoilt",
+    [
+        ("{angle}", 5, "15O.0"),
+        ("{angle}", 5, "1 50.0"),
+        ("{angle}", 5, "nan"),
+        ("{angle}", 0, "O.0"),
+        ("{angle} deg", 5, "2.6 rad"),
+        ("{index},{angle},ok", 5, "5,,ok"),
+        ("{index};{angle}", 11, "11;#REF!"),
+    ],
+)
+def test_an_error_quotes_the_line_at_fault(tmp_path, exchange, made, form, at, spoilt):
+    lines = [form.format(index=index, angle=angle) for index, angle in enumerate(made.degrees)]
+    lines[at] = spoilt
+    (tmp_path / "angles.txt").write_text("\n".join(lines))
+    with pytest.raises(NearhitError, match=rf"line {at + 1}\b.*'{spoilt}'"):
+        read(exchange, angles_file=tmp_path / "angles.txt")
+
+
+def test_angles_of_another_scan_are_not_offered_for_skipping(tmp_path, made):
+    made.degrees = np.arange(40) * 9.0
+    with pytest.raises(NearhitError, match="40 angles for 12") as error:
+        read(write_exchange(tmp_path / "scan.h5", made))
+    assert "--skip-angles" not in str(error.value)

@@ -25,6 +25,10 @@ def write_folder(folder, made, names=("tomo_{}.tif", "flat_{}.tif", "dark_{}.tif
         ("dark_matter_{}.tif", "flat_{}.tif", "dark_{}.tif"),
         ("flat_chip_{}.tif", "flats/{}.tif", "darks/{}.tif"),
         ("projections/p{}.tif", "flats/p{}.tif", "darks/p{}.tif"),
+        ("tiffs/raw_{}.tif", "flat_{}.tif", "dark_{}.tif"),
+        ("scan 7/{}.tif", "flats/{}.tif", "dc/{}.tif"),
+        ("images/tomo_{}.tif", "images/flat_{}.tif", "images/dark_{}.tif"),
+        ("proj_{}.tif", "ob_{}.tif", "dc_{}.tif"),
     ],
 )
 def test_folders_as_they_are_named(tmp_path, made, names):
@@ -55,7 +59,7 @@ def test_multi_page_files_and_separate_references(tmp_path, made):
 @pytest.mark.parametrize(
     "spoil, message",
     [
-        (lambda file: file.unlink(), "12 angles for 11 projections"),
+        (lambda file: file.unlink(), "12 angles for 11 projections; a file is missing after .*o_4"),
         (lambda file: os.truncate(file, 300), "tomo_5.tif"),
         (lambda file: file.write_bytes(b""), "tomo_5.tif"),
         (lambda file: tifffile.imwrite(file, np.ones((10, 17), "u2")), "tomo_5.tif"),
@@ -69,6 +73,32 @@ def test_multi_page_files_and_separate_references(tmp_path, made):
 def test_a_spoilt_folder_is_refused(tmp_path, made, spoil, message):
     spoil(write_folder(tmp_path, made) / "tomo_5.tif")
     with pytest.raises(NearhitError, match=message):
+        read(tmp_path)
+
+
+def test_a_missing_file_does_not_shift_even_angles(tmp_path, made):
+    (write_folder(tmp_path, made) / "tomo_5.tif").unlink()
+    with pytest.raises(NearhitError, match=r"missing after .*tomo_4.tif, so --angle-step"):
+        read(tmp_path, angle_step=30.0)
+
+
+@pytest.mark.parametrize("listed_by", ["index", "angle"])
+def test_files_named_by_angle_and_index(tmp_path, made, listed_by):
+    made.degrees = np.arange(12) * 137.5 % 360
+    write_folder(tmp_path, made)
+    for index, angle in enumerate(made.degrees):
+        (tmp_path / f"tomo_{index}.tif").rename(tmp_path / f"s_{angle:.2f}_{index:03d}.tif")
+    if listed_by == "angle":
+        order = np.argsort(made.degrees)
+        made.degrees, made.attenuation = made.degrees[order], made.attenuation[order]
+        np.savetxt(tmp_path / "angles.txt", made.degrees)
+    assert_reads_as(made, tmp_path)
+
+
+def test_two_possible_sub_folders_are_not_guessed_between(tmp_path, made):
+    write_folder(tmp_path, made, ("a/{}.tif", "flat_{}.tif", "dark_{}.tif"))
+    write_tiffs(tmp_path / "b", made.frames, "{}.tif")
+    with pytest.raises(NearhitError, match=r"any of .*/a, .*/b"):
         read(tmp_path)
 
 

@@ -16,7 +16,7 @@ class ScanStamp:
     """The inode, size and date of every file that an open scan reads, as they are now."""
 
     def __init__(self, scan: Scan) -> None:
-        self._found = {path: _status(path) for path in filter(os.path.isfile, scan.source.files)}
+        self._found = {path: _status(path) for path in scan.paths()}
         # Equal on machines that see the same files. Any copy of a recipe gives the same frames.
         self.text = stamp(scan.source) if is_recipe(scan.source) else digest(*self._found.values())
 

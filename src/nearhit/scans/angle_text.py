@@ -73,6 +73,7 @@ def read_angles(path: Path, column: int | None = None) -> AngleList:
         str(path),
         [(number, written[number]) for number, _ in cells],
         (heading, written[heading]) if heading else None,
+        str(path),
     )
 
 

@@ -16,9 +16,20 @@ LEAST_CHANGE = 0.005
 _UNLIT = 0.3  # of the brightest flat
 _ODD_FLAT = 0.08  # in mean attenuation, against the flats taken with it
 _LIT_DARK = 0.005  # of the beam
+_HARMONICS = 5
 
 Misfit = Callable[[np.ndarray], np.ndarray]
-"""For a guess at each projection's beam, measures of how unevenly the sample then attenuates."""
+"""For a guess at each projection's beam, the `unevenness` that it leaves."""
+
+
+def unevenness(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
+    """How much of each column of `attenuation` a turning sample doesn't explain.
+
+    A sample's changes are smooth and repeat every half turn, whereas a beam's go with time.
+    """
+    turns = np.outer(angles, 2 * np.arange(1 + min(_HARMONICS, len(angles) // 8)))
+    smooth = np.hstack([np.cos(turns), np.sin(turns[:, 1:])])
+    return (attenuation - smooth @ np.linalg.lstsq(smooth, attenuation, rcond=1e-6)[0]).std(axis=0)
 
 
 def lit_darks(darks: np.ndarray, flat_level: float) -> np.ndarray:

@@ -2,7 +2,7 @@
 
 import os
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import TypeVar
@@ -27,6 +27,8 @@ class Stack(ABC):
     name: str
     shape: tuple[int, int, int]
     dtype: np.dtype
+    paths: Sequence[str] = ()
+    """The files that hold the frames."""
     decoded_together: tuple[int, int] | None = None
     """For compressed storage, the frames and rows that reading one pixel decodes."""
 

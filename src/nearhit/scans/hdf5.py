@@ -94,15 +94,18 @@ def _check_mapped(dataset: h5py.Dataset) -> None:
         raise NearhitError(f"nothing is mapped to part of the virtual dataset {describe(dataset)}")
 
 
-def check_readable(dataset: h5py.Dataset, depth: int = 0) -> None:
-    """Refuse a dataset that HDF5 would fail on later, or would silently read as zeros."""
+def check_readable(dataset: h5py.Dataset, depth: int = 0) -> list[str]:
+    """Refuse a dataset that HDF5 would fail on later, or would silently read as zeros.
+
+    Returns the files that hold it.
+    """
     if depth > _DEEPEST_LINK:
         raise NearhitError(f"the virtual dataset {describe(dataset)} is made from itself")
     if dataset.is_virtual:
-        _check_virtual_sources(dataset, depth)
+        sources = _check_virtual_sources(dataset, depth)
         if depth:
             _check_mapped(dataset)
-        return
+        return [dataset.file.filename, *sources]
     properties = dataset.id.get_create_plist()
     for index in range(properties.get_nfilters()):
         _load_filter(properties.get_filter(index)[0], dataset)
@@ -110,6 +113,7 @@ def check_readable(dataset: h5py.Dataset, depth: int = 0) -> None:
         raise NearhitError(f"{describe(dataset)} was created but never written")
     if depth and not has_every_chunk(dataset):
         raise NearhitError(f"part of {describe(dataset)} was never written")
+    return [dataset.file.filename, *(name for name, _, _ in dataset.external or ())]
 
 
 def has_every_chunk(dataset: h5py.Dataset) -> bool:
@@ -131,8 +135,8 @@ def _load_filter(code: int, dataset: h5py.Dataset) -> None:
         )
 
 
-def _check_virtual_sources(dataset: h5py.Dataset, depth: int) -> None:
-    properties = dataset.id.get_create_plist()
+def _check_virtual_sources(dataset: h5py.Dataset, depth: int) -> list[str]:
+    properties, paths = dataset.id.get_create_plist(), []
     sources: dict[tuple[str, str], int] = {}
     for index in range(properties.get_virtual_count()):
         source = properties.get_virtual_filename(index), properties.get_virtual_dsetname(index)
@@ -147,7 +151,8 @@ def _check_virtual_sources(dataset: h5py.Dataset, depth: int) -> None:
                     f"the virtual dataset {describe(dataset)} needs {path} in {file.filename}, "
                     f"which is {'missing' if found is None else 'too short'}"
                 )
-            check_readable(found, depth + 1)
+            paths += check_readable(found, depth + 1)
+    return paths
 
 
 def _frames_needed(properties: h5py.h5p.PropDCID, index: int) -> int:

@@ -210,7 +210,7 @@ def _angles(
     origin = hdf5.describe(dataset)
     if stated and units is None and source.angle_units is None:
         raise NearhitError(f"the units of {origin} are {stated!r}; pass --angle-units")
-    return AngleList(hdf5.numbers(dataset), units, origin)
+    return AngleList(hdf5.numbers(dataset), units, origin, path=dataset.file.filename)
 
 
 def _find_angles(file: h5py.File, data_path: str, frames: int) -> h5py.Dataset | None:

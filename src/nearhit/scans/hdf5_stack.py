@@ -43,7 +43,7 @@ class Hdf5Stack(Stack):
         self.reordered = self._order != _USUAL_ORDER
         self.shape = self._in_order(dataset.shape)
         check_shape(self.name, *self.shape)
-        hdf5.check_readable(dataset)
+        self.paths = hdf5.check_readable(dataset)
         self.dtype = dataset.dtype.newbyteorder("=")
         self._dataset = dataset
         self._file = dataset.file

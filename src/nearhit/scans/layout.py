@@ -21,6 +21,7 @@ class AngleList:
     origin: str
     lines: Sequence[tuple[int, str]] = ()
     heading: tuple[int, str] | None = None
+    path: str | None = None
 
 
 @dataclass(frozen=True)

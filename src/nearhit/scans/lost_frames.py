@@ -18,12 +18,16 @@ _APART = 4  # times the whole range of the other frames
 def blocked(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
     """Marks the frames that are darker than the sample can explain."""
     bad = _apart(attenuation)
-    order = np.argsort(angles, kind="stable")
+    # In an interlaced scan, a rig is in the way of neighbouring angles, but a shutter is closed
+    # for neighbouring times.
+    orders = [np.argsort(angles, kind="stable"), np.arange(len(angles))]
     for _ in range(3):  # a blocked frame hides the next one's jump until it is gone
-        kept = order[~bad[order]]
-        for run in (kept, kept[::-1]):
-            bad[run] |= _after_jumps(attenuation[run], angles[run])
-        if not bad[kept].any():
+        before = bad.copy()
+        for order in orders:
+            kept = order[~before[order]]
+            for run in (kept, kept[::-1]):
+                bad[run] |= _after_jumps(attenuation[run], angles[run])
+        if (bad == before).all():
             break
     return bad
 
@@ -42,9 +46,9 @@ def _after_jumps(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
     bad = np.zeros(len(angles), bool)
     if len(angles) <= _HISTORY + 1:
         return bad
-    spacing = max(float(np.ptp(angles)) / len(angles), 1e-9)
+    spacing = max(np.ptp(angles) / len(angles), np.median(np.abs(np.diff(angles))), 1e-9)
     stride = 1
-    while stride == 1 or stride * spacing <= _RAMP_ANGLE:
+    while stride == 1 or (stride * spacing <= _RAMP_ANGLE and stride < len(angles) / _HISTORY):
         for start, usual in _jumps(attenuation, angles, stride, spacing):
             if bad[start]:
                 continue

@@ -55,29 +55,34 @@ def find_gaps(projections: np.ndarray, flats: np.ndarray | None) -> dict[float, 
     return gaps
 
 
-def saturation(frames: np.ndarray, usable: np.ndarray) -> tuple[float, float]:
-    """The value at which counts are clipped and the share of pixels at it, or a share of 0."""
+def _ceiling(frames: np.ndarray, usable: np.ndarray, noisy: bool) -> float | None:
+    """The value at which many pixels are clipped. Frames made without noise pile up unclipped."""
     values = _thinned(frames)[:, _thinned(usable[None])[0]]
     values = values[np.isfinite(values)]
     if not len(values):
-        return 0, 0
+        return None
     # Hot pixels may lie above a ceiling that the detector's electronics set.
     top = np.quantile(values, 1 - _MOST_SATURATED / 2, method="lower")
     at_top = np.count_nonzero(values == top)
     full_scale = top >= 255 and 2 ** np.ceil(np.log2(top + 1.0)) - top <= max(1, top / 4000)
-    just_below = np.unique(values[(values < top) & (values > 0.9 * top)], return_counts=True)[1]
-    changing = (frames[0] != frames[-1])[::4].mean() > 0.05  # frames made without noise pile up too
-    piled_up = changing and len(just_below) > 20 and at_top > 20 * just_below.max()
-    return float(top), at_top / len(values) if full_scale or piled_up else 0
+    below = np.unique(values[(values < top) & (values > 0.9 * top)], return_counts=True)[1]
+    full_scale &= at_top > below.max(initial=0)
+    piled_up = noisy and len(below) > 3 and at_top > 5 * below.max()
+    clipped = (full_scale or piled_up) and at_top > _MOST_SATURATED * len(values)
+    return float(top) if clipped else None
+
+
+def _differ(frames: np.ndarray) -> bool:
+    return bool((frames[0] != frames[-1]).mean() > 0.05)
 
 
 def check_saturation(
-    path: str, projections: np.ndarray, flats: np.ndarray, usable: np.ndarray
+    path: str, projections: np.ndarray, flats: np.ndarray, darks: np.ndarray, usable: np.ndarray
 ) -> None:
-    """Stop if counts are clipped. `usable` is False in gaps, which clipped air can resemble."""
-    ceiling, in_flats = saturation(flats, usable)
-    ceiling = ceiling if in_flats else saturation(projections, usable)[0]
-    if max(in_flats, saturation(projections, usable)[1]) <= _MOST_SATURATED:
+    """Stop if counts are clipped. `usable` is False in gaps."""
+    ceiling = _ceiling(flats, usable, _differ(flats))
+    ceiling = ceiling or _ceiling(projections, usable, _differ(flats) or _differ(darks))
+    if ceiling is None:
         return
     shares = [float((frames == ceiling).mean()) for frames in (flats, projections)]
     raise NearhitError(

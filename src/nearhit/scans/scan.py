@@ -1,6 +1,7 @@
 """An open scan: the chosen projections with their angles, flats and darks."""
 
 import math
+import os
 from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import replace
@@ -83,6 +84,15 @@ class Scan:
 
     def close(self) -> None:
         self.open_files.close()
+
+    def paths(self) -> list[str]:
+        """Every file that the scan is read from, each once."""
+        layout = self.layout
+        found = list(filter(os.path.isfile, self.source.files))
+        for frames in (layout.projections, layout.flats, layout.darks):
+            found += frames.stack.paths if frames else ()
+        found += [layout.angles.path] if layout.angles and layout.angles.path else []
+        return list(dict.fromkeys(map(os.path.abspath, found)))
 
     def axis(self, unbinned_column: float | None = None) -> float:
         """The rotation axis as a column of prepared frames. None means the detector's middle."""

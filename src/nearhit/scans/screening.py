@@ -63,6 +63,7 @@ class _Screening:
         self._seen = np.zeros(len(scan.angles), bool)
         self._dark, self._open = np.zeros(self._patches.count), np.ones(self._patches.count)
         self._beam = np.ones(len(scan.angles))
+        self._doubtful: list[int] = []
 
     def run(self, fingerprint: bool) -> Mends:
         scan = self._scan
@@ -96,11 +97,11 @@ class _Screening:
         usable = ~np.any([np.zeros(frames.shape[1:], bool), *gaps.values()], axis=0)
         if self._checks and source.normalised:
             pixel_values.check_quantity(source.path, frames, source.normalised)
+        darks = few_of(scan.darks, 2) if scan.darks else np.zeros_like(frames[:1])
         if self._checks and flats is not None:
-            pixel_values.check_saturation(source.path, frames, flats, usable)
+            pixel_values.check_saturation(source.path, frames, flats, darks, usable)
         if gaps and flats is not None:
-            dark = few_of(scan.darks, 1)[0] if scan.darks else 0
-            responds = flats.max(axis=0) > dark  # the others are repaired as dead pixels
+            responds = flats.max(axis=0) > darks[0]  # the others are repaired as dead pixels
             gaps = {value: pixels for value, pixels in gaps.items() if (pixels & responds).any()}
         for value, pixels in gaps.items():
             self._notes.append(
@@ -155,7 +156,8 @@ class _Screening:
         self._open = np.where(lit, brightest, np.nan)
 
         exposed, on_flats = beam.declared_beam(scan.projections, flats, monitor=False)
-        declared = exposed
+        declared = self._beam = exposed
+        self._doubtful = list(self._lost())
         if scan.projections.monitor is not None:
             monitored = beam.declared_beam(scan.projections, flats, monitor=True)
             change = np.ptp(np.r_[monitored[0] / exposed, 1])
@@ -214,10 +216,12 @@ class _Screening:
         return np.nan_to_num(passed[:, counted])
 
     def _misfit(self, strengths: np.ndarray) -> np.ndarray:
-        """How much the mean attenuation varies over the scan, and how much the air's does."""
+        """The unevenness of the mean attenuation and of the least, in frames that aren't lost."""
         attenuation = -np.log(np.maximum(self._transmission(strengths), _DARKEST))
-        both = np.array([attenuation.mean(axis=1), attenuation.min(axis=1)])
-        return np.quantile(np.abs(both - np.median(both, axis=1)[:, None]), 0.7, axis=1)
+        both = np.stack([attenuation.mean(axis=1), attenuation.min(axis=1)], axis=1)
+        sound = ~np.isin(np.flatnonzero(self._seen), self._doubtful)
+        sound |= not sound.any()
+        return beam.unevenness(both[sound], self._scan.angles[self._seen][sound])
 
     def _judge_projections(self) -> dict[int, str]:
         reach = 6

@@ -25,7 +25,7 @@ class TiffStack(Stack):
     """One frame from each of many files, or every frame of a few."""
 
     def __init__(self, files: list[Path], name: str) -> None:
-        self.name = name
+        self.name, self.paths = name, list(map(str, files))
         first, self.dtype = _inspect(files[0])
         counts = [first[0]] * len(files)
         if first[0] > 1:

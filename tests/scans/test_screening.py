@@ -1,0 +1,292 @@
+"""Scans with the faults of real ones must prepare to the clean scan's attenuation, or stop."""
+
+import shutil
+
+import h5py
+import hdf5plugin
+import msgspec
+import numpy as np
+import pytest
+
+from benchmarks import varied_scans
+from nearhit.errors import NearhitError
+from nearhit.scans import lost_frames, open_scan, screening
+from nearhit.scans.frames import Frames
+from nearhit.scans.mends import Mends
+from nearhit.scans.prepare import Preparer
+from nearhit.scans.screening import screen
+from nearhit.scans.source import ScanSource
+from tests.scans.making import Made, write_exchange
+
+COUNT, HEIGHT, WIDTH, OPEN, DARK = 90, 24, 48, 20_000, 100
+DEGREES = np.arange(COUNT) * 360 / COUNT
+_ROWS, _COLUMNS = np.ogrid[:HEIGHT, :WIDTH]
+_ACROSS = 24 + 9 * np.cos(np.radians(DEGREES))[:, None, None]
+TRUTH = 0.8 * np.exp(-((_COLUMNS - _ACROSS) ** 2 + (_ROWS - 11) ** 2) / 60)
+GAIN = np.random.default_rng(0).uniform(0.9, 1.1, (HEIGHT, WIDTH))
+
+
+def scan_with(beam=1.0, flats=(1.0,) * 6, darks=(0.0,) * 6, dtype="u2"):
+    """Each argument is the share of the full beam that reached those frames."""
+    rng = np.random.default_rng(1)
+
+    def counts(light, passed=1.0):
+        light = np.asarray(light, float)
+        light = light.reshape(-1, 1, 1) if light.ndim < 2 else light
+        return rng.poisson(OPEN * GAIN * light * passed + DARK).astype(dtype)
+
+    return Made(counts(beam, np.exp(-TRUTH)), counts(flats), counts(darks), DEGREES, TRUTH)
+
+
+def write_keyed(path, made, flats_before=None, **extra):
+    """NXtomo. Each of `extra` is a dataset's path in the entry, with `__` for `/`."""
+    cut = len(made.flats) if flats_before is None else flats_before
+    parts = [(made.darks, 2), (made.flats[:cut], 1), (made.frames, 0), (made.flats[cut:], 1)]
+    keys = np.concatenate([np.full(len(frames), key) for frames, key in parts])
+    angles = np.zeros(len(keys))
+    angles[keys == 0] = made.degrees
+    with h5py.File(path, "w") as file:
+        file["entry/instrument/detector/data"] = np.concatenate([frames for frames, _ in parts])
+        file["entry/instrument/detector/image_key"] = keys
+        file["entry/sample/rotation_angle"] = angles
+        for name, values in extra.items():
+            file["entry/" + name.replace("__", "/")] = values
+    return path
+
+
+def mends_of(path, checks=True, **options):
+    with open_scan(ScanSource(str(path), **options)) as scan:
+        return screen(scan, checks).source.mends or Mends()
+
+
+def assert_mended(path, left_out=(), tolerance=0.003):
+    """As a node would: from the source that was sent, and in batches."""
+    with open_scan(ScanSource(str(path))) as scan:
+        sent = msgspec.json.encode(screen(scan).source)
+    source = msgspec.json.decode(sent, type=ScanSource)
+    assert [(frame.kind, frame.index) for frame in source.mends.left_out] == list(left_out)
+    assert source.mends.describe()
+    kept = np.setdiff1d(np.arange(COUNT), source.mends.dropped("projection"))
+    with open_scan(source) as scan:
+        preparer = Preparer(scan.source, scan.references())
+        parts = [
+            preparer.prepare(scan.read_raw(at, at + 7), at)[0] for at in range(0, len(kept), 7)
+        ]
+        np.testing.assert_allclose(np.rad2deg(scan.angles), DEGREES[kept])
+    error = np.concatenate(parts) - TRUTH[kept]
+    assert np.abs(error.mean(axis=(1, 2))).max() < tolerance
+    assert error.std() < 0.012
+
+
+def each(kind, indices):
+    return [(kind, index) for index in indices]
+
+
+def test_a_clean_scan_is_left_as_it_is(tmp_path):
+    path = write_exchange(tmp_path / "s.h5", scan_with())
+    with open_scan(ScanSource(str(path))) as scan, open_scan(ScanSource(str(path))) as other:
+        assert screen(scan) is scan
+        assert scan.fingerprint() == other.fingerprint()
+
+
+@pytest.mark.parametrize("seed", range(0, varied_scans.COUNT, 10))
+def test_nothing_is_mended_in_sound_scans(tmp_path, seed):
+    varied_scans.make(seed).write(tmp_path / "s.h5")
+    assert mends_of(tmp_path / "s.h5") == Mends()
+
+
+@pytest.mark.parametrize("name", ["tooth.h5", "k11_diad/k11-18014.nxs"])
+def test_nothing_is_left_out_of_measured_scans(outside_data, name):
+    assert mends_of(outside_data / name).left_out == ()
+
+
+@pytest.mark.parametrize("flat", [OPEN, 1000])
+def test_a_scan_made_without_noise_is_sound(tmp_path, flat):
+    frames = np.rint(flat * np.exp(-TRUTH)).astype("u2")
+    flats = np.full((3, HEIGHT, WIDTH), flat, "u2")
+    made = Made(frames, flats, 0 * flats, DEGREES, None)
+    assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()
+
+
+@pytest.mark.parametrize("passed", [0, 0.01, 0.6])
+@pytest.mark.parametrize("lost", [[0], [*range(20, 35)], [3, 5, 40, 41, 88], [*range(80, 90)]])
+def test_lost_frames_are_left_out(tmp_path, lost, passed):
+    beam = np.ones(COUNT)
+    beam[lost] = passed
+    assert_mended(write_exchange(tmp_path / "s.h5", scan_with(beam)), each("projection", lost))
+
+
+def test_frames_that_a_rig_partly_covers_are_left_out(tmp_path):
+    beam = np.ones(TRUTH.shape)
+    for index, columns in enumerate([5, 20, 40, 48, 48, 30, 10], 50):
+        beam[index, :, :columns] = 0.01
+    path = write_exchange(tmp_path / "s.h5", scan_with(beam))
+    assert_mended(path, each("projection", range(50, 57)))
+    assert mends_of(path, start_proj=40).describe() == [
+        "left out projections 50 to 56: blocked, or the beam dropped"
+    ]
+
+
+@pytest.mark.parametrize("count", [30, 90, 721, 3000])
+@pytest.mark.parametrize("start", [0, 37, 90])
+@pytest.mark.parametrize("widths, thickness", [(1.5, 0.3), (4, 0.5), (8, 1.0)])
+def test_a_plate_that_turns_edge_on_is_not_taken_for_a_rig(count, start, widths, thickness):
+    angles = np.radians(start + np.arange(count) * 180 / count)
+    cos = np.abs(np.cos(angles))
+    attenuation = np.minimum(thickness / np.maximum(cos, 0.02), 5.8)
+    attenuation *= np.minimum(1, widths * cos + 0.02)
+    assert not lost_frames.blocked(attenuation, angles).any()
+
+
+def test_a_scan_that_is_mostly_lost_stops(tmp_path):
+    path = write_exchange(tmp_path / "s.h5", scan_with(np.arange(COUNT) < 40))
+    with pytest.raises(NearhitError, match=r"projections 40 to 89 .* no beam .*--end-proj"):
+        mends_of(path)
+    assert mends_of(path, end_proj=40) == Mends()
+    assert len(mends_of(path, checks=False).left_out) == 50
+
+
+STORAGES = {
+    "plain": {},
+    "a chunk a frame": {"chunks": (1, HEIGHT, WIDTH), **hdf5plugin.Bitshuffle()},
+    "tiles": {"chunks": (6, 2, WIDTH), "compression": "gzip"},
+}
+
+
+@pytest.mark.parametrize("storage", STORAGES)
+def test_a_large_scan_is_screened_without_a_second_pass(tmp_path, monkeypatch, storage):
+    monkeypatch.setattr(screening, "SMALL_SCAN", 0)
+    made = scan_with(np.where(np.arange(COUNT) == 41, 0.01, 1))
+    made.frames = np.concatenate([made.frames, *[scan_with().frames] * 9])
+    made.degrees = np.arange(10 * COUNT) * 4.0
+    path = write_exchange(tmp_path / "s.h5", made, **STORAGES[storage])
+    pixels, read = [], Frames.read
+
+    def counting(frames, start, stop):
+        pixels.append((found := read(frames, start, stop)).size)
+        return found
+
+    monkeypatch.setattr(Frames, "read", counting)
+    with open_scan(ScanSource(str(path))) as scan:
+        mended = screen(scan)
+        mended.fingerprint()
+    assert mended.source.mends.dropped("projection") == [41]
+    assert sum(pixels) < (1.1 if storage == "plain" else 0.15) * made.frames.size
+
+
+@pytest.mark.parametrize("darks", [(1, 1, 0, 0, 0, 0), (0, 0.02, 0, 0, 0, 0), (1, 1, 1, 1, 0.3, 0)])
+def test_darks_that_saw_light_are_left_out(tmp_path, darks):
+    path = write_exchange(tmp_path / "s.h5", scan_with(darks=darks))
+    assert_mended(path, each("dark", np.flatnonzero(darks)))
+
+
+@pytest.mark.parametrize("flats", [(0, 0, 1, 1, 1, 1), (0.5, 1, 1, 1, 1, 1), (1, 1, 0, 0, 0, 0)])
+@pytest.mark.parametrize("write", [write_exchange, write_keyed])
+def test_flats_without_the_full_beam_are_left_out(tmp_path, flats, write):
+    path = write(tmp_path / "s.h5", scan_with(flats=flats))
+    assert_mended(path, each("flat", np.flatnonzero(np.array(flats) < 1)))
+
+
+@pytest.mark.parametrize("end", [0.97, 0.8, 0.4])
+@pytest.mark.parametrize("how", ["keyed", "in order", "after first"])
+def test_a_decaying_beam_is_interpolated_between_flats(tmp_path, end, how):
+    flats = np.repeat([end, 1] if how == "after first" else [1, end], 4)
+    made = scan_with(np.linspace(1, end, COUNT), flats)
+    path = tmp_path / "s.h5"
+    path = write_keyed(path, made, 4) if how == "keyed" else write_exchange(path, made)
+    assert_mended(path, tolerance=0.01)
+
+
+def test_a_monitor_is_followed_only_if_the_frames_agree(tmp_path):
+    beam = 1 - 0.1 * (np.arange(COUNT) % 25) / 25
+    monitor = 200 * np.r_[np.zeros(6), np.ones(6), beam]
+    assert_mended(write_keyed(tmp_path / "s.nx", scan_with(beam), control__data=monitor))
+    assert mends_of(write_keyed(tmp_path / "s.nx", scan_with(), control__data=monitor)) == Mends()
+
+
+@pytest.mark.parametrize("monitor", [None, "rate", "integral"])
+def test_exposure_times_are_allowed_for(tmp_path, monitor):
+    beam = np.where(np.arange(COUNT) < 60, 2.0, 1.5)
+    times = 0.1 * np.r_[np.ones(12), beam]
+    extra = {"instrument__detector__count_time": times}
+    if monitor:
+        extra["control__data"] = times * 7 if monitor == "integral" else np.full(len(times), 7)
+    assert_mended(write_keyed(tmp_path / "s.nx", scan_with(beam), **extra))
+
+
+def test_each_exposure_has_its_own_darks(tmp_path):
+    made = scan_with(2.0)
+    made.frames += 3000
+    made.darks[3:] += 3000
+    times = np.r_[[0.1] * 3, [0.2] * 3, [0.1] * 6, [0.2] * COUNT]
+    assert_mended(write_keyed(tmp_path / "s.nx", made, instrument__detector__count_time=times))
+
+
+def test_flats_with_another_exposure_in_data_exchange(tmp_path):
+    path = write_exchange(tmp_path / "s.h5", scan_with(2.0))
+    with pytest.raises(NearhitError, match=r"times as bright as the open beam.*--flat-file-name"):
+        mends_of(path)
+    with h5py.File(path, "a") as file:
+        file["measurement/instrument/detector/exposure_time"] = 0.2
+        file["measurement/instrument/detector/exposure_time_flat"] = 0.1
+    assert_mended(path)
+
+
+@pytest.mark.parametrize(
+    "dtype, value", [("u4", 2**32 - 1), ("u2", 65535), ("f4", 4e9), ("i4", 2**30)]
+)
+@pytest.mark.parametrize("gap", [np.s_[:, :, 30:33], np.s_[:, 18:22]], ids=["columns", "rows"])
+@pytest.mark.parametrize("in_flats", [True, False])
+def test_detector_gaps_are_filled(tmp_path, dtype, value, gap, in_flats):
+    made = scan_with(dtype=dtype)
+    for frames in (made.frames, made.flats)[: 1 + in_flats]:
+        frames[gap] = value
+    assert_mended(write_exchange(tmp_path / "s.h5", made))
+
+
+@pytest.mark.parametrize("beam, ceiling", [(3.4, 65535), (5, 65535), (0.21, 4095), (1, 19_000)])
+def test_saturation_stops(tmp_path, beam, ceiling):
+    made = scan_with(beam, (beam,) * 6, dtype="u4")
+    made.frames, made.flats = (
+        np.minimum(a, ceiling).astype("u2") for a in (made.frames, made.flats)
+    )
+    path = write_exchange(tmp_path / "s.h5", made)
+    with pytest.raises(NearhitError, match=rf"saturated: \d+% .* clipped at {ceiling}"):
+        mends_of(path)
+    assert mends_of(path, checks=False).left_out == ()
+
+
+@pytest.mark.parametrize(
+    "holds, wrong",
+    [
+        ("counts", "transmission"),
+        ("counts", "attenuation"),
+        ("attenuation", "transmission"),
+        ("transmission", "attenuation"),
+    ],
+)
+def test_frames_that_are_not_what_was_stated_stop(tmp_path, holds, wrong):
+    made = scan_with(dtype="f4")
+    passed = (made.frames - DARK) / (OPEN * GAIN)
+    made.frames = {"counts": made.frames, "transmission": passed, "attenuation": -np.log(passed)}[
+        holds
+    ]
+    path = write_exchange(tmp_path / "s.h5", made, without=("data_white", "data_dark"))
+    with pytest.raises(NearhitError, match=f"hold {holds}.* not {wrong}"):
+        mends_of(path, normalised=wrong)
+    with pytest.raises(NearhitError, match="no flats") as error:
+        mends_of(path)
+    assert f"--normalised {wrong}" not in str(error.value)
+    if holds != "counts":
+        assert f"--normalised {holds}" in str(error.value)
+        assert mends_of(path, normalised=holds) == Mends()
+
+
+def test_the_fingerprint_follows_the_mends_wherever_the_scan_is(tmp_path):
+    path = write_exchange(tmp_path / "s.h5", scan_with(darks=(1, 0, 0, 0)))
+    with open_scan(ScanSource(str(path))) as scan:
+        mended = screen(scan)
+        assert mended.fingerprint() != scan.fingerprint()
+    moved = msgspec.structs.replace(mended.source, path=str(shutil.copy(path, tmp_path / "t.h5")))
+    with open_scan(moved) as scan:
+        assert scan.fingerprint() == mended.fingerprint()
