@@ -35,7 +35,8 @@ class Preparer:
                 dead |= np.isclose(response + references.frame(references.dark), value, rtol=1e-6)
             self._dark = np.where(dead, np.float32(0), references.frame(references.dark))
             self._gain = 1 / np.where(dead, np.float32(1), response)
-        self._repairer = Repairer(dead, references.noise, transmission=self._take_log)
+        gaps = bool(self._mends.gap_values)
+        self._repairer = Repairer(dead, references.noise, self._take_log, gaps)
 
     def prepare(self, raw: np.ndarray, first: int | None = None) -> tuple[np.ndarray, int]:
         """Attenuation as float32 `[angle, row, col]`, and how many raw pixels were repaired.

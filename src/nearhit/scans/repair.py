@@ -19,9 +19,16 @@ class BlankFrame(Exception):
 
 
 class Repairer:
-    """`dead` marks pixels that never respond, and `noise` is the open beam's relative noise."""
+    """Fills bad pixels in corrected frames. `noise` is the open beam's relative noise.
 
-    def __init__(self, dead: np.ndarray | None, noise: float, transmission: bool) -> None:
+    `dead` marks pixels that never respond. With `gaps`, the rims of gaps are interpolated like
+    their insides, which is more exact than the median of the neighbours on one side.
+    """
+
+    def __init__(
+        self, dead: np.ndarray | None, noise: float, transmission: bool, gaps: bool
+    ) -> None:
+        self._gaps = gaps
         self._dead = np.empty(0, np.intp) if dead is None else np.flatnonzero(dead)
         self._transmission = transmission
         self._lowest = np.float32(0 if transmission else -_LARGEST)
@@ -43,7 +50,10 @@ class Repairer:
             opaque = np.zeros(len(bad), bool)
         else:
             bad, opaque = self._find(frames)
-        flat[bad] = _median(_neighbours(frames, bad))
+        around = _neighbours(frames, bad)
+        if self._gaps:
+            around[(np.isnan(around).sum(axis=1) > 3) & ~opaque] = np.nan
+        flat[bad] = _median(around)
         unfilled = np.isnan(flat[bad])
         if unfilled.any():
             _fill_regions(frames, bad[unfilled], opaque[unfilled])
