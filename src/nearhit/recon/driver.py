@@ -30,6 +30,8 @@ from nearhit.recon.spec import JobSpec, read_spec
 from nearhit.recon.synthetic import open_any
 from nearhit.recon.watching import Watch, Watcher
 from nearhit.scans import volumes
+from nearhit.scans.mends import Mends
+from nearhit.scans.screening import screen
 from nearhit.scans.source import ScanSource
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.store import shared_stores
@@ -49,7 +51,8 @@ def drive(
         scan = stack.enter_context(open_any(source))
         stamp = ScanStamp(scan)
         with stamp.unchanged():
-            job, spec = make_job(source, scan, options)
+            scan = screen(scan, checks=not options.no_checks)
+            job, spec = make_job(scan.source, scan, options)
         spec = msgspec.structs.replace(spec, scan_stamp=stamp.text)
         if options.slices:
             check_thickness(spec.problem.geometry)
@@ -57,9 +60,12 @@ def drive(
         if released := released_job(cluster.registry, scan, options, spec):
             record = Ledger(cluster.registry, released[0]).read()
             if record and record.saved and not options.restart:
-                job, spec = released
+                job, spec = released  # it goes on as it began, with the scan unmended
+                scan = scan.mended(Mends())
+                spec = msgspec.structs.replace(spec, source=scan.source)
             else:
                 endings.cancel(cluster, released[0])
+        mends = scan.source.mends or Mends()
         run = _Run(cluster, job, spec, options)
         report = run.finished_unseen()
         if report is None:
@@ -75,12 +81,14 @@ def drive(
             orders = Orders(Settings(options.save_every, options.nodes), server.address)
             watch = Watch(cluster, job, run.ticket(), served, watcher)
             run.submit(orders, watch)
-            for notice in notices:
+            for notice in [*mends.describe(), *notices]:
                 watcher(Progress(job, options.iterations, notice=notice))
             report = watch.until_done(orders, stopping)
             if served.report:
                 run.record_done(report)
             report.notices += notices
+        report.left_out = list(mends.left_out)
+        report.notices += mends.describe()
         report.seconds = time.monotonic() - began
         if options.report:
             _write_report(Path(options.report), report)
