@@ -8,9 +8,11 @@ import numpy as np
 import pytest
 
 import nearhit
+from nearhit import NearhitError
 from nearhit.cli.progress import summary
 from nearhit.lamino import projector
 from nearhit.lamino.roll import upright
+from nearhit.scans.volumes import open_volume
 from tests.recon.jobs import distance, read
 
 TURN = np.arange(120) * 3.0
@@ -40,7 +42,8 @@ def solve(scan, tilt=25, name="v.h5", **options):
 
 
 def error(report, sample):
-    volume = read(report.volumes[0])
+    with open_volume(report.volumes[0]) as found:
+        volume = found.read()
     nz, n, _ = volume.shape
     return distance(volume, projector.sample_rows(sample, n, nz).swapaxes(0, 1))
 
@@ -96,3 +99,67 @@ def test_the_misfit_is_that_of_the_volumes_own_projections(tmp_path, axis):
     assert report.misfit == pytest.approx(distance(model, read(scan)[::7]), rel=0.25)
     assert json.loads((tmp_path / "run.json").read_text())["misfit"] == report.misfit
     assert f"misfit {report.misfit:.3g}, rotation axis {axis}.00" in summary(report)
+
+
+@pytest.mark.parametrize(("name", "middle"), [("v.h5", 0), ("v.zarr", 9), ("v.tiff", -9)])
+def test_the_axis_and_the_slab_come_from_the_data(tmp_path, clean, name, middle):
+    sample = balls(middle=middle)
+    report = solve(write(tmp_path / "scan.h5", sample, height=72, axis=50.3), name=name)
+    with open_volume(report.volumes[0]) as found:
+        assert found.shape == (80, 96, 96)
+        assert found.parameters == report.parameters
+    assert report.parameters["rotation_axis"] == pytest.approx(50.3, abs=0.1)
+    first, stop = report.parameters["solved_slices"]
+    assert stop - first < 40
+    assert error(report, sample) < 1.3 * clean
+    assert {path.name for path in tmp_path.iterdir()} == {"scan.h5", name}
+
+
+def test_an_axis_that_is_found_near_the_edge_widens_the_volume(tmp_path, clean):
+    report = solve(write(tmp_path / "scan.h5", balls(), width=56, axis=10.2), slices=24)
+    assert read(report.volumes[0]).shape == (24, 90, 90)
+    assert error(report, balls()) < 1.3 * clean
+
+
+def test_the_found_axis_is_given_in_unbinned_columns(tmp_path):
+    report = solve(write(tmp_path / "scan.h5", balls(), axis=51.3), binning=1, iterations=2)
+    assert report.parameters["rotation_axis"] == pytest.approx(51.3, abs=0.2)
+
+
+def test_what_is_found_is_the_same_on_any_number_of_nodes(tmp_path):
+    scan = write(tmp_path / "scan.h5", balls(middle=3), axis=50.3, roll=2)
+    one, five = (solve(scan, name=f"{n}.h5", nodes=n, iterations=20) for n in (1, 5))
+    assert one.parameters | {"job": ""} == five.parameters | {"job": ""}
+    assert distance(read(five.volumes[0]), read(one.volumes[0])) < 1e-4
+
+
+@pytest.mark.parametrize(
+    ("options", "remedy"),
+    [
+        ({"tilt": -25}, "--lamino-angle 25"),
+        ({"rotation_axis": 44}, r"--rotation-axis (48\.0|47\.9)"),
+        ({"slices": 6}, "--slices"),
+    ],
+)
+def test_a_wrong_geometry_stops_the_job_and_leaves_nothing(tmp_path, options, remedy):
+    scan = write(tmp_path / "scan.h5", balls())
+    with pytest.raises(NearhitError, match=remedy):
+        solve(scan, **options)
+    assert list(tmp_path.iterdir()) == [scan]
+    assert solve(scan, no_checks=True, iterations=2, **options).volumes
+
+
+def test_a_resumed_job_keeps_what_it_found(tmp_path):
+    scan = write(tmp_path / "scan.h5", balls(middle=3), axis=50.3)
+    options = {"iterations": 400, "save_every": 20}
+
+    def interrupt(progress):
+        if progress.saved_iteration:
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        solve(scan, progress=interrupt, **options)
+    resumed, whole = solve(scan, **options), solve(scan, name="whole.h5", **options)
+    assert resumed.resumed_from[-1] >= 20
+    assert resumed.misfit == pytest.approx(whole.misfit, rel=1e-3)
+    assert distance(read(resumed.volumes[0]), read(whole.volumes[0])) < 1e-4
