@@ -1,6 +1,7 @@
 /* Copies or blends stretches of memory and checksums them in the same pass, without the GIL. */
 #include "checksum.h"
 
+#include <math.h>
 #include <time.h>
 
 enum { BLOCK = 4096, MAX_DEPTH = 16 };
@@ -8,20 +9,25 @@ enum { BLOCK = 4096, MAX_DEPTH = 16 };
 /* Bytes that may be scattered over extents of a buffer, and a position in them. */
 typedef struct {
     Py_buffer memory;
-    char *extents; /* pairs of an offset and a size; NULL for the whole buffer */
-    char *at;
-    size_t left;
-    unsigned long long seed;
+    char *extents, *at; /* extents are pairs of an offset and a size; NULL for the whole buffer */
+    size_t left, total;
+    uint64_t sum; /* the seed, and then the checksum */
     double weight;
-    uint64_t sum;
 } Cursor;
 
 typedef struct {
-    int action, depth, fits;
-    Py_ssize_t start, size;
+    Action action;
+    int depth, fits;
+    size_t size;
     Cursor *target; /* its sources follow it */
     double finished;
 } Task;
+
+static double now(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC, &time);
+    return time.tv_sec + 1e-9 * time.tv_nsec;
+}
 
 /* Moves on by `bytes`, and returns how many lie side by side from there. */
 static size_t advance(Cursor *cursor, size_t bytes) {
@@ -34,30 +40,14 @@ static size_t advance(Cursor *cursor, size_t bytes) {
     return cursor->left -= bytes;
 }
 
-/* Borrows a place, and clears `task->fits` unless the task's stretch lies within it. */
-static int open_cursor(Cursor *cursor, PyObject *place, const char *format, Task *task) {
-    PyObject *extents;
-    Py_ssize_t size = 0;
-    if (!PyArg_ParseTuple(place, format, &cursor->memory, &extents, &cursor->seed, &cursor->weight) ||
-        (extents != Py_None && PyBytes_AsStringAndSize(extents, &cursor->extents, &size)))
-        return 0;
-    uint64_t extent[2], limit = cursor->memory.len, total = cursor->extents ? 0 : limit;
-    cursor->at = cursor->memory.buf, cursor->left = total;
-    for (Py_ssize_t i = 0; i + 16 <= size; i += 16, total += extent[1]) {
-        memcpy(extent, cursor->extents + i, sizeof extent);
-        task->fits &= extent[0] <= limit && extent[1] <= limit - extent[0] && !(extent[1] % STRIPE);
-    }
-    task->fits &= task->start >= 0 && task->size >= 0 && (size_t)task->start + task->size <= total;
-    return 1;
-}
-
-static void run_task(Task *task, int bypass) {
+/* Acts on the task's bytes from `step` up to `stop`. */
+static void run_task(Task *task, size_t step, size_t stop, int bypass) {
     _Alignas(STRIPE) char partial[BLOCK];
     Checksum checksums[MAX_DEPTH];
     Cursor *target = task->target, *sources = target + 1;
-    for (int i = 0; i < task->depth; i++) checksum_start(checksums + i, sources[i].seed);
-    for (size_t left = task->size, step = task->start; left; left -= step) {
-        size_t run = task->depth > 1 ? Py_MIN(left, BLOCK) : left;
+    for (int i = 0; i < task->depth; i++) checksum_start(checksums + i, mix(sources[i].sum + step));
+    for (size_t done = step; done < stop; done += step) {
+        size_t run = task->depth > 1 ? Py_MIN(stop - done, BLOCK) : stop - done;
         for (int i = 0; i <= task->depth; i++) {
             size_t contiguous = advance(target + i, step);
             run = Py_MIN(run, contiguous);
@@ -70,40 +60,70 @@ static void run_task(Task *task, int bypass) {
         step = run;
     }
     for (int i = 0; i < task->depth; i++) sources[i].sum = checksum_end(checksums + i, task->size);
-    struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
-    task->finished = now.tv_sec + 1e-9 * now.tv_nsec;
 }
 
-static int open_task(Task *task, PyObject *item) {
-    PyObject *places;
-    if (!PyArg_ParseTuple(item, "innO!", &task->action, &task->start, &task->size, &PyList_Type,
-                          &places))
+/* Borrows the memory, and clears `task->fits` if an extent lies outside it. */
+static int open_cursor(Task *task, Cursor *cursor, PyObject *memory, PyObject *extents, int flags) {
+    Py_ssize_t size = 0;
+    if (!memory || !extents || PyObject_GetBuffer(memory, &cursor->memory, flags) ||
+        (extents != Py_None && PyBytes_AsStringAndSize(extents, &cursor->extents, &size)))
         return 0;
-    Py_ssize_t depth = PyList_Size(places) - 1;
-    if (depth < 1 || depth > MAX_DEPTH)
-        return !!PyErr_Format(PyExc_ValueError, "a blend takes 1 to %d entries", MAX_DEPTH);
-    if (!(task->target = PyMem_Calloc(depth + 1, sizeof(Cursor)))) return !!PyErr_NoMemory();
-    task->depth = depth, task->fits = 1;
-    for (int i = 0; i <= depth; i++)
-        if (!open_cursor(task->target + i, PyList_GetItem(places, i), i ? "y*OKd" : "w*O", task))
-            return 0;
+    uint64_t extent[2], limit = cursor->memory.len;
+    cursor->at = cursor->memory.buf, cursor->left = cursor->total = cursor->extents ? 0 : limit;
+    for (Py_ssize_t i = 0; i + 16 <= size; i += 16, cursor->total += extent[1]) {
+        memcpy(extent, cursor->extents + i, sizeof extent);
+        task->fits &= extent[0] <= limit && extent[1] <= limit - extent[0] && !(extent[1] % STRIPE);
+    }
     return 1;
 }
 
+static int open_task(Task *task, PyObject *item, PyObject *seeds, Py_ssize_t *seeded) {
+    PyObject *memory, *extents, *sources, *weights;
+    if (!PyArg_UnpackTuple(item, "a task", 4, 4, &memory, &extents, &sources, &weights)) return 0;
+    Py_ssize_t depth = PyList_Size(sources);
+    if (depth < 1 || depth > (weights == Py_None ? 1 : MAX_DEPTH))
+        return !!PyErr_Format(PyExc_ValueError, "a blend takes 1 to %d entries", MAX_DEPTH);
+    Cursor *target = task->target = PyMem_Calloc(depth + 1, sizeof(Cursor));
+    if (!target) return !!PyErr_NoMemory();
+    task->depth = depth, task->fits = 1, task->finished = INFINITY;
+    if (!open_cursor(task, target, memory, extents, PyBUF_CONTIG | PyBUF_FORMAT)) return 0;
+    const char *kind = target->memory.format + (*target->memory.format == 'Z');
+    task->action = weights == Py_None ? COPY : *kind == 'f' ? SINGLES : DOUBLES;
+    if (task->action == COPY ? !!strchr(kind, 'O') : strcmp(kind, "f") && strcmp(kind, "d"))
+        return !!PyErr_Format(PyExc_TypeError, "only numbers can be read, and only floats blended");
+    for (Cursor *cursor = target + 1; cursor <= target + depth; cursor++) {
+        PyObject *source = PyList_GetItem(sources, cursor - target - 1);
+        if (!open_cursor(task, cursor, PyTuple_GetItem(source, 1), PyTuple_GetItem(source, 2), 0))
+            return 0;
+        cursor->sum = PyLong_AsUnsignedLongLong(PyList_GetItem(seeds, (*seeded)++));
+        if (task->action != COPY)
+            cursor->weight = PyFloat_AsDouble(PyList_GetItem(weights, cursor - target - 1));
+        task->size = target->extents ? cursor->total : target->total;
+        task->fits &= task->size <= Py_MIN(cursor->total, target->total);
+    }
+    return !PyErr_Occurred();
+}
+
 static PyObject *run(PyObject *self, PyObject *args) {
-    PyObject *items, *results = NULL;
+    PyObject *items, *seeds, *results = NULL;
+    Py_ssize_t start, stop, seeded = 0;
+    double until;
     int bypass, opened = 1;
-    if (!PyArg_ParseTuple(args, "O!p", &PyList_Type, &items, &bypass)) return NULL;
+    if (!PyArg_ParseTuple(args, "O!Onndp", &PyList_Type, &items, &seeds, &start, &stop, &until,
+                          &bypass))
+        return NULL;
     Py_ssize_t count = PyList_Size(items);
     Task *tasks = PyMem_Calloc(count + 1, sizeof(Task));
     if (!tasks) return PyErr_NoMemory();
     for (Py_ssize_t i = 0; i < count && opened; i++)
-        opened = open_task(tasks + i, PyList_GetItem(items, i));
+        opened = open_task(tasks + i, PyList_GetItem(items, i), seeds, &seeded);
     if (opened) {
         Py_BEGIN_ALLOW_THREADS
-        for (Task *task = tasks; task < tasks + count; task++)
-            if (task->fits) run_task(task, bypass);
+        double time = now();
+        for (Task *task = tasks; task < tasks + count && time <= until; task++) {
+            if (task->fits) run_task(task, start, Py_MIN((size_t)stop, task->size), bypass);
+            task->finished = time = now();
+        }
         finish_stores();
         Py_END_ALLOW_THREADS
         results = PyList_New(count);
@@ -112,10 +132,10 @@ static PyObject *run(PyObject *self, PyObject *args) {
         uint64_t sums[MAX_DEPTH];
         for (int i = 0; i <= task->depth; i++) PyBuffer_Release(&task->target[i].memory);
         for (int i = 0; i < task->depth; i++) sums[i] = task->target[i + 1].sum;
+        if (!results) continue;
         PyObject *joined = PyBytes_FromStringAndSize((char *)sums, 8 * task->depth * task->fits);
         PyObject *result = Py_BuildValue("Nd", joined, task->finished);
-        if (results && result) PyList_SetItem(results, task - tasks, result);
-        else Py_DecRef(result), Py_DecRef(results), results = NULL;
+        if (!result || PyList_SetItem(results, task - tasks, result)) Py_CLEAR(results);
     }
     PyMem_Free(tasks);
     return results;

@@ -1,11 +1,12 @@
 from typing import Any
 
 def run(
-    tasks: list[tuple[int, int, int, list[Any]]], bypass_caches: bool, /
+    tasks: list[Any], seeds: list[int], start: int, stop: int, until: float, bypass_caches: bool, /
 ) -> list[tuple[bytes, float]]:
-    """Do each task, and return its sources' checksums, joined, and the time when it was done.
+    """Do each task's bytes from `start` to `stop`. Returns its checksums and when it was done.
 
-    A task is (action, start, size, [target, *sources]), and acts on `size` bytes from `start`. The
-    target is (memory, extents) and a source is (memory, extents, seed, weight); extents of None
-    stand for all the memory. A task that would go out of bounds is skipped and has no checksums.
+    A task is (memory, extents, sources, weights), and a source is (anything, memory, extents).
+    Extents of None stand for all the memory, and weights of None for a copy bit for bit. There is
+    a seed for each source. A task that would go out of bounds has no checksums, and one that was
+    not begun by the time `until` has an infinite time.
     """

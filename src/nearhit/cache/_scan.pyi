@@ -3,11 +3,12 @@ from typing import Any
 from nearhit.cache.entry import Entry
 
 def nearest(
-    buckets: list[Any], keys: Any, row: int, width: int, radius: float, limit: int, /
-) -> list[Entry]:
-    """The entries within `radius` of `keys[row]`: nearest, then highest `order`, first.
+    parts: list[Any], probes: list[list[int]], keys: Any, radii: list[float], limit: int, /
+) -> list[list[Entry]]:
+    """For each key, its buckets' entries within its radius: nearest, then highest `order`, first.
 
-    A bucket is a tuple of entries, or a pair: a dictionary of entries by slot, and their heads.
+    A bucket is `parts[name % len(parts)][name]`. Its `searched` is a tuple of entries, or a pair:
+    a dictionary of entries by slot, and their heads.
     """
 
 def distance(a: Any, b: Any, /) -> float:

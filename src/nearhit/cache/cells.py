@@ -7,11 +7,13 @@ grid is fixed: clients agree on it without training or messages.
 """
 
 import hashlib
-import math
+import struct
 from collections.abc import Sequence
 from functools import cache
 
 import numpy as np
+
+from nearhit.cache import _grid
 
 _AXES = 8  # of the direction; the logarithm of the length is one more
 _CELL = 16  # in standard deviations of the largest accepted change
@@ -20,68 +22,36 @@ _NEGLIGIBLE = 0.004  # odds of holding a match below which a cell is skipped
 _MOST_PROBES = 24
 _NAME = (1 << 63) - 1
 
-_SIZES = np.array([_CELL] * _AXES + [_SHELL], float)
-_DEVIATIONS = np.array([_CELL] * _AXES + [2 * _SHELL], float)  # in a cell, at the accepted distance
-_OFFSETS = 0.382 * np.arange(1, _AXES + 2)
-_STRIDES = np.frombuffer(hashlib.shake_128(b"strides").digest(8 * (_AXES + 1)), "<i8") | 1
-# A cell and its neighbours, each as the axes along which a grid line is crossed.
-_CROSSINGS = np.array(
-    [[n >> axis & 1 for axis in range(_AXES + 1)] for n in range(2 << _AXES) if n.bit_count() <= 4]
+_GRID = struct.pack(
+    f"={3 * (_AXES + 1) + 1}d{8 * (_AXES + 1)}sQ",
+    *[_CELL] * _AXES + [_SHELL],  # the size of a cell along each axis
+    *[_CELL] * _AXES + [2 * _SHELL],  # the same in deviations of a match at the accepted distance
+    *[0.382 * (axis + 1) for axis in range(_AXES + 1)],  # where the grid lines start
+    _NEGLIGIBLE,
+    hashlib.shake_128(b"strides").digest(8 * (_AXES + 1)),  # what a step adds to a cell's name
+    _MOST_PROBES,
 )
-_CROSSED = np.ascontiguousarray(_CROSSINGS.T, float)
 
 
 def homes(scopes: Sequence[bytes], keys: np.ndarray, spread: float | None) -> list[int]:
     """The bucket that each key belongs in. Without a `spread`, a scope is not partitioned."""
-    names = [int.from_bytes(scope[:8], "little") & _NAME for scope in scopes]
-    if spread is None or not names:
-        return names
-    return (_cell_names(names, np.floor(_places(keys, spread)[0])) & _NAME).tolist()
+    return [own for (own,) in probes(scopes, keys, [0.0] * len(scopes), spread)]
 
 
 def probes(
     scopes: Sequence[bytes], keys: np.ndarray, radii: Sequence[float], spread: float | None
 ) -> list[list[int]]:
     """For each key, the bucket that it belongs in, then others where its matches may be."""
-    if spread is None or not scopes:
-        return [[int.from_bytes(scope[:8], "little") & _NAME] for scope in scopes]
-    places, accepted = _places(keys, spread)
-    cells = np.floor(places)
-    off_centre = places - cells - 0.5
-    reach = np.fmin(np.fmax(radii / accepted, 1e-9), 1e9)
-    deviations = _DEVIATIONS / reach[:, None]
-    gaps = (0.5 - np.abs(off_centre)) * deviations  # to the nearest grid line
-    # Nearly minus the logarithm of the odds that a normal deviate lies beyond the gap.
-    surprise = (gaps * (1.5976 + 0.070566 * gaps * gaps)) @ _CROSSED
-    rows, columns = np.divmod(np.flatnonzero(surprise < -math.log(_NEGLIGIBLE)), len(_CROSSINGS))
-    columns = columns[np.lexsort((surprise[rows, columns], rows))]
-    steps = np.where(off_centre < 0, -_STRIDES, _STRIDES)
-    own = _cell_names(homes(scopes, keys, None), cells)
-    names = ((own[rows] + np.vecdot(steps[rows], _CROSSINGS[columns])) & _NAME).tolist()
-    found, start = [], 0
-    for count in np.bincount(rows).tolist():
-        found.append(names[start : start + min(count, _MOST_PROBES)])
-        start += count
-    return found
-
-
-def _places(keys: np.ndarray, spread: float) -> tuple[np.ndarray, np.ndarray]:
-    """Each key's coordinates on the grid, and the distance from it that the grid is sized for."""
-    spread, wide = min(max(spread, 1e-5), 1.0), keys.astype(float)
-    norms = np.sqrt(np.vecdot(wide, wide))
-    if not (usable := (norms > 0) & (norms < math.inf)).all():
-        wide[~usable], norms[~usable] = 0, 1
-    places = wide @ _axes(keys.shape[1]) / norms[:, None]
-    places[:, _AXES] = np.log(norms)
-    return places / (spread * _SIZES) + _OFFSETS, spread * norms
-
-
-def _cell_names(scope_names: list[int], cells: np.ndarray) -> np.ndarray:
-    return cells.astype(np.int64) @ _STRIDES + scope_names
+    names = [[int.from_bytes(scope[:8], "little") & _NAME] for scope in scopes]
+    if spread is not None and names:
+        axes, spread = _axes(keys.shape[1]), min(max(spread, 1e-5), 1.0)
+        for row, (name,) in enumerate(names):
+            names[row] = _grid.cells(_GRID, axes, spread, name, keys[row], radii[row])
+    return names
 
 
 @cache
-def _axes(width: int) -> np.ndarray:
+def _axes(width: int) -> bytes:
     """Axes of random signs, which spread even a change in one float over all of them."""
-    bits = np.frombuffer(hashlib.shake_128(b"axes").digest(width * (_AXES + 1)), np.uint8)
-    return np.where(bits & 1, 1.0, -1.0).reshape(width, _AXES + 1)
+    bits = np.frombuffer(hashlib.shake_128(b"axes").digest(_AXES * width), np.uint8)
+    return np.where(bits & 1, 1, -1).astype(np.float32).tobytes()

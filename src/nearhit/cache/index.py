@@ -88,7 +88,7 @@ class Index:
 
     def __init__(self) -> None:
         self._ids: dict[int, dict[int, Entry]] = defaultdict(dict)
-        self._buckets: dict[int, dict[int, _Few | _Many]] = defaultdict(dict)
+        self._buckets: list[dict[int, _Few | _Many]] = [{} for _ in range(_PARTS)]
         self._arrivals: dict[int, dict[int, Entry]] = defaultdict(dict)
         self._count = self._next_order = 0
 
@@ -139,15 +139,7 @@ class Index:
         self, probes: list[list[int]], keys: Any, radii: list[float], limit: int
     ) -> list[list[Entry]]:
         """For each key, its buckets' entries within its radius: nearest, then newest, first."""
-        keys, parts, found = memoryview(keys), self._buckets, []
-        width = keys.nbytes // 4 // (len(probes) or 1)
-        for row, names in enumerate(probes):
-            buckets = []
-            for name in names:
-                if (bucket := parts[name % _PARTS].get(name)) is not None:
-                    buckets.append(bucket.searched)
-            found.append(nearest(buckets, keys, row, width, radii[row], limit) if buckets else [])
-        return found
+        return nearest(self._buckets, probes, keys, radii, limit)
 
     def items(self, bucket: int | None, most: int) -> list[Entry]:
         """Up to `most` entries of one bucket, or the oldest of all."""

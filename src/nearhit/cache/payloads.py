@@ -4,9 +4,9 @@ A payload has one checksum for each piece, seeded with its entry's description. 
 taken from the very bytes that are copied or blended, so the source may change at any moment.
 """
 
+import math
 import time
 from collections.abc import Sequence
-from functools import lru_cache
 from typing import Any
 
 from nearhit.cache import _copy
@@ -18,28 +18,29 @@ GOOD, CORRUPT, LATE = range(3)
 Source = tuple[Entry, Any, bytes | None]
 """An entry, and the memory and extents that hold its payload. A plain copy has no extents."""
 
-_COPY = 1  # and the blends, as `Action` in checksum.h
-_BLENDS = {"f": 2, "Zf": 2, "d": 3, "Zd": 3}
 _UNCACHED_WRITE = 16 << 10
 
 
 def write_payloads(arena: Arena, entries: Sequence[Entry], payloads: Sequence[Any]) -> list[bytes]:
     """Copy each payload to its entry's extents. Returns each entry's checksums."""
-    tasks, ends = [], []
-    for entry, payload in zip(entries, payloads, strict=True):
+    for entry in entries:
         arena.make_resident(entry.extents)
-        seed = entry.description_sum()
-        for _, start, length, _ in _pieces(entry.size):
-            places = [(arena.memory, entry.extents), (payload, None, seed + start, 1.0)]
-            tasks.append((_COPY, start, length, places))
-        ends.append(len(tasks))
-    sums = [checksum for checksum, _ in _copy.run(tasks, entries[0].size >= _UNCACHED_WRITE)]
-    return [b"".join(sums[start:end]) for start, end in zip([0, *ends], ends, strict=False)]
+    sums = [b""] * len(entries)
+    rows, start, bypass = list(range(len(entries))), 0, entries[0].size >= _UNCACHED_WRITE
+    while rows:
+        tasks = [(arena.memory, entries[i].extents, [(i, payloads[i], None)], None) for i in rows]
+        seeds = [entries[i].description_sum() for i in rows]
+        results = _copy.run(tasks, seeds, start, start + PIECE, math.inf, bypass)
+        for i, (checksum, _) in zip(rows, results, strict=True):
+            sums[i] += checksum
+        start += PIECE
+        rows = [i for i in rows if entries[i].size > start]
+    return sums
 
 
 def read_payloads(
-    sets: Sequence[Sequence[Source]],
-    weights: Sequence[Sequence[float] | None],
+    sets: Sequence[list[Source]],
+    weights: Sequence[list[float] | None],
     outs: Sequence[Any],
     deadline: float | None,
     allowance: float,
@@ -51,65 +52,25 @@ def read_payloads(
     a deadline, every piece of every entry has the allowance from when its turn comes.
     """
     outcomes = [GOOD] * len(sets)
-    tasks: list[Any] = []
-    checks: list[tuple[int, bytes, float]] = []
-    waiting = 0
-    for i, sources in enumerate(sets):
-        out, row = memoryview(outs[i]), weights[i]
-        action, size = _action(out.format, row is None), out.nbytes
-        for number, start, length, part in _pieces(size):
-            places: list[Any] = [(out, None)]
-            sums = b""
-            for j, (entry, memory, extents) in enumerate(sources):
-                if entry.size != size:
-                    outcomes[i] = CORRUPT
-                sums += entry.sums[part]
-                seed = entry.description_sum() + start
-                places.append((memory, extents, seed, row[j] if row else 1.0))
-            if outcomes[i] != GOOD:
-                break
-            tasks.append((action, start, length, places))
-            checks.append((i, sums, allowance * (len(sources) if deadline is None else number)))
-            if (waiting := waiting + length) >= PIECE:  # so as to give up soon after a deadline
-                _run(tasks, checks, outcomes, deadline, bypass_caches)
-                tasks, checks, waiting = [], [], 0
-    if tasks:
-        _run(tasks, checks, outcomes, deadline, bypass_caches)
+    rows, piece = list(range(len(sets))), 0
+    while rows:
+        tasks = [(outs[i], None, sets[i], weights[i]) for i in rows]
+        seeds = [source[0].description_sum() for i in rows for source in sets[i]]
+        due = math.inf if deadline is None else deadline + piece * allowance
+        turn, stop, own = time.monotonic(), (piece + 1) * PIECE, slice(8 * piece, 8 * piece + 8)
+        results = _copy.run(tasks, seeds, stop - PIECE, stop, due, bypass_caches)
+        unfinished = []
+        for i, (sums, finished) in zip(rows, results, strict=True):
+            expected = b""
+            for entry, _, _ in sets[i]:
+                expected += entry.sums[own]
+            if deadline is None:
+                due, turn = turn + len(sets[i]) * allowance, finished
+            if finished < math.inf and (not sums or sums != expected):
+                outcomes[i] = CORRUPT
+            elif finished > due:
+                outcomes[i] = LATE
+            elif entry.size > stop:
+                unfinished.append(i)
+        rows, piece = unfinished, piece + 1
     return outcomes
-
-
-def _run(
-    tasks: list[Any],
-    checks: list[tuple[int, bytes, float]],
-    outcomes: list[int],
-    deadline: float | None,
-    bypass_caches: bool,
-) -> None:
-    """Each check is a task's set, the checksums that it must have, and its allowance."""
-    turn = time.monotonic()
-    if deadline is not None and turn > deadline + checks[0][2]:
-        for i, _, _ in checks:
-            outcomes[i] = LATE
-        return
-    results = _copy.run(tasks, bypass_caches)
-    for (i, expected, allowance), (sums, finished) in zip(checks, results, strict=True):
-        if not sums or sums != expected:
-            outcomes[i] = CORRUPT
-        elif finished > (deadline or turn) + allowance:
-            outcomes[i] = LATE
-        turn = finished or turn
-
-
-@lru_cache(256)
-def _pieces(size: int) -> list[tuple[int, int, int, slice]]:
-    """Each piece's number, start and length, and where its checksum lies among the entry's."""
-    starts = enumerate(range(0, size or 1, PIECE))
-    return [(n, start, min(size - start, PIECE), slice(8 * n, 8 * n + 8)) for n, start in starts]
-
-
-def _action(kind: str, copy: bool) -> int:
-    if copy and "O" not in kind:
-        return _COPY
-    if kind not in _BLENDS:
-        raise TypeError("only numbers can be read, and only floats of 32 or 64 bits blended")
-    return _BLENDS[kind]

@@ -10,6 +10,7 @@ Topic = tuple[str, bytes]
 """A job and one of its scopes."""
 
 _IDLE_JOB = 600.0
+_EMPTY = Index()
 
 
 class _Job:
@@ -32,9 +33,9 @@ class Shard:
 
     def table(self, job: str, scope: bytes) -> Index:
         if (state := self._jobs.get(job)) is None:
-            return Index()
+            return _EMPTY
         state.active_at = time.monotonic()
-        return state.tables.get(scope) or Index()
+        return state.tables.get(scope) or _EMPTY
 
     def add(self, job: str, entries: Iterable[Entry]) -> None:
         state = self._jobs.get(job) or self._jobs.setdefault(job, _Job())
