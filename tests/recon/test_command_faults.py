@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 
+import h5py
 import pytest
 
 import nearhit
@@ -18,7 +19,9 @@ from nearhit.recon.scan_stamp import ScanStamp
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
 from tests.recon.jobs import TILT, command, distance, read, simulate, start_recon, wait_for
+from tests.recon.test_files import parts_of
 from tests.recon.test_interruptions import first_save
+from tests.scans.making import write_tiffs
 
 
 @pytest.fixture(scope="module")
@@ -94,6 +97,41 @@ def test_a_change_during_a_read_is_named_as_the_cause(scans):
         with pytest.raises(NearhitError, match="has changed"), stamp.unchanged():
             os.truncate(scans[0], 1000)
             scan.read_raw(0, 64)
+
+
+@pytest.mark.parametrize("kind", ["tiff", "link", "virtual"])
+def test_a_change_to_a_file_that_the_user_did_not_name_is_noticed(scans, tmp_path, kind):
+    made, named, behind = parts_of(scans[0]), tmp_path / "named.h5", scans[0]
+    if kind == "tiff":
+        named = tmp_path / "frames"
+        write_tiffs(named, made.frames, "p_{}.tif")
+        behind = named / "p_7.tif"
+    else:
+        with h5py.File(named, "w") as file:
+            if kind == "link":
+                file["exchange/data"] = h5py.ExternalLink(str(behind), "exchange/data")
+            else:
+                layout = h5py.VirtualLayout(made.frames.shape, "u2")
+                layout[:] = h5py.VirtualSource(str(behind), "exchange/data", layout.shape)
+                file.create_virtual_dataset("exchange/data", layout)
+    with open_scan(ScanSource(str(named), angle_step=1.0, normalised="attenuation")) as scan:
+        stamp = ScanStamp(scan)
+        (tmp_path / "frames" if kind == "tiff" else tmp_path).joinpath("notes").touch()
+        stamp.check()
+        os.utime(behind, (1, 1))
+        with pytest.raises(NearhitError, match=f"{behind.name} has changed"):
+            stamp.check()
+
+
+def test_overwrite_spares_a_folder_with_hidden_files_of_the_user(cluster, scan, tmp_path):
+    out, options = tmp_path / "v.zarr", {"iterations": 2, "overwrite": True}
+    solve(cluster, scan, out, **options)
+    (out / ".DS_Store").touch()
+    solve(cluster, scan, out, **options)
+    (out / ".git").mkdir()
+    with pytest.raises(NearhitError, match="holds something other"):
+        solve(cluster, scan, out, **options)
+    assert (out / ".git").exists()
 
 
 def test_a_pause_is_not_taken_for_silence(scan, tmp_path, cluster):

@@ -9,7 +9,8 @@ from nearhit.lamino import survey
 from nearhit.lamino.geometry import default_slices, make_geometry
 from nearhit.recon.options import Options
 from nearhit.recon.partition import tile_count
-from nearhit.recon.spec import JobSpec, Problem, Request, Settled, digest, stamp
+from nearhit.recon.scan_stamp import ScanStamp
+from nearhit.recon.spec import JobSpec, Problem, Request, Settled, digest
 from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare import Preparer
 from nearhit.scans.scan import Scan
@@ -20,7 +21,7 @@ from nearhit.scans.volume_spec import VolumeSpec, format_for
 
 def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, JobSpec]:
     """The job's id and its specification. What the user left open has a default for now."""
-    scan_stamp = stamp(source)
+    scan_stamp = ScanStamp(scan).text
     axis = scan.axis(options.rotation_axis)
     shape = (scan.angles, options.lamino_angle, scan.height, scan.width, axis)
     make_geometry(*shape, slices=1)  # refuses a bad tilt before any frame is read

@@ -3,9 +3,10 @@
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 from nearhit.errors import NearhitError
-from nearhit.recon.spec import digest, stamp
+from nearhit.recon.spec import digest
 from nearhit.recon.synthetic import is_recipe
 from nearhit.scans.scan import Scan
 
@@ -18,7 +19,8 @@ class ScanStamp:
     def __init__(self, scan: Scan) -> None:
         self._found = {path: _status(path) for path in scan.paths()}
         # Equal on machines that see the same files. Any copy of a recipe gives the same frames.
-        self.text = stamp(scan.source) if is_recipe(scan.source) else digest(*self._found.values())
+        recipe = is_recipe(scan.source) and Path(scan.source.path).read_bytes()
+        self.text = digest(recipe or [*self._found.values()])
 
     def check(self) -> None:
         """A file that has gone is no change: it is either still open, or fails when it is read."""

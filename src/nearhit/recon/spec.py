@@ -1,8 +1,5 @@
 """Everything that the workers need to know about a job."""
 
-import os
-from pathlib import Path
-
 import msgspec
 import xxhash
 from msgspec.structs import replace
@@ -11,7 +8,6 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry, make_geometry
 from nearhit.lamino.survey import Survey, choose_grid
 from nearhit.recon.partition import tile_count
-from nearhit.recon.synthetic import is_recipe
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes import VolumeSpec
 
@@ -136,17 +132,6 @@ def read_spec(stored: bytes) -> JobSpec:
     if spec.format > FORMAT:
         raise NearhitError(f"the job has format {spec.format}, which needs a newer nearhit")
     return spec
-
-
-def stamp(source: ScanSource) -> str:
-    """Equal on machines that see the same scan files, and empty where one is missing."""
-    try:
-        if is_recipe(source):
-            return digest(Path(source.path).read_bytes())
-        found = [os.stat(path) for path in source.files]
-    except OSError:
-        return ""
-    return digest([(file.st_ino, file.st_size, file.st_mtime_ns) for file in found])
 
 
 def digest(*parts: object) -> str:

@@ -44,7 +44,8 @@ __all__ = [
 
 _SPARE_BYTES = 1 << 20
 _FILES_AT_ONCE = 16
-_SLICE_OR_HIDDEN = re.compile(r"recon_[0-9]+\.tiff|\..*")
+_REPLACEABLE = re.compile(r"recon_[0-9]+\.tiff|\.z(group|attrs|metadata)|\.DS_Store|\.(_|nfs).*")
+"""In a volume's folder: its own files, and the litter of file browsers and of NFS."""
 
 
 class _Stage:
@@ -108,7 +109,7 @@ def _check_replaceable(spec: VolumeSpec) -> None:
         names = {entry.name for entry in target.iterdir()}
         if not names and spec.format != "h5":
             return
-        others = {name for name in names if not _SLICE_OR_HIDDEN.fullmatch(name)}
+        others = {name for name in names if not _REPLACEABLE.fullmatch(name)}
         marker, own = PARAMETERS_FILE, {PARAMETERS_FILE}
         if spec.format == "zarr":
             marker, own = ".zgroup", {str(level) for level in range(max(len(others), 1))}
