@@ -42,6 +42,7 @@ class World:
         self.record, self.team = JobRecord("job.0"), Team([], [], [])
         self.raised_at, self.failed_at, self.beat = [], None, None
         self.cut, self.holders, self.registry_away_until = set(), set(), 0.0
+        self.beats_arrive = True
         self._queue, self._order = [], count()
         for name in self.nodes:
             self.start(name, self.chance.uniform(0, 2))
@@ -134,7 +135,7 @@ class World:
             unheard = {p.member.name for p, _ in peers if not self._hears(name, p.member.name)}
             silence = silence + 0.5 if unheard else 0.0
             node.unreached = unheard
-            if node.seat == team.seats[0]:
+            if node.seat == team.seats[0] and self.beats_arrive:
                 self.beat = (epoch, next(self._order))
             yield 0.5
         node.serving = False
@@ -171,7 +172,7 @@ class World:
         node = self.nodes[name]
         if not self._hears(asker, name):
             return Worker(node.member, State.SILENT)
-        if node.seat != seat:
+        if not seat or node.seat != seat:
             return Worker(node.member, State.GONE)
         if node.starved_until > self.now:
             return Worker(node.member, State.STARVED)

@@ -72,6 +72,34 @@ def test_a_recovery_waits_for_starved_workers():
         assert (len(world.raised_at), len(world.team.seats)) == (2, size), seed
 
 
+def test_a_recovery_waits_for_a_worker_that_its_agent_is_about_to_start():
+    for seed in range(200):
+        world = running(seed)
+        size, name = len(world.team.seats), in_team(world)
+        world.nodes[name].seat = None
+        world.run(1)
+        world.start(name, 0.5)
+        assert world.run(10, world.works) and len(world.team.seats) == size, seed
+
+
+def test_a_spare_leaves_a_working_team_alone_though_no_beat_arrives():
+    for seed in range(20):
+        world = running(seed)
+        world.beats_arrive = False
+        world.run(150)
+        assert world.works() and len(world.raised_at) == 1, seed
+
+
+def test_a_node_that_is_cut_off_yields_to_the_majority():
+    for seed in range(200):
+        world = running(seed)
+        if len(world.team.seats) > 3:
+            name = in_team(world)
+            world.cut |= {frozenset((name, other)) for other in world.nodes if other != name}
+            assert world.run(20, world.works), seed
+            assert name not in [member.name for member in world.team.members], seed
+
+
 def strike(world):
     chance = world.chance
     name, other = chance.sample(sorted(world.nodes), 2)
