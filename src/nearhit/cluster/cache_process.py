@@ -18,6 +18,8 @@ ANSWER_SIZE = struct.Struct("<I")
 
 @dataclass(frozen=True)
 class CacheSetup:
+    """All that a node's cache program is given when it starts."""
+
     name: str
     cluster: str
     secret: bytes

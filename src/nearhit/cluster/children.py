@@ -53,6 +53,8 @@ def adopt_orphans() -> None:
 
 
 class Child:
+    """A process that this one started, and must reap."""
+
     def __init__(self, pid: int) -> None:
         self.pid = pid
         self.started = time.monotonic()

@@ -19,6 +19,8 @@ class Programs(msgspec.Struct, frozen=True):
 
 
 class NodeOptions(msgspec.Struct, frozen=True, kw_only=True):
+    """One node's name, resources and addresses, as its agent is given them."""
+
     name: str
     data_dir: str
     cores: int

@@ -19,6 +19,8 @@ class RegistryUnavailable(NearhitError):
 
 
 class Record(NamedTuple):
+    """A swapped value, with the number of times that its key has been written."""
+
     version: int
     value: bytes
 

@@ -53,7 +53,6 @@ def drive(
         with stamp.unchanged():
             scan = screen(scan, checks=not options.no_checks)
             job, spec = make_job(scan.source, scan, options)
-        spec = msgspec.structs.replace(spec, scan_stamp=stamp.text)
         if options.slices:
             check_thickness(spec.problem.geometry)
         cluster = ready()
