@@ -44,7 +44,7 @@ class Rig(ExitStack):
         self._trap_numbers, self._gate = count(), 0
         for part in ("traps", "fired", "logs"):
             (folder / part).mkdir(parents=True)
-        names = "seed", "blend", "plant", "groups", "offload"
+        names = "seed", "blend", "plant", "groups", "offload", "queued"
         settings = {name: getattr(scenario, name) for name in names}
         self._write("settings.json", json.dumps(settings))
         self.note = history.Writer(folder / "history")
@@ -73,10 +73,11 @@ class Rig(ExitStack):
                 self._start_client(rank)
         self.start_command()
         self.advance(0)
+        running = 1 if scenario.queued else scenario.jobs
         for name, volume in self.other_jobs.items():
             self._start_recon(name, ["--out", volume])
         self.wait(
-            lambda: len({event.job for event in self.history.of("iteration")}) == scenario.jobs,
+            lambda: len({event.job for event in self.history.of("iteration")}) == running,
             "the other jobs to start",
         )
         started = "load started"

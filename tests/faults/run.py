@@ -6,6 +6,7 @@ import subprocess
 import time
 from collections import Counter
 from dataclasses import dataclass
+from itertools import groupby
 
 from nearhit.scans.drift import measure_drift
 from tests.faults import data_faults, faults
@@ -87,6 +88,9 @@ def _judge_volume(rig, volume, reference):
 
 
 def _judge_report(rig):
+    order = [job for job, _ in groupby(event.job for event in rig.history.of("iteration"))]
+    if rig.scenario.queued and len(order) != rig.scenario.jobs:
+        yield Violation("admission", f"jobs that can't share the nodes ran in the order {order}")
     report = json.loads(rig.report.read_text())
     saves = {save.iteration for save in rig.saves()}
     resumed = {event.iteration for event in rig.events("load")}

@@ -39,6 +39,8 @@ class Scenario:
     """With `memory`, what goes to disk though it would fit: `volumes`, or `planes` as well."""
     jobs: int = 1
     """The others solve the same problem on the same nodes, and are held at the same gate."""
+    queued: bool = False
+    """Each job claims a whole node's memory, so the others wait until the first has ended."""
     one_core: bool = False
     """For all processes together."""
     scan: str = "chip"
@@ -110,6 +112,7 @@ HARDSHIPS = [
     {"memory": "1G", "offload": "volumes"},
     {"memory": "1G", "offload": "planes"},
     {"jobs": 3},
+    {"jobs": 3, "queued": True, "memory": "1G"},
     {"one_core": True},
     {"one_core": True, "sockets": True, "groups": True},
 ]

@@ -78,6 +78,6 @@ def test_no_promise_is_broken(play, name):
 
 
 def test_a_campaign_covers_the_catalogue_and_its_seeds_repeat():
-    scenarios = [scenario(seed) for seed in range(302)]
+    scenarios = [scenario(seed) for seed in range(319)]
     assert {fault for one in scenarios for fault in one.faults} >= {*CATALOGUE, *HARDER}
-    assert scenarios == [scenario(seed) for seed in range(302)]
+    assert scenarios == [scenario(seed) for seed in range(319)]

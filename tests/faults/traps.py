@@ -46,7 +46,7 @@ def install(rig, note):
 
     _add_steps(rig, reach, note)
     _insist_on_reuse(settings["blend"])
-    _act_large(settings["groups"], settings["offload"])
+    _act_large(settings["groups"], settings["offload"], settings["queued"])
     if settings["plant"]:
         plants.PLANTS[settings["plant"]]()
     return reach
@@ -194,7 +194,7 @@ def _look(rig, run, tiles):
     return copies
 
 
-def _act_large(groups, offload):
+def _act_large(groups, offload, queued):
     """Take the paths of a large job, which one of this size would never need."""
 
     @on_import("nearhit.recon.socket_exchange")
@@ -204,6 +204,9 @@ def _act_large(groups, offload):
 
     @on_import("nearhit.recon.needs")
     def _(module):
+        if queued:
+            module.Needs.memory = 900 << 20
+
         @around(module.Needs, "budget")
         def _(budget, self, *arguments):
             if not offload:
