@@ -12,6 +12,8 @@ from nearhit.cache.gates import Gates
 PLANES, NY, NX = 12, 20, 48
 SPECTRA = 1 / (1 + np.arange(NY * NX) / 4).reshape(NY, 1, NX) / (1 + np.arange(PLANES))[:, None]
 MATRIX = np.linalg.qr(np.random.default_rng(0).standard_normal((PLANES, PLANES)))[0].astype("f4")
+# In place, and blending. This solve ends with long steps, which lower the cap on errors.
+LEAST_HITS = {False: 0.28, True: 0.4}
 
 
 class Threads:
@@ -104,7 +106,7 @@ def test_many_planes_hit_and_the_solve_stays_on_course(cuts, blend):
     x, stats = solve(cuts, blend=blend)
     assert drift(x) < 0.01
     assert stats["blending"] == blend
-    assert stats["hits_local"] > 0.4 * stats["lookups"]
+    assert stats["hits_local"] > LEAST_HITS[blend] * stats["lookups"]
     assert np.sum(stats["streams"][0]["hits"]) == stats["hits_local"]
     assert 0 < stats["streams"][0]["audit_error_max"] < 0.2
 
@@ -127,7 +129,7 @@ def test_a_piece_that_one_node_has_damaged_is_a_miss_for_all(blend):
     x, stats = solve((0, 9, NY), meddle=meddle, blend=blend)
     hits = np.sum(stats["streams"][0]["hits"], axis=1)
     assert hits[40] == 0
-    assert hits[44:].mean() > PLANES / 2
+    assert hits[44:].mean() > PLANES * (0.5 if blend else 0.45)
     assert drift(x) < 0.01
 
 
@@ -149,7 +151,7 @@ def test_blending_starts_on_all_nodes_if_computing_is_dear(monkeypatch, threshol
 def test_if_one_node_is_short_of_memory_all_reuse_in_place():
     x, stats = solve((0, 9, NY), lambda rank: {"memory": 1 << (24 if rank else 16)}, blend=True)
     assert not stats["blending"]
-    assert stats["hits_local"] > 0.4 * stats["lookups"]
+    assert stats["hits_local"] > LEAST_HITS[False] * stats["lookups"]
     assert drift(x) < 0.01
 
 
@@ -166,7 +168,7 @@ def test_each_stream_of_a_sweep_stays_on_its_own_course(blend):
     shrinks = (1e-6, 1.5e-6, 2e-6)
     x, stats = solve((0, 9, NY), shrinks=shrinks, blend=blend)
     assert drift(x, shrinks=shrinks) < 0.01
-    assert all(np.mean(stream["hits"]) > 0.4 for stream in stats["streams"])
+    assert all(np.mean(stream["hits"]) > LEAST_HITS[blend] for stream in stats["streams"])
 
 
 def test_a_solver_that_is_not_declared_gets_only_close_blends():

@@ -11,7 +11,6 @@ margin, which has a chance of 4 / 256³, or 2.4e-7, over the job's seed.
 
 import math
 from concurrent.futures import Executor
-from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -106,19 +105,6 @@ class Sketch:
         """The key of an input that may match only itself, from the `fingerprint` of its bytes."""
         key = np.resize(np.frombuffer(digest, np.uint8), self.size).astype(np.float32)
         return Encoded(key, float(np.linalg.norm(key)), 0.5, True)
-
-    def structure(self, x: np.ndarray, key: np.ndarray) -> float:
-        """The norm of `x` without its uniform background, estimated from its `key`."""
-        uniform = _keys_of_uniform(self, x.size, x.dtype.kind == "c")
-        return float(np.linalg.norm(key - uniform @ (key @ uniform)))
-
-
-@lru_cache(64)
-def _keys_of_uniform(sketch: Sketch, size: int, is_complex: bool) -> np.ndarray:
-    """Orthonormal columns that span the keys of uniform arrays."""
-    values = np.array([1, 1j], "F") if is_complex else np.ones(1, "f")
-    keys = np.array([sketch.of(np.full(size, value))[0] for value in values], float)
-    return np.linalg.qr(keys.T)[0]
 
 
 def fingerprint(*arrays: np.ndarray) -> bytes:

@@ -9,7 +9,8 @@ itself but an *allowance*, which four measurements cut down:
 - **Bends.** Inner loops, line searches and restarts show as steps unlike the one before. The gates
   stay shut until the path has been steady for a few calls.
 - **Stride.** Drift is about as large as the last allowances, so they are capped at a share of the
-  input's size. The cap is higher while there are iterations left in which errors fade.
+  input's size. The cap is higher while there are iterations left in which errors fade, and lower
+  for a faint input on a bright background, or while the steps are much longer than the cap.
 - **Trust.** The riskiest hits are now and then computed anyway. An error well beyond what the
   gates predicted cuts the allowance, and so does a solver that swerves after a hit. It recovers
   only through clean audits.
@@ -96,20 +97,23 @@ class ReusePolicy:
     ) -> Decision:
         """Judge the blends of a call that follows `done` iterations.
 
-        `travel` is from `course.follow`, summed over nodes. `size` is that of each input.
+        `travel` is from `course.follow`, summed over nodes. `size` is the norm of each input,
+        times its `share_of_cap`.
         `identical` says that the entry's input is known to have the same bytes, and `again`
         that these locations have already been called in this iteration.
         """
         iteration = self._iterations.start + done
         self._check_declaration(course, done, travel, again)
         gates = self._gates_of(course)
-        single, blend = self._allowances(course, iteration, travel, size)
+        allowances = self._allowances(course, iteration, travel, size)
+        single, blend = allowances[0], allowances[1]
         unit = self._norm if gates.lag else course.slope
         with np.errstate(all="ignore"):
             gain = course.gain / unit
         # Where nothing has been measured, no error exceeds the norm, but any may exceed the slope.
         gain = np.where(np.isfinite(gain), gain, 1.0 if gates.lag else 1e6)
-        load = gates.load(fit, gain, self._trust * np.where(fit.used.sum(1) > 1, blend, single))
+        allowance = np.where(fit.used.sum(1) > 1, blend, single)
+        load = gates.load(fit, gain, self._trust * allowance)
         passed = (load <= 1) | identical
         audited = self._choose_audits(passed, load)
         reuse = passed & ~audited
@@ -184,8 +188,8 @@ class ReusePolicy:
 
     def _allowances(
         self, course: Course, iteration: int, travel: np.ndarray, size: np.ndarray
-    ) -> tuple[np.ndarray, np.ndarray]:
-        """For one entry, and for a blend."""
+    ) -> np.ndarray:
+        """A row for one entry, and a row for a blend."""
         gates = self._gates_of(course)
         step, progress, turn = np.sqrt(self._pooled(course, travel))
         moving = (step > 0) & (step < np.inf)
@@ -201,10 +205,11 @@ class ReusePolicy:
         share = straightness**gates.wobble
         fading = max(self._iterations.stop / (iteration + 1), 1.0)
         size = np.sqrt(self._pooled(course, size**2)) * fading
-        return (
-            np.where(steady, np.fmin(step, gates.stride * size) * share, 0.0),
-            np.where(steady, np.fmin(step, gates.blend_stride * size) * share, 0.0),
-        )
+        caps = np.array([[gates.stride], [gates.blend_stride]]) * size
+        with np.errstate(all="ignore"):
+            # A solve with such long steps will end unsettled, before its errors have faded.
+            capped = np.fmin(step, caps * np.fmin(1, caps / step))
+        return np.where(steady, capped * share, 0.0)
 
     def _choose_audits(self, passed: np.ndarray, load: np.ndarray) -> np.ndarray:
         audited = np.zeros_like(passed)

@@ -18,6 +18,7 @@ from typing import Any, NamedTuple, Protocol
 import numpy as np
 
 from nearhit.cache.context import Context
+from nearhit.cache.contrast import contrast_of_rows, share_of_cap
 from nearhit.cache.costs import CostModel
 from nearhit.cache.course import Course
 from nearhit.cache.gates import Gates, fit_blends, inner_products
@@ -102,6 +103,7 @@ class SplitOperator:
         self._costs = CostModel(grace, context.iterations, _WARM_UP)
         self._unsummed: _Measurements | None = None
         self._key_seconds = 0.0
+        self._contrast = np.zeros(2)  # of the rows whose keys were made last
         # The least that computing, and keeping, every location has been seen to take.
         self._computing = self._keeping = math.inf
         # A result left in place always lags, so a solver that can't bear that needs blends.
@@ -122,6 +124,7 @@ class SplitOperator:
         keys = self._context.sketch.of_rows(rows, self._layout.first_row, pool)
         with np.errstate(all="ignore"):
             keys = (matrix.reshape(-1, len(keys)) @ keys).reshape(len(matrix), -1)
+        self._contrast = contrast_of_rows(rows, self._layout.first_row)
         self._key_seconds = time.perf_counter() - started
         return keys
 
@@ -197,9 +200,10 @@ class SplitOperator:
             if self._costs.blending_pays(self._computing, self._keeping):
                 self._start_blending()
         last, self._unsummed = self._unsummed, None
-        gram, travel, *measured = self._sum(
+        gram, travel, contrast, *measured = self._sum(
             inner_products(keys, solve.keeper.keys),
             solve.course.follow(2 * keys[:, ::4]),  # a sample of each key is enough
+            self._contrast,
             *((last.squares, last.seconds) if last else ()),
         )
         if last:
@@ -212,7 +216,8 @@ class SplitOperator:
         scale = math.sqrt(squares.mean())
         radius = accepted_distance(self._context.tolerance * scale, scale)
         fit = fit_blends(gram, radius, linear=solve.keeper.blends)
-        return solve.policy.decide(solve.course, len(solve.hits), travel, fit.norm, fit)
+        size = fit.norm * share_of_cap(contrast)
+        return solve.policy.decide(solve.course, len(solve.hits), travel, size, fit)
 
     def _sum(self, *arrays: np.ndarray) -> list[np.ndarray]:
         total = self._group.allreduce(np.concatenate([array.ravel() for array in arrays]))

@@ -13,6 +13,7 @@ import numpy as np
 
 from nearhit.cache import values
 from nearhit.cache.calls import Call, Function
+from nearhit.cache.contrast import contrast_of_array, share_of_cap
 from nearhit.cache.costs import PROBE_ROUNDS, CostModel
 from nearhit.cache.course import Course
 from nearhit.cache.entry import DEADLINE, Entry
@@ -65,7 +66,7 @@ class _Input(NamedTuple):
 
     scope: bytes
     encoded: Encoded
-    size: float  # without its uniform background
+    size: float  # its norm, less where most of that is background
     digest: Callable[[], bytes]  # of its bytes; worked out on first use
 
 
@@ -214,7 +215,7 @@ class Reuser:
         return _Input(
             self._entries.scope(array, call.location, encoded.exact, *identity),
             encoded,
-            0.0 if encoded.exact else sketch.structure(array, encoded.key),
+            0.0 if encoded.exact else encoded.norm * share_of_cap(contrast_of_array(array)),
             functools.cache(lambda: fingerprint(*call.inputs)),
         )
 

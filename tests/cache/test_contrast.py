@@ -1,0 +1,30 @@
+import numpy as np
+import pytest
+
+from benchmarks.reuse.trials import Case, Trial
+from nearhit.cache.contrast import contrast_of_array, contrast_of_rows, share_of_cap
+
+TEXTURE = np.random.default_rng(0).random((24, 10, 64), np.float32)
+
+
+@pytest.mark.parametrize("layout", [np.asarray, np.ravel, np.transpose, lambda x: 1j * x])
+def test_a_background_shrinks_the_cap_whatever_surrounds_it(layout):
+    faint = np.pad(1 + 0.01 * TEXTURE, 6)
+    assert share_of_cap(contrast_of_array(layout(np.pad(TEXTURE, 6)))) == 1
+    assert share_of_cap(contrast_of_array(layout(faint))) < 0.05
+
+
+def test_the_sums_of_blocks_of_rows_add_up():
+    parts = [contrast_of_rows(TEXTURE[a:b], a) for a, b in [(0, 7), (7, 7), (7, 24)]]
+    np.testing.assert_allclose(sum(parts), contrast_of_rows(TEXTURE, 0))
+
+
+@pytest.mark.parametrize("x", [np.zeros(99), np.ones(2), np.array(1.0), np.ones((0, 99))])
+def test_an_input_with_nothing_to_measure_keeps_the_whole_cap(x):
+    assert share_of_cap(contrast_of_array(x)) == 1
+
+
+def test_a_wide_plate_with_weak_structure_stays_on_course():
+    outcome, _ = Trial(Case("tissue", 96, width=3, contrast=0.05, plate=1.25, dose=1e5)).cached()
+    assert outcome.on_course, outcome
+    assert outcome.hits > 0.1
