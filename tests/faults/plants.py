@@ -93,9 +93,9 @@ def skipped_tile_checksum(module):
 
 @plant("nearhit.cache.reading")
 def skipped_entry_checksum(module):
-    @around(module._arena, "read")
+    @around(module, "read_payloads")
     def _(read, *arguments):
-        return read(*arguments).replace(bytes([module.CORRUPT]), bytes([module.GOOD]))
+        return [module.GOOD if each == module.CORRUPT else each for each in read(*arguments)]
 
 
 @plant("nearhit.cache.client")
