@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from nearhit.state import peers, protocol, steps
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.saves import available
-from nearhit.wire import WireError
+from nearhit.wire import WireError, WireTimeout
 from nearhit.wire.connection import Connection
 from tests.state.rig import JOB, flip, rows_at
 
@@ -204,6 +204,22 @@ def test_losing_both_holders_is_refused_until_one_returns(rig):
         rig.resume()
     assert what in str(refusal.value)
     rig.start("n2")
+    assert rig.resume()[1].iteration == 1
+
+
+def test_holders_that_are_slow_to_answer_have_not_lost_the_save(rig, monkeypatch):
+    """Two losses in a row would stop the job."""
+    rig.save(rig.new_epoch()[:1], 1)
+    saver, record = rig.new_epoch()[2], rig.ledger.read()
+
+    def too_slow(*_):
+        raise WireTimeout("nothing moved for 2 s")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(peers.Connection, "open", too_slow)
+        with pytest.raises(TimeoutError, match="too slow"):
+            saver.open_saved(record)
+        assert available(rig, JOB, record, [rig.nodes["n0"]])
     assert rig.resume()[1].iteration == 1
 
 

@@ -10,6 +10,7 @@ from nearhit.state.packs import Block, Extent
 from nearhit.state.peers import Peers, cause
 from nearhit.state.protocol import Disk
 from nearhit.state.store import Store
+from nearhit.wire import WireTimeout
 
 Source = Store | Disk
 _Read = Callable[[int, memoryview], None]
@@ -27,10 +28,14 @@ class Gatherer:
         self._untried = iter(sources)
         self._readers: dict[str, _Read] = {}
         self._problems: dict[str, str] = {}
+        self._timed_out = False
         self._stack = ExitStack()
 
     def read(self, block: Block, buffer: memoryview) -> memoryview:
-        """The block's verified bytes, at the start of an aligned `buffer`."""
+        """The block's verified bytes, at the start of an aligned `buffer`.
+
+        A holder that is only slow may have an intact copy, so that is a `TimeoutError`, not a loss.
+        """
         self._peers.check_open()
         data = buffer[: block.size]
         wanted = [block]
@@ -41,7 +46,7 @@ class Gatherer:
                 try:
                     read(part.offset, into)
                 except OSError as error:
-                    self._problems[name] = cause(error)
+                    self._failed(name, error)
                     self._readers.pop(name, None)
                     break
                 damaged += part.damaged(into)
@@ -52,6 +57,8 @@ class Gatherer:
                 wanted = [Block([extent]) for extent in damaged]
         self._peers.check_open()
         problems = "; ".join(f"{name}: {why}" for name, why in self._problems.items())
+        if self._timed_out:
+            raise TimeoutError(f"a holder of {self._pack} is too slow to answer: {problems}")
         raise StateLost(problems or "no node that is up holds it")
 
     def __enter__(self) -> Self:
@@ -59,6 +66,10 @@ class Gatherer:
 
     def __exit__(self, *_: object) -> None:
         self._stack.close()
+
+    def _failed(self, name: str, error: OSError) -> None:
+        self._problems[name] = cause(error)
+        self._timed_out |= isinstance(error, WireTimeout)
 
     def _sources(self) -> Iterator[tuple[str, _Read]]:
         yield from list(self._readers.items())
@@ -71,7 +82,7 @@ class Gatherer:
             except FileNotFoundError:
                 continue
             except OSError as error:
-                self._problems[name] = cause(error)
+                self._failed(name, error)
                 continue
             yield name, self._readers[name]
 

@@ -313,7 +313,7 @@ def available(cluster: Cluster, job: str, record: JobRecord, reachable: list[Mem
     copies = Copies(peers, Placement(disks), cluster.folder)
     try:
         return copies.missing(by_pack(copies.manifest(record.saved).tiles))
-    except StateLost:
+    except (StateLost, TimeoutError):
         return [PackContents(record.saved.manifest.pack, [record.saved.manifest]).describe()]
 
 
