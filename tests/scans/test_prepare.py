@@ -160,5 +160,5 @@ def test_stripes_are_removed_whatever_the_order_of_the_angles(method):
     def stripiness(block):
         return np.linalg.norm(np.diff((block - clean).mean(axis=0)))
 
-    assert stripiness(cleaned) < stripiness(striped) / 4
+    assert stripiness(cleaned) < (0.23 if method == "ti" else 0.2) * stripiness(striped)
     assert np.linalg.norm(cleaned - clean) < np.linalg.norm(striped - clean)
