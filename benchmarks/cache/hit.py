@@ -15,7 +15,7 @@ import time
 import numpy as np
 
 from benchmarks.cache import lockstep
-from nearhit.cache.store import DEADLINE, Store, Traits
+from nearhit.cache.store import DEADLINE, Store, StoreUsage
 
 SIZES = (64 << 10, 512 << 10, 4 << 20, 2560 * 2560 * 8)
 
@@ -29,13 +29,14 @@ class Results:
 
     def look_up(self, store: Store, patience: float = DEADLINE, cost: float = 0.0) -> np.ndarray:
         """The seconds of each search and each whole lookup; NaN for a miss."""
-        out, seconds, traits = np.ones_like(self.payloads[0]), [], Traits(cost=cost)
+        out, seconds, usage = np.ones_like(self.payloads[0]), [], StoreUsage()
+        usage.costs.recompute = cost
         for i in np.arange(200 if out.nbytes < 1e7 else 15) % len(self.scopes):
             began = time.monotonic()
             deadline = began + patience
-            found = store.find(self.scopes[i], self.keys[i], 0.1, 1, deadline, traits, "paying")
+            found = store.find(self.scopes[i], self.keys[i], 0.1, 1, deadline, usage, "paying")
             searched = time.monotonic() - began
-            good = found and store.read(found[0], out, deadline, traits)
+            good = found and store.read(found[0], out, deadline, usage)
             seconds.append((searched, time.monotonic() - began if good else np.nan))
             assert not good or np.array_equal(out, self.payloads[i])
             time.sleep(0 if good else cost or 0.01)

@@ -13,7 +13,7 @@ import numpy as np
 
 from benchmarks.cache import lockstep
 from nearhit.cache.key import MARGIN
-from nearhit.cache.store import DEADLINE, Store, Traits
+from nearhit.cache.store import DEADLINE, Store, StoreUsage
 
 _SCOPE = bytes(range(16))
 _WIDTH, _BLOCK, _FAMILY, _CLUSTERS = 512, 4096, 8, 100
@@ -36,7 +36,7 @@ def nudged(keys: np.ndarray, most: float, random: np.random.Generator) -> np.nda
 
 def client(team: lockstep.Team, options: argparse.Namespace) -> None:
     spread, blocks = MARGIN * options.tolerance, -(-options.keys // _BLOCK)
-    store, traits = Store(team.cluster, options.run, team.node), Traits(spread)
+    store, usage = Store(team.cluster, options.run, team.node), StoreUsage(spread)
     random = np.random.default_rng(2)
     sources = [block_of_keys(int(n), spread)[::64] for n in random.integers(0, blocks, 32)]
     queries = nudged(np.concatenate(sources), 0.8 * spread, random)
@@ -44,7 +44,7 @@ def client(team: lockstep.Team, options: argparse.Namespace) -> None:
     true = []
     for number in range(team.rank - 1, blocks, team.size - 1) if team.rank else ():
         keys, names = block_of_keys(number, spread), number * _BLOCK + np.arange(_BLOCK)[:, None]
-        assert all(store.put_many([_SCOPE] * _BLOCK, keys, names, traits=traits))
+        assert all(store.put_many([_SCOPE] * _BLOCK, keys, names, usage=usage))
         assert store.flush(120)
         wide, asked = keys.astype(float), queries.astype(float)
         squares = (asked**2).sum(1)[:, None] - 2 * asked @ wide.T + (wide**2).sum(1)
@@ -54,7 +54,7 @@ def client(team: lockstep.Team, options: argparse.Namespace) -> None:
         found, seconds, name = set(), [], np.zeros(1, np.int64)
         for i, (query, radius) in enumerate(zip(queries, radii, strict=True)):
             began = time.monotonic()
-            entries = store.find(_SCOPE, query, radius, 16, began + DEADLINE, traits)
+            entries = store.find(_SCOPE, query, radius, 16, began + DEADLINE, usage)
             seconds.append(time.monotonic() - began)
             found |= {(i, int(name[0])) for e in entries if store.read(e, name, began + 1)}
         p50, p99 = np.percentile(seconds, [50, 99]) * 1e3

@@ -36,12 +36,12 @@ def plain(*place: Any, **options: Any) -> Cache:
     remote.prefetcher.take = lambda *_: None
     find = remote.find
 
-    def one_by_one(lookups: Any, limit: int, deadline: float, traits: Any, frugal: bool) -> list:
+    def one_by_one(lookups: Any, limit: int, deadline: float, usage: Any, frugal: bool) -> list:
         for peer in remote.placement.peers.values():
             peer.ready = lambda patient=False: True  # no circuit breaker
             peer.silent_since = None
         rows = range(len(lookups.scopes))
-        return [find(lookups.select([row]), limit, deadline, traits, False)[0] for row in rows]
+        return [find(lookups.select([row]), limit, deadline, usage, False)[0] for row in rows]
 
     remote.find = one_by_one
     return cache

@@ -7,6 +7,8 @@ import urllib.request
 import numpy as np
 from prometheus_client.parser import text_string_to_metric_families
 
+from nearhit.cache.entry import StoreUsage
+
 WIDTH = 512
 
 
@@ -35,7 +37,7 @@ def get(store, where, key, count, radius=0.0, seconds=5.0, **options):
     """The float32 payload of the nearest entry, or None."""
     deadline, out = soon(seconds), np.empty(count, np.float32)
     found = store.find(where, key, radius, 1, deadline, **options)
-    return out if found and store.read(found[0], out, deadline, options.get("traits")) else None
+    return out if found and store.read(found[0], out, deadline, options.get("usage")) else None
 
 
 def scrape(member):
@@ -48,3 +50,10 @@ def scrape(member):
         family.name.removeprefix("nearhit_cache_"): sum(each.value for each in family.samples)
         for family in families
     }
+
+
+def costing(seconds):
+    """How an operator uses the store if its results take this long to recompute."""
+    usage = StoreUsage()
+    usage.costs.recompute = seconds
+    return usage

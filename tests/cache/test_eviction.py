@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from benchmarks.cache import traces
-from nearhit.cache.store import Store, Traits
-from tests.cache.storage_rig import eventually, floats, scope, soon
+from nearhit.cache.store import Store
+from tests.cache.storage_rig import costing, eventually, floats, scope, soon
 
 SIZE = 4096
 
@@ -16,12 +16,12 @@ def store_for(room):
     return Store(None, "job", memory=room * sample.stats()["bytes"])
 
 
-def use(store, where, key, size=SIZE, traits=None):
+def use(store, where, key, size=SIZE, usage=None):
     """Look up, and put after a miss. True for a hit."""
     found = store.find(where, key, 0.0, 1, soon())
     if found and store.read(found[0], bytearray(size), soon()):
         return True
-    store.put(where, key, bytes(size), traits=traits)
+    store.put(where, key, bytes(size), usage=usage)
     return False
 
 
@@ -55,10 +55,10 @@ def test_an_entry_that_has_drifted_away_makes_room_for_its_successor():
 
 
 def test_costly_results_displace_cheap_ones():
-    store, cheap, costly = store_for(10), Traits(cost=0.001), Traits(cost=0.01)
+    store, cheap, costly = store_for(10), costing(0.001), costing(0.01)
     for _ in range(4):
         hits = [
-            use(store, scope(i), floats(i, 32), traits=[cheap, costly][i // 10]) for i in range(20)
+            use(store, scope(i), floats(i, 32), usage=[cheap, costly][i // 10]) for i in range(20)
         ]
     assert hits == [False] * 10 + [True] * 10
 

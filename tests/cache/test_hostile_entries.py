@@ -65,11 +65,11 @@ def cluster(tmp_path_factory):
 def publish(cache, job, location, x, change):
     """Publish an entry with valid checksums for its note, and any other fields as they come."""
     operator = cache.operator("f", linear=True)._entries
-    store, traits = operator.context.store, operator.traits
-    traits.publish = False
+    store, usage = operator.context.store, operator.usage
+    usage.publish = False
     where, key = operator.scope(x, location, False), operator.context.sketch.of(x)[0]
     told = (note("<f8", [1000]) | change)["note"]
-    entry = msgspec.structs.replace(store.put(where, key, Y, told, traits), **change)
+    entry = msgspec.structs.replace(store.put(where, key, Y, told, usage), **change)
     entry.seal = entry.description_sum()
     (owner,) = store._remote.placement.ring.owners([entry.bucket])
     call = Call(owner, protocol.Publish(job, [entry], []))

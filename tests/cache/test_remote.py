@@ -15,12 +15,12 @@ import pytest
 import nearhit
 from nearhit.cache import protocol
 from nearhit.cache.fetch import SOCKETS_ONLY_VARIABLE
-from nearhit.cache.store import Store, Traits
+from nearhit.cache.store import Store, StoreUsage
 from nearhit.cluster import launch
 from nearhit.errors import NearhitError
 from nearhit.wire import WireError, WireTimeout, frames
 from nearhit.wire.connection import Connection
-from tests.cache.storage_rig import eventually, floats, get, scope, scrape, soon
+from tests.cache.storage_rig import costing, eventually, floats, get, scope, scrape, soon
 
 MB = 1 << 20
 COUNT = 20_000  # floats of a payload that is too large to travel with its key
@@ -54,9 +54,9 @@ def join(request, monkeypatch):
         yield open_store
 
 
-def fill(store, locations, count=COUNT, traits=None):
+def fill(store, locations, count=COUNT, usage=None):
     for i in locations:
-        assert store.put(scope(i), floats(i), floats(i + 1, count), traits=traits)
+        assert store.put(scope(i), floats(i), floats(i + 1, count), usage=usage)
     assert store.flush(20)
 
 
@@ -207,11 +207,11 @@ def test_a_hot_scope_is_mirrored_and_the_mirror_follows_changes(join):
 
 
 def test_a_partitioned_scope_spreads_and_near_keys_are_found(join, shared_cluster):
-    traits, random = Traits(spread=0.07), np.random.default_rng(0)
+    usage, random = StoreUsage(spread=0.07), np.random.default_rng(0)
     keys = random.standard_normal((1500, 512), np.float32)
     maker, user = join(0), join(1)
     before = [scrape(member)["keys_published"] for member in shared_cluster.members()]
-    maker.put_many([scope(0)] * 1500, keys, keys[:, :8].copy(), traits=traits)
+    maker.put_many([scope(0)] * 1500, keys, keys[:, :8].copy(), usage=usage)
     assert maker.flush(20)
     after = [scrape(member)["keys_published"] for member in shared_cluster.members()]
     assert min(np.subtract(after, before)) > 300
@@ -219,7 +219,7 @@ def test_a_partitioned_scope_spreads_and_near_keys_are_found(join, shared_cluste
     change = random.standard_normal(keys.shape)
     near = keys + change * (0.99 * radii / np.linalg.norm(change, axis=1))[:, None]
     for store in (maker, user):
-        found = store.find_many([scope(0)] * 1500, near, radii, 1, soon(), traits)
+        found = store.find_many([scope(0)] * 1500, near, radii, 1, soon(), usage)
         assert sum(map(bool, found)) >= 0.95 * 1500
 
 
@@ -244,21 +244,21 @@ def test_what_the_cycle_will_need_next_is_prefetched(join):
 
 
 def test_searches_that_find_nothing_dwindle_and_come_back_with_hits(join):
-    traits, user = Traits(cost=0.001), join(1)
-    assert hits(user, range(3000), traits=traits, reach="paying") == 0
+    usage, user = costing(0.001), join(1)
+    assert hits(user, range(3000), usage=usage, reach="paying") == 0
     assert user.stats()["requests"] < 1000
     fill(join(0), range(200), 10)
-    traits.cost = 0.5
-    assert hits(user, range(200), 10, traits=traits, reach="paying") > 150
+    usage.costs.recompute = 0.5
+    assert hits(user, range(200), 10, usage=usage, reach="paying") > 150
 
 
 def test_a_fetch_that_costs_more_than_recomputing_is_not_made(join):
     fill(join(0), range(40), MB)
-    user, traits = join(1, memory=0), Traits(cost=1e-5)
+    user, usage = join(1, memory=0), costing(1e-5)
     fetched = 0
     for i in range(40):
-        traits.credit = 1.0
-        fetched += hits(user, [i], MB, traits=traits, reach="paying")
+        usage.costs.record_remote(-1.0)
+        fetched += hits(user, [i], MB, usage=usage, reach="paying")
     assert 1 <= fetched <= 3
     assert hits(user, range(40), MB) == 40
 

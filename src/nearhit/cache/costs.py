@@ -1,4 +1,7 @@
-"""The cost model: use the cache where it pays, and elsewhere only probe.
+"""The cost model: every decision on whether some use of the cache pays. It reads no clock.
+
+Each operator has one `CostModel`. It knows what a result costs to recompute, and weighs against
+that using the cache at all, asking other nodes, fetching from them, and storing results to blend.
 
 Time is counted in rounds, one for each iteration of the solver. While reuse pays, every call uses
 the cache. Otherwise only a share of the locations does, small enough that keys, lookups and stores
@@ -19,13 +22,63 @@ _CONVINCING_CALLS, _CONVINCING_RATIO = 6, 2.0  # enough to act on before the rou
 _GROWTH = 3  # of the share, after a round that paid on thinner evidence
 # Blending pays once computing every result takes this many times as long as reading them all.
 _WORTH_BLENDING = 100
+_SEARCH_BUDGET = 0.01  # the share of the recompute time that may go on searches that find nothing
+_OVERDRAFT, _MOST_CREDIT = 4, 20  # recomputes
+_ONE_SEARCH = 0.0025  # seconds; the account's limits count a recompute as at least this
+_DOUBT = 0.995  # an estimate that rules out a fetch fades, so that it is tested now and then
+_USEFUL = 0.2  # the share of staged entries, or a tenth of that of searches, that must give hits
+_LONGEST_REST = 16  # rounds
 _GOLDEN = 0.6180339887498949
 
 
-class CostModel:
-    """The time that the cache has saved and spent on one operator."""
+class FetchTimes:
+    """Measured seconds to fetch a payload, by node and by size to within a factor of two."""
 
-    def __init__(self, grace: float, iterations: range | None = None, warm_up: float = 0.0) -> None:
+    def __init__(self) -> None:
+        self._seconds: dict[tuple[str | None, int], float] = {}
+
+    def record(self, node: str, size: int, seconds: float) -> None:
+        """An estimate rises slowly, since one slow fetch is often chance, and falls fast."""
+        for kind in ((node, size.bit_length()), (None, size.bit_length())):
+            known = self._seconds.get(kind, 0.0)
+            self._seconds[kind] = known + (0.3 if seconds > known else 0.7) * (seconds - known)
+
+    def within(self, node: str, size: int, seconds: float) -> bool:
+        """Whether a fetch is expected to take less. An untried node is taken to be typical."""
+        kind: tuple[str | None, int] = node, size.bit_length()
+        if kind not in self._seconds:
+            kind = None, kind[1]
+        if (estimate := self._seconds.get(kind, 0.0)) < seconds:
+            return True
+        self._seconds[kind] = estimate * _DOUBT
+        return False
+
+
+class PrefetchSchedule:
+    """Rests a client's prefetcher while what it stages goes unused.
+
+    Nobody waits for prefetching, so it is judged by hits and not by seconds.
+    """
+
+    def __init__(self) -> None:
+        self.rest = self._last_rest = 0  # rounds
+
+    def record(self, hits: int, fetched: int, asked: int) -> None:
+        """Count a round of prefetching."""
+        paid = hits >= _USEFUL * max(fetched, asked / 10)
+        self.rest = self._last_rest = 0 if paid else min(2 * self._last_rest + 1, _LONGEST_REST)
+
+    def skip(self) -> None:
+        """Count a round without any."""
+        self.rest = max(self.rest - 1, 0)
+
+
+class CostModel:
+    """The time that the cache has saved and spent on one operator, and what is worth doing next."""
+
+    def __init__(
+        self, grace: float = math.inf, iterations: range | None = None, warm_up: float = 0.0
+    ) -> None:
         """`grace` is a loss in seconds too small to step aside for; infinite turns the rule off.
 
         A solve that says how many `iterations` it has may spend its whole budget at the start.
@@ -36,6 +89,9 @@ class CostModel:
         self.rounds = 0
         self.saved = 0.0
         self.spent = 0.0
+        self.recompute = 0.0  # seconds for one call's results; 0 if unknown
+        self._keeping = math.inf  # the least that keeping a whole batch has been seen to take
+        self._remote_credit = 0.0  # what other nodes' entries have saved, less what they cost
         self._grace = grace
         self._work = 0.0  # what every call so far would have cost without the cache
         self._recent_work = self._recent_spent = 0.0  # fading sums, of calls that used the cache
@@ -70,6 +126,30 @@ class CostModel:
                 self._open(1.0)
             elif calls >= 2 * _CONVINCING_CALLS and all_saved < all_spent / 4 and self._owes():
                 self._close()
+
+    def record_recompute(self, seconds: float) -> None:
+        self.recompute += (seconds - self.recompute) * (0.1 if self.recompute else 1.0)
+
+    def record_batch(self, missed: float, computing: float, spent: float, keeping: float) -> None:
+        """Count a call for all locations at once, of which the share `missed` were computed.
+
+        `keeping` is the part of `spent` that went on their results.
+        """
+        if missed >= 0.5:
+            self.recompute = min(self.recompute or math.inf, computing / missed)
+            self._keeping = min(self._keeping, keeping / missed)
+        self.record(self.recompute, spent, self.recompute * (1 - missed))
+
+    def record_lookups(self, count: int) -> None:
+        """Every lookup that this client can't answer adds a little to the budget for searches."""
+        self.record_remote(-_SEARCH_BUDGET * self.recompute * count)
+
+    def record_remote(self, seconds: float, hits: int = 0) -> None:
+        """Count time spent on other nodes, and the hits that it brought."""
+        if self.recompute:
+            most = _MOST_CREDIT * max(self.recompute, _ONE_SEARCH)
+            credit = self._remote_credit + hits * self.recompute - seconds
+            self._remote_credit = max(min(credit, most), -most)
 
     def next_round(self) -> None:
         in_debt = self._owes()
@@ -130,10 +210,17 @@ class CostModel:
         """Whether a location uses the cache now. `position` is its own fixed number in [0, 1)."""
         return (position + self._probe * _GOLDEN) % 1 < self.share
 
-    @staticmethod
-    def blending_pays(computing: float, keeping: float) -> bool:
-        """Given the seconds to compute a set of results, and to read them once."""
-        return computing > _WORTH_BLENDING * keeping
+    @property
+    def searching_pays(self) -> bool:
+        """Nothing is asked while searches have lost time, so they cost at most their budget."""
+        return self._remote_credit > -_OVERDRAFT * max(self.recompute, _ONE_SEARCH)
+
+    def fetching_pays(self, times: FetchTimes, node: str, size: int, deadline: float) -> bool:
+        return times.within(node, size, min(self.recompute, deadline))
+
+    @property
+    def blending_pays(self) -> bool:
+        return self.recompute > _WORTH_BLENDING * self._keeping
 
     def report(self, tally: Tally) -> dict[str, Any]:
         """`seconds_saved` is net of `seconds_spent`, so it is negative where the cache has lost."""

@@ -12,6 +12,8 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import xxhash
 
+from nearhit.cache.costs import CostModel
+
 if TYPE_CHECKING:
     import numpy as np
 
@@ -112,16 +114,14 @@ def spans(extents: bytes, size: int) -> Iterator[tuple[int, int]]:
 
 
 @dataclass(eq=False)
-class Traits:
+class StoreUsage:
     """How one operator uses the store. Pass the same object with all its calls."""
 
     spread: float | None = None
     """Accepted key distance over key norm, if the scope is large and to be partitioned by key."""
-    cost: float = 0.0
-    """Measured seconds to recompute one result; 0 if unknown."""
+    costs: CostModel = field(default_factory=CostModel)
+    """Decides whether searching and fetching from other nodes pay."""
     publish: bool = True
     """Whether other clients can find its entries."""
     accepts: Callable[[Entry], bool] = lambda entry: True
     """Whether another client's entry has a note that the operator can use. If not, it is a miss."""
-    credit: float = field(default=0.0, init=False)
-    """Seconds that other nodes' entries have saved, less what was spent on them."""

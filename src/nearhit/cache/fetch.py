@@ -12,6 +12,7 @@ from functools import partial
 
 from nearhit.cache import protocol
 from nearhit.cache.arena import is_open_here, view_arena
+from nearhit.cache.costs import FetchTimes
 from nearhit.cache.entry import DEADLINE, Entry, Holder
 from nearhit.cache.peers import Call, Peer, exchange
 from nearhit.cache.placement import Placement
@@ -19,36 +20,11 @@ from nearhit.cache.placement import Placement
 SOCKETS_ONLY_VARIABLE = "NEARHIT_SOCKETS_ONLY"
 _VERIFY_RATE = 8e9  # bytes a second; time is left for it before the deadline
 _ABSENCE = 1.0  # an arena that its node lacks may be back once a restarted process is told of it
-_DOUBT = 0.995  # an estimate that rules out a fetch fades, so that it is tested now and then
-
-
-class FetchCosts:
-    """Seconds to fetch a payload, by node and by size to within a factor of two."""
-
-    def __init__(self) -> None:
-        self._seconds: dict[tuple[str | None, int], float] = {}
-
-    def record(self, entry: Entry, seconds: float) -> None:
-        """An estimate rises slowly, since one slow fetch is often chance, and falls fast."""
-        for node in (entry.node, None):
-            known = self._seconds.get((node, entry.size.bit_length()), 0.0)
-            rate = 0.3 if seconds > known else 0.7
-            self._seconds[node, entry.size.bit_length()] = known + rate * (seconds - known)
-
-    def within(self, entry: Entry, seconds: float) -> bool:
-        """Whether a fetch is expected to take less. An untried node is taken to be typical."""
-        kind: tuple[str | None, int] = entry.node, entry.size.bit_length()
-        if kind not in self._seconds:
-            kind = None, kind[1]
-        if (estimate := self._seconds.get(kind, 0.0)) < seconds:
-            return True
-        self._seconds[kind] = estimate * _DOUBT
-        return False
 
 
 class Fetcher:
     def __init__(self, job: str, node: str, placement: Placement) -> None:
-        self.costs = FetchCosts()
+        self.times = FetchTimes()
         self._job = job
         self._node = node
         self._placement = placement
@@ -126,7 +102,8 @@ class Fetcher:
                         self._absent[entries[i].holder] = time.monotonic() + _ABSENCE
             if call.seconds and not patient:
                 finished = call.reply is not None and arrived >= 0
-                self.costs.record(entries[rows[0]], call.seconds / len(rows) * (2 - finished))
+                seconds = call.seconds / len(rows) * (2 - finished)
+                self.times.record(entries[rows[0]].node, entries[rows[0]].size, seconds)
         return outcomes
 
 

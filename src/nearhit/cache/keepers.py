@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from nearhit.cache.context import Context
-from nearhit.cache.entry import DEADLINE, Entry, Traits
+from nearhit.cache.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.gates import Fit, compare_results
 from nearhit.cache.scope import digest
 from nearhit.cache.seal import seal
@@ -126,7 +126,7 @@ class Stored(Keeper):
     def __init__(self, context: Context, layout: SplitLayout) -> None:
         slots = layout.depth * layout.streams
         super().__init__(context, layout, slots)
-        self._traits = Traits(publish=False)
+        self._usage = StoreUsage(publish=False)
         self._scopes = [digest(layout.scope, p) for p in range(layout.locations)]
         self._entries: list[list[Entry | None]] = [[None] * slots for _ in self._scopes]
         context.store.reserve(layout.locations * slots * layout.piece_bytes)
@@ -165,7 +165,7 @@ class Stored(Keeper):
             [self._scopes[p] for p, _ in pairs],
             self.keys[new.places, new.slots],
             [out[p] for p, _ in pairs],
-            traits=self._traits,
+            usage=self._usage,
             pool=pool,
         )
         for (p, slot), entry in zip(pairs, entries, strict=True):

@@ -73,18 +73,18 @@ class Operator:
             if x
         }
         results: list[np.ndarray | None] = [None] * len(xs)
-        store, traits = self.context.store, self._entries.traits
+        store, usage = self.context.store, self._entries.usage
         hits: list[Entry] = []
         near: dict[int, Entry] = {}
         if asked:
             scopes, inputs = zip(*asked.values(), strict=True)
             keys, radii = np.array([x.key for x in inputs]), np.array([x.radius for x in inputs])
             deadline = time.monotonic() + DEADLINE
-            answers = store.find_many(scopes, keys, radii, 1, deadline, traits=traits)
+            answers = store.find_many(scopes, keys, radii, 1, deadline, usage=usage)
             near = {i: entries[0] for i, entries in zip(asked, answers, strict=True) if entries}
         if near:
             outs = [read_note(entry.note).empty() for entry in near.values()]
-            verified = store.read_many(list(near.values()), outs, deadline, traits=traits)
+            verified = store.read_many(list(near.values()), outs, deadline, usage=usage)
             for i, out, good in zip(near, outs, verified, strict=True):
                 if good:
                     results[i] = out

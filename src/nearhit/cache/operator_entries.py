@@ -1,5 +1,6 @@
 """One operator's part of the store, which both plain lookups and wrapped functions use."""
 
+import math
 import threading
 from collections.abc import Hashable
 from typing import NamedTuple
@@ -8,13 +9,15 @@ import msgspec
 import numpy as np
 
 from nearhit.cache.context import Context
-from nearhit.cache.entry import Entry, Traits
+from nearhit.cache.costs import CostModel
+from nearhit.cache.entry import Entry, StoreUsage
 from nearhit.cache.gates import Gates
 from nearhit.cache.key import MARGIN
 from nearhit.cache.note import Note, describes_payload
 from nearhit.cache.scope import digest
 from nearhit.cache.tally import Tally
 
+_GRACE = 0.02
 _SCOPES_KEPT = 512  # clearing more than this would be a noticeable pause
 
 
@@ -32,7 +35,9 @@ class OperatorEntries:
 
     def __init__(self, context: Context, declared: Declaration) -> None:
         self.context, self.declared = context, declared
-        self.traits = Traits(
+        self.costs = CostModel(_GRACE if context.cost_rule else math.inf, context.iterations)
+        self.usage = StoreUsage(
+            costs=self.costs,
             spread=None if declared.per_location else MARGIN * context.tolerance,
             accepts=lambda entry: describes_payload(entry, 4 * context.gauge.size),
         )
@@ -53,4 +58,4 @@ class OperatorEntries:
 
     def put(self, scope: bytes, key: np.ndarray, y: np.ndarray, note: Note) -> Entry | None:
         packed = msgspec.msgpack.encode(note)
-        return self.context.store.put(scope, key, np.ascontiguousarray(y), packed, self.traits)
+        return self.context.store.put(scope, key, np.ascontiguousarray(y), packed, self.usage)

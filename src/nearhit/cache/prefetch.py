@@ -14,6 +14,7 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
+from nearhit.cache.costs import PrefetchSchedule
 from nearhit.cache.entry import Entry
 from nearhit.cache.fetch import Fetcher
 from nearhit.cache.index import Index
@@ -24,8 +25,6 @@ _WIDENING = 1.5  # the next key is only guessed
 _BATCH = 32
 _BATCH_BYTES = 1 << 20
 _PATIENCE = 0.5
-_USEFUL = 0.2  # the share of staged entries, or a tenth of that of searches, that must give hits
-_LONGEST_REST = 16  # iterations
 
 _Wish = tuple[bytes, bytes, float]  # scope, key, radius
 
@@ -54,11 +53,11 @@ class Prefetcher:
         self._wishes: dict[int, _Wish] = {}
         self._earlier: dict[int, _Wish] = {}
         self._round = _Round({}, {})
-        self._rest = self._next_rest = 0
+        self._schedule = PrefetchSchedule()
 
     def note(self, lookups: Lookups) -> None:
         """Remember these lookups for the next iteration."""
-        if self._rest < 2 and len(self._wishes) < _MOST:
+        if self._schedule.rest < 2 and len(self._wishes) < _MOST:
             for i, (bucket,) in enumerate(lookups.probes):
                 if bucket not in self._wishes:
                     key = lookups.keys[i].tobytes()
@@ -81,12 +80,10 @@ class Prefetcher:
         self._earlier, self._wishes = self._wishes, {}
         last.end()
         if last.wishes and last.earlier:  # a first guess, from one key, proves nothing
-            paid = last.hits >= _USEFUL * max(last.fetched, last.asked / 10)
-            self._next_rest = 0 if paid else min(2 * self._next_rest + 1, _LONGEST_REST)
-            self._rest = self._next_rest
-        elif self._rest:
-            self._rest -= 1
-        self._round = _Round({} if self._rest else self._earlier, earlier)
+            self._schedule.record(last.hits, last.fetched, last.asked)
+        else:
+            self._schedule.skip()
+        self._round = _Round({} if self._schedule.rest else self._earlier, earlier)
         if self._round.wishes:
             threading.Thread(target=self._stage, args=(self._round,), daemon=True).start()
 

@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from nearhit.cache.entry import DEADLINE, PIECE, Entry, Traits
+from nearhit.cache.entry import DEADLINE, PIECE, Entry, StoreUsage
 from nearhit.cache.payloads import CORRUPT, GOOD, LATE, Source, read_payloads
 from nearhit.cache.publisher import INLINE
 from nearhit.cache.remote import Remote
@@ -39,7 +39,7 @@ class Reader:
     `adopt` is given each payload that came over the network, once it has been verified.
     """
 
-    def __init__(self, shelf: Shelf, adopt: Callable[[Entry, Any, Traits], None]) -> None:
+    def __init__(self, shelf: Shelf, adopt: Callable[[Entry, Any, StoreUsage], None]) -> None:
         self.remote: Remote | None = None
         self.counts = {"hits_local": 0, "hits_remote": 0, "late": 0, "corrupt": 0}
         self._shelf = shelf
@@ -53,7 +53,7 @@ class Reader:
         outs: list[Any],
         pool: Executor | None,
         deadline: float | None,
-        traits: Traits,
+        usage: StoreUsage,
     ) -> list[bool]:
         """Blend each set into its output, or copy it if its weights are None."""
         if not sets:
@@ -75,10 +75,10 @@ class Reader:
         good = self._settle(sets, outcomes)
         if self.remote is not None:
             if foreign[0].size > INLINE:
-                self._adopt_distant(compress(sources, good), started, traits)
-            if traits.cost and not foreign[0].prefetched:  # which is no credit to searching
+                self._adopt_distant(compress(sources, good), started, usage)
+            if not foreign[0].prefetched:  # which is no credit to searching
                 hits = sum(entries[0].holder is not holder for entries in compress(sets, good))
-                self.remote.earn(traits, hits * traits.cost - (time.monotonic() - started))
+                usage.costs.record_remote(time.monotonic() - started, hits)
         return good
 
     def _verify(
@@ -183,9 +183,11 @@ class Reader:
             elif self.remote is not None:
                 self.remote.publisher.remove(entry)
 
-    def _adopt_distant(self, hits: Iterable[list[Source]], started: float, traits: Traits) -> None:
+    def _adopt_distant(
+        self, hits: Iterable[list[Source]], started: float, usage: StoreUsage
+    ) -> None:
         for source in hits:
             for entry, payload, extents in source:
                 in_time = time.monotonic() - started < DEADLINE / 2
                 if extents is None and in_time and entry.size <= PIECE:
-                    self._adopt(entry, payload, traits)
+                    self._adopt(entry, payload, usage)

@@ -7,7 +7,8 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from nearhit.cache import protocol
-from nearhit.cache.entry import DEADLINE, Entry, Traits
+from nearhit.cache.costs import CostModel
+from nearhit.cache.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.fetch import Fetcher
 from nearhit.cache.index import MAX_LIMIT
 from nearhit.cache.mirrors import Mirrors
@@ -23,8 +24,6 @@ from nearhit.errors import NearhitError
 _TICK = 0.25
 _SPARE_CANDIDATES = 3  # some may be this client's own, out of reach, or copies of one another
 _MOST_ASIDE = 64 << 20  # for mirrors, and again for prefetched payloads
-_PROBING = 0.01  # the share of the recompute time that may go on searches that find nothing
-_ADVANCE, _MOST_CREDIT = 4, 20  # recomputes
 _SMALL_CLUSTER = 16  # nodes, all of which a client that searches will soon need
 
 
@@ -54,28 +53,22 @@ class Remote:
         threading.Thread(target=self._watch, name="cache watcher", daemon=True).start()
 
     def find(
-        self, lookups: Lookups, limit: int, deadline: float, traits: Traits, frugal: bool
+        self, lookups: Lookups, limit: int, deadline: float, usage: StoreUsage, frugal: bool
     ) -> list[list[Entry] | None]:
-        """Checked entries of other clients. If `frugal`, spend time only where it is won back.
-
-        Each operator has an account. Searches and fetches are charged to it, a hit pays in the
-        time that it saved, and every lookup adds a small allowance. While it is overdrawn
-        nothing is asked, so useless or slow searches cost at most that allowance.
-        """
+        """Checked entries of other clients. If `frugal`, spend time only where it is won back."""
         started, count = time.monotonic(), len(lookups.scopes)
-        budget = traits.cost if frugal and traits.cost else float("inf")
+        costs = usage.costs
+        frugal = frugal and costs.recompute > 0
         asked_for = min(limit + _SPARE_CANDIDATES, MAX_LIMIT)
         staged = None if lookups.partitioned else self.prefetcher.take(lookups, asked_for)
         found: list[list[Entry] | None] = [*(staged or [[]] * count)]
-        self.earn(traits, _PROBING * traits.cost * count)
+        costs.record_lookups(count)
         rows = [row for row, entries in enumerate(found) if not entries]
-        if rows and (
-            traits.credit > -_ADVANCE * max(traits.cost, DEADLINE / 2) or budget == float("inf")
-        ):
+        if rows and (costs.searching_pays or not frugal):
             proposed = self.search.propose(lookups.select(rows), asked_for, deadline)
             for row, entries in zip(rows, proposed, strict=True):
                 found[row] = entries
-            self.earn(traits, started - time.monotonic())
+            costs.record_remote(time.monotonic() - started)
         own = self._holder.arena
         return [
             entries
@@ -85,18 +78,12 @@ class Remote:
                     for entry in entries
                     if entry.scope == scope
                     and entry.holder.arena != own
-                    and traits.accepts(entry)
-                    and (entry.payload is not None or self._affordable(entry, budget))
+                    and usage.accepts(entry)
+                    and (entry.payload is not None or self._affordable(entry, costs, frugal))
                 ]
             )[:limit]
             for scope, entries in zip(lookups.scopes, found, strict=True)
         ]
-
-    @staticmethod
-    def earn(traits: Traits, seconds: float) -> None:
-        if traits.cost:
-            most = _MOST_CREDIT * max(traits.cost, DEADLINE / 2)
-            traits.credit = max(min(traits.credit + seconds, most), -most)
 
     def next_iteration(self) -> None:
         self.publisher.hurry()
@@ -131,12 +118,14 @@ class Remote:
             for each in copies.values()
         ]
 
-    def _affordable(self, entry: Entry, budget: float) -> bool:
+    def _affordable(self, entry: Entry, costs: CostModel, frugal: bool) -> bool:
         if self.fetcher.is_direct(entry):
             return True
         return self.fetcher.can_reach(entry) and (
-            budget == float("inf")
-            or self.fetcher.costs.within(entry, min(budget, DEADLINE + entry.grace))
+            not frugal
+            or costs.fetching_pays(
+                self.fetcher.times, entry.node, entry.size, DEADLINE + entry.grace
+            )
         )
 
     def _worth_staging(self, entry: Entry) -> bool:

@@ -104,8 +104,6 @@ class SplitOperator:
         self._unsummed: _Measurements | None = None
         self._key_seconds = 0.0
         self._contrast = np.zeros(2)  # of the rows whose keys were made last
-        # The least that computing, and keeping, every location has been seen to take.
-        self._computing = self._keeping = math.inf
         # A result left in place always lags, so a solver that can't bear that needs blends.
         self._undecided = blend is None and gates.lag
         if blend or (blend is None and not gates.lag):
@@ -190,14 +188,13 @@ class SplitOperator:
         self.tally.bypassed += count
         solve.hits.append(np.zeros(count, bool))
         solve.course.interrupt()
-        if math.isfinite(self._computing):
-            self._costs.record(self._computing, None)
+        self._costs.record(self._costs.recompute, None)
 
     def _decide(self, solve: _Stream, keys: np.ndarray) -> Decision | None:
         """Sum what the nodes know, and ask the policy. None if the keys are out of range."""
         if self._undecided and self._costs.rounds >= _ROUNDS_TO_CHOOSE:
             self._undecided = False
-            if self._costs.blending_pays(self._computing, self._keeping):
+            if self._costs.blending_pays:
                 self._start_blending()
         last, self._unsummed = self._unsummed, None
         gram, travel, contrast, *measured = self._sum(
@@ -209,7 +206,8 @@ class SplitOperator:
         if last:
             # The sums are the same bits on every node, so the nodes' policies stay alike.
             last.stream.policy.learn(last.decision, last.missed, measured[0])
-            self._account(len(last.missed), *(measured[1] / self._group.size).tolist())
+            seconds = (measured[1] / self._group.size).tolist()
+            self._costs.record_batch(len(last.missed) / self._layout.locations, *seconds)
         squares = gram[:, 0, 0]
         if not 1e-12 < math.sqrt(squares.max()) < 1e17 or not np.isfinite(gram).all():
             return None
@@ -228,14 +226,6 @@ class SplitOperator:
         """The locations at which every node has verified the same entries."""
         votes = self._group.allreduce(np.column_stack([verified, used]).astype(np.float32))
         return (votes[:, 0] > 0) & (votes % self._group.size == 0).all(1)
-
-    def _account(self, misses: int, computing: float, spent: float, keeping: float) -> None:
-        """Tell the cost model of one call's seconds, which are means over the nodes."""
-        share = misses / self._layout.locations
-        if share >= 0.5:
-            self._computing = min(self._computing, computing / share)
-            self._keeping = min(self._keeping, keeping / share)
-        self._costs.record(self._computing, spent, self._computing * (1 - share))
 
     def _start_blending(self) -> None:
         """Move to the store, if every node has room."""

@@ -13,7 +13,7 @@ import numpy as np
 
 from nearhit.cache import cells
 from nearhit.cache._scan import distance
-from nearhit.cache.entry import DEADLINE, Entry, Traits
+from nearhit.cache.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.payloads import write_payloads
 from nearhit.cache.reading import Reader, in_tasks
 from nearhit.cache.remote import Remote
@@ -22,7 +22,7 @@ from nearhit.cache.shelf import Shelf
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.errors import NearhitError
 
-__all__ = ["DEADLINE", "Entry", "Store", "Traits"]
+__all__ = ["DEADLINE", "Entry", "Store", "StoreUsage"]
 
 DEFAULT_MEMORY = 1 << 30
 Reach = Literal["local", "near", "paying", "all"]
@@ -41,7 +41,7 @@ class Store:
         limits = [memory, home.cache_memory if home else None]
         capacity = min((limit for limit in limits if limit is not None), default=DEFAULT_MEMORY)
         self.node = home.name if home else ""
-        self._plain = Traits()
+        self._plain = StoreUsage()
         self._shelf = Shelf(self.node, capacity)
         self._reader = Reader(self._shelf, self._adopt)
         self._remote = None
@@ -70,10 +70,10 @@ class Store:
         key: np.ndarray,
         payload: Any,
         note: bytes = b"",
-        traits: Traits | None = None,
+        usage: StoreUsage | None = None,
     ) -> Entry | None:
         """Store a copy of the payload, unless the eviction policy prefers what is there."""
-        return self.put_many([scope], key[None], [payload], [note], traits)[0]
+        return self.put_many([scope], key[None], [payload], [note], usage)[0]
 
     def put_many(
         self,
@@ -81,13 +81,13 @@ class Store:
         keys: np.ndarray,
         payloads: Sequence[Any],
         notes: Sequence[bytes] | None = None,
-        traits: Traits | None = None,
+        usage: StoreUsage | None = None,
         pool: Executor | None = None,
     ) -> list[Entry | None]:
-        traits = traits or self._plain
+        usage = usage or self._plain
         keys = np.ascontiguousarray(keys, np.float32)
-        buckets = cells.homes(scopes, keys, traits.spread)
-        shelf, partitioned = self._shelf, traits.spread is not None
+        buckets = cells.homes(scopes, keys, usage.spread)
+        shelf, partitioned = self._shelf, usage.spread is not None
         offered = [
             Entry(
                 next(shelf.ids),
@@ -98,7 +98,7 @@ class Store:
                 shelf.arena.holder,
                 bucket,
                 partitioned,
-                traits.cost,
+                usage.costs.recompute,
             )
             for scope, key, payload, note, bucket in zip(
                 scopes,
@@ -109,7 +109,7 @@ class Store:
                 strict=True,
             )
         ]
-        self._keep(offered, payloads, traits, pool)
+        self._keep(offered, payloads, usage, pool)
         return [entry if entry.sums else None for entry in offered]
 
     def find(
@@ -119,11 +119,11 @@ class Store:
         radius: float,
         limit: int,
         deadline: float,
-        traits: Traits | None = None,
+        usage: StoreUsage | None = None,
         reach: Reach = "near",
     ) -> list[Entry]:
         """Up to `limit` entries of the scope within `radius`: nearest, then newest, first."""
-        return self.find_many([scope], key[None], radius, limit, deadline, traits, reach)[0] or []
+        return self.find_many([scope], key[None], radius, limit, deadline, usage, reach)[0] or []
 
     def find_many(
         self,
@@ -132,7 +132,7 @@ class Store:
         radii: float | Sequence[float] | np.ndarray,
         limit: int,
         deadline: float,
-        traits: Traits | None = None,
+        usage: StoreUsage | None = None,
         reach: Reach = "near",
     ) -> list[list[Entry] | None]:
         """As `find`, with None where the index was asked and gave no answer in time.
@@ -141,10 +141,10 @@ class Store:
         give nothing; "paying" to do so only while it saves time; "all" to ask it, while it saves
         time, even where there are entries here.
         """
-        traits = traits or self._plain
+        usage = usage or self._plain
         keys = np.ascontiguousarray(keys, np.float32)
         scopes, bounds = list(scopes), _listed(radii, len(scopes))
-        probes = cells.probes(scopes, keys, bounds, traits.spread)
+        probes = cells.probes(scopes, keys, bounds, usage.spread)
         found: list[Any] = self._shelf.index.find(probes, keys, bounds, limit)
         for i, entries in enumerate(found):
             if entries:
@@ -152,32 +152,34 @@ class Store:
         if self._remote is None or reach == "local":
             return found
         rows = [i for i, entries in enumerate(found) if not entries or reach == "all"]
-        lookups = Lookups(scopes, keys, probes, bounds, traits.spread is not None)
+        lookups = Lookups(scopes, keys, probes, bounds, usage.spread is not None)
         if not lookups.partitioned:
             self._remote.prefetcher.note(lookups)
         if rows:
             others = self._remote.find(
-                lookups.select(rows), limit, deadline, traits, frugal=reach != "near"
+                lookups.select(rows), limit, deadline, usage, frugal=reach != "near"
             )
             for i, entries in zip(rows, others, strict=True):
                 found[i] = _merged(found[i], entries or [], keys[i], limit) if found[i] else entries
             self._reader.counts["late"] += found.count(None)
         return found
 
-    def read(self, entry: Entry, out: Any, deadline: float, traits: Traits | None = None) -> bool:
+    def read(
+        self, entry: Entry, out: Any, deadline: float, usage: StoreUsage | None = None
+    ) -> bool:
         """Copy the payload to `out`. If this is false, `out` holds nothing of use."""
-        return self.read_many([entry], [out], deadline, traits)[0]
+        return self.read_many([entry], [out], deadline, usage)[0]
 
     def read_many(
         self,
         entries: Sequence[Entry],
         outs: Sequence[Any],
         deadline: float,
-        traits: Traits | None = None,
+        usage: StoreUsage | None = None,
     ) -> list[bool]:
         sets = [[entry] for entry in entries]
         return self._reader.read(
-            sets, [None] * len(sets), list(outs), None, deadline, traits or self._plain
+            sets, [None] * len(sets), list(outs), None, deadline, usage or self._plain
         )
 
     def blend(
@@ -186,12 +188,12 @@ class Store:
         weights: Sequence[float] | np.ndarray,
         out: np.ndarray,
         deadline: float,
-        traits: Traits | None = None,
+        usage: StoreUsage | None = None,
     ) -> bool:
         """Set `out` to the weighted sum of the payloads, which are of its type."""
         row = _listed(weights, len(entries))
         return self._reader.read(
-            [list(entries)], [row], [out], None, deadline, traits or self._plain
+            [list(entries)], [row], [out], None, deadline, usage or self._plain
         )[0]
 
     def blend_many(
@@ -201,13 +203,13 @@ class Store:
         outs: Sequence[np.ndarray],
         pool: Executor | None = None,
         deadline: float | None = None,
-        traits: Traits | None = None,
+        usage: StoreUsage | None = None,
     ) -> np.ndarray:
         """Without a `deadline`, each piece of each entry has 5 ms from when its turn comes."""
         rows = weights.tolist() if isinstance(weights, np.ndarray) else list(map(list, weights))
         sets = list(map(list, entry_sets))
         return np.array(
-            self._reader.read(sets, rows, list(outs), pool, deadline, traits or self._plain), bool
+            self._reader.read(sets, rows, list(outs), pool, deadline, usage or self._plain), bool
         )
 
     def supersede(self, entry: Entry) -> None:
@@ -246,7 +248,7 @@ class Store:
         shelf = self._shelf
         return {**self._reader.counts, "evicted": shelf.evicted, "refused": shelf.refused}
 
-    def _adopt(self, entry: Entry, payload: Any, traits: Traits) -> None:
+    def _adopt(self, entry: Entry, payload: Any, usage: StoreUsage) -> None:
         """Keep a payload that came over the network: it need not come again, and may be served."""
         shelf = self._shelf
         if any(e.key_bytes == entry.key_bytes for e in shelf.index.items(entry.bucket, 8)):
@@ -260,10 +262,14 @@ class Store:
             prefetched=False,
             stored=False,
         )
-        self._keep([copy], [payload], traits, None)
+        self._keep([copy], [payload], usage, None)
 
     def _keep(
-        self, offered: list[Entry], payloads: Sequence[Any], traits: Traits, pool: Executor | None
+        self,
+        offered: list[Entry],
+        payloads: Sequence[Any],
+        usage: StoreUsage,
+        pool: Executor | None,
     ) -> None:
         shelf = self._shelf
         admitted = shelf.admit(offered)
@@ -284,7 +290,7 @@ class Store:
         for entry, checksums in zip(entries, sums, strict=True):
             entry.sums = checksums
         shelf.shelve(entries)
-        if self._remote is not None and traits.publish:
+        if self._remote is not None and usage.publish:
             self._remote.publisher.add(entries)
 
 

@@ -14,7 +14,7 @@ import numpy as np
 from nearhit.cache import values
 from nearhit.cache.calls import Call, Function
 from nearhit.cache.contrast import contrast_of_array, share_of_cap
-from nearhit.cache.costs import PROBE_ROUNDS, CostModel
+from nearhit.cache.costs import PROBE_ROUNDS
 from nearhit.cache.course import Course
 from nearhit.cache.entry import DEADLINE, Entry
 from nearhit.cache.gates import CAUTIOUS, Fit, compare_results, fit_blends, inner_products
@@ -26,7 +26,6 @@ from nearhit.cache.scope import digest
 
 log = logging.getLogger("nearhit.cache")
 
-_GRACE = 0.02
 _SETTLING_CALLS = 2  # these also pay, once, for connections and first use of memory
 _MAX_LOCATIONS = 1 << 15
 # Calls without a location may interleave several sequences of inputs.
@@ -87,7 +86,7 @@ class Reuser:
         self._context = context = entries.context
         self._lock = entries.lock
         self._policy = ReusePolicy(self._declared.gates, context.iterations)
-        self._costs = CostModel(_GRACE if context.cost_rule else math.inf, context.iterations)
+        self._costs = entries.costs
         self._depth = (
             max(self._declared.gates.depth, CAUTIOUS.depth) if self._declared.linear else 1
         )
@@ -145,7 +144,7 @@ class Reuser:
             result = call.deliver(stored, offer.notes[0].form)
             used = zip(offer.entries, offer.fit.used[0], strict=True)
             remote = any(use and entry.node != self._context.store.node for entry, use in used)
-            worth = place.seconds or self._entries.traits.cost or offer.entries[0].cost
+            worth = place.seconds or self._costs.recompute or offer.entries[0].cost
             with self._lock:
                 tally.hits_remote += remote
                 tally.hits_local += not remote
@@ -157,8 +156,7 @@ class Reuser:
         before = time.perf_counter()
         returned = call.compute()
         place.seconds = seconds = time.perf_counter() - before
-        traits = self._entries.traits
-        traits.cost += (seconds - traits.cost) * (0.1 if traits.cost else 1.0)
+        self._costs.record_recompute(seconds)
         self._keep(call, call.result(returned[0]), place, x, offer, decision)
         result = values.private(returned) if call.out is None else returned[0]
         with self._lock:
@@ -223,8 +221,8 @@ class Reuser:
         store, (key, norm, radius, exact) = self._context.store, x.encoded
 
         def within(radius: float) -> list[Entry]:
-            traits = self._entries.traits
-            return store.find(x.scope, key, radius, self._depth, deadline, traits, "paying")
+            usage = self._entries.usage
+            return store.find(x.scope, key, radius, self._depth, deadline, usage, "paying")
 
         entries = within(radius)
         if moved and entries and entries[0].node == store.node:
@@ -283,13 +281,13 @@ class Reuser:
         return decision
 
     def _read(self, offer: _Offer, deadline: float) -> np.ndarray | None:
-        store, traits, used = self._context.store, self._entries.traits, offer.fit.used[0]
+        store, usage, used = self._context.store, self._entries.usage, offer.fit.used[0]
         entries = [entry for entry, use in zip(offer.entries, used, strict=True) if use]
         weights, out = offer.fit.weights[0, used], offer.notes[0].empty()
         if weights.tolist() == [1.0]:
-            good = store.read(entries[0], out, deadline, traits=traits)
+            good = store.read(entries[0], out, deadline, usage=usage)
         else:
-            good = store.blend(entries, weights, out, deadline, traits=traits)
+            good = store.blend(entries, weights, out, deadline, usage=usage)
         return out if good else None
 
     def _keep(
