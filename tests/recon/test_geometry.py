@@ -12,6 +12,7 @@ from nearhit import NearhitError
 from nearhit.cli.progress import summary
 from nearhit.lamino import projector
 from nearhit.lamino.roll import upright
+from nearhit.recon import driver
 from nearhit.scans.volumes import open_volume
 from tests.recon.jobs import distance, read
 
@@ -115,10 +116,28 @@ def test_the_axis_and_the_slab_come_from_the_data(tmp_path, clean, name, middle)
     assert {path.name for path in tmp_path.iterdir()} == {"scan.h5", name}
 
 
+def test_a_wide_sheet_keeps_its_density_and_has_no_ghost_layers(tmp_path):
+    sheet = projector.shapes(projector.Kind.BOX, [0, 0, 0], [300, 300, 9], 0.02)
+    sample = np.r_[sheet, balls(150, count=400)]
+    volume = read(solve(write(tmp_path / "scan.h5", sample)).volumes[0])
+    layers = np.median(volume, axis=(1, 2))
+    assert len(layers) == 62
+    np.testing.assert_allclose(layers[[23, 24, 38, 39]], 0.02, rtol=0.1)
+    assert not layers[abs(np.arange(62) - 31) > 10].any()
+
+
 def test_an_axis_that_is_found_near_the_edge_widens_the_volume(tmp_path, clean):
     report = solve(write(tmp_path / "scan.h5", balls(), width=56, axis=10.2), slices=24)
     assert read(report.volumes[0]).shape == (24, 90, 90)
     assert error(report, balls()) < 1.3 * clean
+
+
+def test_the_command_does_not_ask_for_room_for_the_whole_depth(tmp_path, monkeypatch):
+    checked = []
+    monkeypatch.setattr(driver, "check_nodes", lambda _, spec, *rest: checked.append(spec))
+    report = solve(write(tmp_path / "scan.h5", balls(), height=72), iterations=2)
+    first, stop = report.parameters["solved_slices"]
+    assert checked[0].problem.geometry.nz < stop - first < checked[0].volumes[0].shape[0]
 
 
 def test_the_found_axis_is_given_in_unbinned_columns(tmp_path):

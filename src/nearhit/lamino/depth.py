@@ -32,6 +32,7 @@ _LAYER, _GHOST = 0.4, 2.5  # of that energy: the least of a layer, and the most 
 _CLEAR = 1.0  # the peak of the structure's energy, over that of noise and streaks
 _SURE, _CORE, _NEAR, _FAR = 0.25, 0.1, 0.04, 0.004  # of that peak
 _MARGIN = 0.04  # of the thickness, on each side
+_SHEET = 0.4  # of the mean: in the views of a sheet, nearly every pixel absorbs more than this
 
 
 class Depths(NamedTuple):
@@ -52,9 +53,11 @@ def find_depths(
     """The sample's depths, unless noise hides them. The axis must be upright in the views."""
     if len(views) < _FEWEST_VIEWS:
         return None
+    # A sheet's even part spreads over every slice that is solved, so spare slices would dilute it.
+    snug = bool(np.quantile(views[::8], 0.05) > _SHEET * views.mean() > 0)
     found, scale = None, 1
     while min(views.shape[1:]) >= _FEWEST_PIXELS and scale <= 4:
-        level = _Focus(views, angles, tilt, axis, pool).depths(centre_row)
+        level = _Focus(views, angles, tilt, axis, pool).depths(centre_row, snug)
         if level and found:  # a coarser look adds only what lies well beyond its own blur
             found = found._replace(whole=_union(found.whole, scale * np.array(level.sure)))
         elif level:
@@ -110,7 +113,7 @@ class _Focus:
         smooth = np.partition(blocks, 12)[..., 12]
         self.round, self.flaws = (self._round(part, radius) for part in (smooth, still - smooth))
 
-    def depths(self, centre_row: float) -> Depths | None:
+    def depths(self, centre_row: float, snug: bool) -> Depths | None:
         cos, tan = math.cos(self._tilt), abs(math.tan(self._tilt))
         z = (np.arange(self._height) - centre_row) / cos
         peak = self.energy.max()
@@ -125,7 +128,8 @@ class _Focus:
         rim = self.round > np.maximum(3 * self.flaws, max(_CORE * self.round.max(), _FAR * peak))
         held = z[(energy > least) | lone | rim]
         # The faint outskirts of a sample are the first thing that noise hides.
-        margin = 1 + _MARGIN * np.ptp(held) + noise / peak * (4 + 0.2 * np.ptp(held))
+        margin = noise / peak * (4 + 0.2 * np.ptp(held))
+        margin += 0 if snug else 1 + _MARGIN * np.ptp(held)
         sure = z[
             (energy > _SURE) & (self.energy >= min(_GHOST, 0.5 * peak / noise) * self.noise)
             | (lone & (self.brightest > _SURE * self.brightest.max()))

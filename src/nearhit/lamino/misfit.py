@@ -42,7 +42,9 @@ class Probe:
         """One view's pixels as they were measured, and as the solver sees them in `spectrum`."""
         measured = frame[np.ix_(self._rows, self._columns)]
         seen = (self._down @ self.columns(spectrum)).real
-        return np.stack([measured, np.where(self._reached, seen, measured)])
+        return np.stack(
+            [measured, np.where(self._reached, seen, 0 if self.geometry.wide else measured)]
+        )
 
     def misfit(self, samples: np.ndarray, columns: np.ndarray) -> float:
         """From every view's `sample`, and the `[plane, view, column]` of a volume's spectra."""

@@ -1,0 +1,53 @@
+# Settling the geometry on the nodes
+
+## The problem
+
+The command used to fix the whole geometry before any node started, and the job's id, the staged
+volume and the memory check all followed from it. Now the axis, the roll and the slab may come from
+the data, and the nodes find them.
+
+## Options
+
+These were weighed, not built and timed.
+
+| Option | Why not, or why |
+|---|---|
+| The command examines the scan | Login nodes are small and shared, and a job's heavy work belongs on its nodes |
+| The nodes report, and the command submits the final job | A job on a standing cluster would stall when its command is interrupted in between |
+| Every epoch examines again | The last digits may differ between machines, and a save fits one slab only |
+| **The first leader stores what it settled, once** | The command submits one specification, as before, and any worker can derive the geometry |
+
+The id therefore depends on what the user gave and not on what is found. The command stages a volume
+with the default geometry, and the leader remakes it in place if the result differs.
+
+Ids changed, since leaving out `--rotation-axis` no longer means the middle column. A format 1 job is
+found by comparing its stored problem with the command, and checking that this scan gives its id.
+
+## Cost
+
+On one node of 4 busy cores, the stage took 1.4 s for the 1024²×256 chip scan. Set-up took 11.6 s and
+an exact iteration 1.3 to 2.2 s. More nodes share the reading, but not the leader's examination. We
+had planned to start the data term meanwhile on a guess, and dropped that: a wrong guess costs more
+than the stage does.
+
+The misfit took 1.4 s in the same run, as much as an iteration. It projects the volume into 13 views
+and compares 32×32 pixels of each. Those pixels are kept from set-up, so that a finished job never
+waits for a scan that only its command can see. The objective's own value would have been free, but
+it is weighted and includes the unmeasured margin.
+
+## A sheet wants no spare slices
+
+A wide, even layer casts the same shadow from any depth, so it spreads over whatever is solved. For a
+sheet 18 slices thick with balls in it, seen by 96 columns at 25°:
+
+| Slab | Error | Density |
+|---|---|---|
+| The true 18 slices | 0.121 | 0.99 |
+| Found, with a margin (23) | 0.397 | 0.79 |
+| The same, with the coarse solve started in the inner 19 | 0.327 | 0.85 |
+| **Found, with no margin (19)** | **0.154** | **0.95** |
+
+We expected the start to hold the layer in place, and it hardly did. So where nearly every pixel of
+the views absorbs, the slab ends where the structure does. Each spare slice still costs its share: a
+sheet of 12 slices that got 15 read 0.80. A sheet with no structure has no depth to find, and read
+0.29 of its density over the whole 62 slices.
