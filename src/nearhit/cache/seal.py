@@ -1,11 +1,11 @@
 """Checksums of results that stay where they were computed, and their keys in the same visit."""
 
+import math
 import time
 
 import numpy as np
-import xxhash
 
-from nearhit.cache import _key
+from nearhit.cache import _copy, _key
 from nearhit.cache.entry import PIECE
 
 
@@ -24,11 +24,13 @@ def seal(
     """
     floats = PIECE // results.itemsize
     for i, row in enumerate(chosen.tolist()):
-        checksum, slowest = xxhash.xxh3_64(), 0.0
+        total, slowest = 0, 0.0
         for start in range(0, results.shape[1], floats):
             began, piece = time.monotonic(), results[row, start : start + floats]
             if keys.size:
                 _key.fold(piece.reshape(1, 1, -1), start // _key.WIDTH, signs, seed, keys[i])
-            checksum.update(piece.data)
-            slowest = max(slowest, time.monotonic() - began)
-        sums[i], seconds[i] = checksum.intdigest(), slowest
+            onto_itself = piece, None, [(row, piece, None)], None  # which only reads it
+            ((checksum, ended),) = _copy.run([onto_itself], [start], 0, PIECE, math.inf, False)
+            total ^= int.from_bytes(checksum)
+            slowest = max(slowest, ended - began)
+        sums[i], seconds[i] = total, slowest
