@@ -1,6 +1,7 @@
 """How well screening finds faults that are planted in the varied scans, and what it costs.
 
 python -m benchmarks.screening faults [COUNT]
+python -m benchmarks.screening compressed [COUNT]    the same, as if large and compressed
 python -m benchmarks.screening cost FOLDER      writes scans of 1.2 GB there, one at a time
 """
 
@@ -18,7 +19,7 @@ import numpy as np
 
 from benchmarks import varied_scans
 from nearhit.errors import NearhitError
-from nearhit.scans import open_scan
+from nearhit.scans import open_scan, screening
 from nearhit.scans.mends import Mends
 from nearhit.scans.screening import screen
 from nearhit.scans.source import ScanSource
@@ -82,6 +83,12 @@ def rig_sweeps_past(scan: Spoilt) -> None:
     scan.dim(frames, np.where(np.arange(width) / width < covered[:, None, None], 0.01, 1))
 
 
+def flats_among_projections(scan: Spoilt) -> None:
+    frames = scan.run(6)
+    scan.data[frames] = scan.flats[:6]
+    scan.bad |= {("projection", int(index)) for index in frames}
+
+
 def lit_darks(scan: Spoilt) -> None:
     lit = scan.rng.choice(10, scan.rng.integers(1, 8), replace=False)
     scan.darks[lit] += scan.flats[lit] * scan.rng.choice([0.03, 0.3, 1])
@@ -111,17 +118,25 @@ def saturated(scan: Spoilt) -> None:
 
 FAULTS: list[Callable[[Spoilt], None]] = [
     *(clean, flicker, no_beam, blocked_twice, scattered, half_the_beam, half_the_frame),
-    *(rig_sweeps_past, lit_darks, unlit_flats, decay_between_flats, saturated),
+    *(rig_sweeps_past, flats_among_projections, lit_darks, unlit_flats, decay_between_flats),
+    saturated,
 ]
 
 
-def outcome(scan: varied_scans.VariedScan, fault: Callable[[Spoilt], None], seed: int) -> str:
+def outcome(
+    scan: varied_scans.VariedScan, fault: Callable[[Spoilt], None], seed: int, large: bool
+) -> str:
     parts = {name: getattr(scan, name) - np.float32(_DARK) for name in ("data", "flats", "darks")}
     spoilt = Spoilt(**parts, rng=np.random.default_rng(seed))
     fault(spoilt)
     with tempfile.NamedTemporaryFile(suffix=".h5") as file:
         counts = {name: np.rint(part + _DARK).astype("u2") for name, part in parts.items()}
         replace(scan, **counts).write(file.name)
+        if large:
+            with h5py.File(file.name, "a") as stored:
+                frames = stored.pop("exchange/data")[()]
+                storage = {"chunks": (1, *frames.shape[1:]), **hdf5plugin.Bitshuffle()}
+                stored.create_dataset("exchange/data", data=frames, **storage)
         try:
             with open_scan(ScanSource(file.name)) as opened:
                 mends = screen(opened).source.mends or Mends()
@@ -140,15 +155,17 @@ def outcome(scan: varied_scans.VariedScan, fault: Callable[[Spoilt], None], seed
     return "right"
 
 
-def faults(count: int) -> None:
+def faults(count: int, large: bool = False) -> None:
+    if large:
+        screening.SMALL_SCAN = 0
     results: dict[str, dict[int, str]] = {fault.__name__: {} for fault in FAULTS}
     for seed in range(count):
         scan = varied_scans.make(seed)
         for fault in FAULTS:
-            results[fault.__name__][seed] = outcome(scan, fault, seed)
+            results[fault.__name__][seed] = outcome(scan, fault, seed, large)
     for name, outcomes in results.items():
         wrong = [seed for seed, result in outcomes.items() if result != "right"]
-        print(f"{name:22}{dict(Counter(outcomes.values()))} {wrong[:12]}")
+        print(f"{name:25}{dict(Counter(outcomes.values()))} {wrong[:12]}")
 
 
 def cost(folder: Path) -> None:
@@ -197,4 +214,7 @@ if __name__ == "__main__":
     if sys.argv[1] == "cost":
         cost(Path(sys.argv[2]))
     else:
-        faults(int(sys.argv[2]) if len(sys.argv) > 2 else varied_scans.COUNT)
+        faults(
+            int(sys.argv[2]) if len(sys.argv) > 2 else varied_scans.COUNT,
+            sys.argv[1] == "compressed",
+        )

@@ -116,6 +116,13 @@ def test_lost_frames_are_left_out(tmp_path, lost, passed):
     assert_mended(write_exchange(tmp_path / "s.h5", scan_with(beam)), each("projection", lost))
 
 
+@pytest.mark.parametrize("overexposed", [False, True])
+def test_frames_without_the_sample_are_left_out(tmp_path, overexposed):
+    made = scan_with()
+    made.frames[20:26] = 65535 if overexposed else made.flats
+    assert_mended(write_exchange(tmp_path / "s.h5", made), each("projection", range(20, 26)))
+
+
 def test_frames_that_a_rig_partly_covers_are_left_out(tmp_path):
     beam = np.ones(TRUTH.shape)
     for index, columns in enumerate([5, 20, 40, 48, 48, 30, 10], 50):

@@ -12,6 +12,7 @@ _LEAST_RAMP = 1.0  # and within `_RAMP_ANGLE`
 _RAMP_ANGLE = np.radians(5)
 _ABRUPT = 8  # times the largest of the `_HISTORY` steps before
 _HISTORY = 4
+_OVEREXPOSED = 0.5
 _APART = 4  # times the whole range of the other frames
 
 
@@ -30,6 +31,15 @@ def blocked(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
         if (bad == before).all():
             break
     return bad
+
+
+def too_bright(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
+    """Marks a few frames that abruptly show no sample, such as flats, or more than the beam."""
+    usual = np.median(attenuation)
+    bad = attenuation < min(usual, 0) - _OVEREXPOSED
+    if usual > _LEAST_JUMP and (empty := attenuation < _LEAST_JUMP / 4).any():
+        bad |= empty & blocked(-attenuation, angles)
+    return bad if bad.mean() < 1 / 4 else np.zeros(len(bad), bool)
 
 
 def _apart(attenuation: np.ndarray) -> np.ndarray:

@@ -101,7 +101,7 @@ def quantity(frames: np.ndarray) -> Normalised | Literal["counts"] | None:
     if not len(rim):
         return None
     low, middle, high = np.quantile(values, [0.15, 0.5, 0.75])
-    if low >= 0 and high > 20 and (middle > 100 or (values == np.rint(values)).all()):
+    if low >= 0 and high > 20 and (middle > 2000 or (values == np.rint(values)).all()):
         return "counts"
     # Air, which is most often at the sides, is 1 in transmission and 0 in attenuation.
     air = float(np.median(rim))

@@ -25,6 +25,7 @@ _DARKEST = 0.003  # transmission; anything darker counts as this
 _NO_BEAM = 0.02  # of the usual transmission
 _MOST_LEFT_OUT = 1 / 3
 _TOO_BRIGHT = 1.2  # transmission
+_FRINGE_ROWS = 8  # so few may lie wholly in a bright phase fringe
 
 
 def screen(scan: Scan, checks: bool = True, fingerprint: bool = True) -> Scan:
@@ -242,7 +243,8 @@ class _Screening:
                 )
             if bad.all():
                 return {}
-        if self._checks and self._scan.source.normalised != "attenuation":
+        tall = len(self._band or self._scan.projections.rows) > _FRINGE_ROWS
+        if self._checks and tall and self._scan.source.normalised != "attenuation":
             bright = np.median(np.quantile(self._transmission(self._beam), 0.75, axis=1))
             if bright > _TOO_BRIGHT:
                 raise NearhitError(
@@ -258,14 +260,19 @@ class _Screening:
         values = self._transmission(self._beam)
         if self._scan.source.normalised == "attenuation":
             attenuation, unlit = values.mean(axis=1), np.isnan(self._levels[seen]).all(axis=1)
+            attenuation /= max(1, np.quantile(np.abs(values), 0.9))  # phase has any scale
         else:
             attenuation = -np.log(values.clip(_DARKEST, 2)).mean(axis=1)
             passed = values.mean(axis=1)
             unlit = passed <= min(_DARKEST, _NO_BEAM * np.quantile(passed, 0.9))
         reasons = dict.fromkeys(seen[unlit].tolist(), "no beam")
-        if len(rest := seen[~unlit]):
-            dark = lost_frames.blocked(attenuation[~unlit], self._scan.angles[rest])
-            reasons |= dict.fromkeys(rest[dark].tolist(), "blocked, or the beam dropped")
+        tests = {"blocked, or the beam dropped": lost_frames.blocked}
+        if self._scan.source.normalised != "attenuation":
+            tests = {"no sample in view, or overexposed": lost_frames.too_bright} | tests
+        for reason, test in tests.items():
+            if (rest := ~np.isin(seen, list(reasons))).any():
+                bad = test(attenuation[rest], self._scan.angles[seen[rest]])
+                reasons |= dict.fromkeys(seen[rest][bad].tolist(), reason)
         return reasons
 
 
