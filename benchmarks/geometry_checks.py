@@ -9,17 +9,21 @@ The limits were chosen on scans 0 to 99. Scans 100 to 199 were kept for measurin
 
 import os
 import sys
+import tempfile
 import time
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+import nearhit
 from benchmarks import varied_scans
 from nearhit.lamino.examine import Given, Verdict, examine
 from nearhit.lamino.sampling import Sampling
 from nearhit.lamino.simulation import Simulation, Simulator
+from nearhit.recon import trial_folder
 
 
 def verdict(frames: np.ndarray, degrees: np.ndarray, given: Given) -> Verdict:
@@ -69,6 +73,29 @@ def checks(seed: int) -> dict[str, bool | float]:
     return result
 
 
+def tilt(seed: int) -> dict[str, bool | float]:
+    scan = varied_scans.make(seed)
+    if not scan.tilt:
+        return {}
+    with tempfile.TemporaryDirectory() as folder, mock.patch.object(trial_folder, "_draw_sheet"):
+        scan.write(f"{folder}/scan.h5")
+        start, out = scan.tilt + (3.1 if seed % 2 else -2.93), f"{folder}/volume.h5"
+        found = nearhit.find_geometry(
+            f"{folder}/scan.h5", "try_lamino", lamino_angle=start, rotation_axis=scan.axis, out=out
+        )
+    error = abs(found.suggestion - scan.tilt)
+    sharpest = max(found.trials, key=lambda trial: trial.sharpness).value
+    dose = "25" if "25 photons" in scan.kinds else "300 or more"
+    return {
+        "tilt error, degrees": error,
+        "tilt within 0.2 degrees": error <= 0.2,
+        f"  with {dose} photons": error <= 0.2,
+        "  or else doubted": error <= 0.2 or bool(found.doubt),
+        "no needless doubt": error > 0.2 or not found.doubt,
+        "the sharpest slice is within 0.2": abs(sharpest - scan.tilt) <= 0.2,
+    }
+
+
 def cost() -> None:
     simulator = Simulator(Simulation(size=1024, slices=256))
     sampling = Sampling(simulator.angles, simulator.height, simulator.width)
@@ -106,4 +133,4 @@ if __name__ == "__main__":
         cost()
     else:
         seeds = range(*map(int, sys.argv[2:])) if sys.argv[2:] else range(varied_scans.COUNT)
-        tabulate({"checks": checks}[sys.argv[1]], seeds)
+        tabulate({"checks": checks, "tilt": tilt}[sys.argv[1]], seeds)

@@ -1,4 +1,4 @@
-"""`nearhit recon --reconstruction-type try|try_lamino`."""
+"""`nearhit recon --reconstruction-type try|try_lamino|try_roll`."""
 
 import os
 import sys
@@ -12,7 +12,10 @@ from nearhit.recon.trial_options import TrialOptions
 from nearhit.scans.source import ScanSource
 
 _PANEL = "Finding the geometry"
-_TYPE_HELP = "try: a slice for each rotation axis. try_lamino: for each tilt. full: the volume."
+_TYPE_HELP = (
+    "try: a slice for each rotation axis. try_lamino: for each tilt. try_roll: for each roll. "
+    "full: the volume."
+)
 _HELP: dict[str, tuple[str | None, str]] = {
     "center_search_width": (
         "COLS",
@@ -21,6 +24,8 @@ _HELP: dict[str, tuple[str | None, str]] = {
     "center_search_step": ("COLS", "Binned columns between the axes tried."),
     "lamino_search_width": ("DEG", "Try tilts this far either side of --lamino-angle."),
     "lamino_search_step": ("DEG", "Degrees between the tilts tried."),
+    "roll_search_width": ("DEG", "Try rolls this far either side of --rotation-axis-roll."),
+    "roll_search_step": ("DEG", "Degrees between the rolls tried."),
     "nsino": ("FRACTION", "Which slice to try: 0 is the slab's first, and 1 its last."),
 }
 
@@ -28,7 +33,11 @@ _HELP: dict[str, tuple[str | None, str]] = {
 def with_trials(command: Command) -> Command:
     """Give `recon` the options of trials, and run a trial in its place when they ask for one."""
     kind = typer.Option("--reconstruction-type", help=_TYPE_HELP, rich_help_panel=_PANEL)
-    added = [parameter("reconstruction_type", Literal["full", "try", "try_lamino"], kind, "full")]
+    added = [
+        parameter(
+            "reconstruction_type", Literal["full", "try", "try_lamino", "try_roll"], kind, "full"
+        )
+    ]
     added += options_from(TrialOptions, _PANEL, _HELP)
 
     def run(**given: Any) -> None:

@@ -57,7 +57,7 @@ class Fit(NamedTuple):
     axis: float
     """The axis that fits best."""
     noise: float
-    """The standard deviation of the misfit, if every frequency compared were independent."""
+    """The standard deviation of the misfit, if the views were noise."""
     chance: float
     """How much the misfit varies among wrong axes. It is far more for a periodic sample."""
     steepness: float
@@ -76,6 +76,15 @@ class Fit(NamedTuple):
     @property
     def agreement(self) -> float:
         return 1 - self.misfit
+
+    @property
+    def is_clear(self) -> bool:
+        """Whether the views agree so well that they show a geometry."""
+        return self.agreement > min(4.5 * self.chance, max(2.5 * self.chance, 20 * self.noise))
+
+    def beats(self, misfit: float) -> bool:
+        """Whether this surely explains twice as much as a rival with that misfit."""
+        return misfit - self.misfit > max(self.agreement / 2, 8 * self.noise, 2.5 * self.chance)
 
     @property
     def axis_error(self) -> float:
@@ -127,6 +136,9 @@ class Agreement:
         power = _smooth_power(self._spectra)
         self._spectra *= power**-0.5
         self._worth = _worth(power, self._frequencies, self._width, height)
+        # The spectra have four cells for each frequency, and a pair uses up two frequencies.
+        cells = self._worth.sum() ** 2 / max(np.sum(self._worth**2), 1e-30) / 8
+        self._independent = max(float(cells), 1) * max(len(views if tilted else self._opposites), 1)
 
     def pairs(self, tilt: float, count: int, angles: np.ndarray | None = None) -> Pairs:
         """Up to `count` of them, always the same. `angles` replaces those of the views."""
@@ -170,9 +182,11 @@ class Agreement:
         index = cell.astype(np.intp) % size
         waves = np.bincount(index, cross.real, size) + 1j * np.bincount(index, cross.imag, size)
         agreement = np.fft.ifft(waves, norm="forward")[:length].real / power
-        noise = math.sqrt(np.vdot(cross, cross).real / 2) / power
-        chance = max(noise, 1.48 * float(np.median(abs(agreement))), 1e-6)
+        repeats = 1 + len(cross) / self._independent
+        noise = math.sqrt(repeats * np.vdot(cross, cross).real / 2) / power
         # Views overlap less about an axis near the edge, which would favour a false one inside.
+        typical = 1.48 * float(np.median(abs(agreement) / np.sqrt(self._overlap)))
+        chance = max(noise, typical, 1e-6)
         step = int(((agreement - 2 * chance).clip(1e-3 * agreement) / self._overlap).argmax())
         near = np.arange(max(step - _AXIS_STEPS, 0), min(step + _AXIS_STEPS, length))
         axis = lowest(near / _AXIS_STEPS, -agreement[near])

@@ -19,10 +19,9 @@ from nearhit.lamino.sampling import Sampling
 from nearhit.lamino.symptoms import is_negative, is_out_of_order
 
 _PAIRS = 40_000
-_FEWEST_VIEWS, _FEWEST_COLUMNS, _FEWEST_ROWS_TO_ROLL = 8, 16, 12
+_FEWEST_ROWS_TO_ROLL = 12
 _ROLLS = np.arange(-12, 12.1, 2)  # degrees
 _ROUGH_CYCLES = 8  # across the detector: frequencies below this tolerate a roll of a degree or two
-_CLEAR = 4.0  # times chance: views that agree less than this show no geometry
 _SAME = 0.1  # pixels by which a found axis or roll may move things and still be the default one
 _CLOSE, _CLOSE_SHARE = 0.6, 1 / 400  # pixels, or of the width: a given value this close is kept
 _SHORT_ARC, _LONG_ARC = math.radians(20), math.radians(1000)  # spans that suggest wrong units
@@ -56,7 +55,7 @@ def examine(
     views = np.asarray(copy, np.float32).reshape(-1, *sampling.shape)
     axis = sampling.width / 2 if given.axis is None else given.axis
     roll = given.roll or 0.0
-    if len(views) < _FEWEST_VIEWS or sampling.shape[1] < _FEWEST_COLUMNS:
+    if not sampling.is_enough:
         return Verdict(axis, roll)
     finding = Finding("negative") if given.nonnegative and is_negative(views) else None
 
@@ -80,7 +79,7 @@ def examine(
     axis, wrong_axis = _settle_axis(fit, sampling, given.axis)
     wrong = wrong or wrong_axis
     depths = None
-    if given.tilt and not wrong and _is_clear(fit):
+    if given.tilt and not wrong and fit.is_clear:
         depths = _depths(sampling, unrolled(axis, roll), given.tilt, axis, pool)
     if depths and given.slab:
         wrong = _too_thin(depths, given.slab)
@@ -132,17 +131,6 @@ class _Explanation:
         self.best = self.fit_at(self.roll)
 
 
-def _is_clear(fit: Fit) -> bool:
-    """Whether the views agree so well that they show a geometry."""
-    return fit.agreement > min(_CLEAR * fit.chance, max(2.5 * fit.chance, 20 * fit.noise))
-
-
-def _decisive(better: Fit, misfit: float) -> bool:
-    """Whether `better` surely explains twice as much as a rival with this misfit."""
-    gain = misfit - better.misfit
-    return gain > max(better.agreement / 2, 8 * better.noise, 2.5 * better.chance)
-
-
 def _rival(own: _Explanation, sampling: Sampling, pool: Executor | None) -> Finding | None:
     """Other units, another tilt or another order, if one of them explains the views."""
     span, angles, views = np.ptp(sampling.scan_angles), sampling.angles, own.views
@@ -158,9 +146,9 @@ def _rival(own: _Explanation, sampling: Sampling, pool: Executor | None) -> Find
         rival = _Explanation(sampling, views, tilt, angles, pool, own.spectra if tilt else None)
         # The few pairs that so short an arc has are of almost the same view, and prove nothing.
         misfit = 1.0 if cause == "radians" else own.best.misfit
-        if _decisive(rival.best, misfit):
+        if rival.best.beats(misfit):
             return Finding(cause, tilt, (misfit, rival.best.misfit))
-    unexplained = own.best.agreement < max(0.15, _CLEAR * own.best.noise)
+    unexplained = own.best.agreement < max(0.15, 4 * own.best.noise)
     return Finding("order") if unexplained and is_out_of_order(views, sampling.angles) else None
 
 
@@ -171,7 +159,7 @@ def _close(sampling: Sampling) -> float:
 def _rolled_by(own: _Explanation, sampling: Sampling) -> float:
     """The pixels by which a roll that the views surely have moves the detector's edge, or 0."""
     best = own.best
-    if not _is_clear(best):
+    if not best.is_clear:
         return 0.0
     gain = own.unrolled.misfit - best.misfit
     moved = abs(math.radians(own.roll)) * sampling.width / 2
@@ -184,13 +172,13 @@ def _settle_axis(fit: Fit, sampling: Sampling, given: float | None) -> tuple[flo
     assumed = sampling.width / 2 if given is None else given
     found, misfit = sampling.unbinned(fit.axis), fit.at(sampling.binned(assumed))
     off, error = abs(found - assumed), fit.axis_error * sampling.factor
-    if not _is_clear(fit):
+    if not fit.is_clear:
         return assumed, None
     if given is None:
         return (round(found, 3) if off > max(_SAME, 2 * error) else assumed), None
     # Near the best axis its standard error counts. Further off lie other, unrelated minima.
     near = abs(fit.axis - sampling.binned(assumed)) * fit.steepness < np.pi / 2
-    wrong = off > _close(sampling) + 4 * error and (near or _decisive(fit, misfit))
+    wrong = off > _close(sampling) + 4 * error and (near or fit.beats(misfit))
     return given, Finding("axis", found, (misfit, fit.misfit)) if wrong else None
 
 

@@ -6,7 +6,8 @@ import numpy as np
 
 _PIXELS = 32_768  # in a view
 _VALUES = 3_000_000  # in the copy
-_MOST_VIEWS = 256
+_FEWEST_VIEWS, _MOST_VIEWS = 8, 256
+_FEWEST_COLUMNS = 16
 
 
 class Sampling:
@@ -24,6 +25,7 @@ class Sampling:
         self.scan_angles = angles = np.asarray(angles, np.float64)
         self.views = _choose(angles, min(_MOST_VIEWS * effort, _VALUES * effort // self.size))
         self.angles = angles[self.views]
+        self.is_enough = len(self.views) >= _FEWEST_VIEWS and self.shape[1] >= _FEWEST_COLUMNS
 
     def shrink(self, frame: np.ndarray) -> np.ndarray:
         """One `[row, col]` frame as a row of the copy. Thread-safe."""

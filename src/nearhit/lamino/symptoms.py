@@ -8,6 +8,8 @@ from nearhit.lamino.sampling import around_the_arc
 
 _BLOCKS = 16  # across a view; phase fringes cancel within one
 _NEGATIVE_SHARE = 0.25
+_LEAST_BLOCKS = 128  # in a view that is compared with others; fewer can be alike by chance
+_ALIKE = 0.35  # of the usual squared distance between views
 _BROKEN_SHARE = 0.1
 
 
@@ -41,7 +43,8 @@ def is_negative(views: np.ndarray) -> bool:
 def is_out_of_order(views: np.ndarray, angles: np.ndarray) -> bool:
     """Whether views that are said to be neighbours are much more like views said to be far off."""
     order, along = around_the_arc(angles)
-    means = _block_means(views, _BLOCKS)[0].reshape(len(views), -1)[order]
+    across = max(_BLOCKS, math.isqrt(_LEAST_BLOCKS * views.shape[2] // views.shape[1]))
+    means = _block_means(views, across)[0].reshape(len(views), -1)[order]
     means = means - means.mean(axis=0)
     means -= means.mean(axis=1, keepdims=True)
     products = means @ means.T
@@ -50,4 +53,5 @@ def is_out_of_order(views: np.ndarray, angles: np.ndarray) -> bool:
     # A view has a true neighbour on each side, so two others must look more like it.
     rivals = np.where(apart[:-1] > 1.5 * np.diff(along)[:, None] + 1e-9, unlike[:-1], np.inf)
     closest = np.partition(rivals, 1, axis=1)[:, 1]
-    return bool(np.mean(unlike.diagonal(1) > 1.5 * closest) > _BROKEN_SHARE)
+    broken = (unlike.diagonal(1) > 1.5 * closest) & (closest < _ALIKE * np.median(unlike))
+    return bool(broken.mean() > _BROKEN_SHARE)

@@ -1,4 +1,4 @@
-"""One slice of a filtered backprojection for each of many candidate axes or tilts.
+"""One slice of a filtered backprojection for each of many candidate geometries.
 
     slice(X, Y) = cos a  Σ_t  w_t  g_t(row, col)
 
@@ -28,14 +28,17 @@ FRAMES_AT_ONCE = 4
 class Candidate(NamedTuple):
     axis: float
     tilt: float
-    """In radians."""
+    """In radians, like `roll`."""
+    roll: float = 0.0
 
 
 def rows_needed(candidates: Sequence[Candidate], z: float, height: int, width: int) -> range:
     """The detector rows that the slice at `z` reaches under any candidate."""
     ends = [
-        height // 2 + z * math.cos(tilt) + side * math.sin(tilt) * (width / math.sqrt(2) + 1)
-        for _, tilt in candidates
+        height // 2
+        + z * math.cos(tilt) * math.cos(roll)
+        + side * math.hypot(math.sin(tilt), math.sin(roll)) * (width / math.sqrt(2) + 1)
+        for _, tilt, roll in candidates
         for side in (-1, 1)
     ]
     return range(max(0, math.floor(min(ends))), min(height, math.ceil(max(ends)) + 1))
@@ -66,7 +69,7 @@ class TrialSlices:
         self._candidates, self._z, self._width = candidates, z, width
         self._n = width - width % 2
         self._centre_row = height // 2 - rows.start + 1  # filtered frames have a border of zeros
-        reach = self._n / math.sqrt(2) + 2
+        reach = self._n / math.sqrt(2) + 2 + max(abs(z * math.sin(c.roll)) for c in candidates)
         self._first_column = min(0, math.floor(min(c.axis for c in candidates) - reach))
         stop = max(width, math.ceil(max(c.axis for c in candidates) + reach)) + LANES + 1
         self.filtered_shape = (len(rows) + 2, stop - self._first_column)
@@ -115,9 +118,12 @@ class TrialSlices:
     def _maps(self, candidate: Candidate, angles: np.ndarray) -> np.ndarray:
         cos, sin, lean = np.cos(angles), np.sin(angles), math.sin(candidate.tilt)
         x, y = -(self._n // 2), self._n - 1 - self._n // 2  # X and Y of the first pixel
-        column = candidate.axis - self._first_column + x * cos + y * sin
-        row = self._centre_row + (y * cos - x * sin) * lean + self._z * math.cos(candidate.tilt)
-        return np.stack([column, -sin, cos, row, -cos * lean, -sin * lean], 1).astype(np.float32)
+        across = np.stack([x * cos + y * sin, -sin, cos], 1)
+        up = np.stack([y * cos - x * sin, -cos, -sin], 1) * lean
+        up[:, 0] += self._z * math.cos(candidate.tilt)
+        place = (across + 1j * up) * np.exp(1j * candidate.roll)
+        place[:, 0] += complex(candidate.axis - self._first_column, self._centre_row)
+        return np.hstack([place.real, place.imag]).astype(np.float32)
 
 
 def _ramp(length: int) -> np.ndarray:
@@ -135,8 +141,8 @@ def _group(
     """Runs of axes a whole pixel apart, as (first, depth), and each candidate's run and lane."""
     families = defaultdict(list)
     for index in sorted(range(len(candidates)), key=lambda index: candidates[index]):
-        axis, tilt = candidates[index]
-        families[round(axis % 1, 6) % 1, tilt].append(index)
+        axis, *leans = candidates[index]
+        families[round(axis % 1, 6) % 1, *leans].append(index)
     runs: list[tuple[Candidate, int]] = []
     places: dict[int, tuple[int, int]] = {}
     for family in families.values():

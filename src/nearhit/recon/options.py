@@ -13,6 +13,14 @@ MOST_ITERATIONS = 10_000
 MOST_ROLL = 45.0
 
 
+def check_roll(roll: float) -> None:
+    if not abs(roll) <= MOST_ROLL:
+        raise NearhitError(
+            f"--rotation-axis-roll must lie between -{MOST_ROLL:g} and {MOST_ROLL:g} degrees, "
+            f"not {roll:g}"
+        )
+
+
 class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The options of `recon` that are not about reading the scan, named as on the command line."""
 
@@ -46,11 +54,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     def __post_init__(self) -> None:
         if not 1 <= self.iterations <= MOST_ITERATIONS:
             raise NearhitError(f"--iterations must be 1 to {MOST_ITERATIONS}: {self.iterations}")
-        if not abs(self.rotation_axis_roll or 0) <= MOST_ROLL:
-            raise NearhitError(
-                f"--rotation-axis-roll must lie between -{MOST_ROLL:g} and {MOST_ROLL:g} degrees, "
-                f"not {self.rotation_axis_roll:g}"
-            )
+        check_roll(self.rotation_axis_roll or 0)
         for name in ("nodes", "save_every"):
             if (value := getattr(self, name)) is not None and value < 1:
                 raise NearhitError(f"--{name.replace('_', '-')} must be at least 1, not {value}")

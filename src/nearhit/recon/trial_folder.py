@@ -17,18 +17,21 @@ from nearhit.recon.trial_options import TrialOptions
 SHEET = "contact_sheet.png"
 RECORD = "trials.json"
 
-_OWN_NAME = re.compile(rf"(axis|tilt)_-?[0-9]+\.[0-9]{{2}}\.tiff|{SHEET}|{RECORD}")
+_OWN_NAME = re.compile(rf"(axis|tilt|roll)_-?[0-9]+\.[0-9]{{2}}\.tiff|{SHEET}|{RECORD}")
 _COLUMNS, _TILES, _TILE_PIXELS = 6, 24, 256
 
 
 class Trial(msgspec.Struct, frozen=True):
+    """One candidate and its slice. `misfit` is None if the projections can't tell it."""
+
     value: float
     sharpness: float
     file: str
+    misfit: float | None = None
 
 
 class Trials(msgspec.Struct, frozen=True):
-    """`suggestion` is the sharpest value of `option`, and `doubt` any reason to distrust it."""
+    """`suggestion` is the best value of `option`, and `doubt` any reason to distrust it."""
 
     option: str
     suggestion: float
@@ -42,15 +45,15 @@ class Trials(msgspec.Struct, frozen=True):
 def folder_beside(out: str | os.PathLike[str], options: TrialOptions) -> Path:
     """Where trials go, given the path that the full volume will have."""
     out = Path(out).absolute()
-    return out.with_name(f"{out.stem}_{'try_center' if options.varies_axis else 'try_lamino'}")
+    return out.with_name(f"{out.stem}_{options.varied.folder}")
 
 
 class TrialFolder:
-    """Checks that `size` bytes can be written before anything is computed."""
+    """The folder of one trial. Checks at once that `size` bytes can be written to it."""
 
     def __init__(self, path: Path, options: TrialOptions, size: int) -> None:
         self.path = path
-        self._name = "axis_{:07.2f}.tiff" if options.varies_axis else "tilt_{:05.2f}.tiff"
+        self._name = options.varied.file
         self._cleared = False
         try:
             path.mkdir(exist_ok=True)
@@ -141,9 +144,11 @@ def _draw_sheet(result: Trials) -> None:
     overview.set_axis_off()
 
     curve = figure.add_axes((0.34, 1 - 3.8 / height, 0.64, 3.3 / height))
-    curve.plot(values, [trial.sharpness for trial in trials], ".-")
-    curve.plot(values[best], trials[best].sharpness, "o", color="goldenrod", markersize=10)
-    title = f"Sharpest: {result.option} {result.suggestion:.2f}"
-    curve.set(xlabel=result.option, ylabel="sharpness")
+    measure = "sharpness" if trials[best].misfit is None else "misfit"
+    scores = [getattr(trial, measure) for trial in trials]
+    curve.plot(values, scores, ".-")
+    curve.plot(values[best], scores[best], "o", color="goldenrod", markersize=10)
+    title = f"Best: {result.option} {result.suggestion:.2f}"
+    curve.set(xlabel=result.option, ylabel=measure)
     curve.set_title(f"{title}, but {result.doubt}" if result.doubt else title)
     figure.savefig(folder / SHEET, pil_kwargs={"compress_level": 1})

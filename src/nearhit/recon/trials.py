@@ -1,4 +1,4 @@
-"""Finding the rotation axis or the tilt: one slice for each candidate, made in this process."""
+"""Finding the rotation axis, tilt or roll: one slice for each candidate, made in this process."""
 
 import math
 import os
@@ -14,7 +14,7 @@ import psutil
 
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.sharpness import sharpness, stands_out
+from nearhit.lamino.sharpness import sharpness
 from nearhit.lamino.trial_slices import (
     FRAMES_AT_ONCE,
     Candidate,
@@ -27,6 +27,7 @@ from nearhit.recon.capacity import check_thickness
 from nearhit.recon.synthetic import open_any
 from nearhit.recon.trial_folder import Trial, TrialFolder, Trials, folder_beside
 from nearhit.recon.trial_options import TrialOptions, TrialType
+from nearhit.recon.trial_ranking import rank, suggest, with_best_angle
 from nearhit.scans.prepare import Preparer
 from nearhit.scans.scan import Scan
 from nearhit.scans.screening import screen
@@ -48,7 +49,7 @@ def find_geometry(
     out: str | os.PathLike[str],
     **options: Any,
 ) -> Trials:
-    """What `recon --reconstruction-type try|try_lamino` does. Options have underscores."""
+    """What `recon --reconstruction-type try|try_lamino|try_roll` does. Options have underscores."""
     options |= {"reconstruction_type": reconstruction_type, "lamino_angle": lamino_angle}
     plain = msgspec.to_builtins(
         options | {"path": scan},
@@ -80,23 +81,25 @@ def run_trials(
         axis = scan.axis(options.rotation_axis)
         z = _slice_position(scan, options)
         values = options.values(scan.raw_width, source.bin_factor)
-        candidates = [
-            Candidate(scan.axis(value), math.radians(options.lamino_angle))
-            if options.varies_axis
-            else Candidate(axis, math.radians(value))
-            for value in values
-        ]
-        rows = rows_needed(candidates, z, scan.height, scan.width)
+        rows = rows_needed(_candidates(scan, options, values, axis), z, scan.height, scan.width)
         if not rows:
             raise NearhitError("the detector doesn't see the trial slice; change --nsino")
         output = TrialFolder(Path(folder), options, len(values) * 4 * scan.width**2)
+        ranking = rank(scan, options, values, pool)
+        misfits = dict(zip(values, ranking.misfits.tolist(), strict=True)) if ranking else {}
+        if ranking and not options.varies_axis:
+            misfits = with_best_angle(values, list(misfits.values()))
+            values = list(misfits)
+            axis = ranking.axis if options.rotation_axis is None else axis
+        candidates = _candidates(scan, options, values, axis)
         projections = _Projections(scan.band(rows), pool, memory)
         radius = _SCORED_FIELD * max(min(axis, scan.width - axis), scan.width / 4)
 
         def keep(slices: TrialSlices, numbered: tuple[int, float]) -> Trial:
             index, value = numbered
             image = slices.slice(index)
-            return Trial(value, sharpness(image, radius), output.write(value, image))
+            file = output.write(value, image)
+            return Trial(value, sharpness(image, radius), file, misfits.get(value))
 
         trials: list[Trial] = []
         for some in _passes(candidates, scan.width, memory):
@@ -107,12 +110,11 @@ def run_trials(
             output.clear_once()
             trials += parallel_map(partial(keep, slices), enumerate(values[some]), pool)
             del slices
-    scores = np.array([trial.sharpness for trial in trials])
-    best = int(scores.argmax())
+    suggestion, doubt = suggest(trials, ranking, options)
     result = Trials(
-        option="--rotation-axis" if options.varies_axis else "--lamino-angle",
-        suggestion=values[best],
-        doubt=_doubt(scores),
+        option=options.varied.option,
+        suggestion=suggestion,
+        doubt=doubt,
         folder=str(output.path),
         z=z,
         trials=trials,
@@ -120,6 +122,17 @@ def run_trials(
     )
     output.finish(result)
     return result
+
+
+def _candidates(
+    scan: Scan, options: TrialOptions, values: list[float], axis: float
+) -> list[Candidate]:
+    tilt, roll = math.radians(options.lamino_angle), math.radians(options.rotation_axis_roll or 0)
+    if options.varies_axis:
+        return [Candidate(scan.axis(value), tilt, roll) for value in values]
+    if options.reconstruction_type == "try_lamino":
+        return [Candidate(axis, math.radians(value), roll) for value in values]
+    return [Candidate(axis, tilt, math.radians(value)) for value in values]
 
 
 def _slice_position(scan: Scan, options: TrialOptions) -> int:
@@ -148,16 +161,6 @@ def _passes(candidates: list[Candidate], width: int, memory: int) -> Iterator[sl
             count = count * 3 // 4
         yield slice(start, start + count)
         start += count
-
-
-def _doubt(scores: np.ndarray) -> str | None:
-    if len(scores) < 3:
-        return "there are too few candidates to compare"
-    if not stands_out(scores):
-        return "no candidate is clearly sharper; try --binning, or another slice with --nsino"
-    if scores.argmax() in (0, len(scores) - 1):
-        return "it is at the end of the range; search again around it"
-    return None
 
 
 class _Projections:
