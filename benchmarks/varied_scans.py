@@ -90,6 +90,7 @@ def make(seed: int, roll: float = 0.0, scale: int = 1) -> VariedScan:
     depth = (table[:, 3] - table[:, HALF][:, 2]).min(), (table[:, 3] + table[:, HALF][:, 2]).max()
     kinds = [sample, order, "wide" if wide else "contained", f"{dose} photons", *faults]
     kinds += ["axis near the edge"] * near_edge + ["untilted"] * (not tilt)
+    tilt, axis = float(tilt), float(axis)
     return VariedScan(data, flats, darks, degrees, tilt, axis, roll, depth, table, tuple(kinds))
 
 

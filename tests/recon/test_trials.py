@@ -9,6 +9,7 @@ import tifffile
 from PIL import Image
 
 import nearhit
+from benchmarks import varied_scans
 from nearhit.errors import NearhitError
 from nearhit.lamino.trial_slices import Candidate, TrialSlices, angle_weights, rows_needed
 from nearhit.recon import trial_folder
@@ -115,6 +116,42 @@ def test_the_axis_and_tilt_of_simulated_scans_are_found(tmp_path, phantom, tilt,
     assert (found.suggestion, found.doubt) == (pytest.approx(tilt, abs=0.5), None)
 
 
+@pytest.mark.parametrize("seed", [9, 15, 47])
+def test_the_tilt_of_interlaced_scans_and_aligned_cells_is_found_to_a_fifth_of_a_degree(
+    tmp_path, seed
+):
+    scan = varied_scans.make(seed)
+    scan.write(tmp_path / "s.h5")
+    options = TrialOptions("try_lamino", scan.tilt + 3.1, lamino_search_step=0.5)
+    found = run_trials(ScanSource(str(tmp_path / "s.h5")), options, tmp_path / "out")
+    assert (found.suggestion, found.doubt) == (pytest.approx(scan.tilt, abs=0.2), None)
+    assert min(found.trials, key=lambda trial: trial.misfit).value == found.suggestion
+    assert found.suggestion in slices_of(found)
+
+
+def test_the_roll_is_found_and_its_slice_is_that_of_an_upright_scan(tmp_path):
+    scan = varied_scans.make(73, roll=-3)
+    scan.write(tmp_path / "s.h5")
+    options = TrialOptions("try_roll", scan.tilt, scan.axis, roll_search_step=1)
+    source = ScanSource(str(tmp_path / "s.h5"))
+    found = run_trials(source, options, tmp_path / "out")
+    assert (found.option, found.doubt) == ("--rotation-axis-roll", None)
+    assert found.suggestion == pytest.approx(-3, abs=0.2)
+    varied_scans.make(73).write(tmp_path / "s.h5")
+    options = TrialOptions("try_roll", scan.tilt, scan.axis, roll_search_width=0)
+    [right] = slices_of(run_trials(source, options, tmp_path / "right")).values()
+    errors = {roll: np.std(image - right) for roll, image in slices_of(found).items()}
+    assert min(errors, key=errors.get) == pytest.approx(-3, abs=0.2)
+
+
+def test_a_better_fit_outside_the_range_is_named(tmp_path):
+    source = recipe(tmp_path, tilt=-25)
+    tilts = TrialOptions("try_lamino", 26, lamino_search_step=0.5)
+    assert "-25.00 fits far better" in run_trials(source, tilts, tmp_path / "out").doubt
+    axes = TrialOptions("try", -25, 30, center_search_width=3)
+    assert "48.00 fits far better" in run_trials(source, axes, tmp_path / "out").doubt
+
+
 def test_from_python(tmp_path):
     scan = bead_scan(tmp_path / "s.h5", 36, 20, (3, 4, 0))
     options = {
@@ -143,7 +180,8 @@ def test_a_peak_outside_the_range_or_no_peak_is_doubted(tmp_path):
         ({"center_search_step": 0}, "at least 0.01"),
         ({"center_search_width": 1e9}, "the limit is 2001"),
         ({"nsino": 3}, "--nsino"),
-        ({"slices": 900, "nsino": 0}, "doesn't see"),
+        ({"slices": 900, "nsino": 0}, "can see"),
+        ({"rotation_axis_roll": 50}, "between -45 and 45"),
         ({"rotation_axis": 500}, "outside the detector"),
     ],
 )

@@ -80,7 +80,7 @@ class Fit(NamedTuple):
     @property
     def is_clear(self) -> bool:
         """Whether the views agree so well that they show a geometry."""
-        return self.agreement > min(4.5 * self.chance, max(2.5 * self.chance, 20 * self.noise))
+        return self.agreement > min(4.5 * self.chance, max(2 * self.chance, 8 * self.noise))
 
     def beats(self, misfit: float) -> bool:
         """Whether this surely explains twice as much as a rival with that misfit."""

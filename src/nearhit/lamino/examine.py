@@ -63,6 +63,11 @@ def examine(
         return upright(views, sampling.binned(axis), math.radians(roll))
 
     own = _Explanation(sampling, unrolled(axis, roll), given.tilt, sampling.angles, pool)
+    if roll and own.best.agreement < 0.5:  # the given roll may be too far off to search from
+        plain = _Explanation(sampling, views, given.tilt, sampling.angles, pool)
+        if plain.best.beats(own.best.misfit):
+            misfits = own.unrolled.misfit, plain.best.misfit
+            return Verdict(axis, roll, finding=Finding("roll", plain.roll, misfits))
     if rival := _rival(own, sampling, pool):
         return Verdict(axis, roll, finding=rival)
     fit, wrong = own.unrolled, None

@@ -14,7 +14,7 @@ from nearhit.parallel import parallel_map
 
 EFFORT = 4  # a trial's copy of the scan, in units of the one that a job examines
 
-_ROUGH_PAIRS, _PAIRS, _ALL_PAIRS = 40_000, 400_000, 20_000_000
+_ROUGH_PAIRS, _PAIRS, _ALL_PAIRS = 40_000, 200_000, 10_000_000
 _GROUPS = 8  # of pairs, whose separate answers show how sure the whole is
 _LEAST_TILT = 4.0  # degrees; nearer to plain tomography, views share too little to show the tilt
 
@@ -60,7 +60,7 @@ class Ranker:
         if other_sign is None and (not fit.is_clear or abs(tilt) < _LEAST_TILT):
             return None
         column = fit.axis if other_sign is None else rival.axis
-        ranking = self._rank(spectra, tilt, [(each, 0.0) for each in tilts], column, tilts)
+        ranking = self._rank(spectra, [(each, 0.0) for each in tilts], column, tilts)
         return ranking._replace(elsewhere=other_sign)
 
     def rolls(self, rolls: Sequence[float], axis: float, tilt: float) -> Ranking | None:
@@ -71,7 +71,7 @@ class Ranker:
             return None
         # Views that lean make the estimate fall short, so rank on nearly upright ones.
         spectra = self._spectra(bool(tilt), self._sampling.unbinned(fit.axis), roll)
-        return self._rank(spectra, tilt, [(tilt, each - roll) for each in rolls], fit.axis, rolls)
+        return self._rank(spectra, [(tilt, each - roll) for each in rolls], fit.axis, rolls)
 
     def _spectra(self, tilted: bool, axis: float, roll: float) -> Agreement:
         s = self._sampling
@@ -90,21 +90,24 @@ class Ranker:
     def _rank(
         self,
         spectra: Agreement,
-        tilt: float,
         candidates: list[tuple[float, float]],
         column: float,
         values: Sequence[float],
     ) -> Ranking:
-        pairs = spectra.pairs(math.radians(tilt), min(_PAIRS, _ALL_PAIRS // len(candidates)))
-        # Groups of different frequencies have independent noise, however alike the views are.
-        band = (abs(pairs.frequency) * max(self._sampling.shape) / (2 * np.pi)).astype(int)
-        groups = [pairs.take(band % _GROUPS == group) for group in range(_GROUPS)]
+        count = min(_PAIRS, _ALL_PAIRS // len(candidates))
+        cycles = max(self._sampling.shape) / (2 * np.pi)
 
         def misfits(candidate: tuple[float, float]) -> list[float]:
-            return [_fit(spectra, group, *candidate).at(column) for group in groups]
+            # Pairs are drawn for each tilt, so that all are judged on the same frequencies.
+            pairs = spectra.pairs(math.radians(candidate[0]), count)
+            # Groups of different frequencies have independent noise, however alike the views are.
+            band = (abs(pairs.frequency) * cycles).astype(int) % _GROUPS
+            fits = (_fit(spectra, pairs.take(band == at), *candidate) for at in range(_GROUPS))
+            shares = np.bincount(band, minlength=_GROUPS) if len(band) else np.ones(_GROUPS)
+            shares = shares / shares.sum()
+            return [share * fit.at(column) for share, fit in zip(shares, fits, strict=True)]
 
         table = np.array(parallel_map(misfits, candidates, self._pool))
-        table *= [len(group.first) / max(len(pairs.first), 1) for group in groups]
         total = table.sum(axis=1)
         without_each = [lowest(np.array(values), total - part) for part in table.T]
         error = math.sqrt((_GROUPS - 1) * np.var(without_each))
