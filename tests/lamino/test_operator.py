@@ -115,6 +115,20 @@ def test_reproduces_the_projections_of_tike(outside_data):
     assert np.linalg.norm(difference) / 64 < 1e-3 * np.linalg.norm(expected.real)
 
 
+@pytest.mark.parametrize("axis", [3.4, 25.8])
+@pytest.mark.parametrize(("tilt", "angles"), [(25, "full turn"), (0, "odd count")])
+def test_an_offset_scan_ignores_the_columns_that_it_lacks(tilt, angles, axis):
+    geometry = make_geometry(ANGLES[angles], tilt, 40, 32, axis, 8, 0.5, offset_scan=True)
+    operator = Operator(geometry)
+    volume, other = noise(2, geometry.n, geometry.nz, geometry.n)
+    padded, normal = operator.project(volume), operator.normal(volume)
+    expected = operator.backproject(padded)
+    padded[..., spectra.column_shares(geometry) == 0] = 7
+    assert (padded == 7).mean() > 0.3
+    assert error(operator.backproject(padded), expected) < 1e-4
+    assert np.vdot(other, normal) == pytest.approx(np.vdot(volume, operator.normal(other)), 1e-2)
+
+
 @pytest.mark.parametrize("weighting", [0, 0.25, 0.5, 1])
 @pytest.mark.parametrize("angles", ANGLES)
 @pytest.mark.parametrize("scan", SCANS)

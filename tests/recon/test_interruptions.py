@@ -114,7 +114,8 @@ def test_the_same_command_on_every_rank_runs_one_job(scan, tmp_path, uninterrupt
     assert distance(read(tmp_path / "v.h5"), uninterrupted) < 1e-4
 
 
-def test_nodes_that_see_no_files_are_served_by_the_command(scan, tmp_path, standing, uninterrupted):
+def with_hidden_files(scan, tmp_path):
+    """A folder that holds the scan only for the command that follows the returned words."""
     hidden = tmp_path / "hidden"
     hidden.mkdir()
     if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode:
@@ -122,11 +123,31 @@ def test_nodes_that_see_no_files_are_served_by_the_command(scan, tmp_path, stand
     script = (
         'mount -t tmpfs none "$0" && cp "$1" "$0" && to=$2 && shift 2 && "$@" && cp "$0/v.h5" "$to"'
     )
-    alone = ["unshare", "--mount", "sh", "-c", script, hidden, scan, tmp_path / "copy.h5"]
+    return hidden, ["unshare", "--mount", "sh", "-c", script, hidden, scan, tmp_path / "copy.h5"]
+
+
+def test_nodes_that_see_no_files_are_served_by_the_command(scan, tmp_path, standing, uninterrupted):
+    hidden, alone = with_hidden_files(scan, tmp_path)
     words = (*LONG, "--cluster", standing)
     finish(start_recon(hidden / scan.name, hidden / "v.h5", *words, before=alone))
     assert list(hidden.iterdir()) == []
     assert distance(read(tmp_path / "copy.h5"), uninterrupted) < 1e-4
+
+
+def test_a_found_slab_is_put_in_place_by_the_command_and_on_the_nodes(scan, tmp_path, standing):
+    hidden, alone = with_hidden_files(scan, tmp_path)
+    words = ("--lamino-angle", TILT, "--no-cache", "--iterations", 20, "--cluster", standing)
+    line = command("recon", hidden / scan.name, "--out", hidden / "v.h5", *words)
+    subprocess.run([*alone, *line], check=True, timeout=200)
+    with open_volume(tmp_path / "copy.h5") as served:
+        whole, (first, stop) = served.read(), served.parameters["solved_slices"]
+    assert 0 < first < stop < len(whole)
+    assert np.flatnonzero(whole.any(axis=(1, 2))).tolist() == list(range(first, stop))
+
+    options = {"no_cache": True, "iterations": 20, "cluster": standing, "out_on_nodes": True}
+    parts = nearhit.reconstruct(scan, lamino_angle=TILT, out=tmp_path / "v.h5", **options).volumes
+    joined = np.concatenate([read(part.partition(":")[2]) for part in parts], axis=1)
+    assert distance(joined, whole) < 1e-4
 
 
 def test_the_volume_can_stay_on_the_nodes(scan, tmp_path, standing, uninterrupted):
