@@ -1,9 +1,8 @@
 """Real NFS on one machine: a user-mode Linux that exports a folder and mounts it twice.
 
 The two mounts share no cache, so each behaves as another machine's. They also differ in host name
-and server address. Otherwise an NFS 4 server takes them for one client, and does not tell one that
-the other has replaced a file. The guest sees this machine's files read-only, and has no network but
-its own loopback.
+and server address, or an NFS 4 server would take them for one client. /run/a2 is such a second
+mount by the first client. The guest sees this machine's files read-only, and has only loopback.
 """
 
 import os
@@ -27,7 +26,7 @@ mount -t proc proc /proc
 mount -t sysfs sys /sys
 mkdir -p /dev/shm
 for folder in /run /var/lib/nfs /dev/shm; do mount -t tmpfs none $folder; done
-mkdir /run/lib /run/rpcbind /run/export /run/a /run/b
+mkdir /run/lib /run/rpcbind /run/export /run/a /run/b /run/a2
 ln -s /usr/lib/uml/modules /run/lib/modules
 modprobe -d /run -a nfsd nfsv3 nfsv4
 ip link set lo up
@@ -43,6 +42,7 @@ rpc.mountd
 rpc.nfsd --grace-time 10 --lease-time 10 4
 mount="mount -t nfs -o vers={version},nosharecache"
 $mount 127.0.0.1:{export} /run/a
+$mount 127.0.0.1:{export} /run/a2
 unshare --uts sh -c "hostname other; $mount 127.0.0.2:{export} /run/b"
 cd {root}
 {command}

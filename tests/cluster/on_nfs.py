@@ -54,6 +54,14 @@ def test_the_registry_shows_each_change_at_once(views):
         a.delete("")
 
 
+def test_a_second_mount_on_one_machine_sees_each_post(views):
+    """The server recalls no delegation here, so a reader that kept one would read old posts."""
+    writer, reader = FolderRegistry(views[0]), FolderRegistry(Path("/run/a2", views[0].name))
+    for number in range(30):
+        writer.post("post", b"%d" % number)
+        assert reader.peek("post") == b"%d" % number
+
+
 def test_a_reader_that_keeps_asking_misses_no_change(views):
     """Changes in one tick of the server's clock look like one change to a client."""
 

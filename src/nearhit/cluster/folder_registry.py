@@ -27,8 +27,8 @@ from nearhit.errors import NearhitError
 
 _SUMMARY = "summary-"
 _SUMMARY_EVERY = 32
-_BATCHES_KEPT = 64
 _READ_ATTEMPTS = 20
+_BATCHES_KEPT = 64
 _MARK = "="  # starts every key's file name, which sets keys apart from drafts and from ".."
 
 
@@ -92,7 +92,7 @@ class FolderRegistry:
     def peek(self, key: str) -> bytes | None:
         # A post is not synced, so a power loss can leave it torn, which is the same as lost.
         with self._operation(), suppress(FileNotFoundError, NearhitError):
-            return unseal(self._secret, key, _read_latest(self._posts / _file_name(key)))
+            return unseal(self._secret, key, nfs.read_latest(self._posts / _file_name(key)))
         return None
 
     def keys(self, prefix: str) -> list[str]:
@@ -193,18 +193,6 @@ def _numbers(folder: Path, prefix: str = "") -> list[int]:
     nfs.refresh(folder)
     endings = (name[len(prefix) :] for name in os.listdir(folder) if name.startswith(prefix))
     return [int(ending) for ending in endings if ending.isdigit()]
-
-
-def _read_latest(path: Path) -> bytes:
-    """On NFS a read fails if another machine replaces the file meanwhile, so it is tried again."""
-    for _ in range(_READ_ATTEMPTS):
-        nfs.refresh(path.parent)
-        try:
-            return path.read_bytes()
-        except OSError as error:
-            if error.errno != errno.ESTALE:
-                raise
-    raise OSError(errno.ESTALE, os.strerror(errno.ESTALE), str(path))
 
 
 def _has_version(folder: Path, version: int) -> bool:

@@ -6,12 +6,15 @@ answer is the folder's change time, which moves only once in each tick of the se
 change in the same tick as the one before would never be noticed, so writers call `announce`.
 """
 
+import errno
 import functools
 import os
+import re
 import time
 from contextlib import suppress
 from pathlib import Path
 
+_READ_ATTEMPTS = 20
 _PAUSES = (0, *(0.001 * 2**step for step in range(11)))  # ticks last from 1 ms to 1 s
 
 
@@ -31,10 +34,25 @@ def refresh_way_to(path: Path) -> None:
             refresh(folder)
 
 
+def read_latest(path: Path) -> bytes:
+    """Read a file that other machines keep replacing."""
+    for _ in range(_READ_ATTEMPTS):
+        refresh(path.parent)
+        try:
+            with open(path, "rb") as file:
+                content = file.read()
+                _return_delegation(file.fileno())
+                return content
+        except OSError as error:
+            if error.errno != errno.ESTALE:  # it was replaced during the read
+                raise
+    raise OSError(errno.ESTALE, os.strerror(errno.ESTALE), str(path))
+
+
 def announce(folder: Path) -> None:
     """After a change to a folder on NFS, move its change time on to a later tick."""
     with suppress(OSError):  # the change itself has been made
-        if not _is_nfs(folder.stat().st_dev):
+        if not _nfs_type(folder.stat().st_dev):
             return
         changed = refresh(folder).st_ctime_ns
         for pause in _PAUSES:
@@ -44,8 +62,19 @@ def announce(folder: Path) -> None:
                 return
 
 
+def _return_delegation(descriptor: int) -> None:
+    """An NFS 4 server lets a reader keep using a file without asking. Touching it ends that.
+
+    Otherwise the file's next writer waits a tenth of a second for the server to recall it.
+    """
+    if _nfs_type(os.fstat(descriptor).st_dev) == b"nfs4":
+        with suppress(OSError):
+            os.utime(descriptor)
+
+
 @functools.cache
-def _is_nfs(device: int) -> bool:
+def _nfs_type(device: int) -> bytes | None:
     number = f"{os.major(device)}:{os.minor(device)}".encode()
-    mounts = Path("/proc/self/mountinfo").read_bytes().splitlines()
-    return any(mount.split()[2] == number and b" - nfs" in mount for mount in mounts)
+    mounts = Path("/proc/self/mountinfo").read_bytes()
+    found = re.search(rb"(?m)^\S+ \S+ %b .* - (nfs4?) " % number, mounts)
+    return found[1] if found else None

@@ -1,0 +1,36 @@
+# Which of a launcher's tasks work together, and on which network
+
+**Problem.** A launcher's rank variables were taken to mean that every task runs the same command. An
+`srun --pty` shell and a task farm waited 120 s and failed. With `--cluster`, every task but the
+first exited 0 with nothing done.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Read it from the environment | Under Slurm 22.05, `srun` with and without `--multi-prog` differed only in ids, ports and the job's name. A wrapper script can do either |
+| Make the user opt in | Breaks `srun nearhit recon`, as documented |
+| Tasks post their commands in the home folder | Settles a farm at once, but needs a shared, writable home, and still a time limit for tasks that never call nearhit |
+| **A roll beside the work folder or output, named after the command** | No wait when all come. A farm's task waits 10 s: a farm of two small jobs took 12.4 s |
+
+The risk is a task that starts more than 10 s after the first: the job would run without it. So
+before a short roll closes, the launcher is asked whether it started nearhit itself (the step's name
+from `squeue`, or `OMPI_COMMAND`). If so, everyone is counted in. Only wrappers stay exposed, and
+`NEARHIT_RANKS=all` covers them. Letting a late task join the running job would remove the risk; it
+was not built. PALS was tested only with made-up variables.
+
+## Stopping under Open MPI 5
+
+Open MPI 5.0.11 killed its rank 0.2 s after passing SIGTERM on, with or without
+`odls_base_sigkill_timeout`. Both it and Debian's Open MPI 4 passed SIGUSR1 on and let the rank run.
+So ranks treat SIGUSR1 as SIGTERM.
+
+## The network
+
+Link speeds alone would pick a fabric that a firewall closes, and cannot rank virtual interfaces,
+which all state the same speed. Measuring alone cannot tell 25 from 100 Gbit/s with one Python
+thread. So a transfer rules out what is unreachable or under half the best rate, and the link speed
+decides among the rest.
+
+The first version timed one transfer of 0.1 s, and counted the host names and their subnet as two
+networks. On a busy machine the two measured more than twofold apart, and a test caught it. Now the
+best of four transfers counts, and a host name is replaced by its address where that is known.
+Nothing here was run on real InfiniBand.
