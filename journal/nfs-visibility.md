@@ -31,8 +31,11 @@ since the solve cannot go on without them.
 
 ## Surprises
 
-- With NFS 4.1, two mounts on one machine returned a replaced post's old content. The server takes
-  them for one client, and does not recall a read delegation for that client's own rename. Separate
-  host names and server addresses made it go away.
+- With NFS 4.1, two mounts on one machine read a replaced post's old content, 98 times in 100. The
+  server takes them for one client, and does not recall a read delegation for that client's own
+  rename. We first took this for a flaw of the rig, but between separate clients the recall is slow:
+  100 posts and reads took 12.0 s. Opening for writing too left 34 stale reads and took 6.9 s. Touching
+  the file after reading it gives the delegation back: no stale read, and 2.4 s.
+- The one new folder that was not announced, a staged volume's, was missed once in a test under load.
 - A finished job left its empty work folder behind: the deleted lock file lives on as `.nfsXXXX`
   while it is open. The folder is now removed after the lock is closed.

@@ -1,4 +1,4 @@
-"""Control groups and file systems as computing centres have them."""
+"""Control groups, file systems and networks as computing centres have them."""
 
 import errno
 import fcntl
@@ -7,7 +7,11 @@ import os
 import pytest
 
 from nearhit.cluster import launch, resources
+from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
+from tests.cluster.network import machines
+from tests.cluster.rig import eventually
+from tests.recon.jobs import command
 
 
 @pytest.mark.parametrize(
@@ -50,3 +54,13 @@ def test_a_file_system_that_lacks_something_names_work_dir(
     monkeypatch.setattr(module, call, refuse)
     with pytest.raises(NearhitError, match=f"{lack}.*--work-dir"), launch.private(tmp_path, 1):
         pass
+
+
+def test_a_node_listens_on_the_interface_that_is_named(tmp_path, start):
+    cluster = Cluster.open(tmp_path / "cluster", create=True)
+    with machines(1, tmp_path) as network:
+        network.add("fabric", 1)
+        node = command("node", "--cluster", cluster.spec, "--interface", "fabric", "--cache-only")
+        start([*network.on(0), *node])
+        eventually(cluster.members)
+        assert [member.control[0] for member in cluster.members()] == ["10.0.1.1"]

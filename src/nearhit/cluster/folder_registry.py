@@ -163,7 +163,6 @@ class FolderRegistry:
         with draft(self._roster, seal(self._secret, "roster", kept), durable=True) as source:
             claim(source, self._roster / f"{_SUMMARY}{last}")
         sync_folder(self._roster)
-        nfs.announce(self._roster)
         old = [str(n) for n in sorted(_numbers(self._roster)) if n <= last - _BATCHES_KEPT]
         old += [f"{_SUMMARY}{n}" for n in _numbers(self._roster, _SUMMARY) if n < last]
         for name in old:  # oldest first: while a batch is there, so are all after it

@@ -79,6 +79,8 @@ def as_on_any_machine(path: str | os.PathLike[str]) -> str:
 
 
 class _Roll:
+    """One task's access to the roll of one command."""
+
     def __init__(self, folder: Path, me: Ranks) -> None:
         self._folder = folder
         self._me = me

@@ -19,6 +19,8 @@ class Ranks(NamedTuple):
 
 
 class _Launcher(NamedTuple):
+    """The names of one launcher's variables."""
+
     rank: str
     size: str | None
     launch: tuple[str, ...] = ()  # variables that tell one launch from the next

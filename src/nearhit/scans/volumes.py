@@ -145,6 +145,7 @@ def create(spec: VolumeSpec) -> None:
         list(in_threads(_sync, list(stage.folder.rglob("*"))))
         draft.rename(stage.offset)
         nfs.announce(stage.folder)
+        nfs.announce(stage.target.parent)
 
 
 def remake(spec: VolumeSpec, wanted: VolumeSpec) -> None:
@@ -313,4 +314,6 @@ def _seams_if_complete(spec: VolumeSpec, stage: _Stage) -> list[int]:
 
 def abandon(spec: VolumeSpec) -> None:
     """Remove the unfinished volume. A finished one is not touched."""
-    shutil.rmtree(_Stage(spec).folder, ignore_errors=True)
+    stage = _Stage(spec)
+    shutil.rmtree(stage.folder, ignore_errors=True)
+    nfs.announce(stage.target.parent)
