@@ -22,15 +22,21 @@ def seal(
 
     Unless `keys` is empty, one fold of each result is added to its key.
     """
-    floats = PIECE // results.itemsize
-    for i, row in enumerate(chosen.tolist()):
-        total, slowest = 0, 0.0
-        for start in range(0, results.shape[1], floats):
-            began, piece = time.monotonic(), results[row, start : start + floats]
+    floats, rows = PIECE // results.itemsize, chosen.tolist()
+    sums[:], seconds[:] = 0, 0
+    together = 1 if keys.size else max(len(rows), 1)  # what was just folded is in the CPU's cache
+    for start in range(0, results.shape[1], floats):
+        for first in range(0, len(rows), together):
+            turn = time.monotonic()
+            pieces = [
+                results[row, start : start + floats] for row in rows[first : first + together]
+            ]
             if keys.size:
-                _key.fold(piece.reshape(1, 1, -1), start // _key.WIDTH, signs, seed, keys[i])
-            onto_itself = piece, None, [(row, piece, None)], None  # which only reads it
-            ((checksum, ended),) = _copy.run([onto_itself], [start], 0, PIECE, math.inf, False)
-            total ^= int.from_bytes(checksum)
-            slowest = max(slowest, ended - began)
-        sums[i], seconds[i] = total, slowest
+                lines = pieces[0].reshape(1, 1, -1)
+                _key.fold(lines, start // _key.WIDTH, signs, seed, keys[first])
+            # Copying a piece onto itself only reads it.
+            tasks = [(piece, None, [(None, piece, None)], None) for piece in pieces]
+            done = _copy.run(tasks, [start] * len(tasks), 0, PIECE, math.inf, False)
+            for i, (checksum, ended) in enumerate(done, first):
+                sums[i] ^= int.from_bytes(checksum)
+                seconds[i], turn = max(seconds[i], ended - turn), ended
