@@ -1,6 +1,6 @@
 """Drift and hits under the default tolerance and gates, on varied scans.
 
-    python -m benchmarks.reuse.drift [--scale 2] [--seed 11]
+    python -m benchmarks.reuse.drift [--scale 2] [--seed 11] [--hard]
 
 Each scan is solved exactly, with results reused in place, and with blending. Fails if any of the
 three drift limits is broken. Flags plain least squares under 60% hits on a tilted scan.
@@ -49,6 +49,19 @@ CASES = [
     Case("tissue", weighting=0, dose=300, tv=0.1),
     Case("chip", weighting=0, tilt=0),
 ]
+# Weak structure in a uniform plate, and so few angles that the solve is still moving at its end.
+HARD_CASES = [
+    Case("tissue", width=3, contrast=0.05, plate=1.25, dose=1e5),
+    Case("tissue", width=3, contrast=0.01, plate=1.25, dose=1e7),
+    Case("particles", width=2, contrast=0.02, dose=1e5, tilt=30),
+    Case("chip", width=2.5, contrast=0.03, dose=1e6, weighting=0),
+    Case("tissue", contrast=0.05, dose=1e5),
+    Case("chip", contrast=0.01, dose=1e6),
+    Case("chip", angles=3),
+    Case("particles", angles=6),
+    Case("tissue", angles=4, tilt=0),
+    Case("chip", angles=2, tilt=30),
+]
 PLAIN_HITS = 0.6
 
 
@@ -61,13 +74,17 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--scale", type=float, default=1, help="of the 128-pixel detector")
     parser.add_argument("--seed", type=int, default=11)
+    parser.add_argument("--hard", action="store_true", help="only weak structure and few angles")
     options = parser.parse_args()
     cases = [case for case in CASES if case.phantom != "head" or head_file()]
+    cases = [] if options.hard else cases
     size = round(128 * options.scale)
+    scaled = [replace(case, angles=round(case.angles * options.scale)) for case in cases]
     scaled = [
-        replace(case, size=size, angles=round(case.angles * options.scale), seed=options.seed + i)
-        for i, case in enumerate(cases)
+        replace(case, size=size, seed=options.seed + i)
+        for i, case in enumerate(scaled + HARD_CASES)
     ]
+    cases += HARD_CASES
     failures, everything = 0, []
     for case, outcomes in zip(cases, on_each_core(measure, scaled), strict=True):
         for way, outcome in zip(("in place", "blending"), outcomes, strict=True):
