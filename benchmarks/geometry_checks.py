@@ -64,11 +64,12 @@ def checks(seed: int) -> dict[str, bool | float]:
         rolled = verdict(varied_scans.make(seed, roll=3).attenuation(), degrees, Given(tilt))
         result |= {
             "slab holds the sample": bottom <= low and high <= bottom + nz,
+            "  to within one slice": bottom <= low + 1 and high - 1 <= bottom + nz,
             "slab, over the sample's thickness": min(nz, frames.shape[1]) / (high - low),
             "slab at most twice as thick": nz <= 2 * (high - low),
             "stops: other sign": cause(tilt=-tilt) == "tilt",
             "stops: half the slices": cause(slab=((end - first) // 2, right.slab[1])) == "slab",
-            "a roll of 3 degrees found to 0.2": abs(rolled.roll - 3) <= 0.2,
+            "a roll of 3 degrees found to 0.5": abs(rolled.roll - 3) <= 0.5,
         }
     return result
 

@@ -80,11 +80,11 @@ class Fit(NamedTuple):
     @property
     def is_clear(self) -> bool:
         """Whether the views agree so well that they show a geometry."""
-        return self.agreement > min(4.5 * self.chance, max(2 * self.chance, 8 * self.noise))
+        return self.agreement > min(4.5 * self.chance, max(2 * self.chance, 6.5 * self.noise))
 
     def beats(self, misfit: float) -> bool:
         """Whether this surely explains twice as much as a rival with that misfit."""
-        return misfit - self.misfit > max(self.agreement / 2, 8 * self.noise, 2.5 * self.chance)
+        return misfit - self.misfit > max(self.agreement / 2, 6.5 * self.noise, 2.5 * self.chance)
 
     @property
     def axis_error(self) -> float:

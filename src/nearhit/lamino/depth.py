@@ -130,8 +130,9 @@ class _Focus:
         # The faint outskirts of a sample are the first thing that noise hides.
         margin = noise / peak * (4 + 0.2 * np.ptp(held))
         margin += 0 if snug else 1 + _MARGIN * np.ptp(held)
+        best = self._contrast[self.energy.argmax()]
         sure = z[
-            (energy > _SURE) & (self.energy >= min(_GHOST, 0.5 * peak / noise) * self.noise)
+            (energy > _SURE) & (self._contrast >= min(_GHOST, best - abs(best) / 2))
             | (lone & (self.brightest > _SURE * self.brightest.max()))
             | (rim & (self.round > max(self.round.max() / 2, _CORE * peak)))
         ]
@@ -139,18 +140,23 @@ class _Focus:
         inset = min(0.5 + tan + np.ptp(sure) / 2 * (1 - cos), np.ptp(sure) / 2)
         return Depths((sure[0] + inset, sure[-1] - inset), (held[0] - margin, held[-1] + margin))
 
+    @cached_property
+    def _contrast(self) -> np.ndarray:
+        """The structure's energy over that of noise and streaks, smoothed over a few depths."""
+        bell = np.exp(-0.5 * (np.arange(-4, 5) / 1.5) ** 2)
+        energy, noise = (np.convolve(each, bell, "same") for each in (self.energy, self.noise))
+        return energy / np.maximum(noise, max(1e-6 * energy.max(), 1e-30))
+
     def _layers(self) -> np.ndarray:
         """The depths whose energy is that of real structure.
 
         Too few angles bring ghosts of a periodic sample into focus. Their energy swings as far
         below zero as above it.
         """
-        bell = np.exp(-0.5 * (np.arange(-4, 5) / 1.5) ** 2)
-        energy, noise = (np.convolve(each, bell, "same") for each in (self.energy, self.noise))
-        ratio = energy / np.maximum(noise, 1e-6 * energy.max())
+        ratio = self._contrast
         above = self.energy > np.maximum(_NOISE * self.noise, _FAR * self.energy.max())
         runs = np.cumsum(~above) * above + above
-        least = np.clip(-4 * ratio.min(), _LAYER, _GHOST if self._seen_twice else _CLEAR)
+        least = np.clip(-5 * ratio.min(), _LAYER, _GHOST if self._seen_twice else _CLEAR)
         real = ratio > min(least, 0.6 * ratio[self.energy.argmax()])
         return np.isin(runs, runs[[*np.flatnonzero(real & above), self.energy.argmax()]])
 
@@ -165,19 +171,12 @@ class _Focus:
     @cached_property
     def _mirror(self) -> tuple[np.ndarray, ...]:
         """Columns and rows that continue a view by reflection, all the way round its period."""
-        return np.ix_(
-            *(
-                np.roll(
-                    np.pad(
-                        np.arange(size),
-                        (_RIM, fast_length(size + 2 * _RIM) - size - _RIM),
-                        "symmetric",
-                    ),
-                    -_RIM,
-                )
-                for size in (self._width, self._height)
-            )
-        )
+
+        def indices(size: int) -> np.ndarray:
+            after = fast_length(size + 2 * _RIM) - size - _RIM
+            return np.roll(np.pad(np.arange(size), (_RIM, after), "symmetric"), -_RIM)
+
+        return np.ix_(indices(self._width), indices(self._height))
 
     @cached_property
     def _window(self) -> np.ndarray:

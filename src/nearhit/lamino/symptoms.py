@@ -9,7 +9,7 @@ from nearhit.lamino.sampling import around_the_arc
 _BLOCKS = 16  # across a view; phase fringes cancel within one
 _NEGATIVE_SHARE = 0.25
 _LEAST_BLOCKS = 128  # in a view that is compared with others; fewer can be alike by chance
-_ALIKE = 0.35  # of the usual squared distance between views
+_ALIKE = 0.5  # of the usual squared distance between views
 _BROKEN_SHARE = 0.1
 
 
