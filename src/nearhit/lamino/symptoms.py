@@ -42,6 +42,8 @@ def is_negative(views: np.ndarray) -> bool:
 
 def is_out_of_order(views: np.ndarray, angles: np.ndarray) -> bool:
     """Whether views that are said to be neighbours are much more like views said to be far off."""
+    if views[0].size < _LEAST_BLOCKS // 2:
+        return False
     order, along = around_the_arc(angles)
     across = max(_BLOCKS, math.isqrt(_LEAST_BLOCKS * views.shape[2] // views.shape[1]))
     means = _block_means(views, across)[0].reshape(len(views), -1)[order]

@@ -1,0 +1,55 @@
+# Judging a geometry without solving
+
+## The problem
+
+A wrong sign of tilt, a wrong axis or too thin a slab gave a wrong volume and exit code 0. The
+sharpest trial slice was within 0.2° of the tilt on only 29 of 94 varied scans. Real data fits the
+model too badly for a limit on the misfit, so explanations must be compared. That takes dozens of
+misfits, in about a second. Figures here are from scans 0 to 99 of `benchmarks/varied_scans.py`;
+[those on the other hundred](../docs/performance/geometry.md) were measured afterwards.
+
+## Options for the misfit
+
+| | One candidate, one core | The tilt, on 19 mostly hard scans |
+|---|---|---|
+| A solve with TV and non-negativity (`experiments/tilt_by_solving.py`) | 0.1 to 1.5 s | 3 within 0.2°; 12 at an end of the range |
+| The disagreement of views on the line of frequencies that they share | 5 ms for every axis at once | 7 within 0.2° |
+
+The second is the misfit of the best unconstrained volume, and was chosen. I expected the solve to
+win on noisy discs, because their rim is the strongest signal and is the same in every view, so the
+shared lines can't use it. But a rim is explained as well by a smaller tilt and a rounder edge, and
+the solve ran to one end of the range even at 20,000 photons.
+
+Untilted, only opposite views share anything. A half turn has none, so its ends are extrapolated
+until they meet. That gives 295.7 on the measured tooth, whose axis is 295.6 ± 1.
+
+## What failed
+
+- Windowing the views as they were. A level under a window is symmetric about the detector's middle,
+  and gave a false axis 13 columns off. Subtracting each row's mean moved the fault to samples with air
+  beside them. A running mean does not depend on position, and is used.
+- Counting every compared frequency as independent. Pure noise then showed a clear axis in 4% of 420
+  trials, and none once repeats were counted. The first test of the order stopped on over a third of
+  them, because views of few blocks are alike by chance.
+- One set of pairs for all tilts. As the tilt grows its lines move to other frequencies, which drew
+  noisy scans towards larger tilts. Drawing pairs for each tilt cut the misses from 16 to 12.
+- These changed the 12 to 16 misses by little, or added to them: windows of 2% to 35%, four times as
+  many pairs, other bands and weights, taking the noise out of the denominator, and smoothing over
+  angle. A mask on the air gave 11, and was not worth its code. The misses that remain have 25
+  photons a pixel, or are under 100 pixels wide at a steep tilt, where 0.2° moves the rim by a tenth of a pixel.
+- Finding a roll in one step. It fell short by up to 8%, so the views are turned and examined again.
+
+## The slab
+
+Shared lines say nothing about depth, so the slab comes from focus: filtered views are projected back
+to every depth in two halves, and the energy of their difference is taken from that of their sum.
+
+With alternate views as the halves, too few angles brought ghosts of periodic samples into focus,
+at up to 30% of the real layers' energy. The two measurements that a full turn makes of each frequency
+are better halves: the ghosts remain, but their energy swings about zero, so smoothing over depth and
+a limit set by the deepest negative swing removes them. A half turn, or an axis near the edge, still
+uses alternate views, and errs towards solving more slices.
+
+Mean energy misses two things, so each has a test of its own: a lone grain (the brightest point at
+each depth) and the wall of a plain disc (the mean view, which is otherwise removed as rings).
+A layer with no structure and no edge in view can't be placed by any scan.
