@@ -12,6 +12,8 @@ _EAGER = 64  # in a larger cluster, only the hosts that a client turns out to ne
 
 
 class Addresses:
+    """The addresses of host names, looked up in the background so that no deadline is missed."""
+
     def __init__(self) -> None:
         self._known: dict[str, str] = {}
         self._asked: dict[str, threading.Event] = {}

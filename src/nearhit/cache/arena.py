@@ -115,7 +115,7 @@ class Space:
 
 
 class Arena:
-    """`size` bytes of address space, of which only what is about to be used is made resident."""
+    """One client's `size` bytes of shared memory. Only what is about to be used is resident."""
 
     def __init__(self, node: str, size: int) -> None:
         size = max(size + -size % mmap.PAGESIZE, mmap.PAGESIZE)

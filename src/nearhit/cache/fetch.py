@@ -23,6 +23,8 @@ _ABSENCE = 1.0  # an arena that its node lacks may be back once a restarted proc
 
 
 class Fetcher:
+    """A client's access to other clients' payloads, by mapping their arenas or over sockets."""
+
     def __init__(self, job: str, node: str, placement: Placement) -> None:
         self.times = FetchTimes()
         self._job = job

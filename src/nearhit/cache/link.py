@@ -24,7 +24,7 @@ frames.decode_header(frames.encode_head(protocol.Done(), 0)[frames.PREFIX.size :
 
 
 class Link:
-    """Used by one thread at a time. Any `OSError` means that it must be closed."""
+    """A connection to a cache process, for one thread at a time. Close it after any `OSError`."""
 
     def __init__(self, address: Address, secret: bytes) -> None:
         self.socket = socket.socket(socket.AF_INET6 if ":" in address[0] else socket.AF_INET)

@@ -34,6 +34,8 @@ _JOB_GAUGES = {"keys": "Keys in this shard", "arena_bytes": "Memory of the entri
 
 
 class Snapshot(Collector):
+    """A cache process's counters at one moment, for its metrics page."""
+
     def __init__(self, totals: Mapping[str, int], by_job: Mapping[str, Mapping[str, int]]) -> None:
         self._totals = totals
         self._by_job = by_job

@@ -21,7 +21,7 @@ def _scramble(values: np.ndarray) -> np.ndarray:
 
 
 class Ring:
-    """When one of N shards goes, only its own buckets move, spread over the others."""
+    """Maps buckets to shards. When a shard goes, only its buckets move, spread over the others."""
 
     def __init__(self, peers: Sequence[Peer]) -> None:
         self.peers = list(peers)

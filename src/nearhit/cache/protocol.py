@@ -14,11 +14,11 @@ _Batch = msgspec.Meta(max_length=MOST_KEYS)
 
 
 class Message(msgspec.Struct, array_like=True, tag=True):
-    pass
+    """A request or a reply, tagged with its class's name."""
 
 
 class Ping(Message):
-    pass
+    """Asks only for a sign of life."""
 
 
 class Query(Message):
@@ -33,6 +33,8 @@ class Query(Message):
 
 
 class Publish(Message):
+    """Adds entries to a shard, and removes others."""
+
     job: str
     added: Annotated[list[Entry], _Batch]
     removed: Annotated[list[tuple[bytes, int]], _Batch]
@@ -50,6 +52,8 @@ class Subscribe(Message):
 
 
 class Fetch(Message):
+    """Asks a node for payloads in its clients' arenas."""
+
     job: str
     patience: float
     places: Annotated[list[tuple[int, bytes, int]], _Batch]
@@ -69,7 +73,7 @@ class Report(Message):
 
 
 class Done(Message):
-    pass
+    """The request was carried out."""
 
 
 class Shed(Message):
@@ -77,10 +81,14 @@ class Shed(Message):
 
 
 class Found(Message):
+    """The entries near each key of a query."""
+
     entries: list[list[Entry]]
 
 
 class Changes(Message):
+    """What a subscribed scope has gained and lost."""
+
     added: list[Entry]
     removed: list[int]
     complete: bool = False
@@ -94,6 +102,8 @@ class Payloads(Message):
 
 
 class Quota(Message):
+    """The bytes that the reporting client may fill."""
+
     size: int
 
 

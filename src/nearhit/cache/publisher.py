@@ -23,6 +23,8 @@ _DUTY = 0.01  # the share of a core that publishing aims to stay under
 
 
 class Publisher:
+    """A client's queue of entries to add to the index or remove from it, and its sending thread."""
+
     def __init__(self, job: str, placement: Placement, shelf: Shelf) -> None:
         self.published = False
         self._job = job

@@ -4,6 +4,8 @@ import msgspec
 
 
 class Tally(msgspec.Struct):
+    """The counts of one operator's lookups and their outcomes."""
+
     lookups: int = 0
     hits_local: int = 0
     hits_remote: int = 0
