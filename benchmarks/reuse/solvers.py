@@ -4,6 +4,7 @@ Each takes a problem and a `Run`, and returns the image. It calls `run.tick` aft
 """
 
 from collections.abc import Callable
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -251,6 +252,37 @@ def armijo(p: Problem, run: Run) -> np.ndarray:
     return x
 
 
+def frugal_backtracking(p: Problem, run: Run, step: float = 8.0) -> np.ndarray:
+    """ISTA whose step is halved for good when a test fails. It never transforms an image twice."""
+    operator, x, residual = _operator(p, run), np.zeros(p.shape[1]), -p.data
+    for _ in range(run.iterations):
+        gradient = operator.rmatvec(residual)
+        for _ in range(30):
+            move = _shrink(p, x - step * gradient, step) - x
+            trial = operator.matvec(x + move) - p.data
+            if trial @ trial <= residual @ residual + 2 * gradient @ move + move @ move / step:
+                break
+            step /= 2
+        x, residual = x + move, trial
+        run.tick()
+    return x
+
+
+def monotone_descent(p: Problem, run: Run, step: float = 8.0) -> np.ndarray:
+    """Gradient descent whose step is halved for good when the objective falls too little."""
+    objective, x = _objective(p, run), np.zeros(p.shape[1])
+    value, gradient = objective(x)
+    for _ in range(run.iterations):
+        for _ in range(30):
+            trial = objective(x - step * gradient)
+            if trial[0] <= value - step / 2 * (gradient @ gradient):
+                break
+            step /= 2
+        x, (value, gradient) = x - step * gradient, trial
+        run.tick()
+    return x
+
+
 def denoiser(p: Problem, run: Run) -> np.ndarray:
     """Plug-and-play: a gradient step, then a wrapped edge-keeping filter, until it settles."""
 
@@ -283,6 +315,8 @@ FAMILIES = {
     "SigPy's FISTA, declared": Family(sigpy_fista, 150, "plain-fista"),
     "FISTA with restarts": Family(restarted_fista, 600),
     "FISTA with backtracking": Family(backtracking, 80),
+    "ISTA with backtracking": Family(frugal_backtracking, 150),
+    "ISTA with backtracking, never needed": Family(partial(frugal_backtracking, step=1.0), 150),
     "SIRT": Family(sirt, 150),
     "Primal-dual": Family(primal_dual, 150),
     "ADMM, inner CG": Family(admm_cg, 40),
@@ -293,5 +327,6 @@ FAMILIES = {
     "L-BFGS": Family(lbfgs, 300),
     "Barzilai-Borwein": Family(barzilai_borwein, 600),
     "Armijo line search": Family(armijo, 150),
+    "Line search that only shortens": Family(monotone_descent, 150),
     "Plug-and-play denoiser": Family(denoiser, 1500),
 }

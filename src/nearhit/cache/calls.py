@@ -3,6 +3,7 @@
 import inspect
 import math
 from collections.abc import Callable, Hashable
+from itertools import chain, count
 from typing import Any
 
 import msgspec
@@ -36,6 +37,18 @@ class Function:
         self.takes_any_number = any(p.kind == _Parameter.VAR_POSITIONAL for p in parameters)
         self.needs_second = sum(p.default is p.empty for p in positional) == 2
 
+    def take_own(self, rest: list[Any], kwargs: dict[str, Any]) -> dict[str, Any]:
+        """Remove and return the location and scale, where they are not the function's arguments.
+
+        `rest` are the positional arguments after the input.
+        """
+        own = {name: kwargs.pop(name) for name in _OWN if name in kwargs.keys() - self.names}
+        taken = len(self.positional)
+        if not self.takes_any_number and taken < len(rest) <= len(_OWN):
+            own = dict(zip(_OWN[taken:], rest[taken:], strict=False)) | own
+            del rest[taken:]
+        return own
+
 
 class Call:
     """The arguments of one call, sorted into the input, `out`, the wrapper's own and the rest."""
@@ -45,27 +58,13 @@ class Call:
         if not args and function.input_name not in kwargs:
             raise NearhitError(f"{function.name} needs its input as the first argument")
         self._x, *rest = args or (kwargs.pop(function.input_name),)
-        own = {name: kwargs.pop(name) for name in _OWN if name in kwargs.keys() - function.names}
-        if not function.takes_any_number and len(function.positional) < len(rest) <= len(_OWN):
-            taken = len(function.positional)
-            own = dict(zip(_OWN[taken:], rest[taken:], strict=False)) | own
-            del rest[taken:]
-        named = {
-            function.positional[i] if i < len(function.positional) else i: value
-            for i, value in enumerate(rest)
-        }
+        own = function.take_own(rest, kwargs)
+        named = dict(zip(chain(function.positional, count()), rest, strict=False))
         given: dict[Any, Any] = named | kwargs
         self.location: Hashable = given.pop("location", own.get("location"))
         self.scale: float | None = own.get("scale")
         self.out = given.pop("out", None)
-        if "location" in function.names:
-            if (
-                "location" not in named | kwargs
-                and function.positional[:1] == ["location"]
-                and function.needs_second
-            ):
-                rest.append(None)
-        elif function.needs_second and not rest and function.positional[0] not in kwargs:
+        if function.needs_second and not rest and function.positional[0] not in kwargs:
             rest.append(self.location)
         if not isinstance(self.location, Hashable):
             raise NearhitError(

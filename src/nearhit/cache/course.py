@@ -1,8 +1,12 @@
 """The path that a solver's inputs take, as seen through their keys."""
 
+from collections import deque
+
 import numpy as np
 
 _MEMORY = 0.75  # of the heading, from one call to the next
+_STRAIGHT_BACK = 0.99  # a cosine
+_LEAST_BACK = 0.02  # a smaller return is no trial, and one nearly in full is another sequence
 
 
 class Course:
@@ -47,6 +51,28 @@ class Course:
     def interrupt(self) -> None:
         """Forget the path, as the solver goes on unseen."""
         self.last = self._change = self._heading = None
+
+
+class LineSearchWatch:
+    """Notices a solver that takes back part of a step, as a line search does after a failed trial.
+
+    Such a solver compares values of its objective that differ by the square of the step. Any
+    approximate result can fail that test, and many searches never lengthen their step again.
+    """
+
+    def __init__(self) -> None:
+        self.seen = False
+        self._keys: deque[np.ndarray] = deque(maxlen=2)
+
+    def follow(self, key: np.ndarray) -> None:
+        if not self._keys:  # a solver that starts from zero need not transform it
+            self._keys.append(np.zeros_like(key))
+        elif not self.seen:
+            trial, back = self._keys[1] - self._keys[0], self._keys[1] - key
+            there, returned = np.linalg.norm(trial), np.linalg.norm(back)
+            partly = _LEAST_BACK * there < returned < (1 - _LEAST_BACK) * there
+            self.seen = bool(partly and (trial / there) @ back > _STRAIGHT_BACK * returned)
+        self._keys.append(key)
 
 
 def _squares(rows: np.ndarray) -> np.ndarray:

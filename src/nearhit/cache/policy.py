@@ -94,13 +94,15 @@ class ReusePolicy:
         fit: Fit,
         identical: bool = False,
         again: bool = False,
+        searching: bool = False,
     ) -> Decision:
         """Judge the blends of a call that follows `done` iterations.
 
         `travel` is from `course.follow`, summed over nodes. `size` is the norm of each input,
         times its `share_of_cap`.
         `identical` says that the entry's input is known to have the same bytes, and `again`
-        that these locations have already been called in this iteration.
+        that these locations have already been called in this iteration. A solver that is
+        `searching` along lines gets no approximate result.
         """
         iteration = self._iterations.start + done
         self._check_declaration(course, done, travel, again)
@@ -114,7 +116,7 @@ class ReusePolicy:
         gain = np.where(np.isfinite(gain), gain, 1.0 if gates.lag else 1e6)
         allowance = np.where(fit.used.sum(1) > 1, blend, single)
         load = gates.load(fit, gain, self._trust * allowance)
-        passed = (load <= 1) | identical
+        passed = ((load <= 1) & (not searching)) | identical
         audited = self._choose_audits(passed, load)
         reuse = passed & ~audited
         course.reused = reuse & (not identical)

@@ -15,7 +15,7 @@ from nearhit.cache import values
 from nearhit.cache.calls import Call, Function
 from nearhit.cache.contrast import contrast_of_array, share_of_cap
 from nearhit.cache.costs import PROBE_ROUNDS
-from nearhit.cache.course import Course
+from nearhit.cache.course import Course, LineSearchWatch
 from nearhit.cache.entry import DEADLINE, Entry
 from nearhit.cache.gates import CAUTIOUS, Fit, compare_results, fit_blends, inner_products
 from nearhit.cache.key import ROUNDING, Encoded, as_floats, fingerprint
@@ -54,6 +54,7 @@ class _Location:
     unplaced: bool  # nothing but the input tells its calls apart
     entries: deque[Entry] = field(default_factory=deque)  # that this client made
     sequences: list[_Sequence] = field(default_factory=list)  # the latest last
+    search: LineSearchWatch = field(default_factory=LineSearchWatch)
     seconds: float = 0.0  # of its last computation
     round: int = 0  # the last in which it used the cache
     bypassed: int = 0
@@ -272,9 +273,11 @@ class Reuser:
         place.round = sequence.round = now
         sequence.unseen = place.bypassed
         travel = sequence.course.follow(x.encoded.key[None], calls)
+        # A digest is no position, but an input that needs one is most often the zero at the start.
+        place.search.follow(x.encoded.key * (not x.encoded.exact))
         size = np.array([x.size])
         decision = self._policy.decide(
-            sequence.course, now, travel, size, offer.fit, offer.identical, again
+            sequence.course, now, travel, size, offer.fit, offer.identical, again, place.search.seen
         )
         if self._policy.doubt:
             self._warn("less is reused, since %s", self._policy.doubt)
