@@ -1,10 +1,11 @@
 """Hits and drift of many solvers through `Operator.wrap`, with the cost rule off.
 
-    python -m benchmarks.reuse.families [--seeds 3 4] [--only ADMM] [--misdeclare] [--quick]
+    python -m benchmarks.reuse.families [--seeds 5 6] [--only ADMM] [--misdeclare] [--quick]
 
 Each solver runs on five kinds of problem for each seed, at four tolerances, with and without
-`iterations` and `next_iteration`. The gates were tuned on seeds 1 and 2. Fails if a solve ends over
+`iterations` and `next_iteration`. The gates were tuned on other seeds. Fails if a solve ends over
 1% from its exact answer, or stops after a number of iterations that differs by over 20%.
+Hits are those at a tolerance of 0.1.
 """
 
 import argparse
@@ -93,26 +94,31 @@ def _measure_each(settings: list[Setting], misdeclare: bool) -> list[Outcome]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seeds", type=int, nargs="+", default=[3, 4])
+    parser.add_argument("--seeds", type=int, nargs="+", default=[5, 6])
     parser.add_argument("--only", default="", help="families whose name contains this")
     parser.add_argument("--misdeclare", action="store_true", help="declare every solver")
     parser.add_argument("--quick", action="store_true", help="two settings of the sixteen")
     options = parser.parse_args()
     ways = list(product(TOLERANCES, (True, False), (True, False)))
-    ways = [(0.1, True, True), (1.0, False, False)] if options.quick else ways
+    ways = [(0.1, True, True), (0.1, False, False)] if options.quick else ways
     names = [name for name in FAMILIES if options.only in name]
     problems = list(product(KINDS, options.seeds))
     batches = [[Setting(name, *each, *way) for way in ways] for name in names for each in problems]
     results = on_each_core(partial(_measure_each, misdeclare=options.misdeclare), batches)
-    print("| Solver | Hits at tolerance 0.1 | Worst drift | Worst change in iterations |")
-    print("|---|---|---|---|")
+    print(
+        "| Solver | Hits | Hits without `iterations` | Worst drift | Worst change in iterations |"
+    )
+    print("|---|---|---|---|---|")
     remaining, failures = iter(batches), []
     for name in names:
         runs = [pair for _ in problems for pair in zip(next(remaining), next(results), strict=True)]
         failures += [(setting, outcome) for setting, outcome in runs if not outcome.on_course]
-        hits = np.mean([outcome.hits for setting, outcome in runs if setting.tolerance == 0.1])
+        usual = [(s.gives_iterations, outcome.hits) for s, outcome in runs if s.tolerance == 0.1]
+        told, untold = (np.mean([h for gives, h in usual if gives == way]) for way in (True, False))
         _, drift, iterations = np.max([outcome for _, outcome in runs], axis=0)
-        print(f"| {name} | {hits:.0%} | {drift:.2%} | {iterations:.0%} |", flush=True)
+        print(
+            f"| {name} | {told:.0%} | {untold:.0%} | {drift:.2%} | {iterations:.0%} |", flush=True
+        )
     for setting, outcome in failures:
         print(
             "OFF COURSE",

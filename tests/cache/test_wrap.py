@@ -233,5 +233,5 @@ def test_dim_chunks_stay_on_course_beside_a_bright_one(solver, form):
     exact = solve(lambda _, function: lambda x, **_: function(x))
     with connect(iterations=100) as cache:
         x = solve(lambda name, f: cache.operator(name, linear=True, solver=solver).wrap(f))
-        assert cache.stats()["hits_local"] > 0.25 * cache.stats()["lookups"]
+        assert cache.stats()["hits_local"] > (0.25 if solver else 0.1) * cache.stats()["lookups"]
     assert max(map(drift, x, exact)) < 0.01

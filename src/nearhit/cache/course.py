@@ -19,8 +19,8 @@ class Course:
         # The rest is the policy's record of these locations.
         self.step = np.zeros(locations)
         self.bend = np.ones(locations)  # the sharpest of late, fading
-        self.gain = np.full(locations, np.nan)  # error over residual, at the last miss
-        self.slope = np.full(locations, np.nan)  # change of result over change of input, likewise
+        self.gain = np.full(locations, np.nan)  # error over residual, from the last misses
+        self.slope = np.full(locations, np.nan)  # change of result over that of input, at the last
         self.result_size = np.zeros(locations)
         self.reused = np.zeros(locations, bool)  # whether the last results were approximate
         self.has_reused = False

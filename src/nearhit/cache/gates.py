@@ -61,7 +61,7 @@ class Gates:
 
 
 # For a solver of which nothing is known. It may use the difference between successive results.
-CAUTIOUS = Gates(depth=3, step=0.3, gain=0.75, bend=0.5, stride=0.01, blend_stride=0.01, lag=False)
+CAUTIOUS = Gates(depth=3, step=0.3, gain=0.4, bend=0.5, stride=0.01, blend_stride=0.01, lag=False)
 
 
 def inner_products(keys: np.ndarray, stored: np.ndarray) -> np.ndarray:

@@ -36,6 +36,7 @@ _AUDIT_ALARM = 2.0  # times the error that the gain gate allows
 _LARGE_ERROR = 0.1  # of the result's size: an alarm, whatever the gates allowed
 _AUDITS_KEPT = 4096
 _BEND_MEMORY = 0.7  # from one call to the next
+_GAIN_MEMORY = 0.9  # from one miss to the next
 _SHARPEST_BEND = 4.0
 _SWERVE = 2.0  # times the bend that shuts the gates
 _SWERVE_PENALTY = 4.0
@@ -141,7 +142,10 @@ class ReusePolicy:
         course.result_size[missed] = sizes
         course.reused[missed] = False
         telling = np.isfinite(residual + errors) & (residual > ROUNDING * norm)
-        course.gain[missed[telling]] = gains = errors[telling] / residual[telling]
+        gains = errors[telling] / residual[telling]
+        # A miss has a smoother residual than a close blend, and so often shows too low a gain.
+        memory = 0.0 if self._gates_of(course).lag else _GAIN_MEMORY
+        course.gain[missed[telling]] = np.fmax(gains, memory * course.gain[missed[telling]])
         course.slope[missed[telling]] = changes[telling] / fit.distance[missed[telling]]
         if self._measures_norm:
             # Close to the keys' rounding, a gain is mostly noise.
