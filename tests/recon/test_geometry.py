@@ -126,6 +126,30 @@ def test_a_wide_sheet_keeps_its_density_and_has_no_ghost_layers(tmp_path):
     assert not layers[abs(np.arange(62) - 31) > 10].any()
 
 
+@pytest.mark.parametrize("radius", [70, 300])
+def test_a_featureless_sheet_needs_its_thickness(tmp_path, radius):
+    sheet = projector.shapes(projector.Kind.CYLINDER, [0, 0, -0.5], [radius, radius, 9], 0.02)
+    scan = write(tmp_path / "scan.h5", sheet)
+    with pytest.raises(NearhitError, match=r"no structure.*--slices"):
+        solve(scan)
+    assert list(tmp_path.iterdir()) == [scan]
+    for options in {"slices": 18}, {"lamino_start_row": 22, "lamino_end_row": 40}:
+        volume = read(solve(scan, overwrite=True, **options).volumes[0])
+        assert np.median(volume) == pytest.approx(0.02, rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("name", "first", "stop"),
+    [("v.h5", 38, 43), ("v.zarr", 10, 41), ("v.tiff", 44, 70), ("v.zarr", 2, 9), ("v.h5", 70, 80)],
+)
+def test_slices_that_cut_the_sample_are_those_of_the_whole_volume(tmp_path, name, first, stop):
+    scan = write(tmp_path / "scan.h5", balls(middle=2), height=72)
+    whole = read(solve(scan, name="whole.h5", iterations=8).volumes[0])
+    report = solve(scan, name=name, iterations=8, lamino_start_row=first, lamino_end_row=stop)
+    with open_volume(report.volumes[0]) as found:
+        np.testing.assert_allclose(found.read(), whole[first:stop], atol=1e-6)
+
+
 def test_an_axis_that_is_found_near_the_edge_widens_the_volume(tmp_path, clean):
     report = solve(write(tmp_path / "scan.h5", balls(), width=56, axis=10.2), slices=24)
     assert read(report.volumes[0]).shape == (24, 90, 90)

@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-Cause = Literal["tilt", "axis", "roll", "slab", "radians", "degrees", "negative", "order"]
+Cause = Literal["tilt", "axis", "roll", "slab", "sheet", "radians", "degrees", "negative", "order"]
 
 
 class Finding(msgspec.Struct, frozen=True):
@@ -33,6 +33,8 @@ _MESSAGES: dict[Cause, str] = {
     "pass --rotation-axis-roll {value:.2f}, or leave the option out",
     "slab": "the sample is thicker than the slices to be solved, which would give false features; "
     "pass --slices {value:.0f}, or leave the choice of slices to nearhit",
+    "sheet": "the sample covers the detector and shows no structure that tells its thickness, so "
+    "its density can't be found; pass --slices with its thickness in pixels of the volume",
     "radians": "the angles were read as degrees, but fit the scan much better as radians{figures}; "
     "pass --angle-units radians",
     "degrees": "the angles were read as radians, but fit the scan much better as degrees{figures}; "

@@ -11,7 +11,9 @@ from msgspec.structs import replace
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.errors import NearhitError
 from nearhit.lamino.examine import Given, examine
+from nearhit.lamino.finding import Finding
 from nearhit.lamino.sampling import Sampling
+from nearhit.lamino.sheets import is_featureless, is_sheet
 from nearhit.parallel import parallel_map
 from nearhit.recon.admission import Queue
 from nearhit.recon.capacity import check_nodes
@@ -87,6 +89,19 @@ def _examine(
     if verdict.finding and asked.checks:
         raise NearhitError(verdict.finding.message(asked.column))
     slab = _within(verdict.slab, g.nz) if verdict.slab else (g.nz, g.z_offset)
+
+    def cuts_the_sample(slab: tuple[int, int]) -> bool:
+        return bool(examine(sampling, copy, given._replace(slab=slab), pool).finding)
+
+    views = copy.reshape(-1, *sampling.shape)
+    if asked.checks and spec.slab_is_open and sampling.is_enough and is_sheet(views):
+        # A sample that fills the depth has no slab either, but is known to overflow a single slice.
+        unknown = not verdict.slab and is_featureless(views) and not cuts_the_sample((1, 0))
+        # A sheet's faces don't show, so slices that the user chose around it are the best guide.
+        if asked.window and (unknown or (verdict.slab and not cuts_the_sample(asked.window))):
+            slab = asked.window
+        elif unknown:
+            raise NearhitError(Finding("sheet").message())
     return Settled(float(verdict.axis), float(verdict.roll), slab)
 
 

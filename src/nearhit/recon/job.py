@@ -25,13 +25,13 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     axis = scan.axis(options.rotation_axis)
     shape = (scan.angles, options.lamino_angle, scan.height, scan.width, axis)
     make_geometry(*shape, slices=1)  # refuses a bad tilt before any frame is read
-    nz, z_offset = choose_slab(
-        default_slices(scan.height, options.lamino_angle),
-        source.bin_factor,
-        options.slices,
-        options.lamino_start_row,
-        options.lamino_end_row,
-    )
+    depth = default_slices(scan.height, options.lamino_angle)
+    rows = options.lamino_start_row, options.lamino_end_row
+    written = choose_slab(depth, source.bin_factor, options.slices, *rows)
+    # Under a tilt every ray crosses the whole sample, so a part of it can't be solved alone.
+    windowed = rows != (0, -1) and options.lamino_angle and not options.no_checks
+    window = written if windowed else None
+    nz, z_offset = (depth, 0) if window else written
     chosen = _spread_over(len(scan.angles), survey.SURVEY_FRAMES)
     preparer = Preparer(source, scan.references())
     frames = in_threads(lambda i: preparer.prepare(scan.read_raw(i, i + 1), i)[0], chosen)
@@ -44,10 +44,10 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     )
     roll = options.rotation_axis_roll
     geometry = make_geometry(*shape, nz, weighting, grid, z_offset, roll or 0.0, offset_scan)
-    whole = (options.slices, options.lamino_start_row, options.lamino_end_row) == (None, 0, -1)
+    whole = window or (options.slices, rows) == (None, (0, -1))
     given = None if options.rotation_axis is None else axis, roll, None if whole else (nz, z_offset)
     columns = scan.column(0), scan.column(1)
-    request = Request(options.lamino_angle, *given, not options.no_checks, columns)
+    request = Request(options.lamino_angle, *given, not options.no_checks, columns, window)
     problem = Problem(
         geometry,
         options.tv_weight,
@@ -63,13 +63,13 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         )
     # The survey's figures are left out: their last digits may differ between machines.
     outputs = list(map(str, options.outputs))
-    job = digest(outputs, formats, scan.fingerprint(), problem, given, found.cut_at)
+    job = digest(outputs, formats, scan.fingerprint(), problem, given, found.cut_at, written)
     parameters = {
         "job": job,
         "lamino_angle": options.lamino_angle,
         "rotation_axis": options.rotation_axis,
-        "slices": nz,
-        "z_offset": z_offset,
+        "slices": written[0],
+        "z_offset": written[1],
         "grid": geometry.n,
         "iterations": options.iterations,
         "weighting": weighting,
@@ -85,7 +85,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         VolumeSpec(
             str(path),
             kind,
-            (nz, size, size),
+            (written[0], size, size),
             scan.pixel_size,
             parameters | {"tv_weight": weight},
             options.overwrite,

@@ -30,10 +30,11 @@ def write_volumes(share: Share, spec: JobSpec, files: Files, solved: list[np.nda
     kept = slice(max(share.rows.start, crop.start), min(share.rows.stop, crop.stop))
     if length(kept) <= 0:
         return []
-    place = shifted(kept, -crop.start)
+    place, slices = shifted(kept, -crop.start), spec.written_slices
     parts = []
     for number, whole in enumerate(solved):
         rows = whole[shifted(kept, -share.rows.start), :, crop]
+        rows = rows[:, slices.start : slices.stop] if slices else np.zeros_like(rows[:, :1])
         if spec.out_on_nodes:
             part = _part(labelled[number], place, Path(share.node.data_dir) / "volumes")
             volumes.create(part)

@@ -46,6 +46,8 @@ class Request(msgspec.Struct, frozen=True):
     """Whether to stop if another geometry explains the scan better."""
     columns: tuple[float, float]
     """Prepared columns 0 and 1, as values of `--rotation-axis`."""
+    window: tuple[int, int] | None = None
+    """The `nz` and `z_offset` of the slices to write, if they are not the default volume's."""
 
     def column(self, axis: float) -> float:
         """A prepared column as a value of `--rotation-axis`."""
@@ -98,12 +100,27 @@ class JobSpec(msgspec.Struct, frozen=True):
         return self.settle(thinnest) if self.slab_is_open else self
 
     @property
+    def _first_solved(self) -> int:
+        """The volume's slice on which the solved slab starts. It may lie outside a window."""
+        if self.request is None or self.request.slab:
+            return 0
+        g = self.problem.geometry
+        depth, z_offset = self.request.window or (self.volumes[0].shape[0], 0)
+        return depth // 2 - z_offset + g.z_offset - g.nz // 2
+
+    @property
+    def written_slices(self) -> range:
+        """The solved slices that lie in the volume. If none do, one slice of zeros is written."""
+        first, depth = self._first_solved, self.volumes[0].shape[0]
+        return range(max(-first, 0), min(depth - first, self.problem.geometry.nz))
+
+    @property
     def solved_volumes(self) -> tuple[VolumeSpec, ...]:
         """`volumes`, with the width that was solved and labelled with the geometry used."""
         if self.settled is None or self.request is None:
             return self.volumes
         g, depth = self.problem.geometry, self.volumes[0].shape[0]
-        first = depth // 2 + g.z_offset - g.nz // 2 if self.request.slab is None else 0
+        first, kept = self._first_solved, self.written_slices
         size = g.crop.stop - g.crop.start
         used = {
             "rotation_axis": self.request.column(g.axis),
@@ -116,7 +133,7 @@ class JobSpec(msgspec.Struct, frozen=True):
                 volume,
                 shape=(depth, size, size),
                 parameters=volume.parameters | used,
-                slab=(first, first + g.nz),
+                slab=(first + kept.start, first + kept.stop) if kept else (0, 1),
             )
             for volume in self.volumes
         )
