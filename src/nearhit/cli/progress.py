@@ -104,7 +104,10 @@ def _fit(report: RunReport) -> Iterator[str]:
     if isinstance(roll := used.get("rotation_axis_roll"), float) and roll:
         yield f"roll {roll:.2f}°"
     if isinstance(slab := used.get("solved_slices"), list):
-        yield f"solved slices {slab[0]} to {slab[1] - 1} of {used['slices']}"
+        if slab[0] >= 0 and slab[1] <= int(str(used["slices"])):
+            yield f"solved slices {slab[0]} to {slab[1] - 1} of {used['slices']}"
+        else:
+            yield f"solved {slab[1] - slab[0]} slices and wrote the {used['slices']} chosen"
 
 
 def summary(report: RunReport) -> str:

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from nearhit.lamino.symptoms import _block_means
+from nearhit.lamino.symptoms import block_means
 
 _BLOCKS = 8  # across a view
 _EVEN = 0.5  # of the darkest blocks' absorption: the least that the lightest have behind a sheet
@@ -12,13 +12,13 @@ _FAINT = 0.01  # of the absorption: a flickering beam, or noise that pixels shar
 
 def is_sheet(views: np.ndarray) -> bool:
     """Whether the sample covers the whole of the `[view, row, col]` views, about evenly."""
-    lightest, darkest = np.quantile(_block_means(views, _BLOCKS)[0].mean(axis=0), [0.05, 0.95])
+    lightest, darkest = np.quantile(block_means(views, _BLOCKS)[0].mean(axis=0), [0.05, 0.95])
     return bool(lightest > _EVEN * darkest > 0)
 
 
 def is_featureless(views: np.ndarray) -> bool:
     """Whether next to nothing moves in the views as the sample turns."""
-    means, pixels = _block_means(views, _BLOCKS)
+    means, pixels = block_means(views, _BLOCKS)
     moving = means - means.mean(axis=0)
     moving -= moving.mean(axis=(1, 2), keepdims=True)
     noise = np.mean(np.diff(views[::4] - views.mean(axis=0), 2) ** 2) / 6 / pixels

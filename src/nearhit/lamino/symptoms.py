@@ -13,7 +13,7 @@ _ALIKE = 0.5  # of the usual squared distance between views
 _BROKEN_SHARE = 0.1
 
 
-def _block_means(views: np.ndarray, blocks: int) -> tuple[np.ndarray, int]:
+def block_means(views: np.ndarray, blocks: int) -> tuple[np.ndarray, int]:
     """The views in about `blocks` columns, and the number of pixels in a block."""
     count, height, width = views.shape
     across = max(width // blocks, 1)
@@ -26,7 +26,7 @@ def _block_means(views: np.ndarray, blocks: int) -> tuple[np.ndarray, int]:
 
 def is_negative(views: np.ndarray) -> bool:
     """Whether much of the sample needs negative values to explain it."""
-    means, pixels = _block_means(views, _BLOCKS)
+    means, pixels = block_means(views, _BLOCKS)
     noise = float(np.median(abs(np.diff(views[:: len(views) // 8, ::2], 2)))) * 0.6
     doubt = 5 * noise / math.sqrt(pixels)
 
@@ -46,7 +46,7 @@ def is_out_of_order(views: np.ndarray, angles: np.ndarray) -> bool:
         return False
     order, along = around_the_arc(angles)
     across = max(_BLOCKS, math.isqrt(_LEAST_BLOCKS * views.shape[2] // views.shape[1]))
-    means = _block_means(views, across)[0].reshape(len(views), -1)[order]
+    means = block_means(views, across)[0].reshape(len(views), -1)[order]
     means = means - means.mean(axis=0)
     means -= means.mean(axis=1, keepdims=True)
     products = means @ means.T
