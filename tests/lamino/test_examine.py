@@ -61,6 +61,14 @@ def test_the_axis_is_found_to_a_fraction_of_a_pixel_on_a_binned_copy(tilt, arc, 
     assert verdict(frames, degrees, Given(tilt)).axis == pytest.approx(axis, abs=0.15)
 
 
+@pytest.mark.parametrize("seed", [173, 190])
+def test_an_odd_number_of_untilted_views_shows_one_axis(seed):
+    scan = varied_scans.make(seed)
+    assert verdict(scan.attenuation(), scan.degrees, Given(0, scan.axis)).finding is None
+    found = verdict(scan.attenuation(), scan.degrees, Given(0))
+    assert found.axis == pytest.approx(scan.axis, abs=0.5)
+
+
 def test_the_slab_of_a_wide_sheet_is_tight_and_the_same_on_any_number_of_threads():
     found = verdict(sheet(), TURN, Given(25))
     assert z_range(found) == pytest.approx((-4, 14), abs=2)
@@ -112,6 +120,11 @@ def test_a_roll_is_found_and_a_wrong_one_stops(roll):
 )
 def test_a_better_explanation_is_named(sign, degrees, given, advice):
     assert advice in verdict(sign * sheet(), degrees, given).finding.message()
+
+
+def test_a_square_plate_is_not_taken_for_frames_out_of_order():
+    plate = seen(shapes(Kind.BOX, [0, 0, 0], [70, 70, 9], 0.02), height=56)
+    assert verdict(plate, TURN, Given(25)).finding is None
 
 
 def test_the_right_geometry_goes_on():

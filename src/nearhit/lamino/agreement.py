@@ -125,8 +125,9 @@ class Agreement:
         self._overlap = np.maximum(overlap / overlap.max(), _LEAST_OVERLAP)
         # What stands still on the detector, such as rings, would agree with itself anywhere.
         still = views.mean(axis=0)
+        askew = 0.0
         if not tilted:
-            views, self._opposites = _opposite_views(views, angles)
+            views, self._opposites, askew = _opposite_views(views, angles)
             still = _stripes(still)
         self._spectra = _spectra(views, still, pool)
         _, rows, cols = self._spectra.shape
@@ -136,6 +137,8 @@ class Agreement:
         power = _smooth_power(self._spectra)
         self._spectra *= power**-0.5
         self._worth = _worth(power, self._frequencies, self._width, height)
+        # Views that don't quite face each other see far features shifted, either way.
+        self._worth *= np.exp(-((self._frequencies.real * (askew * self._width / 2)) ** 2))
         # The spectra have four cells for each frequency, and a pair uses up two frequencies.
         cells = self._worth.sum() ** 2 / max(np.sum(self._worth**2), 1e-30) / 8
         self._independent = max(float(cells), 1) * max(len(views if tilted else self._opposites), 1)
@@ -284,8 +287,8 @@ def _stripes(mean_view: np.ndarray) -> np.ndarray:
     return mean_view - np.median(np.lib.stride_tricks.sliding_window_view(padded, 5, 1), axis=2)
 
 
-def _opposite_views(views: np.ndarray, angles: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Views, and the `[pair, 2]` indices of those that face each other.
+def _opposite_views(views: np.ndarray, angles: np.ndarray) -> tuple[np.ndarray, np.ndarray, float]:
+    """Views, the `[pair, 2]` indices of those that face each other, and the angle they miss by.
 
     A half turn has no such pair, so its two ends are extrapolated until they meet.
     """
@@ -293,15 +296,15 @@ def _opposite_views(views: np.ndarray, angles: np.ndarray) -> tuple[np.ndarray, 
     distinct = np.diff(along, prepend=-1) > 1e-6
     order, along = order[distinct], along[distinct]
     if len(order) < 4:
-        return views, np.empty((0, 2), int)
+        return views, np.empty((0, 2), int), 0.0
     steps = np.array([along[1], along[-1] - along[-2]])
     off = abs(np.subtract.outer(along, along) - np.pi)
-    facing = order[np.argwhere(off <= max(0.55 * steps.min(), 3 * off.min()))]
+    facing = off <= max(0.55 * steps.min(), 3 * off.min())
     short = np.pi - along[-1]
     if short < -steps.max() / 2:
-        return views, facing
+        return views, order[np.argwhere(facing)], float(off[facing].mean())
     if short > _SEAM_STEPS * steps.max():
-        return views, np.empty((0, 2), int)
+        return views, np.empty((0, 2), int), 0.0
     ends, inner = views[order[[0, -1]]], views[order[[1, -2]]]
     reach = np.minimum(short / 2 / steps, _SEAM_STEPS / 2).astype(np.float32)[:, None, None]
-    return np.concatenate([ends + reach * (ends - inner), views[::4]]), np.array([[0, 1]])
+    return np.concatenate([ends + reach * (ends - inner), views[::4]]), np.array([[0, 1]]), 0.0

@@ -55,5 +55,7 @@ def is_out_of_order(views: np.ndarray, angles: np.ndarray) -> bool:
     # A view has a true neighbour on each side, so two others must look more like it.
     rivals = np.where(apart[:-1] > 1.5 * np.diff(along)[:, None] + 1e-9, unlike[:-1], np.inf)
     closest = np.partition(rivals, 1, axis=1)[:, 1]
-    broken = (unlike.diagonal(1) > 1.5 * closest) & (closest < _ALIKE * np.median(unlike))
+    # A symmetric sample looks the same from far off too, but then its neighbours are also alike.
+    stated, alike = unlike.diagonal(1), _ALIKE * np.median(unlike)
+    broken = (stated > np.maximum(1.5 * closest, alike)) & (closest < alike)
     return bool(broken.mean() > _BROKEN_SHARE)
