@@ -36,5 +36,21 @@ We use shares, except untilted with every view's opposite present, where weights
 - Under a tilt the job takes four to five times as long as a centred scan of the same field.
 - At 45° the error was 0.100 against 0.072 (other balls, same sizes). Some frequencies of the outer
   voxels are in no measured view, and the share of those grows with the tilt.
-- The output widens when the axis is in the outer 30% of the detector. Nearer the middle, programs
-  rely on the documented width, and the coarse fill has less to supply.
+  Flat shares (below) do not help: 0.169 against 0.171, where the centred scan had 0.122.
+
+## An axis nearer the middle
+
+The output widens only when the axis is in the outer 30% of the detector, since programs rely on the
+documented width. We had guessed that the coarse fill would do for the rest. It blurs the rim. Error in
+the outer 28% of the radius, for balls wider than the field, 96 columns, 180 views, 25° (centred: 0.063):
+
+| Axis off the middle | Coarse fill | Shares that rise across the overlap | Shares of 1, with short ramps |
+|---|---|---|---|
+| 1.3% | 0.063 | 0.069 | 0.061 |
+| 3.3% | 0.072 | 0.069 | 0.062 |
+| 5.4% | 0.082 | 0.068 | 0.062 |
+| 9.6% | 0.103 | 0.069 | 0.063 |
+| 15.8% | 0.129 | 0.071 | 0.067 |
+
+Unequal shares waste dose, so the ramps are an eighth of the detector wide. Shares are used from 3%
+on. Below that the fill is nearly as sharp, and it was three to seven times as fast in these runs.

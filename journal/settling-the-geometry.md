@@ -51,3 +51,14 @@ We expected the start to hold the layer in place, and it hardly did. So where ne
 the views absorbs, the slab ends where the structure does. Each spare slice still costs its share: a
 sheet of 12 slices that got 15 read 0.80. A sheet with no structure has no depth to find, and read
 0.29 of its density over the whole 62 slices.
+
+Such a sheet now stops the job and asks for `--slices`. Stopping whenever no slab is found would stop
+6 of the 200 varied scans. Four of them don't cover the detector, and two are wide but have structure
+that moves (2% and 4% of the absorption). So the job stops only if the sample covers the detector and
+what moves is within the noise plus 1%. Those two scans are still solved over the whole depth.
+
+## Chosen slices are a window
+
+Under a tilt, solving only slices that cut the sample gives false features, and stopping broke a
+documented use. The job solves what it would solve without them, and writes the chosen part. Around a
+sheet, the chosen slices are taken as the slab, since the user may know faces that the data can't show.

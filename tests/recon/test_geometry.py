@@ -82,6 +82,21 @@ def test_a_full_turn_with_the_axis_near_an_edge_gives_the_whole_width(tmp_path, 
     assert error(report, balls()) < 1.3 * error(centred, balls())
 
 
+@pytest.mark.parametrize(("tilt", "axis", "reach"), [(0, 20.3, 40), (25, 42.6, 40), (25, 23.4, 80)])
+def test_a_full_turn_off_the_centre_is_sharp_to_the_rim(tmp_path, tilt, axis, reach):
+    sample, errors = balls(reach, count=reach**2 // 40), []
+    for column in 32, axis:
+        scan = write(tmp_path / f"{column}.h5", sample, tilt, width=64, axis=column)
+        volume = read(
+            solve(scan, tilt, f"v{column}.h5", rotation_axis=column, slices=20).volumes[0]
+        )
+        truth = projector.sample_rows(sample, 64, 20).swapaxes(0, 1)
+        radius = np.hypot(*np.mgrid[-32:32, -32:32])
+        rim = (radius > 23) & (radius < 31)
+        errors.append(distance(volume[:, rim], truth[:, rim]))
+    assert errors[1] < 1.2 * errors[0]
+
+
 @pytest.mark.parametrize("height", [1, 5])
 def test_untilted_row_r_is_slice_r(tmp_path, height):
     scan = write(tmp_path / "scan.h5", balls(middle=4), tilt=0, height=height)

@@ -10,7 +10,7 @@ The solver sees a *padded detector*, centred on the volume and just large enough
 may be smaller than the real one: pixels that the volume cannot reach are left out. The model is
 periodic, and what lies beyond one period is folded back, in the data and in the projector alike.
 
-In an *offset scan* the axis is near the detector's edge, so each view holds one side of the sample
+In an *offset scan* the axis is off the detector's middle, so each view lacks one side of the sample
 and a full turn holds it all. The grid then reaches as far from the axis as the far edge does.
 """
 
@@ -26,7 +26,8 @@ from nearhit.lamino.fft import Fft, fast_length
 _UNFOLDED = 0.85  # of a sample's diameter; less begins to cost image quality
 _MOST_TILT = 85
 _MOST_SLICES = 1 << 16
-_NEAR_EDGE = 0.3  # of the detector's width
+_NEAR_EDGE = 0.3  # of the detector's width: with the axis this near an edge, the output widens
+_OFF_CENTRE, _OFF_CENTRE_PIXELS = 0.03, 2  # nearer the middle, a coarse fill is as sharp and faster
 _WIDEST_GAP = math.radians(10)  # in a full turn, or three even steps if that is more
 
 
@@ -67,7 +68,8 @@ class Geometry(msgspec.Struct, frozen=True):
     @property
     def crop(self) -> slice:
         """The range of y, and of x, that is output."""
-        size = min(self.n, field_width(self.width, self.axis, self.offset_scan))
+        near_edge = min(self.axis, self.width - 1 - self.axis) < _NEAR_EDGE * (self.width - 1)
+        size = min(self.n, field_width(self.width, self.axis, self.offset_scan and near_edge))
         return slice((self.n - size) // 2, (self.n + size) // 2)
 
     @property
@@ -94,16 +96,16 @@ def default_slices(height: int, tilt_degrees: float) -> int:
 
 
 def field_width(width: int, axis: float, offset_scan: bool) -> int:
-    """The output's size in y and in x."""
+    """The size in y and in x of what the detector measures."""
     return 2 * round(max(axis, width - 1 - axis)) if offset_scan else width - width % 2
 
 
 def suits_offset_scan(angles: ArrayLike, width: int, axis: float) -> bool:
-    """Whether the axis is near the detector's edge, and the angles make a full turn."""
+    """Whether the axis is well off the detector's middle, and the angles make a full turn."""
     turn = np.sort(np.mod(angles, 2 * np.pi))
     gap = np.diff(turn, append=turn[0] + 2 * np.pi).max()
     full = gap <= min(max(_WIDEST_GAP, 3 * 2 * np.pi / len(turn)), np.pi / 2)
-    return bool(full and min(axis, width - 1 - axis) < _NEAR_EDGE * (width - 1))
+    return bool(full and abs(axis - (width - 1) / 2) > max(_OFF_CENTRE * width, _OFF_CENTRE_PIXELS))
 
 
 def make_geometry(

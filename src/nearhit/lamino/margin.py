@@ -12,7 +12,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from nearhit.lamino.coarse import Cells, Projector, fit
-from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.geometry import Geometry, field_width
 from nearhit.parallel import parallel_map
 
 
@@ -80,7 +80,7 @@ def solve_coarse(
     sin, cos = abs(math.sin(g.tilt)), math.cos(g.tilt)
     u = np.arange(g.width) - g.axis
     v = np.arange(g.height) - g.centre_row
-    field = max(g.width, g.crop.stop - g.crop.start)
+    field = max(g.width, field_width(g.width, g.axis, g.offset_scan))
     cell = max(field / effort.columns, 1)
     layer = max(cell / 2, g.nz / effort.most_layers, 1)
     cols = _Axis(u, g.column_offset, g.padded_width, cell, effort.fade * cell)

@@ -42,14 +42,17 @@ def misfit_weights(geometry: Geometry) -> np.ndarray:
 def column_shares(geometry: Geometry) -> np.ndarray:
     """How much each padded column of an offset scan counts in the misfit.
 
-    The share rises smoothly from 0 at the detector's near edge to 2 as far beyond the axis. So a
-    column and its mirror image, which the opposite view sees, count as two columns together.
+    The share rises smoothly from 0 at the detector's near edge to 1, and on to 2 as far beyond the
+    axis. So a column and its mirror image, which the opposite view sees, count as two together.
+    Equal shares give the least noise, so most of a wide overlap has 1.
     """
     g = geometry
     side = 1 if 2 * g.axis < g.width else -1
     shared = max(min(g.axis, g.width - 1 - g.axis) + 0.5, 0.5)
     beyond = side * (np.arange(g.padded_width) - g.column_offset - g.axis)
-    return 1 + np.sin(np.pi / 2 * np.clip(beyond / shared, -1, 1))
+    ramp = min(shared, g.width / 8)
+    risen = np.clip((abs(beyond) - shared) / ramp + 1, 0, 1)
+    return 1 + np.sign(beyond) * np.sin(np.pi / 2 * risen) ** 2
 
 
 def column_phases(geometry: Geometry) -> np.ndarray:
