@@ -62,3 +62,9 @@ what moves is within the noise plus 1%. Those two scans are still solved over th
 Under a tilt, solving only slices that cut the sample gives false features, and stopping broke a
 documented use. The job solves what it would solve without them, and writes the chosen part. Around a
 sheet, the chosen slices are taken as the slab, since the user may know faces that the data can't show.
+
+## A sheet's slab can't be trimmed further
+
+Sheets of 12 slices with balls got 14 to 16, since the focus blurs. But of the 32 varied scans that
+count as sheets, 15 already have a slab that ends inside the sample, by up to 4.2 slices. Taking off
+half a slice more would cut those further, so the slab was left as it is.

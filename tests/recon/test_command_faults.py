@@ -91,6 +91,32 @@ def test_a_scan_that_changes_before_the_nodes_read_it_is_refused(
         solve(cluster, scans[0], tmp_path / "v.h5")
 
 
+@pytest.mark.parametrize("how", ["touched", "copied again"])
+def test_a_scan_with_a_new_date_and_the_same_content_is_read(
+    cluster, scans, tmp_path, monkeypatch, how
+):
+    solve(cluster, scans[0], tmp_path / "wanted.h5", iterations=5)
+
+    def renew(*_):
+        if how == "copied again":
+            os.replace(shutil.copyfile(scans[0], tmp_path / "copy.h5"), scans[0])
+        os.utime(scans[0], (1, 1))
+
+    monkeypatch.setattr(driver, "check_nodes", renew)
+    solve(cluster, scans[0], tmp_path / "v.h5", iterations=5)
+    assert distance(read(tmp_path / "v.h5"), read(tmp_path / "wanted.h5")) < 1e-4
+
+
+def test_renewing_a_stamp_does_not_vouch_for_a_read_in_progress(scans):
+    with open_scan(ScanSource(str(scans[0]))) as scan:
+        stamp, _ = ScanStamp(scan), scan.fingerprint()
+        before = stamp.renew(scan)
+        os.utime(scans[0], (1, 1))
+        stamp.check(stamp.renew(scan))
+        with pytest.raises(NearhitError, match=r"scan\.h5 has changed"):
+            stamp.check(before)
+
+
 def test_a_change_during_a_read_is_named_as_the_cause(scans):
     with open_scan(ScanSource(str(scans[0]))) as scan:
         stamp = ScanStamp(scan)

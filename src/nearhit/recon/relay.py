@@ -21,6 +21,7 @@ from nearhit.recon.spec import JobSpec
 from nearhit.recon.synthetic import open_any
 from nearhit.scans import volumes
 from nearhit.scans.references import References
+from nearhit.scans.scan import Scan
 from nearhit.wire import WireError
 from nearhit.wire.connection import Connection
 
@@ -46,8 +47,12 @@ class _Read(msgspec.Struct, tag=True):
     stop: int
 
 
-class _CheckScan(msgspec.Struct, tag=True):
+class _RenewStamp(msgspec.Struct, tag=True):
     pass
+
+
+class _CheckScan(msgspec.Struct, tag=True):
+    stamp: str
 
 
 class _Announce(msgspec.Struct, tag=True):
@@ -75,7 +80,7 @@ class _Answer(msgspec.Struct):
     shape: tuple[int, ...] = (-1,)
 
 
-_Request = _References | _Read | _CheckScan | _Announce | _Remake | _Write | _Finish
+_Request = _References | _Read | _RenewStamp | _CheckScan | _Announce | _Remake | _Write | _Finish
 
 
 def is_published(volume: volumes.VolumeSpec) -> bool:
@@ -92,7 +97,7 @@ def is_published(volume: volumes.VolumeSpec) -> bool:
 class Relay:
     """The command's side. `progress` and `report` are what the leader could not post."""
 
-    def __init__(self, spec: JobSpec, scan: Frames, stamp: ScanStamp) -> None:
+    def __init__(self, spec: JobSpec, scan: Scan, stamp: ScanStamp) -> None:
         self._spec, self._scan, self._stamp = spec, scan, stamp
         self.progress: Progress | None = None
         self.report: RunReport | None = None
@@ -107,8 +112,10 @@ class Relay:
                     result = np.frombuffer(msgspec.msgpack.encode(scan.references()), np.uint8)
                 case _Read(start, stop):
                     result = np.ascontiguousarray(scan.read_raw(start, stop))
-                case _CheckScan():
-                    self._stamp.check()
+                case _RenewStamp():
+                    result = np.frombuffer(self._stamp.renew(scan).encode(), np.uint8)
+                case _CheckScan(stamp):
+                    self._stamp.check(stamp)
                 case _Write(volume, y0, shape):
                     rows = np.frombuffer(link.receive_bytes(), np.float32).reshape(shape)
                     if not is_published(spec.volumes[volume]):
@@ -143,18 +150,20 @@ class Files:
             with suppress(NearhitError):
                 scan = stack.enter_context(open_any(self._spec.source))
                 stamp = ScanStamp(scan)
-            if stamp and stamp.text == self._spec.scan_stamp:
+            valid = self._spec.scan_stamp
+            if not stamp or stamp.text != valid:
+                valid = self._ask(_RenewStamp()).tobytes().decode()
+            if stamp and stamp.text == valid:
                 with stamp.unchanged():
                     yield scan
                 return
-        self._ask(_CheckScan())
         try:
             yield self
         except NearhitError:
             if not self.notice and not self._mesh.ended.is_set():
-                self._ask(_CheckScan())  # a change would explain the error
+                self._ask(_CheckScan(valid))  # a change would explain the error
             raise
-        self._ask(_CheckScan())
+        self._ask(_CheckScan(valid))
 
     def announce(self, news: Progress | RunReport) -> None:
         """Post it, or tell the command itself if the registry takes no writes."""
