@@ -66,5 +66,5 @@ sheet, the chosen slices are taken as the slab, since the user may know faces th
 ## A sheet's slab can't be trimmed further
 
 Sheets of 12 slices with balls got 14 to 16, since the focus blurs. But of the 32 varied scans that
-count as sheets, 15 already have a slab that ends inside the sample, by up to 4.2 slices. Taking off
+count as sheets, 17 already have a slab that ends inside the sample, by up to 4.2 slices. Taking off
 half a slice more would cut those further, so the slab was left as it is.
