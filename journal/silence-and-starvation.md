@@ -31,6 +31,7 @@ Connections needed no clock: a timeout is waited out in eight slices, and a paus
 | The clock and the agent's word | private | 103.4 | 0 |
 | The same | standing | no iteration after 30 | 0 |
 | The same, with fewer pulses and inquiries | standing | 34.9 | 0 |
+| The same, on a later commit | private | 40.0 | 0 |
 
 The guess had been that patience was enough. But the watching was itself the load: 4,032 pulses a
 second, each through two threads, and then an inquiry from every worker about every peer that had yet
@@ -61,3 +62,9 @@ in a made-up cluster: 5,020 seeded schedules in 16 s on one core of a busy machi
 the first try, which proved little. Of seven rules that were then deleted one at a time, the schedules
 missed three: the wait for a worker that is about to start, the minority's delay, and a spare's respect
 for a team that still works. Each now has a test that fails without it.
+
+## Fault runs
+
+On 4 cores, seven at a time: seeds 200 to 242 but 239, and the even seeds from 0 to 26. All 56 passed,
+before the campaign was stopped for time. They cover every new fault and every hardship, but not every
+pair of the two. Without the agent's word, the run that starves the leader rolls back and fails.
