@@ -8,8 +8,6 @@ from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames, in_threads
 from nearhit.scans.source import Normalised
 
-OVERRIDE = "--no-checks solves it as it is"
-
 _MOST_SATURATED = 0.01  # of the pixels
 _MOST_GAPS = 0.25
 _MOST_GAP_VALUES = 4
@@ -88,7 +86,7 @@ def check_saturation(
     raise NearhitError(
         f"{path} is saturated: {shares[0]:.0%} of the flats' pixels and {shares[1]:.0%} of the "
         f"projections' are clipped at {ceiling:.0f}, so densities would be wrong. Scan again with "
-        f"a shorter exposure, or choose unclipped rows with --start-row and --end-row; {OVERRIDE}"
+        f"a shorter exposure, or choose unclipped rows with --start-row and --end-row"
     )
 
 
@@ -122,12 +120,12 @@ def check_quantity(path: str, frames: np.ndarray, stated: Normalised) -> None:
         raise NearhitError(
             f"the frames of {path} hold counts (typically {np.nanmedian(_thinned(frames)):.5g}), "
             f"not {stated}; leave out --normalised, and pass the flats with --flat-file-name or "
-            f"--flat-path if the scan has none; {OVERRIDE}"
+            f"--flat-path if the scan has none"
         )
     if found not in (None, stated):
         raise NearhitError(
             f"the frames of {path} hold {found}, not {stated}: air is "
-            f"{int(found == 'transmission')} in them. Pass --normalised {found}; {OVERRIDE}"
+            f"{int(found == 'transmission')} in them. Pass --normalised {found}"
         )
 
 

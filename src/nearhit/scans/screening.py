@@ -13,7 +13,7 @@ from nearhit.scans import beam, lost_frames, pixel_values
 from nearhit.scans.frames import Frames
 from nearhit.scans.levels import Patches, cheap_band
 from nearhit.scans.mends import LeftOut, Mends, numbered
-from nearhit.scans.pixel_values import OVERRIDE, few_of
+from nearhit.scans.pixel_values import few_of
 from nearhit.scans.references import darks_for
 from nearhit.scans.scan import Scan
 
@@ -239,7 +239,7 @@ class _Screening:
                 raise NearhitError(
                     f"{numbered('projection', self._scan.numbers[bad].tolist())} of {path} had no "
                     f"beam or were blocked, which is {bad.mean():.0%} of the scan. Choose a range "
-                    "that you trust with --start-proj and --end-proj; --no-checks solves the rest"
+                    "that you trust with --start-proj and --end-proj"
                 )
             if bad.all():
                 return {}
@@ -250,7 +250,7 @@ class _Screening:
                 raise NearhitError(
                     f"the projections of {path} are {bright:.2g} times as bright as the open beam, "
                     "and nothing in the files says why. Pass flats with the same beam and exposure "
-                    f"with --flat-file-name; {OVERRIDE}"
+                    "with --flat-file-name"
                 )
         return reasons
 
