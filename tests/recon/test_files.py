@@ -173,9 +173,9 @@ def virtual_without_source(scan, folder):
     return folder / "s.h5", folder / "v.h5"
 
 
-def blank_frame(scan, folder):
+def mostly_blank(scan, folder):
     made = parts_of(scan)
-    made.frames[41] = 0
+    made.frames[20:] = 0
     return write_exchange(folder / "s.h5", made), folder / "v.h5"
 
 
@@ -186,7 +186,7 @@ def blank_frame(scan, folder):
         (lambda scan, folder: (scan, folder), "folder"),
         (lambda scan, folder: (scan, scan), "would replace the input"),
         (virtual_without_source, r"gone\.h5, which is missing"),
-        (blank_frame, "projection 41 .* is blank"),
+        (mostly_blank, "projections 20 to 63 .* no beam"),
     ],
 )
 def test_faults_in_files_stop_the_job_before_it_iterates(scan, tmp_path, paths, message):

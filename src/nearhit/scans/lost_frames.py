@@ -63,8 +63,9 @@ def _after_jumps(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
             if bad[start]:
                 continue
             excess = attenuation[start + 1 :] - attenuation[start]
-            # The run lasts until most of its depth is gone.
-            over = (excess < 0.3 * np.maximum.accumulate(excess))[stride - 1 :]
+            # The run lasts until most of its depth is gone, or a step undoes the jump.
+            undone = -np.diff(excess, prepend=0) > 0.6 * excess[stride - 1]
+            over = (undone | (excess < 0.3 * np.maximum.accumulate(excess)))[stride - 1 :]
             length = stride - 1 + (int(over.argmax()) if over.any() else len(over))
             bad[start + 1 :][:length] |= excess[:length] > max(3 * usual, _LEAST_JUMP / 4)
         stride *= 2

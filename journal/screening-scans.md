@@ -1,0 +1,67 @@
+# Screening scans
+
+## The problem
+
+Small scans with faults that users report in other tools ended as a success with a wrong volume.
+The faults lie in single frames, so finding them seems to need a look at every frame. But scans are
+100 GB, and a sound frame must never be dropped, even if the sample makes it very dark.
+
+## Where the statistics come from
+
+A frame's statistic is the mean of up to 64 patches, from about 32 of its rows. The verdict is a
+function of those numbers alone. The command decides once, and the decision (`Mends`) travels in the
+job's `ScanSource`, so nodes can't disagree.
+
+The fingerprint already reads plain, virtual and TIFF frames, so the patches are taken in that pass.
+Compressed chunks are hashed without being decoded, and decoding them all would be a second pass.
+For those, the chunk's stored size is a free hint: a dark frame has less noise and compresses better.
+Only frames at a jump in size, 24 spread over the scan, and the neighbours of bad ones are decoded.
+That misses a little more than seeing every frame does (8 against 2 scans of 200, for frames at half
+the beam), and finds the same with no beam or 1% of it.
+
+## Telling a blocked frame from a dark sample
+
+`python -m experiments.lost_frame_thresholds`. The first four columns count scans of 200 with exactly
+the right frames left out. The last counts 36 sound scans of a plate that turns edge-on.
+
+| Rule | Sound | Half the beam | A rig sweeps past | 80% of the beam | Plates that lose frames |
+|---|---|---|---|---|---|
+| Under 0.3 of the median transmission | 200 | 0 | 3 | 0 | 24 |
+| Under 0.6 | 200 | 199 | 200 | 0 | 24 |
+| Under 0.8 | 175 | 179 | 187 | 25 | 24 |
+| An abrupt jump (chosen) | 200 | 198 | 197 | 189 | 0 |
+
+A threshold of 0.6 is slightly better on two columns, but only because the plates in the varied scans
+are mild. No threshold is safe for a thick plate, and none finds a shallow dip.
+
+What failed on the way:
+
+- Jumps were first sought only in the order of angles. In interlaced scans of a plate that missed a
+  sweeping rig in 10 of 200. They are now also sought in the order of time.
+- A dark run first ended only when most of its depth was gone. Where the sample darkened meanwhile,
+  it ran on into sound frames (8 of 200, at 80% of the beam). A step back now ends it too, which
+  raised the misses of a sweeping rig from 1 to 3.
+
+## A beam that changes
+
+Flats and monitors can be wrong too, so a correction is used only if the projections don't contradict
+it. Data Exchange doesn't say when flats were taken, so there they must confirm it. The first test was
+whether the mean attenuation became more even. A plate's own changes swamped that, and only 170 of 200
+decays were mended. A sample's changes repeat every half turn, and with those harmonics fitted away
+all 200 were. Only a factor for each frame is applied; a change in the beam's shape is not followed.
+
+## Flips
+
+A left-right flip could be undone by negating the angles, with no change to the frames, but that
+mirrors the volume. So frames are flipped, while `--rotation-axis` and the rows keep counting in the
+stored frames, which are what users look at. Version 2 of the nxtomo package writes a left-right flip
+as a turn about z, and version 3 about y, where version 2 meant up-down. Only version 3 names its
+coordinate system, which tells them apart.
+
+## Gaps
+
+On a scan of 96 columns whose clean volume has an error of 0.093, interpolated gaps gave 0.102 (two
+columns), 0.116 (three), 0.169 (six) and 0.132 (three rows). Interpolating a gap's rim linearly, rather
+than by the neighbours' median, helped a little on smooth frames and not at all there (0.115 before).
+The detail is simply missing. The remedy is to leave those pixels out of the misfit, which the
+solver's precomputed data term doesn't allow.
