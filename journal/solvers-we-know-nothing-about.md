@@ -1,0 +1,83 @@
+# A default for solvers that we know nothing about
+
+## The problem
+
+The gates were tuned on FISTA, which bears errors of several steps. Used as the docs said, they made
+a plug-and-play solver stop 42% from its answer, kept a double-precision solve from ever finishing, and
+left dim chunks 63% off beside a bright one. No audit raised an alarm: each hit was as accurate as the
+gates had asked.
+
+## Options
+
+Errors must be small beside the change since the previous call. The last result is wrong by exactly
+that change, so only blends can pass. The question was which change: the input's or the result's.
+Mean hits and worst drift on the ten tuning problems of `benchmarks.reuse.families`, blends of three:
+
+| Step gate | Gain gate, against the result's change | FISTA | FISTA with restarts and a stopping rule |
+|---|---|---|---|
+| 0.1 | off | 18%, 0.02% | 31%, 4.6% |
+| 0.4 | off | 40%, 0.15% | 47%, 12% |
+| 0.3 | 2 | 33%, 0.13% | 39%, 1.03% |
+| 0.3 | 1 | 25%, 0.08% | 28%, 0.04% |
+| 0.3 | 0.5 | 13%, 0.02% | 15%, 0.02% |
+
+The input's change alone is not enough even at a tenth. A solver moves along the operator's weak
+directions and a residual lies along its strong ones, so a small residual can outweigh the whole change
+in the result. One false restart then shortens the step, and the stopping rule fires. We first took 0.3
+and 0.75. Blends of four added at most three points to blends of three.
+
+That was too loose. One of 3,360 held-out solves (seeds 3 and 4) restarted falsely and ended 7% off. On 40
+more problems, a gain gate of 0.75 gave up to 7% drift, and 0.4 gave 0.05%, with 13% hits instead of 21%.
+Some hits were wrong by several times the result's change; we think because a gain is measured at a miss,
+whose residual is smoother than a hit's. So the gate is 0.4, and the gain is a fading maximum. We did not
+measure that second change by itself. The published table is from seeds that played no part in this.
+
+Solvers that are chaotic under any error (Barzilai-Borwein, L-BFGS, LSQR, inner CG) are kept out by the
+bend rule: no hit until several steps in a row have been alike. They get no hits, and lose nothing.
+
+## Evidence or a declaration
+
+We wanted to unlock FISTA's gates on evidence. But FISTA with restarts takes the same path as FISTA
+without, until a stale result makes it restart; under FISTA's gates it ended up to 30% off. Withdrawing
+the gates at the first restart still left up to 12 to 30%, since the solver had by then stopped. So the
+gates are declared, and the value is `"plain-fista"` rather than `"fista"`, so that the condition is in
+the name. The loop still withdraws them when it sees a restart or an inner loop.
+With every solver falsely declared (`--quick --misdeclare`), all ADMM forms stayed under 1%, but 59 of 420
+solves went off course, the denoiser by 47%: it stops at the first stale result, before anything shows.
+
+Declared, blends of three raised PyProximal's FISTA from 34% to 46% hits at equal drift, so `wrap` always
+keeps three entries. Doubling the cap for blends added at most two points.
+
+## Line searches
+
+The first eighteen solvers all passed, including two line searches. Then we wrote the worst one that
+we could think of: its objective comes from `xᵀ(AᴴA x)`, it never transforms a point twice, and its step
+never grows again. It ended up to 33% off in 16 of 20 solves. Its test compares values that differ by the
+square of the step, and a hit's error in them is of first order, so no gate on the residual can help.
+`LineSearchWatch` now ends approximate reuse at the first step that is partly taken back: 0 of 20.
+
+A search whose trials have all succeeded looks like gradient descent, and still stalls. A remedy that we
+did not build: for a symmetric operator, scale the blend so that `xᵀy` is right to second order. That
+needs the products of each stored input with each stored result.
+
+## What else failed
+
+- **Treating a sharp fall in the step as a restart from the start.** Steps shrink that fast in a solve's
+  first iterations. `recon` lost its gates on some scans, and mean hits fell from 56% to 44%.
+- **Removing the mean to find an input's size.** The margin and edges of a wide plate hide its low
+  contrast; see `cache/contrast.py`.
+- **A milder rule for unsettled solves.** Lowering the cap only for steps over 1.25 times it kept 3 more
+  points of hits on a 512-pixel chip from three angles, but changed a feature by 9.6% instead of 4.5%.
+- **Copying every computed result,** in case the function reuses its buffer, would add a pass over the
+  result even while the cache steps aside. A result is copied only if reference counts show that
+  something else can reach its memory. Tensors are always copied.
+
+## One cost model
+
+Searching, fetching, blending and stepping aside had four estimates and accounts in four files. They now
+share one `CostModel` and one recompute time for each operator, with their rules unchanged. Prefetching
+keeps its own count of hits, since nobody waits for it and it serves all of a client's operators.
+
+Deriving the probed locations from the round, so that clients in lockstep agree, exposed a trap: the rule
+opened the cache to all locations, judged them before they could hit, and closed it again, for ever. A
+simulated solve took 0.97 times the uncached time instead of under 0.92. It now waits two rounds.
