@@ -50,7 +50,7 @@ def wrapped(size: int, locations: int, near: bool, told: bool) -> tuple[float, d
         for i in range(iterations):
             for location in range(locations):
                 x = xs[(i + location) % len(xs)]
-                assert abs(transform(x, location)[-1] - 2 * x[-1]) <= 0.5 * near
+                assert abs(transform(x, location=location)[-1] - 2 * x[-1]) <= 0.5 * near
             cache.next_iteration()
         return (time.perf_counter() - started) / function.seconds, cache.stats()
 
