@@ -16,7 +16,7 @@ setup(
         Extension(
             ".".join(source.relative_to("src").with_suffix("").parts),
             [str(source)],
-            depends=[str(header) for header in source.parent.glob("*.h")],
+            depends=[str(header) for header in Path("src").rglob("*.h")],
             define_macros=[("Py_LIMITED_API", "0x030B0000")],
             extra_compile_args=[
                 "-O3",

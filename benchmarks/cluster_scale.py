@@ -31,8 +31,10 @@ from pathlib import Path
 
 import psutil
 
-from nearhit.cluster import children, control, launch, local_processes, node
+from nearhit.cluster.agent import children
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local, node, running
+from nearhit.cluster.membership import control
 from nearhit.cluster.options import NodeOptions, Programs
 
 MEMORY_TARGET = 60e6
@@ -49,9 +51,9 @@ Counts = dict[str, dict[str, int]]
 @contextmanager
 def launched(folder: Path, nodes: int, cache_nodes: int) -> Iterator[Cluster]:
     try:
-        yield launch.up(folder, nodes, cache_nodes)
+        yield local.up(folder, nodes, cache_nodes)
     finally:
-        launch.down(folder)
+        local.down(folder)
 
 
 @contextmanager
@@ -77,7 +79,7 @@ def joined_alone(place: str, folder: Path, nodes: int, cache_nodes: int) -> Iter
         wait_until(lambda: sum(m.up for m in cluster.members()) == len(agents), "every node")
         yield cluster
     finally:
-        launch.down(place)
+        local.down(place)
         for agent in agents:
             agent.wait(10)
 
@@ -113,7 +115,7 @@ def report(title: str, before: Counts, after: Counts, seconds: float = 1) -> Non
 
 def measure_idle(cluster: Cluster, seconds: float) -> None:
     members = cluster.members()
-    processes = local_processes.of_members(members)
+    processes = running.of_members(members)
     before, started = read_counts(cluster), time.monotonic()
     cpu_before, cpu_started = cpu_seconds(processes), time.monotonic()
     time.sleep(seconds)
@@ -140,7 +142,7 @@ def measure_command(cluster: Cluster, folder: Path) -> None:
         try:
             wait_until(lambda: "late" in cluster.roster.refresh().members, "`nearhit node`")
             time.sleep(2 * cluster.poll_interval)
-            processes = local_processes.of_members([cluster.roster.view.members["late"]])
+            processes = running.of_members([cluster.roster.view.members["late"]])
             resident = sum(process.memory_info().rss for process in processes)
         finally:
             agent.terminate()

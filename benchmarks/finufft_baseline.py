@@ -25,14 +25,15 @@ import typer
 from threadpoolctl import threadpool_limits
 
 from benchmarks.truth import Truth
-from nearhit.lamino import fista, margin, spectra, survey
 from nearhit.lamino.geometry import Geometry, make_geometry
-from nearhit.lamino.lipschitz import lipschitz
-from nearhit.lamino.simulation import Simulator
-from nearhit.lamino.simulation_file import read_simulation
-from nearhit.lamino.ztransform import z_matrix
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.operators.lipschitz import lipschitz
+from nearhit.lamino.operators.ztransform import z_matrix
+from nearhit.lamino.simulation.scan import Simulator
+from nearhit.lamino.simulation.scan_file import read_simulation
+from nearhit.lamino.solver import fista, margin, survey
 from nearhit.scans import open_scan
-from nearhit.scans.prepare import Preparer
+from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
 
 compiled = numba.njit(nogil=True, fastmath=True, cache=True, error_model="numpy")

@@ -20,10 +20,10 @@ from threadpoolctl import threadpool_limits
 
 import nearhit
 from benchmarks import varied_scans
-from nearhit.lamino.examine import Given, Verdict, examine
-from nearhit.lamino.sampling import Sampling
-from nearhit.lamino.simulation import Simulation, Simulator
-from nearhit.recon import trial_folder
+from nearhit.lamino.checks.examine import Given, Verdict, examine
+from nearhit.lamino.checks.sampling import Sampling
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.trials import folder as trial_folder
 
 
 def verdict(frames: np.ndarray, degrees: np.ndarray, given: Given) -> Verdict:

@@ -20,16 +20,16 @@ from pathlib import Path
 
 import psutil
 
-from nearhit.cluster import launch, local_processes
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local, running
 
 
 def forked(folder: str, nodes: int) -> AbstractContextManager[Cluster]:
-    return launch.private(folder, nodes)
+    return local.private(folder, nodes)
 
 
 def limited(folder: str, nodes: int) -> AbstractContextManager[Cluster]:
-    return launch.private(folder, nodes, memory=1 << 30)
+    return local.private(folder, nodes, memory=1 << 30)
 
 
 @contextmanager
@@ -43,7 +43,7 @@ def separate(folder: str, nodes: int) -> Iterator[Cluster]:
         wait_until(lambda: len(cluster.members()) == nodes)
         yield cluster
     finally:
-        launch.down(folder)
+        local.down(folder)
         for agent in agents:
             agent.wait(10)
 
@@ -66,7 +66,7 @@ def measure(way, nodes: int) -> tuple[float, float, float, float]:
             members = cluster.members()
             assert len(members) == nodes and all(m.up and m.cache for m in members)
             asked = time.monotonic()
-            processes = local_processes.of_members(members)
+            processes = running.of_members(members)
             serving = {pid for m in members for pid in (m.pids.agent, m.pids.cache)}
             workers = [process for process in processes if process.pid not in serving]
             assert len(workers) == nodes

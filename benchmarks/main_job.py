@@ -18,10 +18,10 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from benchmarks import imitation
-from nearhit.lamino.simulation import Simulation, Simulator
-from nearhit.lamino.simulation_file import write_scan
-from nearhit.scans import drift
-from nearhit.scans.volumes import open_volume
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.simulation.scan_file import write_scan
+from nearhit.scans.volumes import drift
+from nearhit.scans.volumes.writing import open_volume
 
 TILT = 20.0
 SWEEP = "0.67,1,1.5,2.25"

@@ -15,11 +15,12 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from nearhit.lamino import spectra, tv
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.planes import Planes
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.operators.planes import Planes
+from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
-from nearhit.lamino.ztransform import ZTransform
+from nearhit.lamino.solver import tv
 
 
 def filled(name, *shape):

@@ -22,12 +22,13 @@ import hdf5plugin
 import numpy as np
 import tifffile
 
-from nearhit.lamino.simulation import Simulation, Simulator
-from nearhit.lamino.simulation_file import write_scan
-from nearhit.scans import open_scan, volumes
-from nearhit.scans.prepare import Preparer
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.simulation.scan_file import write_scan
+from nearhit.scans import open_scan
+from nearhit.scans.prepare.preparer import Preparer
+from nearhit.scans.prepare.stripes import remove_stripes
 from nearhit.scans.source import ScanSource
-from nearhit.scans.stripes import remove_stripes
+from nearhit.scans.volumes import writing as volumes
 
 TILT, AXIS_SHIFT, STRIPE_ROWS = 20.0, 6.5, 32
 POOL = ThreadPoolExecutor(len(os.sched_getaffinity(0)))

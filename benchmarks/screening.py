@@ -19,9 +19,10 @@ import numpy as np
 
 from benchmarks import varied_scans
 from nearhit.errors import NearhitError
-from nearhit.scans import open_scan, screening
+from nearhit.scans import open_scan
 from nearhit.scans.mends import Mends
-from nearhit.scans.screening import screen
+from nearhit.scans.screening import screen as screening
+from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 
 _DARK = 100

@@ -17,8 +17,8 @@ import typer
 from threadpoolctl import threadpool_limits
 
 from benchmarks.truth import Case
-from nearhit.lamino import serial, survey
-from nearhit.lamino.simulation import Simulation, Simulator
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.solver import serial, survey
 
 CONDITIONS = {
     "dose 300": {"dose": 300},

@@ -5,10 +5,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.lamino import margin, spectra
 from nearhit.lamino.geometry import Geometry, make_geometry
-from nearhit.lamino.simulation import Simulator
-from nearhit.lamino.survey import SURVEY_FRAMES, survey
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.simulation.scan import Simulator
+from nearhit.lamino.solver import margin
+from nearhit.lamino.solver.survey import SURVEY_FRAMES, survey
 
 
 class Errors(NamedTuple):

@@ -18,9 +18,9 @@ import h5py
 import numpy as np
 from scipy import ndimage
 
-from nearhit.lamino import projector
-from nearhit.lamino.phantoms import PHANTOMS, make_phantom
-from nearhit.lamino.projector import CENTRE, DENSITY, HALF, Kind, shapes
+from nearhit.lamino.simulation import projector
+from nearhit.lamino.simulation.phantoms import PHANTOMS, make_phantom
+from nearhit.lamino.simulation.projector import CENTRE, DENSITY, HALF, Kind, shapes
 
 COUNT = 200
 

@@ -20,10 +20,11 @@ import typer
 from threadpoolctl import threadpool_limits
 
 from benchmarks.truth import Case, Truth
-from nearhit.lamino import fista, serial, spectra, survey, tv
 from nearhit.lamino.geometry import Geometry
-from nearhit.lamino.lipschitz import lipschitz
-from nearhit.lamino.simulation import Simulation, Simulator
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.operators.lipschitz import lipschitz
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.solver import fista, serial, survey, tv
 
 CENTRE_SLACK = 1.05
 

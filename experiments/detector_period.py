@@ -11,9 +11,10 @@ from concurrent.futures import ProcessPoolExecutor
 import numpy as np
 from msgspec.structs import replace
 
-from nearhit.lamino import margin, serial, spectra, survey
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.simulation import Simulation, Simulator
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.solver import margin, serial, survey
 
 MULTIPLES = (1.41, 1, 0.85, 0.7, 0.5, 0.25)
 # phantom, tilt, dose, sample width in detector widths

@@ -13,7 +13,7 @@ import numpy as np
 from scipy.linalg.blas import sgemm
 
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.ztransform import ZTransform
+from nearhit.lamino.operators.ztransform import ZTransform
 
 
 def compare(n, nz, share):

@@ -14,9 +14,9 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.truth import Case
 from benchmarks.wide_samples import solve
-from nearhit.lamino import margin
-from nearhit.lamino.margin import Effort
-from nearhit.lamino.simulation import Simulation, Simulator
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.solver import margin
+from nearhit.lamino.solver.margin import Effort
 
 OPTIONS = [
     (1.25, {}),

@@ -16,10 +16,10 @@ import time
 
 import msgspec
 
-from nearhit.cluster import roster
-from nearhit.cluster.etcd_registry import EtcdRegistry
-from nearhit.cluster.folder_registry import FolderRegistry
-from nearhit.cluster.member import Member
+from nearhit.cluster.membership import roster
+from nearhit.cluster.membership.member import Member
+from nearhit.cluster.registry.etcd import EtcdRegistry
+from nearhit.cluster.registry.folder import FolderRegistry
 
 
 def join_by_record(registry, member):

@@ -14,8 +14,9 @@ import time
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from nearhit.cluster import node, watch
+from nearhit.cluster.agent import watch
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import node
 from nearhit.cluster.options import NodeOptions
 from tests.cluster.network import machines
 from tests.cluster.rig import eventually, member, up_names

@@ -8,9 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from nearhit.lamino import margin, projector, serial, spectra, survey
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.planes import Planes
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.operators.planes import Planes
+from nearhit.lamino.simulation import projector
+from nearhit.lamino.solver import margin, serial, survey
 
 SLICES, WIDTH, AXIS, FIELD = 20, 128, 20.3, 214
 

@@ -17,7 +17,7 @@ from pathlib import Path
 
 import numpy as np
 
-from nearhit.state.offload import Pager
+from nearhit.state.offload.pager import Pager
 
 SHAPE = (144, 384, 2, 1024)
 BANDS = [slice(y, y + 16) for y in range(0, SHAPE[1], 16)]

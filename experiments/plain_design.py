@@ -14,12 +14,13 @@ import msgspec
 import numpy as np
 
 import nearhit
-from nearhit.cluster import launch
+from nearhit.cluster.launch import local
 from nearhit.cluster.options import Programs
-from nearhit.recon import epoch, worker
-from nearhit.recon.normal import Normal
-from nearhit.scans.drift import measure_drift
-from nearhit.scans.volumes import open_volume
+from nearhit.recon.solve.normal import Normal
+from nearhit.recon.worker import epoch
+from nearhit.recon.worker import main as worker
+from nearhit.scans.volumes.drift import measure_drift
+from nearhit.scans.volumes.writing import open_volume
 
 
 class PlainNormal(Normal):
@@ -62,7 +63,7 @@ def main(scan, slices, nodes, weighting=None):
     with tempfile.TemporaryDirectory() as folder:
         home = Path(folder)
         for name, programs in (("exact", None), ("plain", plain), ("product", None)):
-            with launch.private(home / name, int(nodes), programs=programs) as cluster:
+            with local.private(home / name, int(nodes), programs=programs) as cluster:
                 report = nearhit.reconstruct(
                     scan,
                     lamino_angle=20,

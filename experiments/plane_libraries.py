@@ -14,9 +14,10 @@ import finufft
 import numpy as np
 import scipy.fft
 
-from nearhit.lamino import native, spectra
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.planes import Planes
+from nearhit.lamino.native import builds
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.operators.planes import Planes
 
 
 def report(name, task, expected=None):
@@ -116,9 +117,9 @@ def compare(n, p=20):
     print(f"{n}², {n} angles")
     plane = np.random.default_rng(0).standard_normal((n, 2, n), np.float32)
     out = np.empty_like(plane)
-    widest = native.widths()[-1]
-    for lanes, stretch in [(widest, 0.01), *((lanes, 0) for lanes in native.widths())]:
-        native.operators = lambda lanes=lanes: native.build(lanes)
+    widest = builds.widths()[-1]
+    for lanes, stretch in [(widest, 0.01), *((lanes, 0) for lanes in builds.widths())]:
+        builds.operators = lambda lanes=lanes: builds.build(lanes)
         geometry = make_geometry(np.arange(n) * (2 * np.pi + stretch) / n, 20, n, n, slices=n // 4)
         planes = Planes(geometry)
         kernel, spectrum = np.empty(planes.kernel_shape, np.float32), planes.project(p, plane)

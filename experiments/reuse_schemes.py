@@ -9,7 +9,7 @@ could pass 80% hits, it would have to stay on course at a period of five.
 import numpy as np
 
 from benchmarks.reuse.trials import Case, Trial, on_each_core
-from nearhit.lamino import serial
+from nearhit.lamino.solver import serial
 
 WARM_UP = 8
 PERIODS = (2, 3, 4, 5)

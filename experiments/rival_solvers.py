@@ -24,10 +24,10 @@ from threadpoolctl import threadpool_limits
 
 import nearhit
 from benchmarks.truth import Case, Errors
-from nearhit.cache.gates import DEFAULT_TOLERANCE
+from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.cache.split import Alone
-from nearhit.lamino import fista, serial, survey, tv
-from nearhit.lamino.simulation import Simulation, Simulator
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.solver import fista, serial, survey, tv
 
 Iterates = Iterator[np.ndarray]
 

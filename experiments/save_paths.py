@@ -19,10 +19,10 @@ from pathlib import Path
 import numpy as np
 from numcodecs import Blosc
 
-from nearhit.lamino import serial, survey
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.simulation import Simulation, Simulator
-from nearhit.lamino.spectra import pad
+from nearhit.lamino.operators.spectra import pad
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.solver import serial, survey
 from nearhit.state.packs import BLOCK_SIZE, PAGE, PackReader, PackWriter, aligned_buffer, checksum
 
 

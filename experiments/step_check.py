@@ -4,8 +4,8 @@ python -m experiments.step_check
 """
 
 from benchmarks.reuse.trials import Case, Trial, on_each_core
-from nearhit.lamino import serial, step_size
-from nearhit.lamino.fista import Fista
+from nearhit.lamino.solver import serial, step_size
+from nearhit.lamino.solver.fista import Fista
 
 CASES = [
     Case("chip", 96),

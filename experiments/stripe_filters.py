@@ -8,8 +8,8 @@ from functools import partial
 import numpy as np
 from algotom.prep import removal
 
-from nearhit.lamino.simulation import Simulation, Simulator
-from nearhit.scans.stripes import remove_stripes
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.scans.prepare.stripes import remove_stripes
 
 SCANS = [(256, "chip", None), (256, "tissue", 2.5), (1024, "tissue", None), (1024, "chip", 2.5)]
 

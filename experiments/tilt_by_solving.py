@@ -13,10 +13,11 @@ from msgspec.structs import replace
 
 from benchmarks import varied_scans
 from benchmarks.geometry_checks import verdict
-from nearhit.lamino import serial, spectra, survey
-from nearhit.lamino.agreement import lowest
-from nearhit.lamino.examine import Given
+from nearhit.lamino.checks.agreement import lowest
+from nearhit.lamino.checks.examine import Given
 from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.solver import serial, survey
 
 SEEDS = [1, 2, 4, 7, 10, 11, 12, 19, 22, 28, 30, 36, 39, 63, 66, 76, 80, 82, 97]
 OFFSETS = np.arange(-1.1, 1.4, 0.6)

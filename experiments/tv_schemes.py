@@ -12,10 +12,11 @@ from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
-from nearhit.lamino import fista, spectra, survey
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.serial import Operator
-from nearhit.lamino.simulation import Simulation, Simulator
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.solver import fista, survey
+from nearhit.lamino.solver.serial import Operator
 
 
 def averaging(iteration):

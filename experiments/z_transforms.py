@@ -10,10 +10,10 @@ import scipy.fft
 from threadpoolctl import threadpool_limits
 
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.realdft import RealDft
+from nearhit.lamino.operators.realdft import RealDft
+from nearhit.lamino.operators.spectra import plane_scales
+from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
-from nearhit.lamino.spectra import plane_scales
-from nearhit.lamino.ztransform import ZTransform
 
 
 def compare(n, nz):

@@ -11,7 +11,7 @@ Hits as a share of the offline optimum's (Belady's rule, free to refuse admissio
 `op.lookup` and `op.put`, with memory for 25 / 50 / 75% of the working set:
 
     python -m benchmarks.cache.eviction --locations 500 --seed 7 --policies \
-        nearhit.cache.eviction:CyclePolicy experiments.cache_designs.policies:{Lru,S3Fifo}
+        nearhit.cache.local.eviction:CyclePolicy experiments.cache_designs.policies:{Lru,S3Fifo}
 
 | Trace | LRU | S3-FIFO | **Cycle** |
 |---|---|---|---|

@@ -19,8 +19,8 @@ from contextlib import ExitStack
 import numpy as np
 
 from benchmarks.cache import lockstep
-from nearhit.cache.entry import DEADLINE
-from nearhit.cache.store import Store
+from nearhit.cache.local.entry import DEADLINE
+from nearhit.cache.store import EntryStore
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.resources import parse_size
 
@@ -90,7 +90,7 @@ def fail_busiest(team: lockstep.Team, fault: str) -> None:
 
 def flood(spec: str, stop: threading.Event) -> None:
     """Another job's client, which asks every shard about large batches of keys without rest."""
-    store = Store(Cluster.open(spec), "neighbour", memory=1 << 20)
+    store = EntryStore(Cluster.open(spec), "neighbour", memory=1 << 20)
     keys = np.random.default_rng(0).standard_normal((2048, 512), np.float32)
     scopes = [os.urandom(16) for _ in keys]
     while not stop.is_set():

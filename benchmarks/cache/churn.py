@@ -14,7 +14,7 @@ import psutil
 
 import nearhit
 from benchmarks.cache import lockstep
-from nearhit.cache.entry import DEADLINE
+from nearhit.cache.local.entry import DEADLINE
 from nearhit.cache.operator import Operator
 
 _STAGES = 8

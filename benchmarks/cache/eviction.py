@@ -25,7 +25,7 @@ def share_of_optimum(trace: traces.Trace, room: int, policy: str, placed: bool =
         size = cache.stats()["store"]["bytes"]
     hits = 0
     with nearhit.connect(None, **settings, memory=room * size) as cache:
-        cache._context.store._shelf.policy = load(policy)()
+        cache._context.store._own_entries.policy = load(policy)()
         operator = cache.operator("copy")
         for iteration in trace:
             for location, version in iteration:
@@ -41,7 +41,9 @@ def share_of_optimum(trace: traces.Trace, room: int, policy: str, placed: bool =
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--policies", nargs="+", default=["nearhit.cache.eviction:CyclePolicy"])
+    parser.add_argument(
+        "--policies", nargs="+", default=["nearhit.cache.local.eviction:CyclePolicy"]
+    )
     parser.add_argument("--locations", type=int, default=1000)
     parser.add_argument("--iterations", type=int, default=80)
     parser.add_argument("--seed", type=int, default=0)

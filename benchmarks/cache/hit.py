@@ -15,7 +15,7 @@ import time
 import numpy as np
 
 from benchmarks.cache import lockstep
-from nearhit.cache.store import DEADLINE, Store, StoreUsage
+from nearhit.cache.store import DEADLINE, EntryStore, StoreUsage
 
 SIZES = (64 << 10, 512 << 10, 4 << 20, 2560 * 2560 * 8)
 
@@ -27,7 +27,9 @@ class Results:
         self.keys = random.standard_normal((len(self.payloads), 512), np.float32)
         self.scopes = [random.bytes(16) for _ in self.keys]
 
-    def look_up(self, store: Store, patience: float = DEADLINE, cost: float = 0.0) -> np.ndarray:
+    def look_up(
+        self, store: EntryStore, patience: float = DEADLINE, cost: float = 0.0
+    ) -> np.ndarray:
         """The seconds of each search and each whole lookup; NaN for a miss."""
         out, seconds, usage = np.ones_like(self.payloads[0]), [], StoreUsage()
         usage.costs.recompute = cost
@@ -50,11 +52,13 @@ def summary(seconds: np.ndarray) -> str:
 
 
 def client(team: lockstep.Team, options: argparse.Namespace) -> None:
-    def reader() -> Store:
-        return Store(team.cluster, options.run, team.node, memory=0)  # keeps nothing it fetches
+    def reader() -> EntryStore:
+        return EntryStore(
+            team.cluster, options.run, team.node, memory=0
+        )  # keeps nothing it fetches
 
     for size in SIZES:
-        mine, store = Results(size, team.rank), Store(team.cluster, options.run, team.node)
+        mine, store = Results(size, team.rank), EntryStore(team.cluster, options.run, team.node)
         store.put_many(mine.scopes, mine.keys, mine.payloads)
         store.flush(30)
         team.meet()

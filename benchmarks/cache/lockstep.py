@@ -16,9 +16,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from nearhit.cache.fetch import SOCKETS_ONLY_VARIABLE
-from nearhit.cluster import launch
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local
 from nearhit.cluster.options import Programs
 from nearhit.cluster.resources import parse_size
 from nearhit.wire import WireError
@@ -68,7 +68,7 @@ def cluster_for(options: argparse.Namespace, cache: str = Programs().cache) -> I
     programs = Programs(cache=cache)
     with (
         tempfile.TemporaryDirectory() as folder,
-        launch.private(folder, options.nodes, None, options.cache_memory, programs=programs) as up,
+        local.private(folder, options.nodes, None, options.cache_memory, programs=programs) as up,
     ):
         yield up
 

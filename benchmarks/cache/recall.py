@@ -12,8 +12,8 @@ import time
 import numpy as np
 
 from benchmarks.cache import lockstep
-from nearhit.cache.key import MARGIN
-from nearhit.cache.store import DEADLINE, Store, StoreUsage
+from nearhit.cache.policy.key import MARGIN
+from nearhit.cache.store import DEADLINE, EntryStore, StoreUsage
 
 _SCOPE = bytes(range(16))
 _WIDTH, _BLOCK, _FAMILY, _CLUSTERS = 512, 4096, 8, 100
@@ -36,7 +36,7 @@ def nudged(keys: np.ndarray, most: float, random: np.random.Generator) -> np.nda
 
 def client(team: lockstep.Team, options: argparse.Namespace) -> None:
     spread, blocks = MARGIN * options.tolerance, -(-options.keys // _BLOCK)
-    store, usage = Store(team.cluster, options.run, team.node), StoreUsage(spread)
+    store, usage = EntryStore(team.cluster, options.run, team.node), StoreUsage(spread)
     random = np.random.default_rng(2)
     sources = [block_of_keys(int(n), spread)[::64] for n in random.integers(0, blocks, 32)]
     queries = nudged(np.concatenate(sources), 0.8 * spread, random)

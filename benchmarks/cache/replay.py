@@ -22,7 +22,7 @@ from typing import Any
 import numpy as np
 
 from benchmarks.cache import lockstep, slow_nodes, workload
-from nearhit.cache.entry import DEADLINE
+from nearhit.cache.local.entry import DEADLINE
 
 _WAIT = 0.002  # a call that takes this much longer than its computing counts as waiting
 

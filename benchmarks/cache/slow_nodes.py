@@ -3,8 +3,8 @@
 import asyncio
 import os
 
-from nearhit.cache import server
-from nearhit.cluster.cache_process import CacheSetup
+from nearhit.cache.server import service
+from nearhit.cluster.agent.cache_process import CacheSetup
 
 SETTING = "SLOW_NODES"  # how many nodes, seconds of delay, bytes a second
 
@@ -12,11 +12,11 @@ SETTING = "SLOW_NODES"  # how many nodes, seconds of delay, bytes a second
 def serve(setup: CacheSetup) -> None:
     count, delay, rate = map(float, os.environ[SETTING].split())
 
-    class SlowSession(server.Session):
+    class SlowSession(service.ClientSession):
         def send(self, header: object, *buffers: memoryview) -> None:
             seconds = delay + sum(map(len, buffers)) / rate
             asyncio.get_running_loop().call_later(seconds, super().send, header, *buffers)
 
     if int(setup.name.removeprefix("node")) < count:
-        server.Session = SlowSession
-    server.serve(setup)
+        service.ClientSession = SlowSession
+    service.serve(setup)

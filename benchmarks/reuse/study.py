@@ -13,8 +13,8 @@ from dataclasses import replace
 import numpy as np
 
 from benchmarks.reuse.trials import Case, Outcome, Trial, on_each_core
-from nearhit.cache.gates import Gates
-from nearhit.lamino import serial
+from nearhit.cache.policy.gates import Gates
+from nearhit.lamino.solver import serial
 
 SCANS = [Case("chip", seed=1), Case("tissue", tilt=30, seed=2), Case("particles", width=2.5)]
 WEIGHTINGS = [0.5, 0.0, 1.0]

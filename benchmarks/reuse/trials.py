@@ -13,11 +13,17 @@ from threadpoolctl import threadpool_limits
 
 import nearhit
 from benchmarks.truth import Case as PreparedScan
-from nearhit.cache.gates import DEFAULT_TOLERANCE
+from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.cache.split import Alone
-from nearhit.lamino import phantoms, projector, serial, survey
-from nearhit.lamino.simulation import Simulation, Simulator
-from nearhit.scans.drift import CONTRAST_LIMIT, DRIFT_LIMIT, SAMPLE_DRIFT_LIMIT, measure_drift
+from nearhit.lamino.simulation import phantoms, projector
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.solver import serial, survey
+from nearhit.scans.volumes.drift import (
+    CONTRAST_LIMIT,
+    DRIFT_LIMIT,
+    SAMPLE_DRIFT_LIMIT,
+    measure_drift,
+)
 
 Result = TypeVar("Result")
 

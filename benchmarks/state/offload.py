@@ -13,7 +13,7 @@ import statistics
 from meter import Meter
 from runs import bench, options
 
-from nearhit.recon.needs import size_text
+from nearhit.recon.job.memory import size_text
 
 
 def main():

@@ -7,7 +7,7 @@ with two limits between. It must stay within each, and give the same volume.
 from meter import Meter
 from runs import bench, options
 
-from nearhit.scans.drift import DRIFT_LIMIT
+from nearhit.scans.volumes.drift import DRIFT_LIMIT
 
 
 def main():

@@ -13,8 +13,8 @@ from runs import ROUNDING, bench, options
 
 from nearhit.cluster import jobs
 from nearhit.cluster.status import live_members
-from nearhit.recon.board import Board
-from nearhit.scans.drift import DRIFT_LIMIT
+from nearhit.recon.job.records import JobRecords
+from nearhit.scans.volumes.drift import DRIFT_LIMIT
 
 
 class Fault:
@@ -26,7 +26,7 @@ class Fault:
 
     def __call__(self):
         job = next(iter(jobs.active(self._cluster)), None)
-        progress = job and Board(self._cluster.registry, job).progress.peek()
+        progress = job and JobRecords(self._cluster.registry, job).progress.peek()
         if not progress or self.seconds:
             return
         if not self.pids:

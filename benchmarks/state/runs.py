@@ -13,11 +13,11 @@ from pathlib import Path
 import h5py
 import msgspec
 
-from nearhit.cluster import launch
 from nearhit.cluster.handle import Cluster
-from nearhit.recon.run_report import RunReport
-from nearhit.scans.drift import measure_drift
-from nearhit.scans.volume_reader import open_volume
+from nearhit.cluster.launch import local
+from nearhit.recon.job.run_report import RunReport
+from nearhit.scans.volumes.drift import measure_drift
+from nearhit.scans.volumes.reading import open_volume
 
 NEARHIT = [sys.executable, "-m", "nearhit"]
 ROUNDING = 1e-5
@@ -65,9 +65,9 @@ class Bench:
     @contextmanager
     def cluster(self, memory: int | None = None) -> Iterator[Cluster]:
         place = self.folder / "cluster"
-        with launch.private(place, self.arguments.nodes, memory) as cluster:
+        with local.private(place, self.arguments.nodes, memory) as cluster:
             yield cluster
-        launch.remove(place)
+        local.remove(place)
 
     def recon(
         self, cluster: Cluster, name: str, *flags: str, watch: Callable[[], None] = lambda: None

@@ -10,7 +10,7 @@ import statistics
 import numpy as np
 from runs import ROUNDING, bench, options
 
-from nearhit.scans.drift import DRIFT_LIMIT
+from nearhit.scans.volumes.drift import DRIFT_LIMIT
 
 FLAGS = {"never": ["--save-every", "1000000"], "default": [], "every": ["--save-every", "1"]}
 

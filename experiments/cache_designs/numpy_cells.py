@@ -1,4 +1,4 @@
-"""The grid of `nearhit.cache.cells` in NumPy alone, timed against the native one that is used.
+"""The grid of `cache.local.cells` in NumPy alone, timed against the native one that is used.
 
 python -m experiments.cache_designs.numpy_cells
 """
@@ -11,7 +11,7 @@ from functools import cache, partial
 
 import numpy as np
 
-from nearhit.cache import cells as native
+from nearhit.cache.local import cells as native
 
 _AXES = 8  # of the direction; the logarithm of the length is one more
 _CELL = 16  # in standard deviations of the largest accepted change

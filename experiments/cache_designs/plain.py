@@ -11,7 +11,7 @@ from typing import Any
 
 import nearhit
 from nearhit.cache.client import Cache
-from nearhit.cache.placement import Ring
+from nearhit.cache.remote.shard_ring import Ring
 
 _REPLICAS = 4
 

@@ -5,8 +5,8 @@ python -m benchmarks.cache.eviction --policies experiments.cache_designs.policie
 
 from collections import OrderedDict
 
-from nearhit.cache.entry import Entry
-from nearhit.cache.eviction import CyclePolicy
+from nearhit.cache.local.entry import Entry
+from nearhit.cache.local.eviction import CyclePolicy
 
 
 class _Queued(CyclePolicy):

@@ -14,9 +14,9 @@ from threadpoolctl import threadpool_limits
 
 from experiments.gpu import portable
 from experiments.gpu.device import DevicePlanes, DeviceSolver
-from nearhit.lamino import serial
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.planes import Planes
+from nearhit.lamino.operators.planes import Planes
+from nearhit.lamino.solver import serial
 
 cupy = portable.library("cuda")
 CORES = len(os.sched_getaffinity(0))

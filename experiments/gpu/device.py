@@ -11,11 +11,11 @@ import numpy as np
 
 from experiments.gpu import portable
 from experiments.gpu.portable import Array
-from nearhit.lamino import fista
 from nearhit.lamino.geometry import Geometry
-from nearhit.lamino.planes import Planes
+from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.scratch import release
-from nearhit.lamino.serial import Operator
+from nearhit.lamino.solver import fista
+from nearhit.lamino.solver.serial import Operator
 
 _BATCH_PIXELS = 1 << 24  # of the planes that are convolved at once
 

@@ -12,8 +12,8 @@ import pytest
 from experiments.gpu import portable
 from experiments.gpu.device import DevicePlanes, DeviceSolver, make_planes
 from nearhit.errors import NearhitError
-from nearhit.lamino import serial
 from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.solver import serial
 
 
 @pytest.fixture(params=portable.DEVICES)

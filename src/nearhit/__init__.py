@@ -8,7 +8,7 @@ from nearhit.errors import NearhitError
 # Loaded on first use, so that agents and cache processes never import the solver.
 _HOMES = {
     "connect": "nearhit.cache.client",
-    "find_geometry": "nearhit.recon.trials",
+    "find_geometry": "nearhit.trials.search",
     "reconstruct": "nearhit.recon.api",
 }
 

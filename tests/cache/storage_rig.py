@@ -7,7 +7,7 @@ import urllib.request
 import numpy as np
 from prometheus_client.parser import text_string_to_metric_families
 
-from nearhit.cache.entry import StoreUsage
+from nearhit.cache.local.entry import StoreUsage
 
 WIDTH = 512
 

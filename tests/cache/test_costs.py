@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from nearhit.cache.costs import CostModel
+from nearhit.cache.policy.costs import CostModel
 
 
 def run(locations, overhead, hit_chance, rounds=400, told=False):

@@ -4,16 +4,16 @@ import numpy as np
 import pytest
 
 from benchmarks.cache import traces
-from nearhit.cache.store import Store
+from nearhit.cache.store import EntryStore
 from tests.cache.storage_rig import costing, eventually, floats, scope, soon
 
 SIZE = 4096
 
 
 def store_for(room):
-    sample = Store(None, "job")
+    sample = EntryStore(None, "job")
     sample.put(scope(0), floats(0, 32), bytes(SIZE))
-    return Store(None, "job", memory=room * sample.stats()["bytes"])
+    return EntryStore(None, "job", memory=room * sample.stats()["bytes"])
 
 
 def use(store, where, key, size=SIZE, usage=None):
@@ -64,12 +64,12 @@ def test_costly_results_displace_cheap_ones():
 
 
 def test_memory_stays_bounded_when_large_results_give_way_to_tiny_ones():
-    store = Store(None, "job", memory=32 << 20)
+    store = EntryStore(None, "job", memory=32 << 20)
     for i in list(range(31)) * 2:
         use(store, scope(i), floats(i), 1 << 20)
     key = floats(0)
     for i in range(100, 12_000):
         use(store, scope(i), key, 8)
     assert store.stats()["entries"] > 10_000
-    shelf = store._shelf  # the limit, a sixteenth, and two huge pages
-    eventually(lambda: (sum(shelf.arena.resident) << 21) + shelf._overhead <= 38 << 20)
+    own_entries = store._own_entries  # the limit, a sixteenth, and two huge pages
+    eventually(lambda: (sum(own_entries.arena.resident) << 21) + own_entries._overhead <= 38 << 20)

@@ -7,43 +7,46 @@ import numpy as np
 import pytest
 
 import nearhit
-from nearhit.cache import protocol
-from nearhit.cache.entry import EXTENT, Holder
-from nearhit.cache.fetch import SOCKETS_ONLY_VARIABLE
-from nearhit.cache.peers import Call, exchange
-from nearhit.cache.store import Store
-from nearhit.cluster import launch
+from nearhit.cache.local.entry import EXTENT, Holder
+from nearhit.cache.remote import protocol
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.cache.remote.peers import Call, exchange
+from nearhit.cache.store import EntryStore
+from nearhit.cluster.launch import local
 from tests.cache.storage_rig import floats, scope, soon
 
 X, Y = floats(0, 2000).astype(float), floats(1, 1000).astype(float)
 
 
-def note(*fields):
-    return {"note": msgspec.msgpack.encode(fields)}
+def metadata(*fields):
+    return {"metadata": msgspec.msgpack.encode(fields)}
 
 
 NOTES = [
     *(
-        note(kind, [1000])
+        metadata(kind, [1000])
         for kind in ("|O", "O", "<M8[s]", "|V8", "<U2", "T", "i4,i4", "2f4", "?!")
     ),
-    *(note("<f8", shape) for shape in ([999], [-1000], [-1, -1000], [1 << 60], [1000] + [1] * 99)),
-    note("<f8", [1 << 63, 0]),
-    note("<f8", [1000], b"odd"),
     *(
-        note("<f8", [1000], b"", b"", [[part]])
+        metadata("<f8", shape)
+        for shape in ([999], [-1000], [-1, -1000], [1 << 60], [1000] + [1] * 99)
+    ),
+    metadata("<f8", [1 << 63, 0]),
+    metadata("<f8", [1000], b"odd"),
+    *(
+        metadata("<f8", [1000], b"", b"", [[part]])
         for part in (["array", "|O", [1000]], ["array", "<f8", [999]], ["number", "<f8", [1000]])
     ),
-    note("<f8"),
-    note(8, "shape"),
-    {"note": b""},
-    {"note": b"\xc1"},
-    {"note": b"\x92\xa2\xff\xfe\x90"},
+    metadata("<f8"),
+    metadata(8, "shape"),
+    {"metadata": b""},
+    {"metadata": b"\xc1"},
+    {"metadata": b"\x92\xa2\xff\xfe\x90"},
 ]
 FIELDS = [
     {"size": -1},
-    {"size": 1 << 62} | note("|u1", [1 << 62]),
-    {"size": 0} | note("<f8", [0]),
+    {"size": 1 << 62} | metadata("|u1", [1 << 62]),
+    {"size": 0} | metadata("<f8", [0]),
     {"extents": b"short"},
     {"extents": EXTENT.pack(1 << 63, 1 << 63)},
     {"extents": EXTENT.pack(0, 0) * 99},
@@ -58,7 +61,7 @@ FIELDS = [
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with launch.private(tmp_path_factory.mktemp("cluster"), 2, cache_memory=64 << 20) as cluster:
+    with local.private(tmp_path_factory.mktemp("cluster"), 2, cache_memory=64 << 20) as cluster:
         yield cluster
 
 
@@ -68,7 +71,7 @@ def publish(cache, job, location, x, change):
     store, usage = operator.context.store, operator.usage
     usage.publish = False
     where, key = operator.scope(x, location, False), operator.context.sketch.of(x)[0]
-    told = (note("<f8", [1000]) | change)["note"]
+    told = (metadata("<f8", [1000]) | change)["metadata"]
     entry = msgspec.structs.replace(store.put(where, key, Y, told, usage), **change)
     entry.seal = entry.description_sum()
     (owner,) = store._remote.placement.ring.owners([entry.bucket])
@@ -91,12 +94,12 @@ def test_an_entry_with_a_bad_description_is_a_miss(cluster, monkeypatch, sockets
             publish(producer, job["job"], location, X, change)
             assert operator.lookup(X, location=location) is None, change
         publish(producer, job["job"], "sound", X, {})
-        monkeypatch.setattr("nearhit.cache.fetch.Fetcher.can_reach", lambda *_: True)
+        monkeypatch.setattr("nearhit.cache.remote.fetch.Fetcher.can_reach", lambda *_: True)
         assert np.array_equal(operator.lookup(X, location="sound"), Y)
 
 
 def test_bytes_are_never_read_into_an_array_of_objects():
-    store = Store(None, "job", memory=1 << 20)
+    store = EntryStore(None, "job", memory=1 << 20)
     entry = store.put(scope(0), floats(0), Y)
     with pytest.raises(TypeError, match="only numbers"):
         store.read(entry, np.empty(1000, object), soon())

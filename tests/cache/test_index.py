@@ -8,15 +8,15 @@ import time
 import numpy as np
 import pytest
 
-from nearhit.cache import cells
-from nearhit.cache.addresses import Addresses
-from nearhit.cache.entry import Entry, Holder
-from nearhit.cache.index import Index
-from nearhit.cache.peers import Peer
-from nearhit.cache.placement import Ring
-from nearhit.cache.scheduler import FairScheduler
-from nearhit.cache.shard import Shard
-from nearhit.cache.tenants import fair_level
+from nearhit.cache.local import cells
+from nearhit.cache.local.entry import Entry, Holder
+from nearhit.cache.local.index import Index
+from nearhit.cache.remote.addresses import Addresses
+from nearhit.cache.remote.peers import Peer
+from nearhit.cache.remote.shard_ring import Ring
+from nearhit.cache.server.quotas import fair_level
+from nearhit.cache.server.scheduler import FairScheduler
+from nearhit.cache.server.shard import Shard
 from tests.cache.storage_rig import floats, scope
 
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from benchmarks.reuse.trials import Case, Trial
-from nearhit.cache.gates import Gates
+from nearhit.cache.policy.gates import Gates
 
 
 @pytest.fixture(scope="module", params=[Case("tissue", 64), Case("chip", 64, weighting=0)], ids=str)

@@ -13,10 +13,10 @@ import psutil
 import pytest
 
 import nearhit
-from nearhit.cache import protocol
-from nearhit.cache.fetch import SOCKETS_ONLY_VARIABLE
-from nearhit.cache.store import Store, StoreUsage
-from nearhit.cluster import launch
+from nearhit.cache.remote import protocol
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.cache.store import EntryStore, StoreUsage
+from nearhit.cluster.launch import local
 from nearhit.errors import NearhitError
 from nearhit.wire import WireError, WireTimeout, frames
 from nearhit.wire.connection import Connection
@@ -28,13 +28,13 @@ COUNT = 20_000  # floats of a payload that is too large to travel with its key
 
 @pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory):
-    with launch.private(tmp_path_factory.mktemp("cluster"), 3, cache_memory=512 * MB) as cluster:
+    with local.private(tmp_path_factory.mktemp("cluster"), 3, cache_memory=512 * MB) as cluster:
         yield cluster
 
 
 @pytest.fixture
 def own_cluster(tmp_path):
-    with launch.private(tmp_path, 3, cache_memory=64 * MB) as cluster:
+    with local.private(tmp_path, 3, cache_memory=64 * MB) as cluster:
         yield cluster
 
 
@@ -47,7 +47,7 @@ def join(request, monkeypatch):
     with contextlib.ExitStack() as stack:
 
         def open_store(node, job=request.node.name, memory=None):
-            store = Store(cluster, job, f"node{node}", memory)
+            store = EntryStore(cluster, job, f"node{node}", memory)
             stack.callback(store.close)
             return store
 
@@ -148,12 +148,12 @@ def test_an_overwritten_entry_is_a_miss_and_leaves_the_index(join):
     assert user.find(scope(1), floats(1), 0.0, 1, soon()) == []
 
 
-@pytest.mark.parametrize("field", ["scope", "key_bytes", "note", "size"])
+@pytest.mark.parametrize("field", ["scope", "key_bytes", "metadata", "size"])
 def test_a_lying_index_costs_only_hits(join, shared_cluster, request, field):
     maker, user = join(0), join(1)
     entry = maker.put(scope(1), floats(1), floats(2, COUNT), b"note")
     assert maker.flush(20)
-    lie = {"scope": scope(2), "key_bytes": floats(2).tobytes(), "note": b"", "size": 4}[field]
+    lie = {"scope": scope(2), "key_bytes": floats(2).tobytes(), "metadata": b"", "size": 4}[field]
     forged = msgspec.structs.replace(entry, id=1, **{field: lie})
     forged.bucket = int.from_bytes(forged.scope[:8], "little") % 2**63
     if field in ("scope", "key_bytes"):
@@ -360,7 +360,7 @@ def test_an_expired_query_is_shed(shared_cluster):
 
 def test_an_unknown_node_is_refused(shared_cluster):
     with pytest.raises(NearhitError, match=r"no node 'node9'.*node0"):
-        Store(shared_cluster, "job", "node9")
+        EntryStore(shared_cluster, "job", "node9")
 
 
 def test_a_closed_store_leaves_no_thread_or_descriptor(join):
@@ -379,7 +379,7 @@ def test_a_closed_store_leaves_no_thread_or_descriptor(join):
 
 
 def test_the_cache_process_loads_nothing_heavy():
-    code = "import sys, nearhit.cache.server; print({'numpy', 'scipy'} & set(sys.modules))"
+    code = "import sys, nearhit.cache.server.service; print({'numpy', 'scipy'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", code], text=True) == "set()\n"
 
 
@@ -421,7 +421,7 @@ def test_closed_clients_leave_no_descriptors_and_few_mappings_behind(own_cluster
 
     def come_and_go(jobs):
         for job in jobs:
-            store = Store(own_cluster, f"job{job}", "node0", 64 << 10)
+            store = EntryStore(own_cluster, f"job{job}", "node0", 64 << 10)
             fill(store, [job], 10)
             store.close()
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import nearhit
-from nearhit.cache.gates import Gates
+from nearhit.cache.policy.gates import Gates
 
 PLANES, NY, NX = 12, 20, 48
 SPECTRA = 1 / (1 + np.arange(NY * NX) / 4).reshape(NY, 1, NX) / (1 + np.arange(PLANES))[:, None]
@@ -30,8 +30,8 @@ class Threads:
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
-    monkeypatch.setattr("nearhit.cache.reading.DEADLINE", 10.0)
-    monkeypatch.setattr("nearhit.cache.keepers.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.reader.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.split_results.DEADLINE", 10.0)
 
 
 @pytest.fixture(params=[False, True], ids=["in place", "blending"])
@@ -123,7 +123,7 @@ def test_nodes_that_would_decide_differently_still_agree(blend):
 def test_a_piece_that_one_node_has_damaged_is_a_miss_for_all(blend):
     def meddle(rank, iteration, cache, outs):
         if (rank, iteration) == (1, 40):
-            memory = cache._context.store._shelf.arena.memory if blend else outs
+            memory = cache._context.store._own_entries.arena.memory if blend else outs
             np.frombuffer(memory, np.uint8)[::500] ^= 1
 
     x, stats = solve((0, 9, NY), meddle=meddle, blend=blend)
@@ -134,7 +134,7 @@ def test_a_piece_that_one_node_has_damaged_is_a_miss_for_all(blend):
 
 
 def test_a_late_piece_is_a_miss(blend, monkeypatch):
-    monkeypatch.setattr(f"nearhit.cache.{'reading' if blend else 'keepers'}.DEADLINE", 1e-12)
+    monkeypatch.setattr(f"nearhit.cache.{'reader' if blend else 'split_results'}.DEADLINE", 1e-12)
     x, stats = solve((0, 9, NY), blend=blend)
     assert stats["hits_local"] == 0
     assert drift(x) < 1e-5
@@ -142,7 +142,7 @@ def test_a_late_piece_is_a_miss(blend, monkeypatch):
 
 @pytest.mark.parametrize(("threshold", "blending"), [(0, True), (1e9, False)])
 def test_blending_starts_on_all_nodes_if_computing_is_dear(monkeypatch, threshold, blending):
-    monkeypatch.setattr("nearhit.cache.costs._WORTH_BLENDING", threshold)
+    monkeypatch.setattr("nearhit.cache.policy.costs._WORTH_BLENDING", threshold)
     x, stats = solve((0, 9, NY), blend=None)
     assert stats["blending"] == blending
     assert drift(x) < 0.01

@@ -7,9 +7,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from nearhit.cache.arena import GRANULE, Space
-from nearhit.cache.entry import EXTENT, PIECE, spans
-from nearhit.cache.store import Store
+from nearhit.cache.local.arena import GRANULE, Space
+from nearhit.cache.local.entry import EXTENT, PIECE, spans
+from nearhit.cache.store import EntryStore
 from tests.cache.storage_rig import floats, get, scope, soon
 
 MB = 1 << 20
@@ -17,13 +17,13 @@ MB = 1 << 20
 
 @pytest.fixture
 def store():
-    store = Store(None, "job", memory=64 * MB)
+    store = EntryStore(None, "job", memory=64 * MB)
     yield store
     store.close()
 
 
 def resident(store):
-    return os.fstat(store._shelf.arena.holder.file).st_blocks * 512
+    return os.fstat(store._own_entries.arena.holder.file).st_blocks * 512
 
 
 @pytest.mark.parametrize("size", [0, 1, 63, 64, 65, 4097, PIECE, PIECE + 1, 2 * PIECE + 77])
@@ -72,7 +72,7 @@ def test_batches_in_a_pool_give_each_item_its_own_answer(store):
     keys, outs = payloads[:, :512], np.empty_like(payloads)
     with ThreadPoolExecutor(3) as pool:
         entries = store.put_many([scope(i) for i in range(80)], keys, payloads, pool=pool)
-        store._shelf.arena.memory[EXTENT.unpack(entries[7].extents)[0]] ^= 1
+        store._own_entries.arena.memory[EXTENT.unpack(entries[7].extents)[0]] ^= 1
         sets, weights = [[entry, entry] for entry in entries], np.tile([3.0, -1.0], (80, 1))
         good = store.blend_many(sets, weights, list(outs), pool, soon())
     assert np.flatnonzero(~good).tolist() == [7]
@@ -84,7 +84,7 @@ def test_every_flipped_bit_is_a_miss(store):
     payload, out = floats(1, 50), np.empty(50, np.float32)
     for bit in range(payload.nbytes * 8):
         entry = store.put(scope(1), floats(1), payload)
-        store._shelf.arena.memory[EXTENT.unpack(entry.extents)[0] + bit // 8] ^= 1 << bit % 8
+        store._own_entries.arena.memory[EXTENT.unpack(entry.extents)[0] + bit // 8] ^= 1 << bit % 8
         assert not store.read(entry, out, soon())
 
 
@@ -93,7 +93,7 @@ def test_swapped_parts_are_a_miss(store, unit):
     payload = floats(1, 2 * PIECE // 4)
     entry = store.put(scope(1), floats(1), payload)
     ((start, size),) = spans(entry.extents, entry.size)
-    parts = np.frombuffer(store._shelf.arena.memory[start : start + size], np.uint8)
+    parts = np.frombuffer(store._own_entries.arena.memory[start : start + size], np.uint8)
     parts.reshape(-1, unit)[[0, 1]] = parts.reshape(-1, unit)[[1, 0]]
     assert not store.read(entry, payload.copy(), soon())
 
@@ -103,7 +103,7 @@ def test_swapped_parts_are_a_miss(store, unit):
     [
         {"scope": scope(2)},
         {"key_bytes": floats(2).tobytes()},
-        {"note": b"other"},
+        {"metadata": b"other"},
         {"extents": EXTENT.pack(1 << 62, 2048)},
         {"extents": EXTENT.pack(64, (1 << 64) - 64)},
         {"extents": b""},
@@ -137,7 +137,7 @@ def test_a_slot_that_is_being_overwritten_never_gives_a_torn_payload(store):
         writer = pool.submit(overwrite)
         while not writer.done():
             if store.read(entry := held[0], out, soon()):
-                assert out.min() == out.max() == int(entry.note)
+                assert out.min() == out.max() == int(entry.metadata)
         writer.result()
     assert store.read(held[0], out, soon())
 
@@ -149,7 +149,7 @@ def test_a_failed_put_takes_no_space(store):
 
 
 def test_memory_stays_within_the_limit_under_mixed_sizes():
-    store, random = Store(None, "job", memory=8 * MB), np.random.default_rng(0)
+    store, random = EntryStore(None, "job", memory=8 * MB), np.random.default_rng(0)
     kept = {}
     for i in range(3000):
         payload = floats(i, int(2 ** random.uniform(2, 18)))
@@ -169,14 +169,14 @@ def test_memory_stays_within_the_limit_under_mixed_sizes():
 def test_superseded_memory_is_used_again_before_fresh_memory(store):
     for i in range(100):
         store.supersede(store.put(scope(i), floats(i), np.zeros(MB, np.uint8)))
-    assert store._shelf._space.top <= 2 * MB
+    assert store._own_entries._space.top <= 2 * MB
     assert resident(store) <= 4 * MB  # with the huge page that is made ready ahead of need
 
 
 def test_shrinking_returns_memory_to_the_system(store):
     for i in range(40):
         store.put(scope(i), floats(i), floats(i, MB // 4))
-    store._shelf.resize(10 * MB)
+    store._own_entries.resize(10 * MB)
     assert 8 * MB <= store.stats()["bytes"] <= 10 * MB
     assert resident(store) <= 12 * MB  # a page may have been on its way in
     assert np.array_equal(get(store, scope(3), floats(3), MB // 4), floats(3, MB // 4))
@@ -186,7 +186,7 @@ def test_a_closed_or_empty_store_only_misses(store):
     entry = store.put(scope(1), floats(1), floats(2))
     store.close()
     assert not store.read(entry, np.empty(512, np.float32), soon())
-    for each in (store, Store(None, "job", memory=0)):
+    for each in (store, EntryStore(None, "job", memory=0)):
         assert each.put(scope(1), floats(1), floats(2)) is None
 
 

@@ -8,8 +8,8 @@ import subprocess
 import pytest
 
 import nearhit
-from nearhit.cluster import launch
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local
 from nearhit.state.ledger import list_jobs
 from tests.recon.jobs import TILT, command, read, simulate, start_recon, wait_for
 
@@ -23,9 +23,9 @@ def scan(tmp_path_factory):
 
 @pytest.fixture
 def standing(tmp_path):
-    launch.up(tmp_path / "a cluster", 2)
+    local.up(tmp_path / "a cluster", 2)
     yield tmp_path / "a cluster"
-    launch.down(tmp_path / "a cluster")
+    local.down(tmp_path / "a cluster")
 
 
 def recon(scan, out, *words, code=0):

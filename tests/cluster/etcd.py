@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import pytest
 
-from nearhit.cluster.etcd_registry import EtcdRegistry
+from nearhit.cluster.registry.etcd import EtcdRegistry
 
 
 @dataclass

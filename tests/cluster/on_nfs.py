@@ -11,13 +11,13 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from nearhit.cluster.folder_registry import FolderRegistry
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.registry.folder import FolderRegistry
 from nearhit.errors import NearhitError
-from nearhit.scans import volumes
-from nearhit.state.offload import Pager
+from nearhit.scans.volumes import writing
+from nearhit.state.disks.store import handoff_store, shared_stores
+from nearhit.state.offload.pager import Pager
 from nearhit.state.packs import PAGE
-from nearhit.state.store import handoff_store, shared_stores
 from tests.recon.jobs import TILT, command, read, simulate
 
 
@@ -115,19 +115,19 @@ def test_offloaded_arrays_take_their_room_in_few_calls(views):
 @pytest.mark.parametrize("name", ["v.h5", "v.tiff", "v.zarr"])
 def test_two_machines_write_one_volume(views, name):
     shape = (3, 12, 300)
-    a, b = (volumes.VolumeSpec(str(v / name), volumes.format_for(name), shape) for v in views)
+    a, b = (writing.VolumeSpec(str(v / name), writing.format_for(name), shape) for v in views)
     rows = np.random.default_rng(0).random((12, 3, 300), np.float32)
-    volumes.check(b)
-    assert not volumes.is_staged(b)
-    volumes.create(a)
-    assert volumes.is_staged(b)
+    writing.check(b)
+    assert not writing.is_staged(b)
+    writing.create(a)
+    assert writing.is_staged(b)
     with ThreadPoolExecutor(2) as pool:
-        list(pool.map(lambda y: volumes.write_rows((a, b)[y % 2], y, rows[y : y + 1]), range(12)))
-    volumes.finish(a)
-    assert not volumes.is_staged(b)
+        list(pool.map(lambda y: writing.write_rows((a, b)[y % 2], y, rows[y : y + 1]), range(12)))
+    writing.finish(a)
+    assert not writing.is_staged(b)
     with pytest.raises(NearhitError, match="already exists"):
-        volumes.check(b)
-    with volumes.open_volume(b.path) as volume:
+        writing.check(b)
+    with writing.open_volume(b.path) as volume:
         np.testing.assert_array_equal(volume.read(), rows.transpose(1, 0, 2))
 
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import psutil
 
-from nearhit.cluster import local_processes
+from nearhit.cluster.launch import running
 from nearhit.cluster.options import Programs
 
 ROOT = Path(__file__).parents[2]
@@ -43,4 +43,4 @@ def family(cluster):
 
 
 def living(processes):
-    return local_processes.wait_for(processes, timeout=0)
+    return running.wait_for(processes, timeout=0)

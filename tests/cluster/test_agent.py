@@ -8,7 +8,9 @@ import psutil
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from nearhit.cluster import control, jobs, launch, roster
+from nearhit.cluster import jobs
+from nearhit.cluster.launch import local
+from nearhit.cluster.membership import control, roster
 from nearhit.cluster.status import live_members
 from tests.cluster.rig import STAND_INS, eventually, family, living, member, seen, up_names
 
@@ -17,7 +19,7 @@ EVERYONE = {"node0", "node1", "node2", "cache0"}
 
 @pytest.fixture
 def cluster(tmp_path):
-    with launch.private(tmp_path, 3, None, 12345, cache_nodes=1, programs=STAND_INS) as cluster:
+    with local.private(tmp_path, 3, None, 12345, cache_nodes=1, programs=STAND_INS) as cluster:
         yield cluster
 
 
@@ -94,7 +96,7 @@ def test_a_disk_wiped_under_a_node_gets_a_new_identity(cluster):
 
 
 def test_nodes_end_when_their_cluster_is_deleted(tmp_path):
-    cluster = launch.up(tmp_path / "cluster", 2, programs=STAND_INS)
+    cluster = local.up(tmp_path / "cluster", 2, programs=STAND_INS)
     processes = family(cluster)
     shutil.rmtree(cluster.folder.rename(tmp_path / "deleted"))
     eventually(lambda: not living(processes))
@@ -114,10 +116,10 @@ def test_one_scrape_has_the_agents_and_the_caches_metrics(cluster):
 
 
 def test_a_forked_worker_is_like_a_spawned_one(tmp_path):
-    with launch.private(tmp_path, 1, programs=STAND_INS) as cluster:
+    with local.private(tmp_path, 1, programs=STAND_INS) as cluster:
         jobs.activate(cluster, "job")
         forked = eventually(lambda: seen(cluster, "job", "node0"))
-        assert "nearhit.cluster.launch_process" in psutil.Process(forked["pid"]).cmdline()
+        assert "nearhit.cluster.launch.process" in psutil.Process(forked["pid"]).cmdline()
         os.kill(forked["pid"], signal.SIGKILL)
         spawned = eventually(lambda: (now := seen(cluster, "job", "node0")) != forked and now)
         assert spawned | {"pid": 0} == forked | {"pid": 0}

@@ -4,8 +4,8 @@ import subprocess
 
 import pytest
 
-from nearhit.cluster import launch
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local
 from nearhit.state.ledger import Ledger
 from tests.cluster.etcd import running_etcd
 from tests.cluster.rig import NEARHIT, eventually, family, living, member, up_names
@@ -98,5 +98,5 @@ def test_nodes_in_etcd_go_on_without_one_of_its_members(tmp_path, start, monkeyp
         nodes["b"] = start([*command, "--name=b"])
         eventually(lambda: up_names(cluster) == set("abc"))
         assert member(cluster, "b").disk == before.disk
-        assert launch.down(etcd.url) == 3
+        assert local.down(etcd.url) == 3
         assert [node.wait(60) for node in nodes.values()] == [0, 0, 0]

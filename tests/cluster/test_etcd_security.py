@@ -8,9 +8,9 @@ from unittest import mock
 import psutil
 import pytest
 
-from nearhit.cluster import etcd_url
-from nearhit.cluster.etcd_registry import EtcdRegistry
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.registry import etcd_url
+from nearhit.cluster.registry.etcd import EtcdRegistry
 from nearhit.errors import NearhitError
 from tests.cluster.etcd import running_etcd
 from tests.cluster.rig import eventually, up_names

@@ -6,8 +6,9 @@ import os
 
 import pytest
 
-from nearhit.cluster import launch, resources
+from nearhit.cluster import resources
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local
 from nearhit.errors import NearhitError
 from tests.cluster.network import machines
 from tests.cluster.rig import eventually
@@ -52,7 +53,7 @@ def test_a_file_system_that_lacks_something_names_work_dir(
         raise OSError(code, os.strerror(code))
 
     monkeypatch.setattr(module, call, refuse)
-    with pytest.raises(NearhitError, match=f"{lack}.*--work-dir"), launch.private(tmp_path, 1):
+    with pytest.raises(NearhitError, match=f"{lack}.*--work-dir"), local.private(tmp_path, 1):
         pass
 
 

@@ -2,10 +2,12 @@ from collections import Counter
 
 import pytest
 
-from nearhit.cluster import resources, roster, watch
-from nearhit.cluster.folder_registry import FolderRegistry
-from nearhit.cluster.member import Member
-from nearhit.cluster.watch import Vote
+from nearhit.cluster import resources
+from nearhit.cluster.agent import watch
+from nearhit.cluster.agent.watch import Vote
+from nearhit.cluster.membership import roster
+from nearhit.cluster.membership.member import Member
+from nearhit.cluster.registry.folder import FolderRegistry
 from nearhit.errors import NearhitError
 
 

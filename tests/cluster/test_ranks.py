@@ -9,8 +9,9 @@ import msgspec
 import psutil
 import pytest
 
-from nearhit.cluster import jobs, networks, ranks
+from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import networks, ranks
 from nearhit.cluster.status import live_members
 from nearhit.errors import NearhitError
 from tests.cluster.network import machines
@@ -18,7 +19,8 @@ from tests.cluster.rig import eventually, living, up_names
 
 PROGRAM = """
 import json, os, signal, sys
-from nearhit.cluster import jobs, ranks, tasks
+from nearhit.cluster import jobs
+from nearhit.cluster.launch import ranks, tasks
 from nearhit.cluster.status import live_members
 from tests.cluster.rig import STAND_INS, eventually, seen
 

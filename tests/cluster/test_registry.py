@@ -5,12 +5,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from nearhit.cluster import folder_registry
-from nearhit.cluster.etcd_large_values import LargeValueRegistry
-from nearhit.cluster.etcd_registry import EtcdRegistry
-from nearhit.cluster.folder_registry import FolderRegistry
-from nearhit.cluster.registry import Record, RegistryUnavailable
-from nearhit.cluster.rolling import RollingRecord
+from nearhit.cluster.registry import folder
+from nearhit.cluster.registry.base import Record, RegistryUnavailable
+from nearhit.cluster.registry.etcd import EtcdRegistry
+from nearhit.cluster.registry.etcd_large_values import LargeValueRegistry
+from nearhit.cluster.registry.folder import FolderRegistry
+from nearhit.cluster.registry.rolling import RollingRecord
 from nearhit.errors import NearhitError
 from tests.cluster.etcd import running_etcd
 
@@ -191,7 +191,7 @@ def test_the_roster_stays_small_and_nobody_misses_a_row(tmp_path):
 
 
 def test_a_row_is_not_lost_to_a_number_that_was_freed_meanwhile(tmp_path, monkeypatch):
-    registry, claim = FolderRegistry(tmp_path), folder_registry.claim
+    registry, claim = FolderRegistry(tmp_path), folder.claim
 
     def sleep_first(source, name):
         monkeypatch.undo()
@@ -199,7 +199,7 @@ def test_a_row_is_not_lost_to_a_number_that_was_freed_meanwhile(tmp_path, monkey
             registry.publish({"busy": b"1"})
         return claim(source, name)
 
-    monkeypatch.setattr(folder_registry, "claim", sleep_first)
+    monkeypatch.setattr(folder, "claim", sleep_first)
     registry.publish({"late": b"1"})
     assert registry.changes(0)[1] == {"busy": b"1", "late": b"1"}
 

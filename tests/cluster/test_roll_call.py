@@ -9,14 +9,14 @@ import sys
 
 import pytest
 
-from nearhit.cluster import launch, tasks
+from nearhit.cluster.launch import local, tasks
 from tests.cluster.rig import eventually
 from tests.cluster.slurm import running_slurm
 from tests.recon.jobs import TILT, command, read, simulate
 
 PROGRAM = """
 import json, pathlib, sys
-from nearhit.cluster import roll_call
+from nearhit.cluster.launch import roll_call
 
 folder, name, together, wait = sys.argv[1:]
 roll_call._WAIT_ALONE = roll_call._WAIT_IN_COMPANY = roll_call._SILENCE = float(wait)
@@ -160,7 +160,7 @@ def test_each_task_of_a_slurm_farm_makes_its_own_volume(srun, folder):
 
 
 def test_on_a_standing_cluster_each_different_command_runs_once(srun, folder):
-    with launch.private(folder / "cluster", 1):
+    with local.private(folder / "cluster", 1):
         own, shared = (
             recon("--out", out, "--cluster", "cluster") for out in ("v$SLURM_PROCID.h5", "both.h5")
         )
@@ -188,7 +188,8 @@ def test_a_command_typed_in_a_slurm_shell_waits_for_nobody(srun, folder, start):
 
 def test_slurm_says_when_it_started_nearhit_itself(srun, tmp_path):
     (program := tmp_path / "nearhit").write_text(
-        f"#!{sys.executable} -P\nfrom nearhit.cluster import tasks\nprint(tasks.all_run_nearhit())"
+        f"#!{sys.executable} -P\nfrom nearhit.cluster.launch import tasks\n"
+        "print(tasks.all_run_nearhit())"
     )
     program.chmod(0o755)
     (tmp_path / "farm").write_text(f"0-1 {program} %t\n")

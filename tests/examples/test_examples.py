@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from nearhit.cluster import launch
+from nearhit.cluster.launch import local
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 MPIRUN = ["mpirun", "-n", "2", sys.executable, "-m", "mpi4py"]
@@ -52,7 +52,7 @@ def test_mpi_ranks_reuse_each_others_results(tmp_path):
     pytest.importorskip("mpi4py")
     if not shutil.which("mpirun"):
         pytest.skip("mpirun is not installed")
-    with launch.private(tmp_path, 2):
+    with local.private(tmp_path, 2):
         # Large enough that a fetch is cheaper than recomputing, on a busy machine too.
         said = run("mpi_ranks.py", tmp_path, 192, launcher=MPIRUN)
     assert number("# remote hits", said) > 0

@@ -60,7 +60,7 @@ def old_epoch_commit(module):
     module.Ledger.commit = commit
 
 
-@plant("nearhit.state.saves")
+@plant("nearhit.state.saves.saver")
 def early_collection(module):
     """The previous generation goes before the swap, not after it."""
 
@@ -80,7 +80,7 @@ def older_save_resumed(module):
         return advance(self, seen, team)
 
 
-@plant("nearhit.cache.keepers")
+@plant("nearhit.cache.split_results")
 def skipped_plane_checksum(module):
     module.InPlace.fetch = lambda self, places, *_: places >= 0
 
@@ -91,7 +91,7 @@ def skipped_tile_checksum(module):
     around(module.Block, "damaged")(lambda f, self, data: [] if self.extents[1:] else f(self, data))
 
 
-@plant("nearhit.cache.reading")
+@plant("nearhit.cache.reader")
 def skipped_entry_checksum(module):
     @around(module, "read_payloads")
     def _(read, *arguments):

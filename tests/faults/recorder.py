@@ -148,15 +148,15 @@ def _watch_registry(registry):
         post(self, key, value)
 
 
-on_import("nearhit.cluster.folder_registry")(lambda module: _watch_registry(module.FolderRegistry))
-on_import("nearhit.cluster.etcd_registry")(lambda module: _watch_registry(module.EtcdRegistry))
+on_import("nearhit.cluster.registry.folder")(lambda module: _watch_registry(module.FolderRegistry))
+on_import("nearhit.cluster.registry.etcd")(lambda module: _watch_registry(module.EtcdRegistry))
 
 
 def _sums(tiles):
     return {name: zlib.crc32(memoryview(tile).tobytes()) for name, tile in tiles.items()}
 
 
-@on_import("nearhit.state.saves")
+@on_import("nearhit.state.saves.saver")
 def _(module):
     @around(module.Saver, "__init__")
     def _(create, self, cluster, job, epoch, me, team, *more, **options):
@@ -186,7 +186,7 @@ def _(module):
         note("load", iteration=manifest.iteration, tiles=_sums(into), **self.recorded_as)
 
 
-@on_import("nearhit.recon.saving")
+@on_import("nearhit.recon.worker.saving")
 def _(module):
     @around(module.Saving, "decide")
     def _(decide, self, iteration, *more):

@@ -8,7 +8,7 @@ from collections import Counter
 from dataclasses import dataclass
 from itertools import groupby
 
-from nearhit.scans.drift import measure_drift
+from nearhit.scans.volumes.drift import measure_drift
 from tests.faults import data_faults, faults
 from tests.faults.check import check
 from tests.faults.history import Violation

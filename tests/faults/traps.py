@@ -29,7 +29,7 @@ _FIELDS = {"epoch": rb"\xa5epoch(?=[\x01-\x3f])", "keep": rb"(?s)\xa4keep..\d+-\
 """What precedes a number or a pack's name in MessagePack."""
 
 
-def install(rig, note):
+def install(rig, metadata):
     """Returns the function to call at each step."""
     settings = json.loads((rig / "settings.json").read_text())
     chance = random.Random(settings["seed"])
@@ -41,10 +41,10 @@ def install(rig, note):
                 pass
         for name in os.listdir(rig / "traps"):
             if trap := _claim(rig / "traps" / name, step):
-                note("trap", name=name, step=step, action=trap["action"])
+                metadata("trap", name=name, step=step, action=trap["action"])
                 _act(trap["action"], rig / "traps" / name, subject, chance)
 
-    _add_steps(rig, reach, note)
+    _add_steps(rig, reach, metadata)
     _insist_on_reuse(settings["blend"])
     _act_large(settings["groups"], settings["offload"], settings["queued"])
     if settings["plant"]:
@@ -105,7 +105,7 @@ def _keep_other_threads_from_running(seconds):
     sys.setswitchinterval(usual)
 
 
-def _add_steps(rig, reach, note):
+def _add_steps(rig, reach, metadata):
     """Steps beyond those that the product announces."""
 
     def caller():
@@ -113,13 +113,13 @@ def _add_steps(rig, reach, note):
 
     @around(socket.socket, "recv_into")
     def _(receive, self, buffer, *more):
-        if (count := receive(self, buffer, *more)) and caller() == "nearhit.cache.link":
+        if (count := receive(self, buffer, *more)) and caller() == "nearhit.cache.remote.link":
             reach("wire.cache", memoryview(buffer).cast("B")[:count])
         return count
 
     @around(socket.socket, "recv")
     def _(receive, self, *more):
-        if (data := receive(self, *more)) and caller() == "nearhit.cache.link":
+        if (data := receive(self, *more)) and caller() == "nearhit.cache.remote.link":
             reach("wire.cache", data := bytearray(data))
         return bytes(data)
 
@@ -128,7 +128,7 @@ def _add_steps(rig, reach, note):
         @around(module.Connection, "receive_into")
         def _(receive, self, *buffers):
             receive(self, *buffers)
-            if caller() == "nearhit.state.protocol":
+            if caller() == "nearhit.state.disks.protocol":
                 message = memoryview(buffers[0])
                 reach("wire.message", message)
                 for field, pattern in _FIELDS.items():
@@ -137,7 +137,7 @@ def _add_steps(rig, reach, note):
             elif caller().startswith("nearhit.state."):
                 reach("wire.tile", memoryview(buffers[0]))
 
-    @on_import("nearhit.recon.socket_exchange")
+    @on_import("nearhit.recon.comm.socket_exchange")
     def _(module):
         @around(module.SocketExchange, "run")
         def _(run, self, planes, source, work, target):
@@ -147,14 +147,14 @@ def _add_steps(rig, reach, note):
 
             run(self, planes, source, announced, target)
 
-    @on_import("nearhit.recon.solver")
+    @on_import("nearhit.recon.solve.solver")
     def _(module):
         @around(module.Solver, "step")
         def _(step, *arguments, **options):
             reach("solver.step")
             return step(*arguments, **options)
 
-    @on_import("nearhit.scans.volumes")
+    @on_import("nearhit.scans.volumes.writing")
     def _(module):
         for name, step in (("write_rows", "volume.rows_written"), ("finish", "volume.finished")):
 
@@ -163,7 +163,7 @@ def _add_steps(rig, reach, note):
                 call(*arguments)
                 reach(step)
 
-    @on_import("nearhit.state.saves")
+    @on_import("nearhit.state.saves.saver")
     def _(module):
         listed = threading.local()
 
@@ -174,7 +174,7 @@ def _add_steps(rig, reach, note):
 
         @around(module.Ledger, "commit")
         def _(commit, self, run, saved):
-            note("sight", manifest=saved.manifest.pack, copies=_look(rig, run, listed.tiles))
+            metadata("sight", manifest=saved.manifest.pack, copies=_look(rig, run, listed.tiles))
             reach("commit.swapping")
             return commit(self, run, saved)
 
@@ -197,17 +197,17 @@ def _look(rig, run, tiles):
 def _act_large(groups, offload, queued):
     """Take the paths of a large job, which one of this size would never need."""
 
-    @on_import("nearhit.recon.socket_exchange")
+    @on_import("nearhit.recon.comm.socket_exchange")
     def _(module):
         if groups:
             module.group_size = lambda plane_bytes, threads: 2 * threads
 
-    @on_import("nearhit.recon.needs")
+    @on_import("nearhit.recon.job.memory")
     def _(module):
         if queued:
-            module.Needs.memory = 900 << 20
+            module.MemoryNeeds.memory = 900 << 20
 
-        @around(module.Needs, "budget")
+        @around(module.MemoryNeeds, "budget")
         def _(budget, self, *arguments):
             if not offload:
                 return budget(self, *arguments)

@@ -1,13 +1,13 @@
 import pytest
 from threadpoolctl import threadpool_limits
 
-from nearhit.lamino import native
+from nearhit.lamino.native import builds
 
 
-@pytest.fixture(params=native.widths())
+@pytest.fixture(params=builds.widths())
 def each_width(request, monkeypatch):
     """Runs a test with every build of the native operators that this processor can run."""
-    monkeypatch.setattr(native, "operators", lambda: native.build(request.param))
+    monkeypatch.setattr(builds, "operators", lambda: builds.build(request.param))
 
 
 @pytest.fixture(autouse=True)

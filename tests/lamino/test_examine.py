@@ -6,12 +6,12 @@ import pytest
 from scipy.ndimage import gaussian_filter
 
 from benchmarks import varied_scans
-from nearhit.lamino import projector
-from nearhit.lamino.examine import Given, examine
-from nearhit.lamino.projector import Kind, shapes
-from nearhit.lamino.sampling import Sampling
+from nearhit.lamino.checks.examine import Given, examine
+from nearhit.lamino.checks.sampling import Sampling
+from nearhit.lamino.simulation import projector
+from nearhit.lamino.simulation.projector import Kind, shapes
 from nearhit.scans.opening import open_files
-from nearhit.scans.prepare import Preparer
+from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
 
 TURN = np.arange(120) * 3.0

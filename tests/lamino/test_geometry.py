@@ -5,8 +5,9 @@ import numpy as np
 import pytest
 
 from nearhit.errors import NearhitError
-from nearhit.lamino import fista, spectra
 from nearhit.lamino.geometry import Geometry, make_geometry
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.solver import fista
 
 SCAN = dict(angles=[0.0, 1.0], tilt_degrees=20, height=100, width=201)
 

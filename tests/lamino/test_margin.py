@@ -4,10 +4,11 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from nearhit.lamino import margin, projector
-from nearhit.lamino.coarse import Cells, Projector
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.simulation import Simulation, Simulator
+from nearhit.lamino.simulation import projector
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.solver import margin
+from nearhit.lamino.solver.coarse import Cells, Projector
 
 
 class ThreadGroup:

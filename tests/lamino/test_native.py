@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from nearhit.lamino import spectra
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.planes import Planes
-from nearhit.lamino.ztransform import ZTransform
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.operators.planes import Planes
+from nearhit.lamino.operators.ztransform import ZTransform
 
 pytestmark = pytest.mark.usefixtures("each_width")
 

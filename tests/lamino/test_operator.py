@@ -5,11 +5,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from nearhit.lamino import projector, spectra
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.planes import Planes
-from nearhit.lamino.serial import Operator, solve
-from nearhit.lamino.ztransform import ZTransform
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.operators.planes import Planes
+from nearhit.lamino.operators.ztransform import ZTransform
+from nearhit.lamino.simulation import projector
+from nearhit.lamino.solver.serial import Operator, solve
 
 ANGLES = {
     "full turn": np.arange(48) * 2 * np.pi / 48,

@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from nearhit.lamino import _rays, projector
-from nearhit.lamino.projector import Kind
+from nearhit.lamino.simulation import _rays, projector
+from nearhit.lamino.simulation.projector import Kind
 
 CENTRE, HALF, TURN = np.array([5.3, -7.1, 2.4]), np.array([9.0, 5.0, 3.5]), 0.6
 

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from nearhit.errors import NearhitError
-from nearhit.lamino.phantoms import FAINT_CONTRAST, PHANTOMS
-from nearhit.lamino.simulation import Simulation, Simulator
-from nearhit.lamino.simulation_file import read_simulation
+from nearhit.lamino.simulation.phantoms import FAINT_CONTRAST, PHANTOMS
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.simulation.scan_file import read_simulation
 
 
 def simulate(*arguments):

@@ -1,10 +1,11 @@
 import numpy as np
 import pytest
 
-from nearhit.lamino import serial, spectra, survey
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.lipschitz import lipschitz
-from nearhit.lamino.simulation import Simulation, Simulator
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.operators.lipschitz import lipschitz
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.solver import serial, survey
 
 
 def surveyed(**options):

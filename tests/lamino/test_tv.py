@@ -4,7 +4,7 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
-from nearhit.lamino import fista, tv
+from nearhit.lamino.solver import fista, tv
 
 pytestmark = pytest.mark.usefixtures("each_width")
 

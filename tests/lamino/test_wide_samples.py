@@ -7,10 +7,11 @@ import pytest
 
 from benchmarks import wide_samples
 from benchmarks.truth import Case, Truth
-from nearhit.lamino import projector, serial, survey
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.lipschitz import lipschitz
-from nearhit.lamino.simulation import Simulation, Simulator
+from nearhit.lamino.operators.lipschitz import lipschitz
+from nearhit.lamino.simulation import projector
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.solver import serial, survey
 
 
 def tissue(**options):

@@ -7,8 +7,8 @@ import time
 import h5py
 import numpy as np
 
-from nearhit.lamino.simulation import Simulation, Simulator
-from nearhit.lamino.simulation_file import write_scan
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.simulation.scan_file import write_scan
 
 TILT = 20.0
 

@@ -11,20 +11,20 @@ from itertools import count
 import msgspec
 from msgspec.structs import replace
 
-from nearhit.cluster.member import Member
-from nearhit.recon import election
-from nearhit.recon.board import Seat
-from nearhit.recon.door import PROBE_SECONDS
-from nearhit.recon.election import Election, State, Worker
-from nearhit.recon.mesh import SILENCE
-from nearhit.recon.team import Team
+from nearhit.cluster.membership.member import Member
+from nearhit.recon.comm.mesh import SILENCE
+from nearhit.recon.job.records import Endpoint
+from nearhit.recon.worker import election
+from nearhit.recon.worker.election import Election, State, Worker
+from nearhit.recon.worker.listener import PROBE_SECONDS
+from nearhit.recon.worker.team import Team
 from nearhit.state.records import JobRecord, Saved, Tile
 
 
 @dataclass
 class Node:
     member: Member
-    seat: Seat | None = None
+    endpoint: Endpoint | None = None
     """Of its living worker."""
     up: bool = True
     paused_until: float = 0.0
@@ -51,8 +51,8 @@ class World:
         """Whether `until` came true in time."""
         end = self.now + seconds
         while self._queue and self._queue[0][0] <= end:
-            self.now, _, steps, node, seat = heapq.heappop(self._queue)
-            if node.seat is not seat:
+            self.now, _, steps, node, endpoint = heapq.heappop(self._queue)
+            if node.endpoint is not endpoint:
                 continue
             if (held := max(node.paused_until, node.starved_until)) > self.now:
                 self._later(held - self.now, steps, node)
@@ -68,30 +68,32 @@ class World:
         names = [member.name for member in self.team.members]
         return (
             bool(names)
-            and all(self._serves(n, s) for n, s in zip(names, self.team.seats, strict=True))
+            and all(self._serves(n, s) for n, s in zip(names, self.team.endpoints, strict=True))
             and all(self._hears(one, other) for one in names for other in names)
         )
 
     def start(self, name, after):
         node = self.nodes[name]
         node.up, node.serving, node.unreached = True, False, set()
-        node.seat = Seat((name, 0), str(next(self._order)))
+        node.endpoint = Endpoint((name, 0), str(next(self._order)))
         node.starved_until = self.now + after  # it is importing
         self._later(after, self._work(node), node)
 
     def crash(self, name):
-        self.nodes[name].up, self.nodes[name].seat = False, None
+        self.nodes[name].up, self.nodes[name].endpoint = False, None
 
     def save(self, holders):
         saved = Saved(len(self.raised_at), self.record.epoch, Tile("manifest", 0, "pack", 0, ()))
         self.record, self.holders = replace(self.record, saved=saved), set(holders)
 
     def _later(self, delay, steps, node):
-        heapq.heappush(self._queue, (self.now + delay, next(self._order), steps, node, node.seat))
+        heapq.heappush(
+            self._queue, (self.now + delay, next(self._order), steps, node, node.endpoint)
+        )
 
-    def _serves(self, name, seat):
+    def _serves(self, name, endpoint):
         node = self.nodes[name]
-        return node.seat == seat and node.serving and node.epoch == self.record.epoch
+        return node.endpoint == endpoint and node.serving and node.epoch == self.record.epoch
 
     def _hears(self, one, other):
         return self.nodes[other].paused_until <= self.now and (
@@ -101,7 +103,7 @@ class World:
     def _work(self, node):
         left, lost = None, 0.0  # the time in which it didn't run, which its clock leaves out
         while True:
-            machine = Election(node.member.name, node.seat, 64, left, "", self.now - lost)
+            machine = Election(node.member.name, node.endpoint, 64, left, "", self.now - lost)
             event = None
             while True:
                 instruction = machine.handle(event, self.now - lost)
@@ -119,7 +121,7 @@ class World:
                     lost += self.now - due
             if isinstance(instruction, election.Leave):
                 return
-            assert node.seat in instruction.team.seats
+            assert node.endpoint in instruction.team.endpoints
             assert instruction.record.epoch > (left.record.epoch if left else 0)
             left = instruction
             yield from self._serve(node, instruction.record.epoch, instruction.team)
@@ -128,14 +130,14 @@ class World:
         """As a mesh does: a closed connection ends it at once, and silence after a while."""
         name, silence = node.member.name, 0.0
         node.epoch, node.serving, node.unreached = epoch, True, set()
-        peers = [(self.nodes[m.name], s) for m, s in zip(team.members, team.seats, strict=True)]
+        peers = [(self.nodes[m.name], s) for m, s in zip(team.members, team.endpoints, strict=True)]
         while silence < SILENCE and epoch == self.record.epoch and self.record.status == "running":
-            if any(p.seat != s or (p.epoch == epoch and not p.serving) for p, s in peers):
+            if any(p.endpoint != s or (p.epoch == epoch and not p.serving) for p, s in peers):
                 break
             unheard = {p.member.name for p, _ in peers if not self._hears(name, p.member.name)}
             silence = silence + 0.5 if unheard else 0.0
             node.unreached = unheard
-            if node.seat == team.seats[0] and self.beats_arrive:
+            if node.endpoint == team.endpoints[0] and self.beats_arrive:
                 self.beat = (epoch, next(self._order))
             yield 0.5
         node.serving = False
@@ -148,16 +150,18 @@ class World:
             case election.ReadRegistry():
                 return election.RegistryRead(self.record, self.beat, [n.member.name for n in up])
             case election.ProbeTeam(_, workers):
-                return election.Probed([self._probe(name, m.name, seat) for m, seat in workers])
+                return election.Probed(
+                    [self._probe(name, m.name, endpoint) for m, endpoint in workers]
+                )
             case election.ProbeAll():
-                found = [self._probe(name, node.member.name, node.seat) for node in up]
+                found = [self._probe(name, node.member.name, node.endpoint) for node in up]
                 return election.Probed(found, self.wanted)
             case election.CheckSave(_, reachable):
                 held = self.holders & {member.name for member in reachable}
                 return election.SaveChecked([] if held else ["tile 0"])
             case election.Propose(record, team, futile):
                 names = {member.name for member in team.members}
-                assert 0 < len(names) == len(team.seats) <= (self.wanted or 64) and not futile
+                assert 0 < len(names) == len(team.endpoints) <= (self.wanted or 64) and not futile
                 if (record.epoch, "running") == (self.record.epoch, self.record.status):
                     encoded = msgspec.msgpack.encode(team)
                     self.record = replace(self.record, epoch=record.epoch + 1, team=encoded)
@@ -168,13 +172,13 @@ class World:
                 self.failed_at = self.failed_at or self.now
         return None
 
-    def _probe(self, asker, name, seat):
+    def _probe(self, asker, name, endpoint):
         node = self.nodes[name]
         if not self._hears(asker, name):
             return Worker(node.member, State.SILENT)
-        if not seat or node.seat != seat:
+        if not endpoint or node.endpoint != endpoint:
             return Worker(node.member, State.GONE)
         if node.starved_until > self.now:
             return Worker(node.member, State.STARVED)
         state = State.SERVING if node.serving else State.FREE
-        return Worker(node.member, state, seat, frozenset(node.unreached))
+        return Worker(node.member, state, endpoint, frozenset(node.unreached))

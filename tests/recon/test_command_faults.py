@@ -13,9 +13,10 @@ import pytest
 
 import nearhit
 from nearhit import NearhitError
-from nearhit.cluster import control, launch
+from nearhit.cluster.launch import local
+from nearhit.cluster.membership import control
 from nearhit.recon import driver
-from nearhit.recon.scan_stamp import ScanStamp
+from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
 from tests.recon.jobs import TILT, command, distance, read, simulate, start_recon, wait_for
@@ -26,7 +27,7 @@ from tests.scans.making import write_tiffs
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with launch.private(tmp_path_factory.mktemp("cluster"), 2) as cluster:
+    with local.private(tmp_path_factory.mktemp("cluster"), 2) as cluster:
         yield cluster
 
 
@@ -163,7 +164,7 @@ def test_overwrite_spares_a_folder_with_hidden_files_of_the_user(cluster, scan, 
 def test_a_pause_is_not_taken_for_silence(scan, tmp_path, cluster):
     """The command's patience is cut to 5 s for the pause alone, so slow starts don't matter."""
     script = (
-        "import os, signal, sys, nearhit; from nearhit.recon import watching\n"
+        "import os, signal, sys, nearhit; from nearhit.recon.command import watching\n"
         "def pause(progress):\n"
         "    if progress.iteration and watching.SILENCE > 5:\n"
         "        watching.SILENCE = 5; print(flush=True); os.kill(os.getpid(), signal.SIGSTOP)\n"

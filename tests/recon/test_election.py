@@ -4,12 +4,19 @@ import random
 
 import pytest
 
-from nearhit.cluster.member import Member
-from nearhit.recon import election
-from nearhit.recon.board import Seat
-from nearhit.recon.election import FUTILE, LOST_AFTER, Election, State, Worker, fully_connected
-from nearhit.recon.run_report import Recovery
-from nearhit.recon.team import Team
+from nearhit.cluster.membership.member import Member
+from nearhit.recon.job.records import Endpoint
+from nearhit.recon.job.run_report import Recovery
+from nearhit.recon.worker import election
+from nearhit.recon.worker.election import (
+    FUTILE,
+    LOST_AFTER,
+    Election,
+    State,
+    Worker,
+    fully_connected,
+)
+from nearhit.recon.worker.team import Team
 from nearhit.state.records import JobRecord
 from tests.recon.simulated_elections import World
 
@@ -20,7 +27,7 @@ def running(seed):
     nodes = chance.randint(2, 7)
     world = World(seed, nodes, chance.choice([None, chance.randint(1, nodes)]))
     assert world.run(10, world.works), seed
-    assert (len(world.raised_at), len(world.team.seats)) == (1, world.wanted or nodes), seed
+    assert (len(world.raised_at), len(world.team.endpoints)) == (1, world.wanted or nodes), seed
     world.save(chance.sample(sorted(world.nodes), 2))
     world.run(chance.uniform(0, 1))
     return world
@@ -33,13 +40,13 @@ def in_team(world):
 def test_one_crash_costs_one_epoch_and_a_few_seconds():
     for seed in range(1500):
         world = running(seed)
-        size, name, returns = len(world.team.seats), in_team(world), seed % 2
+        size, name, returns = len(world.team.endpoints), in_team(world), seed % 2
         world.crash(name)
         if returns:
             world.start(name, world.chance.uniform(0.3, 1.5))
         assert world.run(10, world.works), seed
         assert len(world.raised_at) == 2, seed
-        assert len(world.team.seats) == min(size, len(world.nodes) - (not returns)), seed
+        assert len(world.team.endpoints) == min(size, len(world.nodes) - (not returns)), seed
         assert [recovery.iteration for recovery in world.team.recoveries] == [1], seed
 
 
@@ -64,22 +71,22 @@ def test_starved_workers_keep_their_epoch():
 def test_a_recovery_waits_for_starved_workers():
     for seed in range(500):
         world = running(seed)
-        size, name = len(world.team.seats), in_team(world)
+        size, name = len(world.team.endpoints), in_team(world)
         for node in world.nodes.values():
             node.starved_until = world.now + world.chance.uniform(0, 40)
         world.start(name, world.chance.uniform(0, 40))
         assert world.run(60, world.works), seed
-        assert (len(world.raised_at), len(world.team.seats)) == (2, size), seed
+        assert (len(world.raised_at), len(world.team.endpoints)) == (2, size), seed
 
 
 def test_a_recovery_waits_for_a_worker_that_its_agent_is_about_to_start():
     for seed in range(200):
         world = running(seed)
-        size, name = len(world.team.seats), in_team(world)
-        world.nodes[name].seat = None
+        size, name = len(world.team.endpoints), in_team(world)
+        world.nodes[name].endpoint = None
         world.run(1)
         world.start(name, 0.5)
-        assert world.run(10, world.works) and len(world.team.seats) == size, seed
+        assert world.run(10, world.works) and len(world.team.endpoints) == size, seed
 
 
 def test_a_spare_leaves_a_working_team_alone_though_no_beat_arrives():
@@ -93,7 +100,7 @@ def test_a_spare_leaves_a_working_team_alone_though_no_beat_arrives():
 def test_a_node_that_is_cut_off_yields_to_the_majority():
     for seed in range(200):
         world = running(seed)
-        if len(world.team.seats) > 3:
+        if len(world.team.endpoints) > 3:
             name = in_team(world)
             world.cut |= {frozenset((name, other)) for other in world.nodes if other != name}
             assert world.run(20, world.works), seed
@@ -138,7 +145,7 @@ def test_after_any_faults_a_team_forms_and_lasts():
 def test_a_link_that_stays_cut_parts_the_team_once():
     for seed in range(300):
         world = running(seed)
-        if len(world.team.seats) > 2:
+        if len(world.team.endpoints) > 2:
             world.cut.add(frozenset(m.name for m in world.chance.sample(world.team.members, 2)))
             assert world.run(20, world.works), seed
             assert len(world.raised_at) == 2, seed
@@ -164,13 +171,17 @@ def test_a_lost_save_stops_the_job_unless_a_holder_returns_in_time(returns):
 
 @pytest.mark.parametrize(("earlier", "stops"), [([0] * 24, True), ([5] + [0] * 23, False)])
 def test_recoveries_that_gain_nothing_stop_the_job(earlier, stops):
-    node, seat, record = Member(name="a"), Seat(("a", 0), "a"), JobRecord("job.0", epoch=FUTILE)
-    team = Team([node], [seat], [Recovery(iteration, "") for iteration in earlier])
-    machine = Election("a", seat, 1, election.Join(record, team), "it broke", 0)
+    node, endpoint, record = (
+        Member(name="a"),
+        Endpoint(("a", 0), "a"),
+        JobRecord("job.0", epoch=FUTILE),
+    )
+    team = Team([node], [endpoint], [Recovery(iteration, "") for iteration in earlier])
+    machine = Election("a", endpoint, 1, election.Join(record, team), "it broke", 0)
     assert machine.handle(election.RegistryRead(record, None, ["a"]), 0) == election.ProbeAll(
         FUTILE
     )
-    proposal = machine.handle(election.Probed([Worker(node, State.FREE, seat)]), 0)
+    proposal = machine.handle(election.Probed([Worker(node, State.FREE, endpoint)]), 0)
     assert ("it broke" in proposal.futile) == stops
 
 

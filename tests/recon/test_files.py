@@ -9,8 +9,8 @@ import scipy.ndimage
 
 import nearhit
 from nearhit import NearhitError
-from nearhit.cluster import launch
-from nearhit.scans.volumes import open_volume
+from nearhit.cluster.launch import local
+from nearhit.scans.volumes.writing import open_volume
 from tests.recon.jobs import TILT, distance, simulate
 from tests.scans.making import Made, bead_scan, write_exchange, write_tiffs
 
@@ -19,7 +19,7 @@ BEAD_MASS = 4 * math.pi
 
 @pytest.fixture(scope="module")
 def solve(tmp_path_factory):
-    with launch.private(tmp_path_factory.mktemp("cluster"), 3, None, None) as cluster:
+    with local.private(tmp_path_factory.mktemp("cluster"), 3, None, None) as cluster:
 
         def run(scan, out="volume.h5", **options):
             out = tmp_path_factory.mktemp("out") / out

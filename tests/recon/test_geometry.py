@@ -10,10 +10,10 @@ import pytest
 import nearhit
 from nearhit import NearhitError
 from nearhit.cli.progress import summary
-from nearhit.lamino import projector
-from nearhit.lamino.roll import upright
+from nearhit.lamino.checks.roll import upright
+from nearhit.lamino.simulation import projector
 from nearhit.recon import driver
-from nearhit.scans.volumes import open_volume
+from nearhit.scans.volumes.writing import open_volume
 from tests.recon.jobs import distance, read
 
 TURN = np.arange(120) * 3.0

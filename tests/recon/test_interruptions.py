@@ -12,11 +12,12 @@ import psutil
 import pytest
 
 import nearhit
-from nearhit.cache.fetch import SOCKETS_ONLY_VARIABLE
-from nearhit.cluster import control, launch
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.handle import Cluster
-from nearhit.recon.team import Team
-from nearhit.scans.volumes import open_volume
+from nearhit.cluster.launch import local
+from nearhit.cluster.membership import control
+from nearhit.recon.worker.team import Team
+from nearhit.scans.volumes.writing import open_volume
 from nearhit.state.ledger import list_jobs
 from tests.recon.jobs import TILT, command, distance, read, start_recon, wait_for
 
@@ -33,9 +34,9 @@ def uninterrupted(scan, tmp_path_factory):
 
 @pytest.fixture
 def standing(tmp_path):
-    launch.up(tmp_path / "cluster", 3)
+    local.up(tmp_path / "cluster", 3)
     yield tmp_path / "cluster"
-    launch.down(tmp_path / "cluster")
+    local.down(tmp_path / "cluster")
 
 
 def record_in(folder):
@@ -212,7 +213,7 @@ def test_a_worker_lets_go_of_each_epoch(scan, tmp_path, monkeypatch):
     def worker(member, job):
         return psutil.Process(control.probe(member, cluster.secret).workers[job].pid)
 
-    with launch.private(folder, 7) as cluster:
+    with local.private(folder, 7) as cluster:
         words = ("--iterations", 10_000, "--save-every", 5, "--nodes", 4, "--cluster", folder)
         process = start_recon(scan, tmp_path / "v.h5", "--no-cache", *words)
         try:

@@ -10,10 +10,10 @@ import pytest
 import nearhit
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.survey import wide_grid
-from nearhit.recon import capacity
-from nearhit.recon.needs import Needs
-from nearhit.state.protocol import Space
+from nearhit.lamino.solver.survey import wide_grid
+from nearhit.recon.job import capacity
+from nearhit.recon.job.memory import MemoryNeeds
+from nearhit.state.disks.protocol import Space
 from tests.recon.jobs import TILT, command, distance, read, simulate
 
 NODES, SLICES = 3, 40
@@ -30,7 +30,7 @@ def one_core_a_node():
 def needs_of(simulator, wide=False, **job):
     shape = simulator.angles, TILT, simulator.height, simulator.width
     grid = wide_grid(simulator.width, TILT) if wide else None
-    return Needs.of(make_geometry(*shape, slices=SLICES, grid=grid), NODES, 1, **job)
+    return MemoryNeeds.of(make_geometry(*shape, slices=SLICES, grid=grid), NODES, 1, **job)
 
 
 def solve(folder, name, **options):
@@ -80,7 +80,7 @@ def test_too_little_memory_or_disk_is_refused_before_the_solve(tmp_path, monkeyp
 @pytest.mark.parametrize("solves", [1, 4])
 def test_no_budget_promises_more_than_its_limit(solves):
     geometry = make_geometry(np.linspace(0, 6, 1500), 20, 1000, 2048, slices=600, grid=2560)
-    needs = Needs.of(geometry, 4, 16, solves)
+    needs = MemoryNeeds.of(geometry, 4, 16, solves)
     for limit in np.linspace(needs.least_memory, 1.2 * needs.memory, 200).astype(int):
         budget = needs.budget(limit, "")
         if budget.window:

@@ -4,18 +4,18 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from nearhit.recon import mesh as meshes
-from nearhit.recon.door import Door
-from nearhit.recon.mesh import Mesh, MeshBroken
+from nearhit.recon.comm import mesh as meshes
+from nearhit.recon.comm.mesh import Mesh, MeshBroken
+from nearhit.recon.worker.listener import Listener
 
 
 def on_each_rank(size, task, *options):
-    doors = [Door("127.0.0.1", "127.0.0.1", b"a secret of the mesh tests") for _ in range(size)]
+    doors = [Listener("127.0.0.1", "127.0.0.1", b"a secret of the mesh tests") for _ in range(size)]
     finished = threading.Barrier(size)
 
     def run(rank):
         mesh = Mesh(rank, [f"node{n}" for n in range(size)], *options)
-        doors[rank].open_mesh(1, mesh, [door.seat for door in doors])
+        doors[rank].open_mesh(1, mesh, [listener.endpoint for listener in doors])
         try:
             return task(mesh)
         finally:

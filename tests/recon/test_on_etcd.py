@@ -6,8 +6,8 @@ import msgspec
 
 import nearhit
 from nearhit.cluster.handle import SECRET_VARIABLE, Cluster
-from nearhit.recon.board import Board
-from nearhit.recon.run_report import RunReport
+from nearhit.recon.job.records import JobRecords
+from nearhit.recon.job.run_report import RunReport
 from nearhit.state.ledger import Ledger
 from tests.cluster.etcd import running_etcd
 from tests.recon.jobs import command, read, wait_for
@@ -37,5 +37,5 @@ def test_records_may_grow_with_angles_iterations_and_planes(tmp_path, monkeypatc
 
         long = RunReport(hits=[f"{number:0500b}" for number in range(10_000)])
         assert len(msgspec.json.encode(long)) > 3 << 19
-        Board(cluster.registry, job).report.post(long)
-        assert Board(Cluster.open(etcd.url).registry, job).report.peek() == long
+        JobRecords(cluster.registry, job).report.post(long)
+        assert JobRecords(Cluster.open(etcd.url).registry, job).report.peek() == long

@@ -11,13 +11,16 @@ import pytest
 
 import nearhit
 from nearhit import NearhitError
-from nearhit.cluster import control, jobs, launch
-from nearhit.cluster.member import Member
-from nearhit.recon import capacity, endings, watching
-from nearhit.recon.admission import Queue
-from nearhit.recon.capacity import Reservation
+from nearhit.cluster import jobs
+from nearhit.cluster.launch import local
+from nearhit.cluster.membership import control
+from nearhit.cluster.membership.member import Member
+from nearhit.recon.command import watching
+from nearhit.recon.job import capacity, endings
+from nearhit.recon.job.admission import Queue
+from nearhit.recon.job.capacity import Reservation
+from nearhit.state.disks.protocol import Space
 from nearhit.state.ledger import list_jobs
-from nearhit.state.protocol import Space
 from tests.recon.jobs import TILT, command, distance, read, simulate, start_recon, wait_for
 
 ONE_JOB = 400 << 20
@@ -33,12 +36,12 @@ def up(tmp_path):
         cores = os.sched_getaffinity(0)
         os.sched_setaffinity(0, sorted(cores)[:2])
         try:
-            return launch.up(tmp_path / "cluster", 2, memory=memory)
+            return local.up(tmp_path / "cluster", 2, memory=memory)
         finally:
             os.sched_setaffinity(0, cores)
 
     yield up
-    launch.down(tmp_path / "cluster")
+    local.down(tmp_path / "cluster")
 
 
 def solve(cluster, scan, out, **options):

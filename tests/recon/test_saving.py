@@ -2,8 +2,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from nearhit.recon import saving
-from nearhit.recon.saving import Order, Saving
+from nearhit.recon.worker import saving
+from nearhit.recon.worker.saving import Order, Saving
 
 
 @pytest.mark.parametrize(("cost", "gap"), [(2.0, 40.0), (500.0, 600.0)])

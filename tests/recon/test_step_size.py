@@ -5,10 +5,11 @@ import numpy as np
 import pytest
 
 import nearhit
-from nearhit.lamino import serial, spectra, step_size
-from nearhit.lamino.fista import Fista
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.simulation import Simulation, Simulator
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.solver import serial, step_size
+from nearhit.lamino.solver.fista import Fista
 from tests.recon.jobs import TILT, distance, read, simulate
 
 

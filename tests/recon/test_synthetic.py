@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from nearhit.errors import NearhitError
-from nearhit.lamino.simulation import Simulation, Simulator
-from nearhit.lamino.simulation_file import write_scan
-from nearhit.recon.synthetic import open_any
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.simulation.scan_file import write_scan
+from nearhit.recon.job.synthetic import open_any
 from nearhit.scans.source import ScanSource
 
 RECIPE = {"phantom": "tissue", "size": 32, "tilt": 25, "seed": 3}

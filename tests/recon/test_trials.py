@@ -11,11 +11,11 @@ from PIL import Image
 import nearhit
 from benchmarks import varied_scans
 from nearhit.errors import NearhitError
-from nearhit.lamino.trial_slices import Candidate, TrialSlices, angle_weights, rows_needed
-from nearhit.recon import trial_folder
-from nearhit.recon.trial_options import TrialOptions
-from nearhit.recon.trials import run_trials
 from nearhit.scans.source import ScanSource
+from nearhit.trials import folder as trial_folder
+from nearhit.trials.options import TrialOptions
+from nearhit.trials.search import run_trials
+from nearhit.trials.slices import Candidate, TrialSlices, angle_weights, rows_needed
 from tests.scans.making import Made, bead_scan, write_exchange
 
 draw_sheet = trial_folder._draw_sheet

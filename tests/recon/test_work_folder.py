@@ -10,8 +10,9 @@ import pytest
 
 import nearhit
 from nearhit import NearhitError
-from nearhit.cluster import launch, resources
+from nearhit.cluster import resources
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local
 from nearhit.cluster.options import Programs
 from tests.recon.jobs import TILT, command, wait_for
 
@@ -30,8 +31,8 @@ def contents(folder):
 def test_a_standing_cluster_is_no_work_folder(scan, tmp_path, started_by, marked):
     folder = tmp_path / "cluster"
     if started_by == "up":
-        launch.up(folder, 1)
-        launch.down(folder)
+        local.up(folder, 1)
+        local.down(folder)
     else:
         name = "node0" if marked else "beamline"
         words = ("--cluster", folder, "--name", name, "--data-dir", tmp_path / "data")
@@ -46,7 +47,7 @@ def test_a_standing_cluster_is_no_work_folder(scan, tmp_path, started_by, marked
     before = contents(folder)
     with pytest.raises(NearhitError, match=r"standing cluster.*--cluster"):
         solve(scan, tmp_path / "v.h5", work_dir=folder)
-    launch.remove(folder)
+    local.remove(folder)
     assert contents(folder) == before
 
 
@@ -76,7 +77,7 @@ def test_files_put_anywhere_in_a_work_folder_stay(scan, tmp_path):
 @pytest.mark.parametrize("part", ["state", "worker"])
 def test_a_failure_keeps_the_log_that_it_points_to(scan, tmp_path, monkeypatch, part):
     programs = Programs(**{part: "not_installed:main"})
-    monkeypatch.setattr(launch, "starting", partial(launch.starting, programs=programs))
+    monkeypatch.setattr(local, "starting", partial(local.starting, programs=programs))
     with pytest.raises(NearhitError) as failure:
         solve(scan, tmp_path / "v.h5")
     log = re.search(r"/\S+\.log", str(failure.value))[0]
@@ -92,7 +93,7 @@ def test_a_failure_keeps_the_log_that_it_points_to(scan, tmp_path, monkeypatch, 
 def test_too_many_nodes_are_refused_at_once(scan, tmp_path, monkeypatch, nodes, gib, cause):
     monkeypatch.setattr(resources, "machine_memory", lambda: gib << 30)
     monkeypatch.setattr(resources, "machine_cores", lambda: 4)
-    for start in (partial(solve, scan), launch.up):
+    for start in (partial(solve, scan), local.up):
         with pytest.raises(NearhitError, match="--nodes") as refusal:
             start(tmp_path / "new", nodes=nodes)
         assert cause in str(refusal.value)

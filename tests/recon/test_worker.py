@@ -5,7 +5,7 @@ import pytest
 
 LEAVER = """
 import threading, time
-from nearhit.recon import worker
+from nearhit.recon.worker import main as worker
 worker.LEAVING = 0.5
 ended = threading.Event()
 with worker.replaced_if_stuck(ended):

@@ -8,7 +8,7 @@ import numpy as np
 import tifffile
 
 from nearhit.scans import open_scan
-from nearhit.scans.prepare import Preparer
+from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
 
 

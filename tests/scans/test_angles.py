@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from nearhit.errors import NearhitError
-from nearhit.scans.angle_text import MOST_BYTES, read_angles
+from nearhit.scans.read.angle_text import MOST_BYTES, read_angles
 from tests.scans.making import assert_reads_as, read, write_exchange
 
 ANGLES = [-7.5, 0, 12.25, 90, 180.5]

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from nearhit.errors import NearhitError
-from nearhit.scans.drift import Drift, contrast_change, measure_drift
+from nearhit.scans.volumes.drift import Drift, contrast_change, measure_drift
 
 rng = np.random.default_rng(0)
 SAMPLE = np.s_[10:30, 40:200, 60:220]

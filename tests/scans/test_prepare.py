@@ -7,11 +7,11 @@ from hypothesis.extra.numpy import arrays
 
 from nearhit.errors import NearhitError
 from nearhit.scans import open_scan
-from nearhit.scans.prepare import Preparer
-from nearhit.scans.references import References
+from nearhit.scans.prepare.preparer import Preparer
+from nearhit.scans.prepare.references import References
+from nearhit.scans.prepare.stripes import remove_stripes
 from nearhit.scans.slab import choose_slab
 from nearhit.scans.source import ScanSource
-from nearhit.scans.stripes import remove_stripes
 from tests.scans.making import Made, make, read, write_exchange
 
 

@@ -5,21 +5,21 @@ import pytest
 import zarr
 from msgspec.structs import replace
 
-from nearhit.scans import pyramid, volumes
-from nearhit.scans.volumes import VolumeSpec
+from nearhit.scans.volumes import pyramid, writing
+from nearhit.scans.volumes.writing import VolumeSpec
 
 VOLUME = np.random.default_rng(0).normal(size=(11, 301, 530)).astype("f4")
 
 
 def write(spec, cuts, volume=VOLUME):
-    volumes.check(spec)
-    volumes.create(spec)
+    writing.check(spec)
+    writing.create(spec)
     for start, stop in pairwise([0, *cuts, volume.shape[1]]):
-        volumes.write_rows(spec, start, volume[:, start:stop].swapaxes(0, 1))
+        writing.write_rows(spec, start, volume[:, start:stop].swapaxes(0, 1))
 
 
 def levels(spec):
-    volumes.finish(spec)
+    writing.finish(spec)
     group = zarr.open_group(spec.path, mode="r")
     return [group[level["path"]][:] for level in group.attrs["multiscales"][0]["datasets"]]
 
@@ -69,8 +69,8 @@ def test_slices_outside_the_slab_count_as_zero(spec, slab):
 def test_a_volume_that_was_begun_without_a_pyramid_is_finished_and_read(spec, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(pyramid, "shapes", lambda shape: [shape])
-        volumes.create(spec)
+        writing.create(spec)
     write(spec, [77])
     assert len(levels(spec)) == 1
-    with volumes.open_volume(spec.path) as volume:
+    with writing.open_volume(spec.path) as volume:
         np.testing.assert_array_equal(volume.read(), VOLUME)

@@ -10,11 +10,13 @@ import pytest
 
 from benchmarks import varied_scans
 from nearhit.errors import NearhitError
-from nearhit.scans import lost_frames, open_scan, screening
+from nearhit.scans import open_scan
 from nearhit.scans.frames import Frames
 from nearhit.scans.mends import Mends
-from nearhit.scans.prepare import Preparer
-from nearhit.scans.screening import screen
+from nearhit.scans.prepare.preparer import Preparer
+from nearhit.scans.screening import lost_frames
+from nearhit.scans.screening import screen as screening
+from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from tests.scans.making import Made, write_exchange
 

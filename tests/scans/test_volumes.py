@@ -15,8 +15,8 @@ from msgspec.structs import replace
 from PIL import Image
 
 from nearhit.errors import NearhitError
-from nearhit.scans import volumes
-from nearhit.scans.volumes import VolumeSpec
+from nearhit.scans.volumes import writing
+from nearhit.scans.volumes.writing import VolumeSpec
 
 VOLUME = np.random.default_rng(0).normal(size=(35, 22, 22)).astype("f4")
 ROWS = VOLUME.transpose(1, 0, 2)
@@ -30,10 +30,10 @@ def spec(request, tmp_path):
 
 
 def write(spec, rows=ROWS):
-    volumes.check(spec)
-    volumes.create(spec)
-    volumes.write_rows(spec, 0, rows)
-    volumes.finish(spec)
+    writing.check(spec)
+    writing.create(spec)
+    writing.write_rows(spec, 0, rows)
+    writing.finish(spec)
 
 
 def read_independently(spec):
@@ -71,19 +71,19 @@ def processes():
 
 
 def test_processes_write_any_rows_at_once(spec, tmp_path, processes):
-    volumes.check(spec)
-    volumes.create(spec)
+    writing.check(spec)
+    writing.create(spec)
     ranges = list(pairwise([0, 1, 4, 4, 11, 12, 19, 22]))[::-1]
-    for task in [processes.submit(volumes.write_rows, spec, a, ROWS[a:b]) for a, b in ranges]:
+    for task in [processes.submit(writing.write_rows, spec, a, ROWS[a:b]) for a, b in ranges]:
         task.result()
     assert not os.path.exists(spec.path)
-    volumes.finish(spec)
-    volumes.finish(spec)
+    writing.finish(spec)
+    writing.finish(spec)
     voxels, size, parameters = read_independently(spec)
     np.testing.assert_array_equal(voxels, VOLUME, strict=True)
     assert (size, parameters) == (pytest.approx(0.65), PARAMETERS)
     assert os.listdir(tmp_path) == [os.path.basename(spec.path)]
-    with volumes.open_volume(spec.path) as volume:
+    with writing.open_volume(spec.path) as volume:
         assert (volume.shape, volume.pixel_size, volume.parameters) == (
             VOLUME.shape,
             0.65,
@@ -94,39 +94,39 @@ def test_processes_write_any_rows_at_once(spec, tmp_path, processes):
 
 
 def test_a_resumed_job_keeps_its_rows_and_a_partial_volume_is_never_published(spec):
-    volumes.create(spec)
-    volumes.write_rows(spec, 0, ROWS[:9])
+    writing.create(spec)
+    writing.write_rows(spec, 0, ROWS[:9])
     with pytest.raises(NearhitError, match=r"13 rows .* never written, from y = 9"):
-        volumes.finish(spec)
+        writing.finish(spec)
     assert not os.path.exists(spec.path)
-    assert not volumes.is_staged(replace(spec, parameters={"lamino_angle": 21.0}))
-    volumes.create(spec)
-    volumes.write_rows(spec, 9, ROWS[9:])
-    volumes.finish(spec)
+    assert not writing.is_staged(replace(spec, parameters={"lamino_angle": 21.0}))
+    writing.create(spec)
+    writing.write_rows(spec, 9, ROWS[9:])
+    writing.finish(spec)
     np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
 
 
 def test_a_volume_is_replaced_only_when_asked_and_only_by_a_whole_one(spec):
     write(spec)
     with pytest.raises(NearhitError, match="already exists; pass --overwrite"):
-        volumes.check(spec)
+        writing.check(spec)
     thinner = replace(spec, shape=(4, 22, 22), overwrite=True)
-    volumes.create(thinner)
-    volumes.write_rows(thinner, 0, ROWS[:5, :4])
-    volumes.abandon(thinner)
+    writing.create(thinner)
+    writing.write_rows(thinner, 0, ROWS[:5, :4])
+    writing.abandon(thinner)
     np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
     write(thinner, 2 * ROWS[:, :4])
     np.testing.assert_array_equal(read_independently(spec)[0], 2 * VOLUME[:4])
 
 
 def test_a_volume_that_appears_during_the_run_is_kept_and_so_is_the_new_one(spec):
-    volumes.create(spec)
-    volumes.write_rows(spec, 0, 2 * ROWS)
+    writing.create(spec)
+    writing.write_rows(spec, 0, 2 * ROWS)
     write(replace(spec, parameters={}))
     with pytest.raises(NearhitError, match=r"already exists.*new volume is kept"):
-        volumes.finish(spec)
+        writing.finish(spec)
     np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
-    volumes.finish(replace(spec, overwrite=True))
+    writing.finish(replace(spec, overwrite=True))
     np.testing.assert_array_equal(read_independently(spec)[0], 2 * VOLUME)
 
 
@@ -134,13 +134,13 @@ def test_overwrite_spares_other_folders_and_the_inputs(spec, tmp_path):
     spec = replace(spec, overwrite=True)
     write(spec)
     with pytest.raises(NearhitError, match="would replace the input"):
-        volumes.check(spec, [f"{tmp_path}/../{tmp_path.name}/out.{spec.format}"])
+        writing.check(spec, [f"{tmp_path}/../{tmp_path.name}/out.{spec.format}"])
     with pytest.raises(NearhitError, match="holds something other than"):
-        volumes.check(replace(spec, path=str(tmp_path)))
+        writing.check(replace(spec, path=str(tmp_path)))
     if spec.format != "h5":
         (tmp_path / spec.path / "recon_notes.txt").write_text("mine")
         with pytest.raises(NearhitError, match="holds something other than"):
-            volumes.check(spec)
+            writing.check(spec)
 
 
 def test_what_would_stop_the_writing_is_found_before_solving(spec, tmp_path):
@@ -155,7 +155,7 @@ def test_what_would_stop_the_writing_is_found_before_solving(spec, tmp_path):
         ({"shape": (too_deep, 2048, 2048)}, "GB free"),
     ]:
         with pytest.raises(NearhitError, match=message):
-            volumes.check(replace(spec, **change))
+            writing.check(replace(spec, **change))
     assert sorted(os.listdir(tmp_path)) == ["file", "pipe"]
 
 
@@ -169,36 +169,36 @@ def failing(code):
 def test_a_folder_that_cannot_be_written_is_found_before_solving(spec, monkeypatch):
     monkeypatch.setattr(os, "open", failing(errno.EROFS))
     with pytest.raises(NearhitError, match="Read-only file system"):
-        volumes.check(spec)
+        writing.check(spec)
 
 
 @pytest.mark.parametrize("call", ["pwrite", "fdatasync"])
 def test_a_disk_that_fills_is_reported_and_the_rows_can_be_written_later(spec, monkeypatch, call):
-    volumes.create(spec)
+    writing.create(spec)
     with monkeypatch.context() as patch:
         patch.setattr(os, call, failing(errno.ENOSPC))
         with pytest.raises(NearhitError, match="No space left"):
-            volumes.write_rows(spec, 0, ROWS)
+            writing.write_rows(spec, 0, ROWS)
     with pytest.raises(NearhitError, match="never written"):
-        volumes.finish(spec)
+        writing.finish(spec)
     write(spec)
     np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
 
 
 def test_rows_past_two_to_the_31_voxels(tmp_path):
     spec = VolumeSpec(str(tmp_path / "huge.h5"), "h5", (9, 16384, 16384))
-    volumes.create(spec)
+    writing.create(spec)
     row = np.arange(9 * 16384, dtype="f4").reshape(1, 9, 16384)
-    volumes.write_rows(spec, 16383, row)
+    writing.write_rows(spec, 16383, row)
     [staged] = tmp_path.glob(".*/volume")
     with h5py.File(staged) as file:
         np.testing.assert_array_equal(file["exchange/data"][:, -1], row[0])
-    volumes.abandon(spec)
+    writing.abandon(spec)
 
 
 def test_format_follows_the_name():
     names = ["a.h5", "a.ome.zarr/", "a.TIFF", "a"]
-    assert [volumes.format_for(name) for name in names] == ["h5", "zarr", "tiff", "h5"]
-    assert volumes.format_for("a", "tiff") == "tiff"
+    assert [writing.format_for(name) for name in names] == ["h5", "zarr", "tiff", "h5"]
+    assert writing.format_for("a", "tiff") == "tiff"
     with pytest.raises(NearhitError, match="doesn't fit"):
-        volumes.format_for("a.h5", "zarr")
+        writing.format_for("a.h5", "zarr")

@@ -11,10 +11,10 @@ from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.state import steps
+from nearhit.state.disks.service import StateService
+from nearhit.state.disks.store import PackStore
 from nearhit.state.ledger import Ledger
-from nearhit.state.saves import Saver
-from nearhit.state.service import StateService
-from nearhit.state.store import Store
+from nearhit.state.saves.saver import Saver
 from nearhit.wire.server import Server
 
 JOB = "job"
@@ -83,8 +83,8 @@ class Rig(Cluster):
         for name in list(self._running):
             self.stop(name)
 
-    def store(self, name: str) -> Store:
-        return Store(Path(self.nodes[name].data_dir), self.ledger.read().run)
+    def store(self, name: str) -> PackStore:
+        return PackStore(Path(self.nodes[name].data_dir), self.ledger.read().run)
 
     def holders(self, pack: str) -> list[str]:
         return [name for name in self._running if pack in self.store(name).packs()]

@@ -3,7 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from nearhit.state.offload import Pager
+from nearhit.state.offload.pager import Pager
 
 SHAPE = (11, 23, 2, 301)
 BANDS = [slice(0, 5), slice(5, 6), slice(6, 14), slice(14, 19), slice(19, 23)]

@@ -13,9 +13,10 @@ from typing import get_args
 import pytest
 from msgspec.structs import replace
 
-from nearhit.state import peers, protocol, steps
+from nearhit.state import steps
+from nearhit.state.disks import peers, protocol
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
-from nearhit.state.saves import available
+from nearhit.state.saves.saver import available
 from nearhit.wire import WireError, WireTimeout
 from nearhit.wire.connection import Connection
 from tests.state.rig import JOB, flip, rows_at

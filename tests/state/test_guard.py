@@ -2,7 +2,7 @@
 
 import pytest
 
-from nearhit.state.guard import CopyGuard
+from nearhit.state.saves.guard import CopyGuard
 
 
 @pytest.fixture

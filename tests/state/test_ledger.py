@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from nearhit.cluster.handle import Cluster
-from nearhit.cluster.registry import RegistryUnavailable
+from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.state.errors import Fenced, SaveDelayed
 from nearhit.state.ledger import Ledger, list_jobs

@@ -8,10 +8,10 @@ import numpy as np
 import psutil
 import pytest
 
-from nearhit.cluster import disk_space
+from nearhit.cluster.disk import space
 from nearhit.errors import NearhitError
-from nearhit.state.mapping import Mapping
-from nearhit.state.offload import Pager
+from nearhit.state.offload.mapping import Mapping
+from nearhit.state.offload.pager import Pager
 
 MB = 1 << 20
 ROW = 3 * MB // 4 + 100  # rows straddle pages of every size
@@ -80,7 +80,7 @@ def test_a_full_disk_is_refused_by_name(folder, monkeypatch):
         ctypes.set_errno(errno.ENOSPC)
         return -1
 
-    monkeypatch.setattr(disk_space, "_fallocate", no_space)
+    monkeypatch.setattr(space, "_fallocate", no_space)
     with Pager(folder, 0) as pager, pytest.raises(NearhitError, match="1 MiB for volume: No space"):
         pager.array("volume", (MB,), np.uint8)
 

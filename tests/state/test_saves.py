@@ -8,12 +8,12 @@ import numpy as np
 import pytest
 
 from nearhit.errors import NearhitError
+from nearhit.state.disks.peers import FAN_OUT, Peers
+from nearhit.state.disks.service import StateService
+from nearhit.state.disks.store import runs_in
 from nearhit.state.errors import SaveDelayed
-from nearhit.state.offload import Pager
-from nearhit.state.peers import FAN_OUT, Peers
-from nearhit.state.saves import available, discard
-from nearhit.state.service import StateService
-from nearhit.state.store import runs_in
+from nearhit.state.offload.pager import Pager
+from nearhit.state.saves.saver import available, discard
 from tests.state.rig import JOB, rows_at
 
 

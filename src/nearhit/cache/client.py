@@ -8,16 +8,16 @@ from typing import Any, Self
 import numpy as np
 
 from nearhit.cache.context import Context
-from nearhit.cache.gates import Gates
-from nearhit.cache.keepers import SplitLayout
-from nearhit.cache.key import FOLDS, Sketch
 from nearhit.cache.operator import Operator
 from nearhit.cache.operator_entries import Declaration
-from nearhit.cache.policy import gates_for
-from nearhit.cache.scope import digest
+from nearhit.cache.policy.counts import Counts
+from nearhit.cache.policy.gates import Gates
+from nearhit.cache.policy.key import FOLDS, Sketch
+from nearhit.cache.policy.reuse import gates_for
+from nearhit.cache.policy.scope import digest
 from nearhit.cache.split import Group, SplitOperator
-from nearhit.cache.store import Store
-from nearhit.cache.tally import Tally
+from nearhit.cache.split_results import SplitLayout
+from nearhit.cache.store import EntryStore
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 
@@ -63,7 +63,7 @@ def connect(
         cluster = Cluster.open(os.fspath(cluster))
     return Cache(
         Context(
-            store=Store(cluster, job, node, None if memory is None else int(memory)),
+            store=EntryStore(cluster, job, node, None if memory is None else int(memory)),
             identity=identity,
             tolerance=float(tolerance),
             sketch=Sketch(seed, key_folds),
@@ -143,7 +143,7 @@ class Cache:
     def stats(self) -> dict[str, Any]:
         """Totals of this client's calls, and each operator's own figures under `operators`."""
         each = {name: operator.stats() for name, operator in list(self._operators.items())}
-        totals = {field: sum(one[field] for one in each.values()) for field in Tally().as_dict()}
+        totals = {field: sum(one[field] for one in each.values()) for field in Counts().as_dict()}
         totals["late"] += self._context.store.late
         return totals | {"operators": each, "store": self._context.store.stats()}
 

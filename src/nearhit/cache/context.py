@@ -2,16 +2,16 @@
 
 from dataclasses import dataclass
 
-from nearhit.cache.gates import Gates
-from nearhit.cache.key import Sketch
-from nearhit.cache.store import Store
+from nearhit.cache.policy.gates import Gates
+from nearhit.cache.policy.key import Sketch
+from nearhit.cache.store import EntryStore
 
 
 @dataclass(frozen=True)
 class Context:
     """One client's store, and the settings given to `connect`."""
 
-    store: Store
+    store: EntryStore
     identity: bytes  # of the job and the geometry
     tolerance: float
     sketch: Sketch  # of inputs

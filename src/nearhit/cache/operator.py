@@ -9,8 +9,8 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from nearhit.cache.context import Context
-from nearhit.cache.entry import DEADLINE, Entry
-from nearhit.cache.note import Note, read_note
+from nearhit.cache.local.entry import DEADLINE, Entry
+from nearhit.cache.local.metadata import Metadata, read_metadata
 from nearhit.cache.operator_entries import Declaration, OperatorEntries
 from nearhit.cache.values import as_array
 from nearhit.cache.wrap import Reuser
@@ -47,7 +47,7 @@ class Operator:
         if encoded is None:
             return False
         scope = self._entries.scope(x, location, encoded.exact)
-        return self._entries.put(scope, encoded.key, y, Note(y.dtype.str, y.shape)) is not None
+        return self._entries.put(scope, encoded.key, y, Metadata(y.dtype.str, y.shape)) is not None
 
     def lookup(
         self, x: ArrayLike, location: Hashable = None, scale: float | None = None
@@ -83,19 +83,19 @@ class Operator:
             answers = store.find_many(scopes, keys, radii, 1, deadline, usage=usage)
             near = {i: entries[0] for i, entries in zip(asked, answers, strict=True) if entries}
         if near:
-            outs = [read_note(entry.note).empty() for entry in near.values()]
+            outs = [read_metadata(entry.metadata).empty() for entry in near.values()]
             verified = store.read_many(list(near.values()), outs, deadline, usage=usage)
             for i, out, good in zip(near, outs, verified, strict=True):
                 if good:
                     results[i] = out
                     hits.append(near[i])
         remote = sum(entry.node != store.node for entry in hits)
-        tally = self._entries.tally
+        counts = self._entries.counts
         with self._entries.lock:
-            tally.lookups += len(xs)
-            tally.near += len(near)
-            tally.hits_remote += remote
-            tally.hits_local += len(hits) - remote
+            counts.lookups += len(xs)
+            counts.near += len(near)
+            counts.hits_remote += remote
+            counts.hits_local += len(hits) - remote
         return results
 
     def next_iteration(self) -> None:
@@ -104,4 +104,4 @@ class Operator:
 
     def stats(self) -> dict[str, Any]:
         """Counts, and for a wrapped function its audited errors and why the cache steps aside."""
-        return self._entries.tally.as_dict() | (self._wrapped.report() if self._wrapped else {})
+        return self._entries.counts.as_dict() | (self._wrapped.report() if self._wrapped else {})

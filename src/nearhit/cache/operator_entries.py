@@ -9,13 +9,13 @@ import msgspec
 import numpy as np
 
 from nearhit.cache.context import Context
-from nearhit.cache.costs import CostModel
-from nearhit.cache.entry import Entry, StoreUsage
-from nearhit.cache.gates import Gates
-from nearhit.cache.key import MARGIN
-from nearhit.cache.note import Note, describes_payload
-from nearhit.cache.scope import digest
-from nearhit.cache.tally import Tally
+from nearhit.cache.local.entry import Entry, StoreUsage
+from nearhit.cache.local.metadata import Metadata, describes_payload
+from nearhit.cache.policy.costs import CostModel
+from nearhit.cache.policy.counts import Counts
+from nearhit.cache.policy.gates import Gates
+from nearhit.cache.policy.key import MARGIN
+from nearhit.cache.policy.scope import digest
 
 _GRACE = 0.02
 _SCOPES_KEPT = 512  # clearing more than this would be a noticeable pause
@@ -41,7 +41,7 @@ class OperatorEntries:
             spread=None if declared.per_location else MARGIN * context.tolerance,
             accepts=lambda entry: describes_payload(entry, 4 * context.gauge.size),
         )
-        self.tally = Tally()
+        self.counts = Counts()
         self.lock = threading.Lock()  # of the tally
         self._scopes: dict[tuple[object, ...], bytes] = {}
 
@@ -56,6 +56,6 @@ class OperatorEntries:
             scope = self._scopes[parts] = digest(self.context.identity, self.declared.name, *parts)
         return scope
 
-    def put(self, scope: bytes, key: np.ndarray, y: np.ndarray, note: Note) -> Entry | None:
-        packed = msgspec.msgpack.encode(note)
+    def put(self, scope: bytes, key: np.ndarray, y: np.ndarray, metadata: Metadata) -> Entry | None:
+        packed = msgspec.msgpack.encode(metadata)
         return self.context.store.put(scope, key, np.ascontiguousarray(y), packed, self.usage)

@@ -18,14 +18,14 @@ from typing import Any, NamedTuple, Protocol
 import numpy as np
 
 from nearhit.cache.context import Context
-from nearhit.cache.contrast import contrast_of_rows, share_of_cap
-from nearhit.cache.costs import CostModel
-from nearhit.cache.course import Course
-from nearhit.cache.gates import Gates, fit_blends, inner_products
-from nearhit.cache.keepers import InPlace, Keeper, SplitLayout, Stored
-from nearhit.cache.key import RESOLUTION, accepted_distance
-from nearhit.cache.policy import Decision, ReusePolicy
-from nearhit.cache.tally import Tally
+from nearhit.cache.policy.contrast import contrast_of_rows, share_of_cap
+from nearhit.cache.policy.costs import CostModel
+from nearhit.cache.policy.counts import Counts
+from nearhit.cache.policy.gates import Gates, fit_blends, inner_products
+from nearhit.cache.policy.key import RESOLUTION, accepted_distance
+from nearhit.cache.policy.reuse import Decision, ReusePolicy
+from nearhit.cache.policy.solver_path import SolverPath
+from nearhit.cache.split_results import InPlace, SplitLayout, SplitResults, Stored
 
 _GRACE = 0.05
 _WARM_UP = 0.15  # a solve's first steps are too long for hits, so they say nothing of the rest
@@ -59,8 +59,8 @@ class _Stream:
     """One of the solves that run in lockstep."""
 
     policy: ReusePolicy
-    course: Course
-    keeper: Keeper
+    path: SolverPath
+    results: SplitResults
     hits: list[np.ndarray] = field(default_factory=list)
 
 
@@ -89,12 +89,12 @@ class SplitOperator:
         norm: float,
         blend: bool | None,
     ) -> None:
-        self.tally = Tally()
+        self.counts = Counts()
         self._context, self._group, self._layout = context, group, layout
         self._streams = [
             _Stream(
                 ReusePolicy(gates, context.iterations, norm),
-                Course(layout.locations),
+                SolverPath(layout.locations),
                 InPlace(context, layout),
             )
             for _ in range(layout.streams)
@@ -149,19 +149,19 @@ class SplitOperator:
 
         fit, wanted = decision.fit, np.flatnonzero(decision.reuse)
         verified = np.zeros(count, bool)
-        verified[wanted] = solve.keeper.fetch(wanted, fit, out, pool)
+        verified[wanted] = solve.results.fetch(wanted, fit, out, pool)
         hit = self._agree(verified, fit.used)
         missed = np.flatnonzero(~hit)
         solve.hits.append(hit)
-        self.tally.lookups += count
-        self.tally.near += int(fit.used.any(1).sum())
-        self.tally.hits_local += count - len(missed)
+        self.counts.lookups += count
+        self.counts.near += int(fit.used.any(1).sum())
+        self.counts.hits_local += count - len(missed)
 
         before = time.perf_counter()
         if len(missed):
             compute(missed)
         after = time.perf_counter()
-        squares = solve.keeper.keep(missed, keys, fit, out, pool)
+        squares = solve.results.keep(missed, keys, fit, out, pool)
         keeping = time.perf_counter() - after
         seconds = np.array(
             [after - before, self._key_seconds + before - started + keeping, keeping]
@@ -173,11 +173,11 @@ class SplitOperator:
 
     def stats(self) -> dict[str, Any]:
         """Counts, and for each stream its audited errors and hits by iteration and location."""
-        tally = self.tally
-        tally.late = sum(solve.keeper.late for solve in self._streams)
-        totals = tally.as_dict() | self._costs.report(tally)
+        counts = self.counts
+        counts.late = sum(solve.results.late for solve in self._streams)
+        totals = counts.as_dict() | self._costs.report(counts)
         return totals | {
-            "blending": self._streams[0].keeper.blends,
+            "blending": self._streams[0].results.blends,
             "streams": [
                 solve.policy.report() | {"hits": np.array(solve.hits, np.uint8).tolist()}
                 for solve in self._streams
@@ -185,9 +185,9 @@ class SplitOperator:
         }
 
     def _bypass(self, solve: _Stream, count: int) -> None:
-        self.tally.bypassed += count
+        self.counts.bypassed += count
         solve.hits.append(np.zeros(count, bool))
-        solve.course.interrupt()
+        solve.path.interrupt()
         self._costs.record(self._costs.recompute, None)
 
     def _decide(self, solve: _Stream, keys: np.ndarray) -> Decision | None:
@@ -198,8 +198,8 @@ class SplitOperator:
                 self._start_blending()
         last, self._unsummed = self._unsummed, None
         gram, travel, contrast, *measured = self._sum(
-            inner_products(keys, solve.keeper.keys),
-            solve.course.follow(2 * keys[:, ::4]),  # a sample of each key is enough
+            inner_products(keys, solve.results.keys),
+            solve.path.follow(2 * keys[:, ::4]),  # a sample of each key is enough
             self._contrast,
             *((last.squares, last.seconds) if last else ()),
         )
@@ -213,9 +213,9 @@ class SplitOperator:
             return None
         scale = math.sqrt(squares.mean())
         radius = accepted_distance(self._context.tolerance * scale, scale)
-        fit = fit_blends(gram, radius, linear=solve.keeper.blends)
+        fit = fit_blends(gram, radius, linear=solve.results.blends)
         size = fit.norm * share_of_cap(contrast)
-        return solve.policy.decide(solve.course, len(solve.hits), travel, size, fit)
+        return solve.policy.decide(solve.path, len(solve.hits), travel, size, fit)
 
     def _sum(self, *arrays: np.ndarray) -> list[np.ndarray]:
         total = self._group.allreduce(np.concatenate([array.ravel() for array in arrays]))
@@ -233,4 +233,4 @@ class SplitOperator:
         if self._group.allreduce(room)[0] == self._group.size:
             shared = Stored(self._context, self._layout)
             for solve in self._streams:
-                solve.keeper = shared
+                solve.results = shared

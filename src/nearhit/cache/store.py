@@ -11,24 +11,24 @@ from typing import Any, Literal
 import msgspec
 import numpy as np
 
-from nearhit.cache import cells
-from nearhit.cache._scan import distance
-from nearhit.cache.entry import DEADLINE, Entry, StoreUsage
-from nearhit.cache.payloads import write_payloads
-from nearhit.cache.reading import Reader, in_tasks
-from nearhit.cache.remote import Remote
-from nearhit.cache.search import Lookups
-from nearhit.cache.shelf import Shelf
+from nearhit.cache.local import cells
+from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
+from nearhit.cache.local.own_entries import OwnEntries
+from nearhit.cache.local.payloads import write_payloads
+from nearhit.cache.native._scan import distance
+from nearhit.cache.reader import Reader, in_tasks
+from nearhit.cache.remote.cluster_side import Remote
+from nearhit.cache.remote.search import Lookups
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.errors import NearhitError
 
-__all__ = ["DEADLINE", "Entry", "Store", "StoreUsage"]
+__all__ = ["DEADLINE", "Entry", "EntryStore", "StoreUsage"]
 
 DEFAULT_MEMORY = 1 << 30
 Reach = Literal["local", "near", "paying", "all"]
 
 
-class Store:
+class EntryStore:
     """One client's entries and its way to everybody else's. Thread-safe."""
 
     def __init__(
@@ -42,13 +42,13 @@ class Store:
         capacity = min((limit for limit in limits if limit is not None), default=DEFAULT_MEMORY)
         self.node = home.name if home else ""
         self._plain = StoreUsage()
-        self._shelf = Shelf(self.node, capacity)
-        self._reader = Reader(self._shelf, self._adopt)
+        self._own_entries = OwnEntries(self.node, capacity)
+        self._reader = Reader(self._own_entries, self._adopt)
         self._remote = None
         if cluster is not None:
-            self._remote = Remote(cluster, job, self._shelf, self._counters)
+            self._remote = Remote(cluster, job, self._own_entries, self._counters)
             self._reader.remote = self._remote
-            self._shelf.dropped = self._remote.publisher.remove
+            self._own_entries.dropped = self._remote.publisher.remove
 
     @property
     def late(self) -> int:
@@ -58,53 +58,53 @@ class Store:
     @property
     def capacity(self) -> int:
         """Bytes for payloads and keys. It shrinks while other clients share the node's memory."""
-        return self._shelf.capacity
+        return self._own_entries.capacity
 
     def reserve(self, size: int) -> None:
         """Start making `size` bytes of the arena resident, as they are about to be filled."""
-        self._shelf.arena.reserve(min(size, self.capacity))
+        self._own_entries.arena.reserve(min(size, self.capacity))
 
     def put(
         self,
         scope: bytes,
         key: np.ndarray,
         payload: Any,
-        note: bytes = b"",
+        metadata: bytes = b"",
         usage: StoreUsage | None = None,
     ) -> Entry | None:
         """Store a copy of the payload, unless the eviction policy prefers what is there."""
-        return self.put_many([scope], key[None], [payload], [note], usage)[0]
+        return self.put_many([scope], key[None], [payload], [metadata], usage)[0]
 
     def put_many(
         self,
         scopes: Sequence[bytes],
         keys: np.ndarray,
         payloads: Sequence[Any],
-        notes: Sequence[bytes] | None = None,
+        metadata: Sequence[bytes] | None = None,
         usage: StoreUsage | None = None,
         pool: Executor | None = None,
     ) -> list[Entry | None]:
         usage = usage or self._plain
         keys = np.ascontiguousarray(keys, np.float32)
         buckets = cells.homes(scopes, keys, usage.spread)
-        shelf, partitioned = self._shelf, usage.spread is not None
+        own_entries, partitioned = self._own_entries, usage.spread is not None
         offered = [
             Entry(
-                next(shelf.ids),
+                next(own_entries.ids),
                 scope,
                 key.tobytes(),
-                note,
+                described,
                 memoryview(payload).nbytes,
-                shelf.arena.holder,
+                own_entries.arena.holder,
                 bucket,
                 partitioned,
                 usage.costs.recompute,
             )
-            for scope, key, payload, note, bucket in zip(
+            for scope, key, payload, described, bucket in zip(
                 scopes,
                 keys,
                 payloads,
-                [b""] * len(scopes) if notes is None else notes,
+                [b""] * len(scopes) if metadata is None else metadata,
                 buckets,
                 strict=True,
             )
@@ -145,7 +145,7 @@ class Store:
         keys = np.ascontiguousarray(keys, np.float32)
         scopes, bounds = list(scopes), _listed(radii, len(scopes))
         probes = cells.probes(scopes, keys, bounds, usage.spread)
-        found: list[Any] = self._shelf.index.find(probes, keys, bounds, limit)
+        found: list[Any] = self._own_entries.index.find(probes, keys, bounds, limit)
         for i, entries in enumerate(found):
             if entries:
                 found[i] = [entry for entry in entries if entry.scope == scopes[i]]
@@ -154,7 +154,7 @@ class Store:
         rows = [i for i, entries in enumerate(found) if not entries or reach == "all"]
         lookups = Lookups(scopes, keys, probes, bounds, usage.spread is not None)
         if not lookups.partitioned:
-            self._remote.prefetcher.note(lookups)
+            self._remote.prefetcher.metadata(lookups)
         if rows:
             others = self._remote.find(
                 lookups.select(rows), limit, deadline, usage, frugal=reach != "near"
@@ -214,7 +214,7 @@ class Store:
 
     def supersede(self, entry: Entry) -> None:
         """Free the entry, if it is this client's. The next put reuses its memory."""
-        self._shelf.drop(entry)
+        self._own_entries.drop(entry)
 
     def next_iteration(self) -> None:
         """Publish what is pending, and start prefetching what the last iteration lacked."""
@@ -226,13 +226,13 @@ class Store:
         return self._remote is None or self._remote.flush(timeout)
 
     def stats(self) -> dict[str, int]:
-        shelf, remote = self._shelf, self._remote
+        own_entries, remote = self._own_entries, self._remote
         peers = list(remote.placement.peers.values()) if remote else []
         return {
             **self._counters(),
-            "entries": len(shelf.index),
-            "bytes": shelf.used,
-            "capacity": shelf.capacity,
+            "entries": len(own_entries.index),
+            "bytes": own_entries.used,
+            "capacity": own_entries.capacity,
             "mirrored": remote.search.mirrored if remote else 0,
             "prefetched": remote.prefetcher.hits if remote else 0,
             "requests": sum(peer.requests for peer in peers),
@@ -242,21 +242,25 @@ class Store:
     def close(self) -> None:
         if self._remote is not None:
             self._remote.close()
-        self._shelf.close()
+        self._own_entries.close()
 
     def _counters(self) -> dict[str, int]:
-        shelf = self._shelf
-        return {**self._reader.counts, "evicted": shelf.evicted, "refused": shelf.refused}
+        own_entries = self._own_entries
+        return {
+            **self._reader.counts,
+            "evicted": own_entries.evicted,
+            "refused": own_entries.refused,
+        }
 
     def _adopt(self, entry: Entry, payload: Any, usage: StoreUsage) -> None:
         """Keep a payload that came over the network: it need not come again, and may be served."""
-        shelf = self._shelf
-        if any(e.key_bytes == entry.key_bytes for e in shelf.index.items(entry.bucket, 8)):
+        own_entries = self._own_entries
+        if any(e.key_bytes == entry.key_bytes for e in own_entries.index.items(entry.bucket, 8)):
             return
         copy = msgspec.structs.replace(
             entry,
-            id=next(shelf.ids),
-            holder=shelf.arena.holder,
+            id=next(own_entries.ids),
+            holder=own_entries.arena.holder,
             payload=None,
             published=False,
             prefetched=False,
@@ -271,25 +275,25 @@ class Store:
         usage: StoreUsage,
         pool: Executor | None,
     ) -> None:
-        shelf = self._shelf
-        admitted = shelf.admit(offered)
+        own_entries = self._own_entries
+        admitted = own_entries.admit(offered)
         entries = [entry for entry, kept in zip(offered, admitted, strict=True) if kept]
         payloads = [payload for payload, kept in zip(payloads, admitted, strict=True) if kept]
         if not entries:
             return
         try:
             sums = in_tasks(
-                lambda part: write_payloads(shelf.arena, entries[part], payloads[part]),
+                lambda part: write_payloads(own_entries.arena, entries[part], payloads[part]),
                 len(entries),
                 entries[0].size,
                 pool,
             )
         except BaseException:
-            shelf.abandon(entries)
+            own_entries.abandon(entries)
             raise
         for entry, checksums in zip(entries, sums, strict=True):
             entry.sums = checksums
-        shelf.shelve(entries)
+        own_entries.shelve(entries)
         if self._remote is not None and usage.publish:
             self._remote.publisher.add(entries)
 

@@ -13,16 +13,16 @@ import numpy as np
 
 from nearhit.cache import values
 from nearhit.cache.calls import Call, Function
-from nearhit.cache.contrast import contrast_of_array, share_of_cap
-from nearhit.cache.costs import PROBE_ROUNDS
-from nearhit.cache.course import Course, LineSearchWatch
-from nearhit.cache.entry import DEADLINE, Entry
-from nearhit.cache.gates import CAUTIOUS, Fit, compare_results, fit_blends, inner_products
-from nearhit.cache.key import ROUNDING, Encoded, as_floats, fingerprint
-from nearhit.cache.note import Form, Note, read_note
+from nearhit.cache.local.entry import DEADLINE, Entry
+from nearhit.cache.local.metadata import Form, Metadata, read_metadata
 from nearhit.cache.operator_entries import OperatorEntries
-from nearhit.cache.policy import Decision, ReusePolicy
-from nearhit.cache.scope import digest
+from nearhit.cache.policy.contrast import contrast_of_array, share_of_cap
+from nearhit.cache.policy.costs import PROBE_ROUNDS
+from nearhit.cache.policy.gates import CAUTIOUS, Fit, compare_results, fit_blends, inner_products
+from nearhit.cache.policy.key import ROUNDING, Encoded, as_floats, fingerprint
+from nearhit.cache.policy.reuse import Decision, ReusePolicy
+from nearhit.cache.policy.scope import digest
+from nearhit.cache.policy.solver_path import LineSearchWatch, SolverPath
 
 log = logging.getLogger("nearhit.cache")
 
@@ -40,7 +40,7 @@ class _Sequence:
     """Inputs of one scope that follow one another closely."""
 
     scope: bytes
-    course: Course = field(default_factory=lambda: Course(1))
+    path: SolverPath = field(default_factory=lambda: SolverPath(1))
     round: int = -1  # of its last input
     unseen: int = 0  # its location's count of bypassed calls, at that time
 
@@ -74,7 +74,7 @@ class _Offer(NamedTuple):
     """The entries near an input, and their best blend."""
 
     entries: list[Entry]
-    notes: list[Note]
+    described: list[Metadata]
     fit: Fit
     identical: bool
 
@@ -83,7 +83,7 @@ class Reuser:
     """Answers the calls of one operator's wrapped functions, from the cache or by computing."""
 
     def __init__(self, entries: OperatorEntries) -> None:
-        self._entries, self._declared, self._tally = entries, entries.declared, entries.tally
+        self._entries, self._declared, self._counts = entries, entries.declared, entries.counts
         self._context = context = entries.context
         self._lock = entries.lock
         self._policy = ReusePolicy(self._declared.gates, context.iterations)
@@ -114,10 +114,10 @@ class Reuser:
 
     def report(self) -> dict[str, Any]:
         with self._lock:
-            return self._policy.report() | self._costs.report(self._tally)
+            return self._policy.report() | self._costs.report(self._counts)
 
     def _call(self, call: Call) -> Any:
-        started, tally = time.perf_counter(), self._tally
+        started, counts = time.perf_counter(), self._counts
         with self._lock:
             expected = call.site in self._locations or not self._costs.rounds
             place = self._location(call)
@@ -127,7 +127,7 @@ class Reuser:
             returned = call.compute()
             call.result(returned[0])  # refuses the same results as when the cache is in use
             with self._lock:
-                tally.bypassed += 1
+                counts.bypassed += 1
                 place.bypassed += 1
                 place.streak = 0
                 self._costs.record(time.perf_counter() - started, None)
@@ -137,18 +137,18 @@ class Reuser:
         # A location that was elsewhere last round has newer entries there than here.
         offer = self._find(x, deadline, moved=self._costs.rounds - place.round > 1)
         with self._lock:
-            tally.lookups += 1
+            counts.lookups += 1
             place.streak += 1
-            tally.near += bool(offer.entries)
+            counts.near += bool(offer.entries)
             decision = self._decide(place, x, offer)
         if decision.reuse[0] and (stored := self._read(offer, deadline)) is not None:
-            result = call.deliver(stored, offer.notes[0].form)
+            result = call.deliver(stored, offer.described[0].form)
             used = zip(offer.entries, offer.fit.used[0], strict=True)
             remote = any(use and entry.node != self._context.store.node for entry, use in used)
             worth = place.seconds or self._costs.recompute or offer.entries[0].cost
             with self._lock:
-                tally.hits_remote += remote
-                tally.hits_local += not remote
+                counts.hits_remote += remote
+                counts.hits_local += not remote
                 self._costs.record(worth, time.perf_counter() - started, saved=worth)
             return result
 
@@ -162,7 +162,7 @@ class Reuser:
         result = values.private(returned) if call.out is None else returned[0]
         with self._lock:
             spent = time.perf_counter() - started - seconds
-            if tally.lookups <= _SETTLING_CALLS:
+            if counts.lookups <= _SETTLING_CALLS:
                 spent = min(spent, seconds)
             self._costs.record(seconds, spent, 0.0, warming)
         return result
@@ -197,7 +197,7 @@ class Reuser:
     def _next_round(self) -> None:
         self._calls = 0
         self._costs.next_round()
-        if self._costs.rounds > 3 * PROBE_ROUNDS and (why := self._costs.why_aside(self._tally)):
+        if self._costs.rounds > 3 * PROBE_ROUNDS and (why := self._costs.why_aside(self._counts)):
             self._warn("%s", why, about="the cache is stepping aside for")
 
     def _warn(self, message: str, *details: object, about: str = "the operator") -> None:
@@ -231,31 +231,33 @@ class Reuser:
             distance = float(np.linalg.norm(key - entries[0].key))
             nearer = within(0.99 * distance) if distance > ROUNDING * norm else []
             entries = [*nearer, *entries][: self._depth]
-        notes = [read_note(entry.note) for entry in entries]
+        described = [read_metadata(entry.metadata) for entry in entries]
         same = [
             i
             for i, entry in enumerate(entries)
-            if exact or (entry.key_bytes == key.tobytes() and notes[i].input_digest == x.digest())
+            if exact
+            or (entry.key_bytes == key.tobytes() and described[i].input_digest == x.digest())
         ][:1]
         if same:
-            entries, notes = [entries[same[0]]], [notes[same[0]]]
+            entries, described = [entries[same[0]]], [described[same[0]]]
         blendable = (
             self._declared.linear
             and not same
-            and len({(note.dtype, note.shape, note.form) for note in notes}) == 1
-            and notes[0].dtype in _BLENDABLE
+            and len({(metadata.dtype, metadata.shape, metadata.form) for metadata in described})
+            == 1
+            and described[0].dtype in _BLENDABLE
         )
         keys = [entry.key for entry in entries] or [np.zeros_like(key)]
         fit = fit_blends(inner_products(key[None], np.array([keys])), radius, blendable)
-        return _Offer(entries, notes, fit, bool(same))
+        return _Offer(entries, described, fit, bool(same))
 
     def _sequence(self, place: _Location, x: _Input) -> _Sequence:
         """The sequence that an input continues, or a new one."""
         reach = _SAME_SEQUENCE * x.encoded.norm if place.unplaced else math.inf
         nearest = None
         for each in place.sequences:
-            if each.scope == x.scope and each.course.last is not None:
-                distance = np.linalg.norm(x.encoded.key - each.course.last[0])
+            if each.scope == x.scope and each.path.last is not None:
+                distance = np.linalg.norm(x.encoded.key - each.path.last[0])
                 if distance <= reach:
                     nearest, reach = each, float(distance)
         if nearest:
@@ -272,12 +274,12 @@ class Reuser:
         again = self._told_of_iterations and sequence.round == now
         place.round = sequence.round = now
         sequence.unseen = place.bypassed
-        travel = sequence.course.follow(x.encoded.key[None], calls)
+        travel = sequence.path.follow(x.encoded.key[None], calls)
         # A digest is no position, but an input that needs one is most often the zero at the start.
         place.search.follow(x.encoded.key * (not x.encoded.exact))
         size = np.array([x.size])
         decision = self._policy.decide(
-            sequence.course, now, travel, size, offer.fit, offer.identical, again, place.search.seen
+            sequence.path, now, travel, size, offer.fit, offer.identical, again, place.search.seen
         )
         if self._policy.doubt:
             self._warn("less is reused, since %s", self._policy.doubt)
@@ -286,7 +288,7 @@ class Reuser:
     def _read(self, offer: _Offer, deadline: float) -> np.ndarray | None:
         store, usage, used = self._context.store, self._entries.usage, offer.fit.used[0]
         entries = [entry for entry, use in zip(offer.entries, used, strict=True) if use]
-        weights, out = offer.fit.weights[0, used], offer.notes[0].empty()
+        weights, out = offer.fit.weights[0, used], offer.described[0].empty()
         if weights.tolist() == [1.0]:
             good = store.read(entries[0], out, deadline, usage=usage)
         else:
@@ -321,8 +323,8 @@ class Reuser:
             self._context.store.supersede(oldest)
         if offer.identical:  # and audited, so the new result may be a correction
             self._context.store.supersede(offer.entries[0])
-        note = Note(y.dtype.str, y.shape, result_key.tobytes(), x.digest(), form)
-        if entry := self._entries.put(x.scope, x.encoded.key, y, note):
+        metadata = Metadata(y.dtype.str, y.shape, result_key.tobytes(), x.digest(), form)
+        if entry := self._entries.put(x.scope, x.encoded.key, y, metadata):
             place.entries.append(entry)
 
     def _learn(
@@ -330,7 +332,7 @@ class Reuser:
     ) -> None:
         # Results that were stored with `put` have no key, and teach nothing.
         unknown = np.full_like(key, np.nan).tobytes()
-        keys = b"".join(note.result_key or unknown for note in offer.notes) or unknown
+        keys = b"".join(metadata.result_key or unknown for metadata in offer.described) or unknown
         stored = np.frombuffer(keys, np.float32).reshape(1, -1, len(key))
         squares = compare_results(key[None], stored, offer.fit.weights, offer.fit.nearest)
         if exact:  # the norm of a digest says nothing of the operator's

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from nearhit.cli.node_options import CacheMemory, Memory
+from nearhit.cli.options.node import CacheMemory, Memory
 
 if TYPE_CHECKING:
     from nearhit.cluster.handle import Cluster
@@ -24,9 +24,9 @@ def up(
     cache_memory: CacheMemory = None,
 ) -> None:
     """Start nodes on this machine and return once they are ready. Running ones are kept."""
-    from nearhit.cluster import launch
+    from nearhit.cluster.launch import local
 
-    cluster = launch.up(folder, nodes, cache_nodes, memory, cache_memory)
+    cluster = local.up(folder, nodes, cache_nodes, memory, cache_memory)
     print(f"{_nodes(sum(member.up for member in cluster.members()))} up in {cluster.spec}")
 
 
@@ -54,9 +54,9 @@ def status(
 @cluster_app.command()
 def down(place: Place) -> None:
     """Stop every node. Saved state stays, and unfinished jobs go on at the next start."""
-    from nearhit.cluster import launch
+    from nearhit.cluster.launch import local
 
-    print(f"stopped {_nodes(launch.down(place))}")
+    print(f"stopped {_nodes(local.down(place))}")
 
 
 def _nodes(count: int) -> str:
@@ -65,7 +65,7 @@ def _nodes(count: int) -> str:
 
 def _jobs(cluster: "Cluster") -> list[dict[str, Any]]:
     """Progress is only what a leader last posted, so the ledger has the last word."""
-    from nearhit.recon.admission import Queue
+    from nearhit.recon.job.admission import Queue
     from nearhit.state.ledger import list_jobs
 
     jobs, queued = [], Queue(cluster).waiting()

@@ -10,7 +10,7 @@ import typer
 from nearhit.errors import NearhitError
 
 if TYPE_CHECKING:
-    from nearhit.scans.volume_reader import Volume
+    from nearhit.scans.volumes.reading import Volume
 
 
 def compare(
@@ -28,8 +28,8 @@ def compare(
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON, in fractions.")] = False,
 ) -> None:
     """Print how far volume A is from volume B."""
-    from nearhit.scans import drift
-    from nearhit.scans.volume_reader import open_volume
+    from nearhit.scans.volumes import drift
+    from nearhit.scans.volumes.reading import open_volume
 
     with open_volume(volume) as first, open_volume(reference) as second:
         found = drift.measure_drift(first, second)
@@ -53,9 +53,9 @@ def compare(
 def _faint_change(scan: Path, volume: "Volume", reference: "Volume") -> float:
     import numpy as np
 
-    from nearhit.lamino.simulation import Simulator
-    from nearhit.lamino.simulation_file import read_simulation
-    from nearhit.scans.drift import contrast_change
+    from nearhit.lamino.simulation.scan import Simulator
+    from nearhit.lamino.simulation.scan_file import read_simulation
+    from nearhit.scans.volumes.drift import contrast_change
 
     try:
         simulator = Simulator(read_simulation(scan))

@@ -16,11 +16,11 @@ def demo(
     """Simulate a scan, solve it on a local cluster with and without the cache, and compare."""
     from nearhit.cli.progress import progress_bar
     from nearhit.errors import NearhitError
-    from nearhit.lamino.simulation import Simulation, Simulator
-    from nearhit.lamino.simulation_file import write_scan
+    from nearhit.lamino.simulation.scan import Simulation, Simulator
+    from nearhit.lamino.simulation.scan_file import write_scan
     from nearhit.recon.api import reconstruct
-    from nearhit.scans.drift import measure_drift
-    from nearhit.scans.volumes import open_volume
+    from nearhit.scans.volumes.drift import measure_drift
+    from nearhit.scans.volumes.writing import open_volume
 
     simulator = Simulator(Simulation(phantom="chip", size=size, tilt=_TILT))
     try:

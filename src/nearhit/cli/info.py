@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from nearhit.cli.scan_options import with_scan_options
+from nearhit.cli.options.scan import with_scan_options
 from nearhit.scans.source import ScanSource
 
 
@@ -15,7 +15,7 @@ def info(
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON, with every angle.")] = False,
 ) -> None:
     """Show what a scan holds, as `recon` would read it with the same options."""
-    from nearhit.recon.synthetic import open_any
+    from nearhit.recon.job.synthetic import open_any
     from nearhit.scans.summary import describe, summarise
 
     with open_any(source) as scan:

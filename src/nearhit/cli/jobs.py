@@ -15,9 +15,9 @@ _Place = Annotated[
 def list_(cluster: _Place) -> None:
     """Show each job with its state, its last save and its output."""
     from nearhit.cluster.handle import Cluster
-    from nearhit.recon.admission import Queue
-    from nearhit.recon.board import Board
-    from nearhit.recon.spec import read_spec
+    from nearhit.recon.job.admission import Queue
+    from nearhit.recon.job.records import JobRecords
+    from nearhit.recon.job.spec import read_spec
     from nearhit.state.ledger import Ledger, list_jobs
 
     handle = Cluster.open(cluster)
@@ -25,7 +25,7 @@ def list_(cluster: _Place) -> None:
     print(f"{'JOB':<17} {'STATUS':<11} {'ITERATION':<10} {'SAVED':<6} OUTPUT")
     for job, record in list_jobs(handle.registry).items():
         spec = read_spec(Ledger(handle.registry, job).spec())
-        progress = Board(handle.registry, job).progress.peek()
+        progress = JobRecords(handle.registry, job).progress.peek()
         status: str = record.status
         if status == "running":
             status = "queued" if job in queued else "unfinished"
@@ -39,7 +39,7 @@ def list_(cluster: _Place) -> None:
 def cancel(cluster: _Place, job: Annotated[str, typer.Argument(help="The job's id.")]) -> None:
     """End a job and delete its saved state."""
     from nearhit.cluster.handle import Cluster
-    from nearhit.recon import endings
+    from nearhit.recon.job import endings
 
     endings.cancel(Cluster.open(cluster), job)
     print(f"cancelled {job}")

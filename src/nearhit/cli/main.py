@@ -16,7 +16,7 @@ from nearhit.cli.plan import plan
 from nearhit.cli.recon import recon
 from nearhit.cli.report import report
 from nearhit.cli.simulate import simulate
-from nearhit.cluster.etcd_url import move_login_to_environment
+from nearhit.cluster.registry.etcd_url import move_login_to_environment
 from nearhit.errors import NearhitError
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)

@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from nearhit.cli.node_options import CacheMemory, Memory
+from nearhit.cli.options.node import CacheMemory, Memory
 
 
 def node(
@@ -51,9 +51,10 @@ def node(
     ] = None,
 ) -> None:
     """Join a cluster and serve until stopped. The same command works on every machine."""
-    from nearhit.cluster import home, networks, resources
-    from nearhit.cluster import node as this_node
+    from nearhit.cluster import cluster_folder, resources
     from nearhit.cluster.handle import SECRET_FILE_VARIABLE, Cluster
+    from nearhit.cluster.launch import networks
+    from nearhit.cluster.launch import node as this_node
     from nearhit.cluster.options import NodeOptions
 
     if secret_file:
@@ -63,7 +64,7 @@ def node(
     cache_memory = resources.choose_cache_memory(cache_memory, memory, nodes_here=1)
     opened = Cluster.open(cluster, create=True)
     if opened.folder:
-        home.mark_standing(opened.folder)
+        cluster_folder.mark_standing(opened.folder)
     name = name or this_node.default_name()
     options = NodeOptions(
         name=name,

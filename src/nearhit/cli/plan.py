@@ -40,8 +40,8 @@ def plan(
 
     from nearhit.cluster.resources import parse_size
     from nearhit.lamino.geometry import make_geometry
-    from nearhit.lamino.survey import wide_grid
-    from nearhit.recon.needs import Needs, size_text
+    from nearhit.lamino.solver.survey import wide_grid
+    from nearhit.recon.job.memory import MemoryNeeds, size_text
 
     count, height, width = shape
     angles = np.linspace(0, 2 * np.pi, count, endpoint=False)
@@ -49,7 +49,7 @@ def plan(
     geometry = make_geometry(angles, lamino_angle, height, width, slices=slices, grid=grid)
     if geometry.planes > _MOST:
         raise NearhitError(f"a tilt of {lamino_angle:g}° needs more than {_MOST} planes")
-    needs = Needs.of(geometry, nodes, cores, tv_weights, not no_cache, stripes)
+    needs = MemoryNeeds.of(geometry, nodes, cores, tv_weights, not no_cache, stripes)
     budget = needs.budget(parse_size(memory) if memory else needs.memory, "--memory")
     side = geometry.crop.stop - geometry.crop.start
     rows = [

@@ -6,8 +6,8 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from nearhit.recon.board import Progress
-from nearhit.recon.run_report import RunReport
+from nearhit.recon.job.records import Progress
+from nearhit.recon.job.run_report import RunReport
 
 _LOG_SECONDS = 10.0
 

@@ -6,7 +6,7 @@ from typing import Annotated, Any, Literal
 import psutil
 from typer import Option
 
-from nearhit.cli.scan_options import with_scan_options
+from nearhit.cli.options.scan import with_scan_options
 from nearhit.cli.trials import with_trials
 from nearhit.errors import NearhitError
 from nearhit.scans.source import ScanSource

@@ -18,8 +18,8 @@ def report(
     ] = None,
 ) -> None:
     """Make a self-contained page of a run's slices, convergence, reuse, saves and recoveries."""
-    from nearhit.cli.report_page import render
-    from nearhit.recon.run_report import RunReport
+    from nearhit.cli.html.page import render
+    from nearhit.recon.job.run_report import RunReport
 
     try:
         if run.stat().st_size > _MOST_BYTES:

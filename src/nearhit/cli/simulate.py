@@ -35,8 +35,8 @@ def simulate(
     overwrite: Annotated[bool, Option("--overwrite", help="Replace existing files.")] = False,
 ) -> None:
     """Simulate a scan of a phantom, with flats, darks and photon noise."""
-    from nearhit.lamino.simulation import Simulation, Simulator
-    from nearhit.lamino.simulation_file import write_scan, write_truth
+    from nearhit.lamino.simulation.scan import Simulation, Simulator
+    from nearhit.lamino.simulation.scan_file import write_scan, write_truth
 
     if truth and truth.resolve() == scan.resolve():
         raise NearhitError("--truth must name another file than the scan")

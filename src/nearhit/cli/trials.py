@@ -6,10 +6,10 @@ from typing import Any, Literal
 
 import typer
 
-from nearhit.cli.scan_options import Command, extend, options_from, parameter
-from nearhit.recon.task_group import task_group
-from nearhit.recon.trial_options import TrialOptions
+from nearhit.cli.options.scan import Command, extend, options_from, parameter
+from nearhit.recon.command.task_group import task_group
 from nearhit.scans.source import ScanSource
+from nearhit.trials.options import TrialOptions
 
 _PANEL = "Finding the geometry"
 _TYPE_HELP = (
@@ -57,8 +57,8 @@ def _try(source: ScanSource, options: TrialOptions, out: str) -> None:
     from rich.console import Console
     from rich.progress import Progress
 
-    from nearhit.recon.trial_folder import SHEET, folder_beside
-    from nearhit.recon.trials import run_trials
+    from nearhit.trials.folder import SHEET, folder_beside
+    from nearhit.trials.search import run_trials
 
     console = Console(stderr=True)
     with Progress(console=console, transient=True, disable=not sys.stderr.isatty()) as bar:

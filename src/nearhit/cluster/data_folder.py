@@ -8,8 +8,8 @@ from typing import BinaryIO
 
 import msgspec
 
-from nearhit.cluster.files import ANOTHER_FOLDER, create_once, make_folder
-from nearhit.cluster.registry import check_format
+from nearhit.cluster.disk.files import ANOTHER_FOLDER, create_once, make_folder
+from nearhit.cluster.registry.base import check_format
 from nearhit.errors import NearhitError
 
 FORMAT = 1

@@ -5,12 +5,14 @@ import os
 from pathlib import Path
 from typing import Self
 
-from nearhit.cluster import etcd_url, home, nfs
-from nearhit.cluster.folder_registry import FolderRegistry
-from nearhit.cluster.member import Member
-from nearhit.cluster.registry import Registry
+from nearhit.cluster import cluster_folder
+from nearhit.cluster.disk import nfs
+from nearhit.cluster.membership.member import Member
+from nearhit.cluster.membership.roster import Roster
+from nearhit.cluster.registry import etcd_url
+from nearhit.cluster.registry.base import Registry
+from nearhit.cluster.registry.folder import FolderRegistry
 from nearhit.cluster.resources import machine_identity
-from nearhit.cluster.roster import Roster
 from nearhit.errors import NearhitError
 
 __all__ = ["Cluster", "Member"]
@@ -40,14 +42,14 @@ class Cluster:
         """Open a folder or an etcd URL. With `create`, a folder need not hold a cluster yet."""
         spec = os.fspath(place)
         if etcd_url.is_url(spec):
-            from nearhit.cluster.etcd_large_values import LargeValueRegistry
+            from nearhit.cluster.registry.etcd_large_values import LargeValueRegistry
 
             url = etcd_url.parse(spec)
             secret = _given_secret()
             return cls(url.text, LargeValueRegistry(spec, secret), secret, None)
         folder = Path(spec).expanduser().resolve()
-        nfs.refresh_way_to(folder / home.MARKER)
-        home.prepare(folder, create=create)
+        nfs.refresh_way_to(folder / cluster_folder.MARKER)
+        cluster_folder.prepare(folder, create=create)
         secret = _secret_from(folder / "secret")
         return cls(str(folder), FolderRegistry(folder / "registry", secret), secret, folder)
 

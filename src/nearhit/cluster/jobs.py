@@ -4,9 +4,9 @@ from collections.abc import Iterable
 
 import msgspec
 
-from nearhit.cluster import control, roster
 from nearhit.cluster.handle import Cluster
-from nearhit.cluster.member import Member
+from nearhit.cluster.membership import control, roster
+from nearhit.cluster.membership.member import Member
 
 
 class Assignment(msgspec.Struct, frozen=True):

@@ -13,9 +13,9 @@ _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 class Programs(msgspec.Struct, frozen=True):
     """What an agent runs. They are given by name because they live in the layers above."""
 
-    cache: str = "nearhit.cache.server:serve"  # called with a `CacheSetup`
-    state: str = "nearhit.state.service:StateService"  # made with cluster, data folder, disk
-    worker: str = "nearhit.recon.worker:main"  # reads an `Assignment` from stdin
+    cache: str = "nearhit.cache.server.service:serve"  # called with a `CacheSetup`
+    state: str = "nearhit.state.disks.service:StateService"  # made with cluster, data folder, disk
+    worker: str = "nearhit.recon.worker.main:main"  # reads an `Assignment` from stdin
 
 
 class NodeOptions(msgspec.Struct, frozen=True, kw_only=True):

@@ -2,9 +2,9 @@
 
 import msgspec
 
-from nearhit.cluster import control
 from nearhit.cluster.handle import Cluster
-from nearhit.cluster.member import Member
+from nearhit.cluster.membership import control
+from nearhit.cluster.membership.member import Member
 
 
 def live_members(cluster: Cluster) -> list[Member]:

@@ -21,7 +21,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from nearhit.errors import NearhitError
-from nearhit.lamino.fft import Fft, fast_length
+from nearhit.lamino.native.fft import Fft, fast_length
 
 _UNFOLDED = 0.85  # of a sample's diameter; less begins to cost image quality
 _MOST_TILT = 85

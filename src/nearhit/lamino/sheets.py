@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from nearhit.lamino.symptoms import block_means
+from nearhit.lamino.checks.symptoms import block_means
 
 _BLOCKS = 8  # across a view
 _EVEN = 0.5  # of the darkest blocks' absorption: the least that the lightest have behind a sheet

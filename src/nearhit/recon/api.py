@@ -10,11 +10,11 @@ import msgspec
 
 from nearhit.cluster.resources import parse_size
 from nearhit.errors import NearhitError
-from nearhit.recon.board import Progress
-from nearhit.recon.options import Options
-from nearhit.recon.run_report import RunReport
-from nearhit.recon.task_group import task_group
-from nearhit.recon.venue import cluster_for
+from nearhit.recon.command.choose_cluster import cluster_for
+from nearhit.recon.command.task_group import task_group
+from nearhit.recon.job.options import Options
+from nearhit.recon.job.records import Progress
+from nearhit.recon.job.run_report import RunReport
 from nearhit.scans.source import ScanSource
 
 

@@ -13,28 +13,28 @@ import msgspec
 
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
-from nearhit.cluster.member import Member
-from nearhit.cluster.registry import RegistryUnavailable
+from nearhit.cluster.membership.member import Member
+from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon import endings, relay
-from nearhit.recon.admission import OutputTaken, Queue, Ticket
-from nearhit.recon.board import Board, Orders, Progress, Settings
-from nearhit.recon.capacity import OutputDisk, check_nodes, check_thickness, solving_nodes
-from nearhit.recon.findings import as_solved
-from nearhit.recon.job import make_job
-from nearhit.recon.options import Options
-from nearhit.recon.released import released_job
-from nearhit.recon.run_report import RunReport
-from nearhit.recon.scan_stamp import ScanStamp
-from nearhit.recon.spec import JobSpec, read_spec
-from nearhit.recon.synthetic import open_any
-from nearhit.recon.watching import Watch, Watcher
-from nearhit.scans import volumes
+from nearhit.recon.command.make_job import make_job
+from nearhit.recon.command.released import released_job
+from nearhit.recon.command.watching import Watch, Watcher
+from nearhit.recon.job import endings, relay
+from nearhit.recon.job.admission import OutputTaken, Queue, Ticket
+from nearhit.recon.job.capacity import OutputDisk, check_nodes, check_thickness, solving_nodes
+from nearhit.recon.job.findings import as_solved
+from nearhit.recon.job.options import Options
+from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
+from nearhit.recon.job.run_report import RunReport
+from nearhit.recon.job.scan_stamp import ScanStamp
+from nearhit.recon.job.spec import JobSpec, read_spec
+from nearhit.recon.job.synthetic import open_any
 from nearhit.scans.mends import Mends
-from nearhit.scans.screening import screen
+from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
+from nearhit.scans.volumes import writing
+from nearhit.state.disks.store import shared_stores
 from nearhit.state.ledger import Ledger, list_jobs
-from nearhit.state.store import shared_stores
 from nearhit.wire.server import Server
 
 
@@ -72,7 +72,7 @@ def drive(
                 raise NearhitError(f"the cluster {cluster.spec} has no node with a disk that is up")
             notices = run.check_rivals()
             for volume in run.unwritten():
-                volumes.check(volume, source.files)
+                writing.check(volume, source.files)
             run.check_room(nodes)
             served = relay.Relay(spec, scan, stamp)
             server = stack.enter_context(Server(_facing(nodes), cluster.secret, served.answer))
@@ -101,7 +101,7 @@ class _Run:
     def __init__(self, cluster: Cluster, job: str, spec: JobSpec, options: Options) -> None:
         self._cluster, self._job, self._spec, self._options = cluster, job, spec, options
         self._ledger = Ledger(cluster.registry, job)
-        self._board = Board(cluster.registry, job)
+        self._job_records = JobRecords(cluster.registry, job)
         self._most_nodes = min(options.nodes or spec.tiles, spec.tiles)
 
     def finished_unseen(self) -> RunReport | None:
@@ -109,10 +109,10 @@ class _Run:
         record = self._ledger.read()
         if not record or record.status != "done" or self._options.restart:
             return None
-        if self._board.collected.peek() or self._superseded():
+        if self._job_records.collected.peek() or self._superseded():
             return None
         written = all(map(relay.is_published, self._spec.gathered))
-        return self._board.report.peek() if written else None
+        return self._job_records.report.peek() if written else None
 
     def check_rivals(self) -> list[str]:
         """A notice for each stopped job that has one of this job's outputs.
@@ -158,7 +158,7 @@ class _Run:
         outputs = tuple(volume.path for volume in self._spec.gathered)
         return Ticket(self._job, outputs, OutputDisk.of(self._spec), self._most_nodes)
 
-    def unwritten(self) -> list[volumes.VolumeSpec]:
+    def unwritten(self) -> list[writing.VolumeSpec]:
         """The volumes, less any that the job published just before it was interrupted."""
         record = self._ledger.read()
         resumes = record and record.needs_state and not self._options.restart
@@ -168,15 +168,15 @@ class _Run:
         if self._options.restart and self._ledger.read():
             endings.cancel(self._cluster, self._job)
         for volume in self.unwritten():
-            volumes.create(volume)
-        self._board.orders.post(orders)
-        self._board.collected.post(False)
-        self._board.ended.post(None)
-        self._board.progress.post(Progress(self._job, self._spec.problem.iterations))
+            writing.create(volume)
+        self._job_records.orders.post(orders)
+        self._job_records.collected.post(False)
+        self._job_records.ended.post(None)
+        self._job_records.progress.post(Progress(self._job, self._spec.problem.iterations))
         superseded = self._superseded()
         record = self._ledger.create(msgspec.json.encode(self._spec))
         for volume in superseded:
-            volumes.abandon(volume)
+            writing.abandon(volume)
         try:
             with suppress(RegistryUnavailable):  # the wait tries again
                 watch.start()
@@ -185,7 +185,7 @@ class _Run:
                 endings.cancel(self._cluster, self._job)
             raise self._output_taken(taken.job, taken.path) from None
 
-    def _superseded(self) -> list[volumes.VolumeSpec]:
+    def _superseded(self) -> list[writing.VolumeSpec]:
         """An earlier command's volumes, if this one labels or places them differently."""
         earlier = read_spec(self._ledger.spec()).gathered if self._ledger.read() else ()
         labels = [(volume.pixel_size, volume.parameters) for volume in self._spec.gathered]
@@ -203,7 +203,7 @@ class _Run:
                 for store in shared_stores(self._cluster.folder, record.run):
                     store.discard()
             try:
-                self._board.report.post(report)
+                self._job_records.report.post(report)
                 Ledger(self._cluster.registry, self._job, patience=2.0).set_status(None, "done")
             except RegistryUnavailable:
                 self._ledger.delete()  # takes no room, and ends the job just as well
@@ -212,7 +212,7 @@ class _Run:
         """The job is finished whether or not the registry answers. A later command tidies up."""
         with suppress(RegistryUnavailable):
             if self._ledger.read():
-                self._board.collected.post(True)
+                self._job_records.collected.post(True)
                 endings.release(self._cluster, self._job)
             endings.forget_old_jobs(self._cluster)
 

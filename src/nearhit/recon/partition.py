@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 
 from nearhit.lamino.geometry import Geometry
-from nearhit.lamino.tv import HALO
+from nearhit.lamino.solver.tv import HALO
 
 _TILES = 128
 _TILE_BYTES = 16 << 20

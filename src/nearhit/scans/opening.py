@@ -7,10 +7,10 @@ from pathlib import Path
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.scans import hdf5, hdf5_layout
-from nearhit.scans.angle_text import read_angles
 from nearhit.scans.frames import Frames
-from nearhit.scans.layout import Layout
+from nearhit.scans.read import hdf5, hdf5_layout
+from nearhit.scans.read.angle_text import read_angles
+from nearhit.scans.read.layout import Layout
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import ScanSource
 
@@ -41,7 +41,7 @@ def _layout(source: ScanSource, files: ExitStack) -> Layout:
     path = Path(source.path)
     angles_file = Path(source.angles_file) if source.angles_file else None
     if _is_tiff(path):
-        from nearhit.scans import tiff
+        from nearhit.scans.read import tiff
 
         if angles_file is None and source.angle_step is None and path.is_dir():
             angles_file = tiff.angles_file_in(path)
@@ -63,7 +63,7 @@ def _references(
     path: Path, role: hdf5_layout.Role, dataset: str | None, files: ExitStack
 ) -> Frames:
     if _is_tiff(path):
-        from nearhit.scans import tiff
+        from nearhit.scans.read import tiff
 
         return tiff.read_references(path, role)
     return hdf5_layout.read_references(files.enter_context(hdf5.open_file(path)), role, dataset)

@@ -12,13 +12,13 @@ import numpy as np
 import xxhash
 
 from nearhit.errors import NearhitError
-from nearhit.scans import stripes
-from nearhit.scans.angles import projection_angles
 from nearhit.scans.frames import Frames
-from nearhit.scans.layout import Layout
 from nearhit.scans.mends import Kind, Mends
-from nearhit.scans.pixel_values import why_no_flats
-from nearhit.scans.references import References, measure_references
+from nearhit.scans.prepare import stripes
+from nearhit.scans.prepare.pixel_values import why_no_flats
+from nearhit.scans.prepare.references import References, measure_references
+from nearhit.scans.read.angles import projection_angles
+from nearhit.scans.read.layout import Layout
 from nearhit.scans.source import ScanSource, selected_range
 
 

@@ -8,9 +8,9 @@ import numpy as np
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames
 from nearhit.scans.mends import Mends
-from nearhit.scans.prepare import Preparer
+from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
-from nearhit.scans.screening import screen
+from nearhit.scans.screening.screen import screen
 
 _SAMPLED_PROJECTIONS = 5
 

@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from nearhit.clock import awake
-from nearhit.cluster.registry import Registry, RegistryUnavailable
+from nearhit.cluster.registry.base import Registry, RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.state import records
 from nearhit.state.errors import Fenced, SaveDelayed

@@ -16,8 +16,8 @@ from typing import NamedTuple, Self
 
 import xxhash
 
-from nearhit.cluster.disk_space import reserve
-from nearhit.cluster.files import sync_folder
+from nearhit.cluster.disk.files import sync_folder
+from nearhit.cluster.disk.space import reserve
 from nearhit.state.steps import reached
 
 PAGE = 4096

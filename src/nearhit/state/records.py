@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from nearhit.cluster.registry import check_format
+from nearhit.cluster.registry.base import check_format
 from nearhit.errors import NearhitError
 from nearhit.state.packs import EXTENT_SIZE, Extent, checksum
 

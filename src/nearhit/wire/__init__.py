@@ -1,5 +1,12 @@
 """Frames, authentication and connections."""
 
-from nearhit.wire.frames import Address, Buffer, Refused, Unauthenticated, WireError, WireTimeout
+from nearhit.wire.frames import (
+    Address,
+    Buffer,
+    NotListening,
+    Unauthenticated,
+    WireError,
+    WireTimeout,
+)
 
-__all__ = ["Address", "Buffer", "Refused", "Unauthenticated", "WireError", "WireTimeout"]
+__all__ = ["Address", "Buffer", "NotListening", "Unauthenticated", "WireError", "WireTimeout"]

@@ -10,14 +10,14 @@ from contextlib import suppress
 from typing import IO, Any, Self
 
 from nearhit.wire import frames
-from nearhit.wire.frames import Address, Buffer, Refused, WireError, WireTimeout
+from nearhit.wire.frames import Address, Buffer, NotListening, WireError, WireTimeout
 from nearhit.wire.handshake import Handshake
 
 _MAX_VECTORS = 1024  # IOV_MAX
 _MAX_SENDFILE = 1 << 30
 _SLICES = 8
 """A timeout is waited out in this many parts, so that a pause of this process uses up only one."""
-_CONNECT_ERRORS = {TimeoutError: WireTimeout, ConnectionRefusedError: Refused}
+_CONNECT_ERRORS = {TimeoutError: WireTimeout, ConnectionRefusedError: NotListening}
 
 
 class Connection:

@@ -27,7 +27,7 @@ class WireTimeout(WireError):
     """The peer made no progress within the timeout."""
 
 
-class Refused(WireError):
+class NotListening(WireError):
     """The peer's machine answered that nothing listens on the port."""
 
 

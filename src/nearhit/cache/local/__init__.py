@@ -1,0 +1,1 @@
+"""The entries that this node holds: their memory, keys and eviction."""

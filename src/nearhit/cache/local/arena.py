@@ -1,0 +1,191 @@
+"""The shared memory that holds one client's payloads.
+
+It is a nameless file, so the kernel frees it when the last process that has it open ends, however
+that happens. Only its client writes to it and nobody locks it: readers rely on the checksum.
+"""
+
+import contextlib
+import mmap
+import os
+import secrets
+import threading
+from bisect import bisect_left, insort
+
+from nearhit import libc
+from nearhit.cache.local.entry import EXTENT, Holder
+
+GRANULE = 64
+HUGE_PAGE = 2 << 20
+_MOST_EXTENTS = 64
+_MADV_POPULATE_WRITE, _MADV_COLLAPSE = 23, 25
+
+
+def footprint(size: int) -> int:
+    return max(size + -size % GRANULE, GRANULE)
+
+
+def is_open_here(holder: Holder) -> bool:
+    """Whether the arena's client is running on this machine."""
+    try:
+        return os.readlink(_path(holder)) == f"/memfd:nearhit-{holder.arena:x} (deleted)"
+    except OSError:
+        return False
+
+
+def _path(holder: Holder) -> str:
+    return f"/proc/{holder.pid}/fd/{holder.file}"
+
+
+def view_arena(holder: Holder) -> memoryview | None:
+    """A read-only view of an arena whose client is running on this machine."""
+    if is_open_here(holder):
+        with contextlib.suppress(OSError, ValueError), open(_path(holder), "rb", 0) as file:
+            size = os.fstat(file.fileno()).st_size
+            return libc.map_aligned(file.fileno(), size, HUGE_PAGE, writable=False)[0]
+    return None
+
+
+class Space:
+    """Hands out byte ranges below `limit`, preferring those that were used before.
+
+    A payload that fits no single gap is scattered over several, so the space freed by evicting any
+    entry is of use to any other.
+    """
+
+    def __init__(self, limit: int) -> None:
+        self.limit = limit // GRANULE * GRANULE
+        self.top = 0
+        self._gaps: list[tuple[int, int]] = []  # (size below the limit, start), sorted
+        self._size_from: dict[int, int] = {}
+        self._start_before: dict[int, int] = {}
+
+    def set_limit(self, limit: int) -> None:
+        self.limit = max(limit, 0) // GRANULE * GRANULE
+        self._gaps = sorted(self._usable(start, size) for start, size in self._size_from.items())
+
+    def take(self, size: int) -> bytes | None:
+        place = bisect_left(self._gaps, (size, 0))
+        if place < len(self._gaps):
+            return self._cut(self._gaps[place][1], size)
+        fresh = max(self.limit - self.top, 0)
+        extents = b""
+        if fresh < size:
+            largest = self._gaps[: -_MOST_EXTENTS - 1 : -1]
+            if fresh + sum(gap for gap, _ in largest) < size:
+                return None
+            for gap, start in largest:
+                if size > fresh:
+                    extents += self._cut(start, min(gap, size))
+                    size -= min(gap, size)
+        if size:
+            extents += EXTENT.pack(self.top, size)
+            self.top += size
+        return extents
+
+    def give_back(self, extents: bytes) -> None:
+        for start, size in EXTENT.iter_unpack(extents):
+            if start + size in self._size_from:
+                size += self._remove(start + size)
+            if start in self._start_before:
+                start = self._start_before[start]
+                size += self._remove(start)
+            if start + size == self.top:
+                self.top = start
+            else:
+                self._insert(start, size)
+
+    def _cut(self, start: int, size: int) -> bytes:
+        if rest := self._remove(start) - size:
+            self._insert(start + size, rest)
+        return EXTENT.pack(start, size)
+
+    def _insert(self, start: int, size: int) -> None:
+        insort(self._gaps, self._usable(start, size))
+        self._size_from[start] = size
+        self._start_before[start + size] = start
+
+    def _remove(self, start: int) -> int:
+        size = self._size_from.pop(start)
+        del self._start_before[start + size]
+        del self._gaps[bisect_left(self._gaps, self._usable(start, size))]
+        return size
+
+    def _usable(self, start: int, size: int) -> tuple[int, int]:
+        return max(min(size, self.limit - start), 0), start
+
+
+class Arena:
+    """One client's `size` bytes of shared memory. Only what is about to be used is resident."""
+
+    def __init__(self, node: str, size: int) -> None:
+        size = max(size + -size % mmap.PAGESIZE, mmap.PAGESIZE)
+        identity = secrets.randbits(63)
+        self._file = open(libc.memfd_create(f"nearhit-{identity:x}"), "rb", 0)  # noqa: SIM115
+        self.holder = Holder(node, identity, os.getpid(), self._file.fileno())
+        os.ftruncate(self.holder.file, size)
+        self.memory, self._address = libc.map_aligned(self.holder.file, size, HUGE_PAGE, True)
+        self.resident = bytearray(-(-size // HUGE_PAGE))
+        self._wanted = 0
+        self._lock = threading.Lock()
+        self._toucher: threading.Thread | None = None
+
+    def reserve(self, size: int) -> None:
+        """Make the first `size` bytes resident, in the background."""
+        if size <= self._wanted:
+            return
+        with self._lock:
+            self._wanted = max(self._wanted, size)
+            if self._toucher is None and self._next_page() >= 0:
+                self._toucher = threading.Thread(target=self._touch, name="arena", daemon=True)
+                self._toucher.start()
+
+    def make_resident(self, extents: bytes) -> None:
+        """Bring in the pages of these extents, which is much faster than touching them."""
+        memory, resident = self.memory, self.resident
+        for start, size in EXTENT.iter_unpack(extents):
+            first, end = start // HUGE_PAGE, -(-(start + size) // HUGE_PAGE)
+            while len(memory) and (page := resident.find(0, first, end)) >= 0:
+                self._populate(memory, resident, page)
+
+    def release_from(self, offset: int) -> None:
+        """Return the memory from `offset` on to the system."""
+        offset += -offset % HUGE_PAGE
+        with self._lock:
+            self._wanted = min(self._wanted, offset)
+            page = offset // HUGE_PAGE
+            if self.resident.find(1, page) >= 0:
+                self.resident[page:] = bytes(len(self.resident) - page)
+                length = len(self.memory) - offset
+                libc.advise(self._address + offset, length, mmap.MADV_REMOVE)
+
+    def close(self) -> None:
+        """Let go of the memory. It is unmapped once reads that are under way have ended."""
+        with self._lock:
+            self._wanted = 0
+            self.memory, self.resident = memoryview(bytearray()), bytearray()
+            self._file.close()
+
+    def _next_page(self) -> int:
+        return self.resident.find(0, 0, self._wanted // HUGE_PAGE)
+
+    def _touch(self) -> None:
+        while True:
+            with self._lock:
+                memory, resident, page = self.memory, self.resident, self._next_page()
+                if page < 0:
+                    self._toucher = None
+                    return
+            self._populate(memory, resident, page)
+
+    def _populate(self, memory: memoryview, resident: bytearray, page: int) -> None:
+        """Shared memory gets a huge page only by collapsing, which needs one page to be present.
+
+        Every step is advice: where the kernel declines, pages arrive on first touch. Holding
+        `memory` keeps the addresses mapped, even if the arena is closed meanwhile.
+        """
+        start = page * HUGE_PAGE
+        address, length = self._address + start, min(HUGE_PAGE, len(memory) - start)
+        libc.advise(address, mmap.PAGESIZE, _MADV_POPULATE_WRITE)
+        libc.advise(address, length, _MADV_COLLAPSE)
+        libc.advise(address, length, _MADV_POPULATE_WRITE)
+        resident[page] = 1

@@ -1,0 +1,127 @@
+"""What is known about a stored result, and about the operator that it belongs to."""
+
+from __future__ import annotations
+
+import math
+import os
+import struct
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+import xxhash
+
+from nearhit.cache.policy.costs import CostModel
+
+if TYPE_CHECKING:
+    import numpy as np
+
+PIECE = 4 << 20
+"""Bytes of a payload that have one checksum and one deadline."""
+
+DEADLINE = 0.005
+"""Seconds that a lookup may take. Each further piece of a large entry gets as much again."""
+
+EXTENT = struct.Struct("=QQ")
+_MEMORY = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+_BOOKKEEPING = 700  # bytes of Python objects and index records for each entry
+
+
+class Holder(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """An arena, the node that serves it, and how processes on its machine can open it."""
+
+    node: str
+    arena: int
+    pid: int
+    file: int
+
+
+class Entry(msgspec.Struct, array_like=True, gc=False, eq=False):
+    """One stored result. `sums` covers its scope, key, metadata, size and payload together."""
+
+    id: int
+    scope: bytes
+    key_bytes: bytes
+    metadata: bytes
+    size: int
+    holder: Holder
+    bucket: Annotated[int, msgspec.Meta(ge=0)]
+    """The part of the scope that it is indexed under."""
+    partitioned: bool = False
+    cost: float = 0.0
+    extents: bytes = b""
+    sums: bytes = b""
+    seal: int = 0
+    """The `description_sum` when it was published: lets the metadata be trusted before the fetch."""
+    payload: bytes | None = None
+    """Set where the payload travels with the key: small results, and prefetched ones."""
+
+    # The rest has meaning only within one store.
+    prefetched: bool = False
+    stored: bool = False
+    published: bool = False
+    site: int = 0
+    used: int = 0
+    slot: int = 0
+    order: int = 0
+
+    @property
+    def key(self) -> np.ndarray:
+        import numpy as np  # the cache process handles entries without loading NumPy
+
+        return np.frombuffer(self.key_bytes, np.float32)
+
+    @property
+    def node(self) -> str:
+        return self.holder.node
+
+    def description_sum(self) -> int:
+        return xxhash.xxh3_64_intdigest(self.scope + self.key_bytes + self.metadata, self.size)
+
+    def is_intact(self) -> bool:
+        """Whether a description that came from another process is undamaged and makes sense."""
+        return (
+            0 <= self.size < _MEMORY
+            and 0 <= self.cost < math.inf
+            and len(self.extents) % EXTENT.size == 0
+            and (self.payload is None or len(self.payload) == self.size)
+            and self.seal == self.description_sum()
+        )
+
+    @property
+    def table(self) -> bytes:
+        """The table of its shard that it belongs in."""
+        return self.scope if self.partitioned else b""
+
+    @property
+    def overhead(self) -> int:
+        """Bytes that it takes outside the arena."""
+        return _BOOKKEEPING + len(self.key_bytes) + len(self.metadata) + len(self.payload or b"")
+
+    @property
+    def grace(self) -> float:
+        """Seconds past a lookup's deadline that its further pieces may take."""
+        seconds = DEADLINE * ((self.size - 1) // PIECE) if self.size else 0.0
+        return min(seconds, max(self.cost - DEADLINE, 0.0)) if self.cost else seconds
+
+
+def spans(extents: bytes, size: int) -> Iterator[tuple[int, int]]:
+    """The offset and length of each stretch of a payload in its arena."""
+    for offset, length in EXTENT.iter_unpack(extents):
+        yield offset, min(length, size)
+        size -= min(length, size)
+
+
+@dataclass(eq=False)
+class StoreUsage:
+    """How one operator uses the store. Pass the same object with all its calls."""
+
+    spread: float | None = None
+    """Accepted key distance over key norm, if the scope is large and to be partitioned by key."""
+    costs: CostModel = field(default_factory=CostModel)
+    """Decides whether searching and fetching from other nodes pay."""
+    publish: bool = True
+    """Whether other clients can find its entries."""
+    accepts: Callable[[Entry], bool] = lambda entry: True
+    """Whether another client's entry has metadata that the operator can use. If not, it is a miss."""

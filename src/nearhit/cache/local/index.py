@@ -1,0 +1,158 @@
+"""A table of entries in buckets, searched by the exact Euclidean distance between keys.
+
+A million entries must cause no pause. So no dictionary holds more than a small share of them, as it
+is copied whole when it grows, and the dictionaries hold nothing that the garbage collector follows.
+"""
+
+import math
+from array import array
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+from itertools import chain, islice
+from typing import Any
+
+import msgspec
+
+from nearhit.cache.local.entry import Entry
+from nearhit.cache.native._scan import nearest
+
+MAX_LIMIT = 64
+"""The most entries that one search returns."""
+
+_PARTS = 251  # dictionaries that ids, and buckets, are spread over
+_RUN = 256  # consecutive ids, or arrivals, that share a dictionary
+_FEW = 16  # entries of a bucket that are compared one by one
+_HEAD, _BLOCK = 16, 64  # as in _scan.c
+_EMPTY_BLOCK = array("f", [math.nan] * _HEAD * _BLOCK).tobytes()
+
+
+class _Few(msgspec.Struct, gc=False):
+    """A small bucket. `searched` is its entries."""
+
+    searched: tuple[Entry, ...]
+
+    def add(self, entry: Entry) -> None:
+        self.searched += (entry,)
+
+    def remove(self, entry: Entry) -> None:
+        place = self.searched.index(entry)
+        self.searched = self.searched[:place] + self.searched[place + 1 :]
+
+    def entries(self) -> tuple[Entry, ...]:
+        return self.searched
+
+
+class _Many(msgspec.Struct, gc=False):
+    """A large bucket. `searched` is its entries by slot, and the heads of their keys.
+
+    Most keys are ruled out by their head, which is their first few floats. The heads are laid out
+    as [block, float, slot in the block], so that a search takes a block's slots at once.
+    """
+
+    searched: tuple[dict[int, Entry], bytearray] = msgspec.field(
+        default_factory=lambda: ({}, bytearray())
+    )
+    slots: dict[int, int] = msgspec.field(default_factory=dict)
+
+    def add(self, entry: Entry) -> None:
+        entries, heads = self.searched
+        if len(entries) % _BLOCK == 0:
+            heads += _EMPTY_BLOCK
+        self._put(entry, len(entries))
+
+    def remove(self, entry: Entry) -> None:
+        entries, heads = self.searched
+        slot, (_, last) = self.slots.pop(entry.id), entries.popitem()
+        if last is not entry:
+            self._put(last, slot)
+        if len(entries) % _BLOCK == 0:
+            del heads[-len(_EMPTY_BLOCK) :]
+
+    def entries(self) -> Collection[Entry]:
+        return self.searched[0].values()
+
+    def _put(self, entry: Entry, slot: int) -> None:
+        entries, heads = self.searched
+        first = slot // _BLOCK * _BLOCK * _HEAD + slot % _BLOCK
+        head = memoryview(entry.key_bytes[: 4 * _HEAD].ljust(4 * _HEAD, b"\0")).cast("f")
+        memoryview(heads).cast("f")[first : first + _BLOCK * _HEAD : _BLOCK] = head
+        entries[slot], self.slots[entry.id] = entry, slot
+
+
+class Index:
+    """Entries by id, by bucket and in order of arrival. An entry may be in only one index.
+
+    One thread at a time may change it. Others may search it meanwhile, and at worst miss an entry
+    that is being moved.
+    """
+
+    def __init__(self) -> None:
+        self._ids: dict[int, dict[int, Entry]] = defaultdict(dict)
+        self._buckets: list[dict[int, _Few | _Many]] = [{} for _ in range(_PARTS)]
+        self._arrivals: dict[int, dict[int, Entry]] = defaultdict(dict)
+        self._count = self._next_order = 0
+
+    def __len__(self) -> int:
+        return self._count
+
+    def add(self, entry: Entry) -> bool:
+        """False if its id is already there."""
+        ids = self._ids[entry.id // _RUN % _PARTS]
+        if entry.id in ids:
+            return False
+        order = entry.order = self._next_order
+        ids[entry.id] = self._arrivals[order // _RUN][order] = entry
+        self._next_order += 1
+        self._count += 1
+        buckets = self._buckets[entry.bucket % _PARTS]
+        if (bucket := buckets.get(entry.bucket)) is None:
+            buckets[entry.bucket] = _Few((entry,))
+        elif isinstance(bucket, _Many) or len(bucket.searched) < _FEW:
+            bucket.add(entry)
+        else:
+            buckets[entry.bucket] = _many((*bucket.entries(), entry))
+        return True
+
+    def pop(self, entry_id: int) -> Entry | None:
+        if (entry := self._ids[entry_id // _RUN % _PARTS].pop(entry_id, None)) is None:
+            return None
+        self._count -= 1
+        run = self._arrivals[number := entry.order // _RUN]
+        del run[entry.order]
+        if not run:
+            del self._arrivals[number]
+        elif len(run) in (_RUN // 8, _RUN // 64):  # a dictionary never shrinks by itself
+            self._arrivals[number] = dict(run.items())
+        buckets = self._buckets[entry.bucket % _PARTS]
+        if len((bucket := buckets[entry.bucket]).entries()) == 1:
+            del buckets[entry.bucket]
+        else:
+            bucket.remove(entry)
+        return entry
+
+    def pop_oldest(self) -> Entry | None:
+        for run in self._arrivals.values():
+            return self.pop(next(iter(run.values())).id)
+        return None
+
+    def find(
+        self, probes: list[list[int]], keys: Any, radii: list[float], limit: int
+    ) -> list[list[Entry]]:
+        """For each key, its buckets' entries within its radius: nearest, then newest, first."""
+        return nearest(self._buckets, probes, keys, radii, limit)
+
+    def items(self, bucket: int | None, most: int) -> list[Entry]:
+        """Up to `most` entries of one bucket, or the oldest of all."""
+        if bucket is None:
+            return list(
+                islice(chain.from_iterable(map(dict.values, self._arrivals.values())), most)
+            )
+        held = self._buckets[bucket % _PARTS].get(bucket)
+        return [] if held is None else list(islice(held.entries(), most))
+
+
+def _many(entries: Iterable[Entry]) -> _Many:
+    bucket = _Many()
+    for entry in entries:
+        bucket.add(entry)
+    return bucket

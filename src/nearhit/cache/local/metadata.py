@@ -1,0 +1,75 @@
+"""The metadata that travels with an entry."""
+
+from functools import lru_cache
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from nearhit.cache.local.entry import Entry
+
+_NUMBERS = {
+    np.dtype(order + code).str
+    for code in "?" + np.typecodes["AllInteger"] + np.typecodes["AllFloat"]
+    for order in "<>"
+}
+
+
+class Part(msgspec.Struct, array_like=True, frozen=True):
+    """One array or number in an input or a result."""
+
+    kind: Literal["array", "tensor", "scalar", "number"]  # a scalar is NumPy's, a number Python's
+    dtype: str
+    shape: tuple[int, ...]
+
+
+class Form(msgspec.Struct, array_like=True, frozen=True):
+    """How a value is made of arrays. Without parts, it is one plain array."""
+
+    parts: tuple[Part, ...] = ()
+    is_tuple: bool = False
+    returns_none: bool = False  # the function only fills `out`
+
+
+class Metadata(msgspec.Struct, array_like=True, frozen=True):
+    """What a reader must know about a stored result."""
+
+    dtype: str
+    shape: tuple[int, ...]
+    result_key: bytes = b""
+    input_digest: bytes = b""  # tells an identical input from one that only has the same key
+    form: Form = Form()
+
+    def empty(self) -> np.ndarray:
+        return np.empty(self.shape, self.dtype)
+
+
+read_metadata = lru_cache(256)(msgspec.msgpack.Decoder(Metadata).decode)
+
+
+def describes_payload(entry: Entry, result_key_bytes: int) -> bool:
+    """Whether the entry's metadata is of an array of numbers, exactly as large as its payload."""
+    try:
+        metadata = read_metadata(entry.metadata)
+    except (msgspec.DecodeError, UnicodeError, RecursionError):
+        return False
+    return (
+        len(metadata.result_key) in (0, result_key_bytes)
+        and _size(metadata.dtype, metadata.shape) == entry.size
+        and (not metadata.form.parts or _fills(metadata.form.parts, entry.size))
+    )
+
+
+def _fills(parts: tuple[Part, ...], size: int) -> bool:
+    sizes = [_size(part.dtype, part.shape) for part in parts]
+    numbers_alone = all(not part.shape or part.kind in ("array", "tensor") for part in parts)
+    return numbers_alone and None not in sizes and sum(filter(None, sizes)) == size
+
+
+@lru_cache(256)
+def _size(dtype: str, shape: tuple[int, ...]) -> int | None:
+    """None unless such an array of numbers can exist."""
+    try:
+        return np.broadcast_to(np.empty((), dtype), shape).nbytes if dtype in _NUMBERS else None
+    except (ValueError, OverflowError):
+        return None

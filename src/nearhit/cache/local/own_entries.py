@@ -1,0 +1,147 @@
+"""The entries that one client holds itself: their keys, their space and their eviction."""
+
+import itertools
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+
+from nearhit.cache.local.arena import GRANULE, HUGE_PAGE, Arena, Space, footprint
+from nearhit.cache.local.entry import EXTENT, Entry
+from nearhit.cache.local.eviction import CROWD, CyclePolicy
+from nearhit.cache.local.index import Index
+
+_AHEAD = 64 << 20  # the most memory made resident ahead of need
+_SLACK = 2 << 20
+
+
+class OwnEntries:
+    """Payloads, keys and bookkeeping together stay within `capacity` bytes."""
+
+    def __init__(self, node: str, capacity: int) -> None:
+        self.arena = Arena(node, capacity)
+        self.index = Index()
+        self.policy = CyclePolicy()
+        self.capacity = capacity
+        self.used = self.evicted = self.refused = 0
+        self.ids = itertools.count(self.arena.holder.arena)
+        self._overhead = self._touched = 0
+        self._space = Space(capacity)
+        self.dropped: Callable[[Entry], None] = lambda _: None  # told of published entries
+        self._lock = threading.Lock()
+        self._trimming: Iterator[bool] | None = None
+
+    def admit(self, entries: Sequence[Entry]) -> list[bool]:
+        """Give extents to the entries worth keeping. Follow with `shelve` or `abandon`."""
+        with self._lock:
+            admitted = [self._admit(entry) for entry in entries]
+            top = self._space.top
+            self._touched = max(self._touched, top)
+            if self._touched + self._overhead > self.capacity + self.capacity // 16 + _SLACK:
+                # The keys of small entries now take memory that large payloads once did.
+                self._trimming = self._trimming or self._trim()
+            self._go_on_trimming()
+        self.refused += admitted.count(False)
+        ahead = max(top // 8, min(4 * top, 3 * HUGE_PAGE))
+        self.arena.reserve(top + min(ahead, _AHEAD, self.capacity - self.used))
+        return admitted
+
+    def shelve(self, entries: Sequence[Entry]) -> None:
+        with self._lock:
+            for entry in entries:
+                entry.stored = True
+                self.index.add(entry)
+                self.policy.add(entry)
+
+    def abandon(self, entries: Sequence[Entry]) -> None:
+        with self._lock:
+            for entry in entries:
+                self._free(entry)
+
+    def drop(self, entry: Entry) -> None:
+        with self._lock:
+            if entry.stored and entry.holder is self.arena.holder:
+                self._drop(entry)
+
+    def note_hits(self, sets: Sequence[list[Entry]]) -> None:
+        with self._lock:
+            for entries in sets:
+                self.policy.hit(entries)
+
+    def resize(self, capacity: int) -> None:
+        """Change the capacity, up to what it was at first, and return any excess to the system."""
+        with self._lock:
+            capacity = min(capacity, len(self.arena.memory))
+            if capacity < self.capacity:
+                self._trimming = self._trim()
+            self.capacity = capacity
+        while self._trimming:
+            time.sleep(0)  # lets a lookup have the interpreter
+            with self._lock:
+                self._go_on_trimming()
+
+    def close(self) -> None:
+        with self._lock:
+            self.capacity = self.used = 0
+            self._trimming = None
+            self.arena.close()
+            for entry in self.policy.entries:
+                entry.stored = False
+            self.index, self.policy.entries = Index(), []
+
+    def _go_on_trimming(self) -> None:
+        if self._trimming and not next(self._trimming, False):
+            self._trimming = None
+
+    def _trim(self) -> Iterator[bool]:
+        """Evict from the top of the arena until it and the keys fit, a few entries a step."""
+        keys = self._overhead * min(self.capacity / (self.used + 1), 1)
+        self._space.set_limit(int(self.capacity - keys))
+        limit = self._space.limit
+        for too_high in (True, False):
+            needed = self._space.top > limit if too_high else self.used > self.capacity
+            for count, entry in enumerate(self.policy.entries[:] if needed else ()):
+                end = max(map(sum, EXTENT.iter_unpack(entry.extents)))
+                if entry.stored and (end > limit if too_high else self.used > self.capacity):
+                    self._drop(entry)
+                if count % 64 == 63:
+                    yield True
+        self._touched = min(self._touched, max(self._space.top, limit))
+        self.arena.release_from(max(self._space.top, limit))
+
+    def _admit(self, entry: Entry) -> bool:
+        siblings = self.index.items(entry.bucket, CROWD + 1)
+        self.policy.offer(entry, siblings)
+        size = footprint(entry.size)
+        charge = size + entry.overhead
+        while charge <= self.capacity:
+            excess = self.used + charge - self.capacity
+            if excess <= 0 and (extents := self._space.take(size)):
+                entry.extents = extents
+                self.used += charge
+                self._overhead += charge - size
+                return True
+            room = self.capacity - self._overhead
+            if excess <= 0 and self._space.limit + GRANULE <= room and not self._trimming:
+                self._space.set_limit(min(room + _SLACK, self.capacity))  # the limit is out of date
+                continue
+            siblings = [each for each in siblings if each.stored]
+            victims = self.policy.victims(entry, siblings, excess if excess > 0 else size)
+            if not victims:
+                break
+            for victim in victims:
+                self._drop(victim)
+            self.evicted += len(victims)
+        return False
+
+    def _drop(self, entry: Entry) -> None:
+        entry.stored = False
+        self.index.pop(entry.id)
+        self.policy.remove(entry)
+        self._free(entry)
+        if entry.published:
+            self.dropped(entry)
+
+    def _free(self, entry: Entry) -> None:
+        self._space.give_back(entry.extents)
+        self.used -= footprint(entry.size) + (overhead := entry.overhead)
+        self._overhead -= overhead

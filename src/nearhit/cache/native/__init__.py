@@ -1,0 +1,1 @@
+"""The cache's inner loops, in C."""

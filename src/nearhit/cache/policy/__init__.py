@@ -1,0 +1,1 @@
+"""What may be reused, and whether that pays. No I/O."""

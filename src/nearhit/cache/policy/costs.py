@@ -1,0 +1,249 @@
+"""The cost model: every decision on whether some use of the cache pays. It reads no clock.
+
+Each operator has one `CostModel`. It knows what a result costs to recompute, and weighs against
+that using the cache at all, asking other nodes, fetching from them, and storing results to blend.
+
+Time is counted in rounds, one for each iteration of the solver. While reuse pays, every call uses
+the cache. Otherwise only a share of the locations does, small enough that keys, lookups and stores
+cost `PROBE_BUDGET` of the compute time. A probe lasts `PROBE_ROUNDS` rounds, since a location has
+to be seen several times before it can hit. Clients with like costs probe the same locations.
+"""
+
+import math
+from typing import Any
+
+from nearhit.cache.policy.counts import Counts
+
+PROBE_BUDGET = 0.015
+_LOSS_LIMIT = 0.02  # of the compute time; probes are rarer while more has been lost
+_FADE = 0.9
+PROBE_ROUNDS = 6
+_CONVINCING_CALLS, _CONVINCING_RATIO = 6, 2.0  # enough to act on before the round ends
+_GROWTH = 3  # of the share, after a round that paid on thinner evidence
+# Blending pays once computing every result takes this many times as long as reading them all.
+_WORTH_BLENDING = 100
+_SEARCH_BUDGET = 0.01  # the share of the recompute time that may go on searches that find nothing
+_OVERDRAFT, _MOST_CREDIT = 4, 20  # recomputes
+_ONE_SEARCH = 0.0025  # seconds; the account's limits count a recompute as at least this
+_DOUBT = 0.995  # an estimate that rules out a fetch fades, so that it is tested now and then
+_USEFUL = 0.2  # the share of staged entries, or a tenth of that of searches, that must give hits
+_LONGEST_REST = 16  # rounds
+_GOLDEN = 0.6180339887498949
+
+
+class FetchTimes:
+    """Measured seconds to fetch a payload, by node and by size to within a factor of two."""
+
+    def __init__(self) -> None:
+        self._seconds: dict[tuple[str | None, int], float] = {}
+
+    def record(self, node: str, size: int, seconds: float) -> None:
+        """An estimate rises slowly, since one slow fetch is often chance, and falls fast."""
+        for kind in ((node, size.bit_length()), (None, size.bit_length())):
+            known = self._seconds.get(kind, 0.0)
+            self._seconds[kind] = known + (0.3 if seconds > known else 0.7) * (seconds - known)
+
+    def within(self, node: str, size: int, seconds: float) -> bool:
+        """Whether a fetch is expected to take less. An untried node is taken to be typical."""
+        kind: tuple[str | None, int] = node, size.bit_length()
+        if kind not in self._seconds:
+            kind = None, kind[1]
+        if (estimate := self._seconds.get(kind, 0.0)) < seconds:
+            return True
+        self._seconds[kind] = estimate * _DOUBT
+        return False
+
+
+class PrefetchSchedule:
+    """Rests a client's prefetcher while what it stages goes unused.
+
+    Nobody waits for prefetching, so it is judged by hits and not by seconds.
+    """
+
+    def __init__(self) -> None:
+        self.rest = self._last_rest = 0  # rounds
+
+    def record(self, hits: int, fetched: int, asked: int) -> None:
+        """Count a round of prefetching."""
+        paid = hits >= _USEFUL * max(fetched, asked / 10)
+        self.rest = self._last_rest = 0 if paid else min(2 * self._last_rest + 1, _LONGEST_REST)
+
+    def skip(self) -> None:
+        """Count a round without any."""
+        self.rest = max(self.rest - 1, 0)
+
+
+class CostModel:
+    """The time that the cache has saved and spent on one operator, and what is worth doing next."""
+
+    def __init__(
+        self, grace: float = math.inf, iterations: range | None = None, warm_up: float = 0.0
+    ) -> None:
+        """`grace` is a loss in seconds too small to step aside for; infinite turns the rule off.
+
+        A solve that says how many `iterations` it has may spend its whole budget at the start.
+        The cache is always used for the first `warm_up` fraction of them.
+        """
+        self._expected_rounds = len(iterations or ())
+        self._warm_up_rounds = warm_up * self._expected_rounds
+        self.rounds = 0
+        self.saved = 0.0
+        self.spent = 0.0
+        self.recompute = 0.0  # seconds for one call's results; 0 if unknown
+        self._keeping = math.inf  # the least that keeping a whole batch has been seen to take
+        self._remote_credit = 0.0  # what other nodes' entries have saved, less what they cost
+        self._grace = grace
+        self._work = 0.0  # what every call so far would have cost without the cache
+        self._recent_work = self._recent_spent = 0.0  # fading sums, of calls that used the cache
+        # This round's calls, and what they saved and spent, warming up aside.
+        self._evidence = [0, 0.0, 0.0]
+        self._last_gain = 0.0
+        self._paying_until = 0
+        self._paying_share = 1.0
+        self._opened = -math.inf  # the round in which the share last rose to all locations
+        self._probe = 0  # from the round alone, so that clients in lockstep probe together
+        self._gain_on_opening = -math.inf
+        self._in_debt = False
+
+    def record(
+        self, work: float, spent: float | None, saved: float = 0.0, warming: bool = False
+    ) -> None:
+        """Count a call that is worth `work` seconds. `spent` is None if it bypassed the cache.
+
+        A miss while `warming` a location up is paid for, but says nothing of what is to come.
+        """
+        self._work += work
+        if spent is None:
+            return
+        self._recent_work = _FADE * self._recent_work + work
+        self._recent_spent = _FADE * self._recent_spent + spent
+        self.spent += spent
+        self.saved += saved
+        if not warming:
+            calls, all_saved, all_spent = self._evidence
+            self._evidence = [calls + 1, all_saved + saved, all_spent + spent]
+            if calls >= _CONVINCING_CALLS and all_saved > _CONVINCING_RATIO * all_spent:
+                self._open(1.0)
+            elif calls >= 2 * _CONVINCING_CALLS and all_saved < all_spent / 4 and self._owes():
+                self._close()
+
+    def record_recompute(self, seconds: float) -> None:
+        self.recompute += (seconds - self.recompute) * (0.1 if self.recompute else 1.0)
+
+    def record_batch(self, missed: float, computing: float, spent: float, keeping: float) -> None:
+        """Count a call for all locations at once, of which the share `missed` were computed.
+
+        `keeping` is the part of `spent` that went on their results.
+        """
+        if missed >= 0.5:
+            self.recompute = min(self.recompute or math.inf, computing / missed)
+            self._keeping = min(self._keeping, keeping / missed)
+        self.record(self.recompute, spent, self.recompute * (1 - missed))
+
+    def record_lookups(self, count: int) -> None:
+        """Every lookup that this client can't answer adds a little to the budget for searches."""
+        self.record_remote(-_SEARCH_BUDGET * self.recompute * count)
+
+    def record_remote(self, seconds: float, hits: int = 0) -> None:
+        """Count time spent on other nodes, and the hits that it brought."""
+        if self.recompute:
+            most = _MOST_CREDIT * max(self.recompute, _ONE_SEARCH)
+            credit = self._remote_credit + hits * self.recompute - seconds
+            self._remote_credit = max(min(credit, most), -most)
+
+    def next_round(self) -> None:
+        in_debt = self._owes()
+        share, gain = self.share, self._evidence[1] - self._evidence[2]
+        self.rounds += 1
+        if gain > max(0, -self._last_gain):
+            self._open(min(1.0, _GROWTH * share))
+        elif gain < 0 and in_debt and self._evidence[0] >= _CONVINCING_CALLS:
+            self._close()
+        if self.rounds % PROBE_ROUNDS == 0 and not self._paying:
+            self._probe = self.rounds // PROBE_ROUNDS
+        if self.rounds % PROBE_ROUNDS == 0 or self._expected_rounds:
+            self._in_debt = in_debt
+        self._evidence, self._last_gain = [0, 0.0, 0.0], gain
+
+    def _owes(self) -> bool:
+        return self.spent - self.saved > max(self._advance, _LOSS_LIMIT * self._work)
+
+    @property
+    def _paying(self) -> bool:
+        return self.rounds < self._paying_until
+
+    def _open(self, share: float) -> None:
+        """Use the cache at this share of the locations, for long enough that they warm up.
+
+        In debt, that is risked only if it has gained time since it was last risked.
+        """
+        gain = self.saved - self.spent
+        if gain > self._gain_on_opening or not self._owes():
+            if not self._paying:
+                self._gain_on_opening = gain
+            if self.share < 1 == share:
+                self._opened = self.rounds
+            self._paying_until, self._paying_share = self.rounds + PROBE_ROUNDS, share
+
+    def _close(self) -> None:
+        """Go back to probing, unless most locations have only just begun to use the cache."""
+        if self.rounds > self._opened + 2:
+            self._paying_until = 0
+
+    @property
+    def _advance(self) -> float:
+        """The seconds that may be spent before any have been saved."""
+        expected_work = self._work * self._expected_rounds / (self.rounds + 1)
+        return max(self._grace, _LOSS_LIMIT * expected_work)
+
+    @property
+    def share(self) -> float:
+        """The share of locations that use the cache now."""
+        if self.spent <= self._advance or self.rounds < self._warm_up_rounds:
+            return 1.0
+        if self._paying:
+            return self._paying_share
+        budget = PROBE_BUDGET / 3 if self._in_debt else PROBE_BUDGET
+        return min(1.0, budget * self._recent_work / self._recent_spent)
+
+    def allows(self, position: float) -> bool:
+        """Whether a location uses the cache now. `position` is its own fixed number in [0, 1)."""
+        return (position + self._probe * _GOLDEN) % 1 < self.share
+
+    @property
+    def searching_pays(self) -> bool:
+        """Nothing is asked while searches have lost time, so they cost at most their budget."""
+        return self._remote_credit > -_OVERDRAFT * max(self.recompute, _ONE_SEARCH)
+
+    def fetching_pays(self, times: FetchTimes, node: str, size: int, deadline: float) -> bool:
+        return times.within(node, size, min(self.recompute, deadline))
+
+    @property
+    def blending_pays(self) -> bool:
+        return self.recompute > _WORTH_BLENDING * self._keeping
+
+    def report(self, counts: Counts) -> dict[str, Any]:
+        """`seconds_saved` is net of `seconds_spent`, so it is negative where the cache has lost."""
+        return {
+            "seconds_saved": self.saved - self.spent,
+            "seconds_spent": self.spent,
+            "stepped_aside": self.why_aside(counts),
+        }
+
+    def why_aside(self, counts: Counts) -> str | None:
+        """Why the cache is stepping aside, if it is."""
+        if self.share >= 1 or self._paying:
+            return None
+        lookups, near, hits = counts.lookups, counts.near, counts.hits
+        net = self.saved - self.spent
+        if net > 0:
+            return f"reuse has stopped paying, after saving {net:.3g} s"
+        loss = f"the cache has lost {-net:.3g} s"
+        if near <= lookups // 20:
+            return (
+                f"only {near} of {lookups} inputs were within the tolerance of an earlier one, "
+                f"as with solvers that transform a fresh direction each time; {loss}"
+            )
+        if hits <= lookups // 20:
+            return f"only {hits} of {lookups} results could be reused safely and in time; {loss}"
+        return f"recomputing is cheaper than reuse: {loss}"

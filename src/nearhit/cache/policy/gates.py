@@ -1,0 +1,122 @@
+"""Which stored entries may stand in for an input, and with what weights.
+
+Everything here works on many locations at once, and on keys alone. With `k` an input's key and
+`kᵢ` the stored keys of its location:
+
+1. Tolerance gate: only entries with `‖k − kᵢ‖ ≤ radius` are used.
+2. Real weights `c` are fitted by least squares, leaving the residual `r = ‖k − Σ cᵢ kᵢ‖`.
+3. Step gate: `r` is small beside the solver's step, so errors shrink as the solve converges.
+4. Gain gate: so is `r × gain`, where `gain` is how much of the residual the operator passed on the
+   last time that this location was computed.
+"""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from nearhit.cache.native import _key
+from nearhit.cache.policy.key import ROUNDING
+
+DEFAULT_TOLERANCE = 0.1
+# Larger weights would amplify the rounding errors of the stored results.
+WEIGHT_LIMIT = 20.0
+
+
+class Fit(NamedTuple):
+    """The best blend of stored entries for each location."""
+
+    used: np.ndarray  # [locations, depth] entries that passed the tolerance gate
+    weights: np.ndarray  # [locations, depth] zero where not used
+    residual: np.ndarray  # [locations] infinite where there is no blend
+    norm: np.ndarray  # [locations] of the input's key
+    nearest: np.ndarray  # [locations] which entry is nearest to the input
+    distance: np.ndarray  # [locations] to that entry
+
+
+@dataclass(frozen=True)
+class Gates:
+    """The constants of the rule. The defaults are those for the gradient of plain FISTA.
+
+    `docs/tolerance.md` says how they were measured.
+    """
+
+    depth: int = 2  # entries in a blend
+    step: float = 3.0  # the step gate, in steps
+    gain: float = 1.25  # the gain gate, in steps
+    wobble: float = 2.0  # how sharply both close when the solver's path stops being straight
+    bend: float = 2.0  # both shut once a step differs from the last by this many times its length
+    stride: float = 0.0027  # no step counts for more than this share of the input, at the end
+    blend_stride: float = 0.0013  # the same for blends, whose errors are oscillation, not mere lag
+    lag: bool = True
+    """Whether the solver bears results that lag behind it. If so, gains are shares of the
+    operator's norm. If not, they are measured against the change in the result itself."""
+
+    def load(self, fit: Fit, gain: np.ndarray, allowance: np.ndarray) -> np.ndarray:
+        """How much of its allowance each blend would use. The gates admit loads up to 1."""
+        # Keys can't show that a residual is smaller than their own rounding.
+        residual = np.maximum(fit.residual, ROUNDING * fit.norm)
+        if_passed_on = residual * np.maximum(1 / self.step, gain / self.gain)
+        return if_passed_on / np.maximum(allowance, 1e-150)
+
+
+# For a solver of which nothing is known. It may use the difference between successive results.
+CAUTIOUS = Gates(depth=3, step=0.3, gain=0.4, bend=0.5, stride=0.01, blend_stride=0.01, lag=False)
+
+
+def inner_products(keys: np.ndarray, stored: np.ndarray) -> np.ndarray:
+    """For each location, the Gram matrix of its key `keys[p]` and its stored keys `stored[p, i]`.
+
+    The matrices of the parts of an input add up to that of the whole.
+    """
+    count, depth, size = stored.shape
+    gram = np.empty((count, depth + 1, depth + 1))
+    _key.gram(keys, stored, count, depth, size, gram)
+    return gram
+
+
+def fit_blends(gram: np.ndarray, radius: float, linear: bool) -> Fit:
+    """Fit each key by its stored keys, given their `inner_products`. A zero key is no entry.
+
+    The result of an operator that is not linear can't be blended: it gets the nearest entry.
+    """
+    depth = gram.shape[1] - 1
+    own, cross, among = gram[:, 0, 0], gram[:, 0, 1:], gram[:, 1:, 1:]
+    theirs = among.diagonal(0, 1, 2)
+    apart = np.where(theirs > 0, np.sqrt(np.abs(own[:, None] - 2 * cross + theirs)), np.inf)
+    nearest, distance = apart.argmin(1), apart.min(1)
+    norm = np.sqrt(own)
+    alone = (np.arange(depth) == nearest[:, None]) & (apart <= radius)
+    residual = np.where(distance <= radius, distance, np.inf)
+    single = Fit(alone, alone.astype(float), residual, norm, nearest, distance)
+    if not linear:
+        return single
+
+    used = apart <= radius
+    # The ridge is the size of the keys' rounding. It also gives unused entries a weight of zero.
+    ridge = (1e-13 * own + 1e-100)[:, None, None] * np.eye(depth)
+    system = np.where(used[:, :, None] & used[:, None, :], among, 0.0) + ridge
+    weights = np.linalg.solve(system, np.where(used, cross, 0.0)[..., None])[..., 0]
+    explained = (weights * (2 * cross - (among @ weights[..., None])[..., 0])).sum(1)
+    blend = used.any(1) & (np.abs(weights).sum(1) < WEIGHT_LIMIT) & (distance > ROUNDING * norm)
+    return Fit(
+        np.where(blend[:, None], used, alone),
+        np.where(blend[:, None], weights, single.weights),
+        np.where(blend, np.sqrt(np.abs(own - explained)), single.residual),
+        norm,
+        nearest,
+        distance,
+    )
+
+
+def compare_results(
+    exact: np.ndarray, stored: np.ndarray, weights: np.ndarray, nearest: np.ndarray
+) -> np.ndarray:
+    """What computed results show, from their keys `exact[p]` and those of entries, `stored[p, i]`.
+
+    Returns three rows of squares, which add up over the parts of a result: the error of the blend
+    with `weights[p, i]`, the distance from the result of the entry `nearest[p]`, and the size.
+    """
+    blends = (weights[:, None, :] @ stored)[:, 0]
+    vectors = np.array([exact - blends, exact - stored[np.arange(len(exact)), nearest], exact])
+    return np.einsum("rpk,rpk->rp", vectors, vectors)

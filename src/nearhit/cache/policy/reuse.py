@@ -1,0 +1,242 @@
+"""The reuse policy: which stored results a solve can afford. It does no I/O and reads no clock.
+
+Fixed gates have a cliff: stale results make a solver with momentum oscillate, the oscillation
+lengthens its steps, and longer steps open the gates further. So the gates are not given the step
+itself but an *allowance*, which four measurements cut down:
+
+- **Straightness.** Progress is the part of the step that continues the recent heading. An exact
+  solve goes nearly straight, so oscillation closes the gates instead of opening them.
+- **Bends.** Inner loops, line searches and restarts show as steps unlike the one before. The gates
+  stay shut until the path has been steady for a few calls.
+- **Stride.** Drift is about as large as the last allowances, so they are capped at a share of the
+  input's size. The cap is higher while there are iterations left in which errors fade, and lower
+  for a faint input on a bright background, or while the steps are much longer than the cap.
+- **Trust.** The riskiest hits are now and then computed anyway. An error well beyond what the
+  gates predicted cuts the allowance, and so does a solver that swerves after a hit. It recovers
+  only through clean audits.
+
+A solver that is declared to be plain FISTA gets wider gates. It loses them for good if it turns
+out to restart, or to call the operator more than once in an iteration.
+"""
+
+from collections import deque
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from nearhit.cache.policy.gates import CAUTIOUS, Fit, Gates
+from nearhit.cache.policy.key import ROUNDING
+from nearhit.cache.policy.solver_path import SolverPath
+from nearhit.errors import NearhitError
+
+PLAIN_FISTA = "plain-fista"
+AUDIT_SHARE = 0.01
+_AUDIT_ALARM = 2.0  # times the error that the gain gate allows
+_LARGE_ERROR = 0.1  # of the result's size: an alarm, whatever the gates allowed
+_AUDITS_KEPT = 4096
+_BEND_MEMORY = 0.7  # from one call to the next
+_GAIN_MEMORY = 0.9  # from one miss to the next
+_SHARPEST_BEND = 4.0
+_SWERVE = 2.0  # times the bend that shuts the gates
+_SWERVE_PENALTY = 4.0
+_RESTART = 0.4  # a step this much shorter than the last means that the momentum was dropped
+_OPENING = 10  # iterations in which steps shrink that fast by themselves
+_DOUBTFUL = 0.1  # of full trust
+
+
+def gates_for(solver: str | None, fista: Gates) -> Gates:
+    """The gates for an operator that is declared to be used by `solver`."""
+    if solver not in (None, PLAIN_FISTA):
+        raise NearhitError(
+            f"solver={solver!r} is not known. Give {PLAIN_FISTA!r} for FISTA with a fixed step and "
+            "number of iterations and no restarts, and leave it out for any other solver"
+        )
+    return fista if solver else CAUTIOUS
+
+
+class Decision(NamedTuple):
+    """What to do at each location of one call."""
+
+    path: SolverPath
+    iteration: int
+    fit: Fit
+    reuse: np.ndarray  # use the blend
+    audited: np.ndarray  # it passed the gates, but is to be computed and compared
+    allowed_error: np.ndarray  # in the result
+
+
+class ReusePolicy:
+    """Decides for one solve through one operator, and learns from the results that are computed.
+
+    Under gates that allow lag, the locations of one `SolverPath` count as parts of one unknown,
+    and share one allowance. Otherwise each location has its own.
+    """
+
+    def __init__(self, gates: Gates, iterations: range | None, norm: float = 0.0) -> None:
+        """`norm` bounds how much the operator amplifies any input. If 0, it is measured."""
+        self.gates = gates
+        self.doubt: str | None = None  # the last reason to think that the declaration is wrong
+        self._iterations = iterations or range(0)
+        self._norm, self._measures_norm = norm, not norm
+        self._trust = 1.0
+        self._audit_credit = 0.0
+        self._audits: deque[tuple[int, object, float]] = deque(maxlen=_AUDITS_KEPT)
+        self._audit_count = self._alarms = self._swerves = 0
+        self._worst = 0.0
+        self._least_straight = 1.0
+
+    def decide(
+        self,
+        path: SolverPath,
+        done: int,
+        travel: np.ndarray,
+        size: np.ndarray,
+        fit: Fit,
+        identical: bool = False,
+        again: bool = False,
+        searching: bool = False,
+    ) -> Decision:
+        """Judge the blends of a call that follows `done` iterations.
+
+        `travel` is from `course.follow`, summed over nodes. `size` is the norm of each input,
+        times its `share_of_cap`.
+        `identical` says that the entry's input is known to have the same bytes, and `again`
+        that these locations have already been called in this iteration. A solver that is
+        `searching` along lines gets no approximate result.
+        """
+        iteration = self._iterations.start + done
+        self._check_declaration(path, done, travel, again)
+        gates = self._gates_of(path)
+        allowances = self._allowances(path, iteration, travel, size)
+        single, blend = allowances[0], allowances[1]
+        unit = self._norm if gates.lag else path.slope
+        with np.errstate(all="ignore"):
+            gain = path.gain / unit
+        # Where nothing has been measured, no error exceeds the norm, but any may exceed the slope.
+        gain = np.where(np.isfinite(gain), gain, 1.0 if gates.lag else 1e6)
+        allowance = np.where(fit.used.sum(1) > 1, blend, single)
+        load = gates.load(fit, gain, self._trust * allowance)
+        passed = ((load <= 1) & (not searching)) | identical
+        audited = self._choose_audits(passed, load)
+        reuse = passed & ~audited
+        path.reused = reuse & (not identical)
+        path.has_reused |= bool(path.reused.any())
+        allowed = np.zeros_like(single) if identical else gates.gain * single * unit
+        return Decision(path, iteration, fit, reuse, audited, allowed)
+
+    def learn(
+        self,
+        decision: Decision,
+        missed: np.ndarray,
+        squares: np.ndarray,
+        names: Sequence[object] | None = None,
+    ) -> None:
+        """Take in `compare_results` of the `missed` locations, summed over nodes.
+
+        Audits are reported under the locations' `names`, by default their numbers.
+        """
+        path, fit = decision.path, decision.fit
+        errors, changes, sizes = np.sqrt(squares)
+        residual, norm = fit.residual[missed], fit.norm[missed]
+        path.result_size[missed] = sizes
+        path.reused[missed] = False
+        telling = np.isfinite(residual + errors) & (residual > ROUNDING * norm)
+        gains = errors[telling] / residual[telling]
+        # A miss has a smoother residual than a close blend, and so often shows too low a gain.
+        memory = 0.0 if self._gates_of(path).lag else _GAIN_MEMORY
+        path.gain[missed[telling]] = np.fmax(gains, memory * path.gain[missed[telling]])
+        path.slope[missed[telling]] = changes[telling] / fit.distance[missed[telling]]
+        if self._measures_norm:
+            # Close to the keys' rounding, a gain is mostly noise.
+            clear = gains[residual[telling] > 10 * ROUNDING * norm[telling]]
+            self._norm = max([self._norm, *clear, *(sizes[norm > 0] / norm[norm > 0])])
+        for i in np.flatnonzero(decision.audited[missed]):
+            p = int(missed[i])
+            relative = float(errors[i] / sizes[i] if sizes[i] else errors[i] > 0)
+            self._audits.append((decision.iteration, names[p] if names else p, relative))
+            large = _LARGE_ERROR * self._pooled(path, path.result_size**2)[p] ** 0.5
+            limit = np.fmin(_AUDIT_ALARM * decision.allowed_error[p], large)
+            self._judge_audit(relative, float(errors[i]), float(limit))
+
+    def report(self) -> dict[str, Any]:
+        """`audits` lists the latest as (iteration, location, error relative to the result)."""
+        return {
+            "audit_count": self._audit_count,
+            "audit_alarms": self._alarms,
+            "audit_error_max": self._worst,
+            "audits": list(self._audits),
+            "swerves": self._swerves,
+            "least_straightness": self._least_straight,
+        }
+
+    def _gates_of(self, path: SolverPath) -> Gates:
+        return CAUTIOUS if path.cautious else self.gates
+
+    def _check_declaration(
+        self, path: SolverPath, done: int, travel: np.ndarray, again: bool
+    ) -> None:
+        last, path.step = path.step, np.sqrt(self._pooled(path, travel[0]))
+        if not (self._gates_of(path).lag and path.has_reused):
+            return
+        # A step of zero is no restart: it is the first after the path was interrupted.
+        restarted = ((path.step > 0) & (path.step < _RESTART * last)).any()
+        if again or (restarted and done >= _OPENING):
+            path.cautious = True
+            does = "calls it more than once in an iteration" if again else "restarts"
+            self.doubt = f"it is declared to be in plain FISTA, but the solver {does}"
+
+    def _pooled(self, path: SolverPath, squares: np.ndarray) -> np.ndarray:
+        """`squares[..., location]`, averaged over the locations that share an allowance."""
+        if self._gates_of(path).lag and squares.shape[-1] > 1:
+            return np.broadcast_to(squares.mean(-1, keepdims=True), squares.shape)
+        return squares
+
+    def _allowances(
+        self, path: SolverPath, iteration: int, travel: np.ndarray, size: np.ndarray
+    ) -> np.ndarray:
+        """A row for one entry, and a row for a blend."""
+        gates = self._gates_of(path)
+        step, progress, turn = np.sqrt(self._pooled(path, travel))
+        moving = (step > 0) & (step < np.inf)
+        with np.errstate(all="ignore"):
+            straightness = np.where(moving, np.minimum(progress / step, 1.0), 1.0)
+            bend = np.where(step + turn == 0, 1.0, np.fmin(turn / step, _SHARPEST_BEND))
+        self._least_straight = min(self._least_straight, float(straightness.min()))
+        if (path.reused & (bend > _SWERVE * gates.bend)).any():
+            self._swerves += 1
+            self._distrust(_SWERVE_PENALTY)
+        path.bend = np.maximum(bend, _BEND_MEMORY * path.bend)
+        steady = moving & (path.bend <= gates.bend)
+        share = straightness**gates.wobble
+        fading = max(self._iterations.stop / (iteration + 1), 1.0)
+        size = np.sqrt(self._pooled(path, size**2)) * fading
+        caps = np.array([[gates.stride], [gates.blend_stride]]) * size
+        with np.errstate(all="ignore"):
+            # A solve with such long steps will end unsettled, before its errors have faded.
+            capped = np.fmin(step, caps * np.fmin(1, caps / step))
+        return np.where(steady, capped * share, 0.0)
+
+    def _choose_audits(self, passed: np.ndarray, load: np.ndarray) -> np.ndarray:
+        audited = np.zeros_like(passed)
+        self._audit_credit += AUDIT_SHARE / self._trust * np.count_nonzero(passed)
+        if self._audit_credit >= 1:
+            count = int(self._audit_credit)
+            self._audit_credit -= count
+            audited[np.argsort(np.where(passed, -load, 1), kind="stable")[:count]] = True
+        return audited & passed
+
+    def _judge_audit(self, relative: float, error: float, limit: float) -> None:
+        self._audit_count += 1
+        self._worst = max(self._worst, relative)
+        if relative > 10 * ROUNDING and error > limit:
+            self._alarms += 1
+            self._distrust(2 * error / limit if limit else np.inf)
+            if self._trust < _DOUBTFUL:
+                self.doubt = f"an audit found a large error, {relative:.2g} of the result"
+        else:
+            self._trust = min(self._trust * 1.1, 1.0)
+
+    def _distrust(self, factor: float) -> None:
+        """Cut the allowance by `factor`, and audit more often: at the least trust, every hit."""
+        self._trust = max(self._trust / factor, AUDIT_SHARE)

@@ -1,0 +1,79 @@
+"""The path that a solver's inputs take, as seen through their keys."""
+
+from collections import deque
+
+import numpy as np
+
+_MEMORY = 0.75  # of the heading, from one call to the next
+_STRAIGHT_BACK = 0.99  # a cosine
+_LEAST_BACK = 0.02  # a smaller return is no trial, and one nearly in full is another sequence
+
+
+class SolverPath:
+    """What is known of the solver's path at some locations. Each array has a row for each."""
+
+    def __init__(self, locations: int) -> None:
+        self.last: np.ndarray | None = None  # the keys of the last inputs
+        self._change: np.ndarray | None = None
+        self._heading: np.ndarray | None = None  # a fading mean of the steps' directions
+        # The rest is the policy's record of these locations.
+        self.step = np.zeros(locations)
+        self.bend = np.ones(locations)  # the sharpest of late, fading
+        self.gain = np.full(locations, np.nan)  # error over residual, from the last misses
+        self.slope = np.full(locations, np.nan)  # change of result over that of input, at the last
+        self.result_size = np.zeros(locations)
+        self.reused = np.zeros(locations, bool)  # whether the last results were approximate
+        self.has_reused = False
+        self.cautious = False  # whether its solver has shown that it is not the one declared
+
+    def follow(self, keys: np.ndarray, calls: int = 1) -> np.ndarray:
+        """Take in the next inputs' keys, which the solver reached in this many `calls`.
+
+        Returns three rows of squares, which add up over the parts of an input: the step, the part
+        of it that continues the recent heading, and its difference from the step before.
+        """
+        last, self.last = self.last, keys
+        if last is None:
+            return np.zeros((3, len(keys)))
+        with np.errstate(all="ignore"):
+            change = (keys - last) / calls
+            steps = _squares(change)
+            direction = change / (np.sqrt(steps)[:, None] + 1e-30)
+            if self._heading is None or self._change is None:
+                self._heading, turns = direction, steps
+            else:
+                self._heading = direction + _MEMORY * (self._heading - direction)
+                # How the path bent on the way is not known after calls that weren't seen.
+                turns = _squares(change - self._change) if calls == 1 else steps
+            self._change = change
+            return np.array([steps, steps * _squares(self._heading), turns], float)
+
+    def interrupt(self) -> None:
+        """Forget the path, as the solver goes on unseen."""
+        self.last = self._change = self._heading = None
+
+
+class LineSearchWatch:
+    """Notices a solver that takes back part of a step, as a line search does after a failed trial.
+
+    Such a solver compares values of its objective that differ by the square of the step. Any
+    approximate result can fail that test, and many searches never lengthen their step again.
+    """
+
+    def __init__(self) -> None:
+        self.seen = False
+        self._keys: deque[np.ndarray] = deque(maxlen=2)
+
+    def follow(self, key: np.ndarray) -> None:
+        if not self._keys:  # a solver that starts from zero need not transform it
+            self._keys.append(np.zeros_like(key))
+        elif not self.seen:
+            trial, back = self._keys[1] - self._keys[0], self._keys[1] - key
+            there, returned = np.linalg.norm(trial), np.linalg.norm(back)
+            partly = _LEAST_BACK * there < returned < (1 - _LEAST_BACK) * there
+            self.seen = bool(partly and (trial / there) @ back > _STRAIGHT_BACK * returned)
+        self._keys.append(key)
+
+
+def _squares(rows: np.ndarray) -> np.ndarray:
+    return np.einsum("pk,pk->p", rows, rows)

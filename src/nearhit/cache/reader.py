@@ -1,0 +1,195 @@
+"""Turns entries into verified results, wherever their payloads are."""
+
+import threading
+import time
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import Executor
+from itertools import compress
+from typing import Any, TypeVar
+
+import numpy as np
+
+from nearhit.cache.local.entry import DEADLINE, PIECE, Entry, StoreUsage
+from nearhit.cache.local.own_entries import OwnEntries
+from nearhit.cache.local.payloads import CORRUPT, GOOD, LATE, Source, read_payloads
+from nearhit.cache.remote.cluster_side import Remote
+from nearhit.cache.remote.publisher import INLINE
+from nearhit.parallel import parallel_map
+
+_TASK = 4 << 20  # bytes of output for each task given to a pool
+_UNCACHED = 16 << 20  # a batch this large would only flush the CPU caches
+_KEPT_SCRATCH = 16 << 20
+_Result = TypeVar("_Result")
+
+
+def in_tasks(
+    work: Callable[[slice], Sequence[_Result]], count: int, size: int, pool: Executor | None
+) -> Sequence[_Result]:
+    """Do `work` on `count` items of about `size` bytes, in the pool if there is enough of it."""
+    tasks = min(count, count * size // _TASK)
+    if pool is None or tasks < 2:
+        return work(slice(None))
+    parts = [slice(count * i // tasks, count * (i + 1) // tasks) for i in range(tasks)]
+    return [result for part in parallel_map(work, parts, pool) for result in part]
+
+
+class Reader:
+    """Reads entries for one client, and counts the outcomes.
+
+    `adopt` is given each payload that came over the network, once it has been verified.
+    """
+
+    def __init__(
+        self, own_entries: OwnEntries, adopt: Callable[[Entry, Any, StoreUsage], None]
+    ) -> None:
+        self.remote: Remote | None = None
+        self.counts = {"hits_local": 0, "hits_remote": 0, "late": 0, "corrupt": 0}
+        self._own_entries = own_entries
+        self._adopt = adopt
+        self._thread = threading.local()
+
+    def read(
+        self,
+        sets: list[list[Entry]],
+        weights: list[Any],
+        outs: list[Any],
+        pool: Executor | None,
+        deadline: float | None,
+        usage: StoreUsage,
+    ) -> list[bool]:
+        """Blend each set into its output, or copy it if its weights are None."""
+        if not sets:
+            return []
+        holder = self._own_entries.arena.holder
+        foreign = [e for entries in sets for e in entries if e.holder is not holder]
+        if not foreign:
+            memory = self._own_entries.arena.memory
+            own: list[list[Source]] = [[(e, memory, e.extents) for e in each] for each in sets]
+            return self._settle(sets, self._verify(sets, own, weights, outs, pool, deadline))
+        started = time.monotonic()
+        deadline = deadline or started + DEADLINE * len(foreign)
+        sources, missing = self._gather(sets, weights, outs, deadline)
+        if foreign[0].size > PIECE:  # each piece has had its own deadline while it was fetched
+            deadline += min(entries[0].grace for entries in sets)
+        outcomes = list(self._verify([], sources, weights, outs, pool, deadline))
+        for i, outcome in missing.items():
+            outcomes[i] = outcome
+        good = self._settle(sets, outcomes)
+        if self.remote is not None:
+            if foreign[0].size > INLINE:
+                self._adopt_distant(compress(sources, good), started, usage)
+            if not foreign[0].prefetched:  # which is no credit to searching
+                hits = sum(entries[0].holder is not holder for entries in compress(sets, good))
+                usage.costs.record_remote(time.monotonic() - started, hits)
+        return good
+
+    def _verify(
+        self,
+        sets: list[list[Entry]],
+        sources: list[list[Source]],
+        weights: list[Any],
+        outs: list[Any],
+        pool: Executor | None,
+        deadline: float | None,
+    ) -> Sequence[int]:
+        """Further pieces of `sets`, if any are given, get further time."""
+        if not sources:
+            return []
+        size, allowance = memoryview(outs[0]).nbytes, DEADLINE
+        if deadline is not None:
+            allowance = sets[0][0].grace / ((size - 1) // PIECE) if sets and size > PIECE else 0.0
+        bypass = size * len(outs) >= _UNCACHED
+        return in_tasks(
+            lambda part: read_payloads(
+                sources[part], weights[part], outs[part], deadline, allowance, bypass
+            ),
+            len(outs),
+            size,
+            pool,
+        )
+
+    def _gather(
+        self, sets: list[list[Entry]], weights: list[Any], outs: list[Any], deadline: float
+    ) -> tuple[list[list[Source]], dict[int, int]]:
+        """Find each entry's payload, in an arena or as a copy. Also says which sets lack one."""
+        holder, memory = self._own_entries.arena.holder, self._own_entries.arena.memory
+        sources: list[list[Source]] = [[(e, e.payload, None) for e in each] for each in sets]
+        missing: dict[int, int] = {}
+        rows, entries, buffers, scratch_used = [], [], [], 0
+        for i, source in enumerate(sources):
+            for j, (entry, payload, _) in enumerate(source):
+                if payload is not None:
+                    continue
+                if entry.holder is holder:
+                    source[j] = entry, memory, entry.extents
+                    continue
+                if entry.size != (out := memoryview(outs[i])).nbytes or self.remote is None:
+                    missing[i] = CORRUPT
+                    continue
+                if (arena := self.remote.fetcher.arena(entry.holder)) is not None:
+                    source[j] = entry, arena, entry.extents
+                    continue
+                if weights[i] is None and entry.size:
+                    buffer = np.frombuffer(out, np.uint8).data
+                else:
+                    buffer = self._scratch(scratch_used, entry.size)
+                    scratch_used += entry.size
+                source[j] = entry, buffer, None
+                rows.append(i)
+                entries.append(entry)
+                buffers.append(buffer)
+        if entries and self.remote is not None:
+            filled = self.remote.fetcher.fetch(entries, buffers, deadline)
+            for i, outcome in zip(rows, filled, strict=True):
+                if not outcome:
+                    missing[i] = LATE
+        for i in missing:
+            sources[i] = [(sets[i][0], b"", None)] * len(sets[i])  # fails at once
+        return sources, missing
+
+    def _scratch(self, offset: int, size: int) -> memoryview:
+        """Memory of this thread's that has been touched before, as far as it goes."""
+        if offset + size > _KEPT_SCRATCH:
+            return np.empty(size, np.uint8).data
+        if not hasattr(self._thread, "scratch"):
+            self._thread.scratch = np.empty(_KEPT_SCRATCH, np.uint8).data
+        return self._thread.scratch[offset : offset + size]
+
+    def _settle(self, sets: list[list[Entry]], outcomes: Sequence[int]) -> list[bool]:
+        """Count the outcomes, tell the eviction policy of hits, and get rid of bad entries."""
+        holder, own, good = self._own_entries.arena.holder, [], []
+        for entries, outcome in zip(sets, outcomes, strict=True):
+            good.append(outcome == GOOD)
+            if outcome == LATE:
+                self.counts["late"] += 1
+            elif outcome == CORRUPT:
+                self._discard(entries)
+            elif (source := entries[0].holder) is holder:
+                own.append(entries)
+            else:
+                self.counts["hits_local" if source.node == holder.node else "hits_remote"] += 1
+        if own:
+            self.counts["hits_local"] += len(own)
+            self._own_entries.note_hits(own)
+        return good
+
+    def _discard(self, entries: list[Entry]) -> None:
+        """One of these was overwritten or damaged; none is to be proposed again."""
+        own = [entry for entry in entries if entry.holder is self._own_entries.arena.holder]
+        if not all(entry.stored for entry in own):
+            return  # it was evicted while it was being read
+        self.counts["corrupt"] += 1
+        for entry in entries:
+            if entry.holder is self._own_entries.arena.holder:
+                self._own_entries.drop(entry)
+            elif self.remote is not None:
+                self.remote.publisher.remove(entry)
+
+    def _adopt_distant(
+        self, hits: Iterable[list[Source]], started: float, usage: StoreUsage
+    ) -> None:
+        for source in hits:
+            for entry, payload, extents in source:
+                in_time = time.monotonic() - started < DEADLINE / 2
+                if extents is None and in_time and entry.size <= PIECE:
+                    self._adopt(entry, payload, usage)

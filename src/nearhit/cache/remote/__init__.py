@@ -1,0 +1,1 @@
+"""Finding, fetching and publishing entries across nodes."""

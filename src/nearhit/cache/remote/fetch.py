@@ -1,0 +1,115 @@
+"""Reaches the payloads in other clients' arenas, and learns what that costs.
+
+An arena on this machine is mapped, so its readers need nothing of its node's cache process
+and never queue. Any other is read over a socket. Neither way verifies: the caller does.
+"""
+
+import os
+import time
+from collections import defaultdict
+from collections.abc import Sequence
+from functools import partial
+
+from nearhit.cache.local.arena import is_open_here, view_arena
+from nearhit.cache.local.entry import DEADLINE, Entry, Holder
+from nearhit.cache.policy.costs import FetchTimes
+from nearhit.cache.remote import protocol
+from nearhit.cache.remote.peers import Call, Peer, exchange
+from nearhit.cache.remote.shard_ring import ShardRing
+
+SOCKETS_ONLY_VARIABLE = "NEARHIT_SOCKETS_ONLY"
+_VERIFY_RATE = 8e9  # bytes a second; time is left for it before the deadline
+_ABSENCE = 1.0  # an arena that its node lacks may be back once a restarted process is told of it
+
+
+class Fetcher:
+    """A client's access to other clients' payloads, by mapping their arenas or over sockets."""
+
+    def __init__(self, job: str, node: str, placement: ShardRing) -> None:
+        self.times = FetchTimes()
+        self._job = job
+        self._node = node
+        self._placement = placement
+        self._sockets_only = bool(os.environ.get(SOCKETS_ONLY_VARIABLE))
+        self._absent: dict[Holder, float] = {}  # until when an arena is not asked for again
+        self._arenas: dict[Holder, memoryview | None] = {}
+
+    def is_direct(self, entry: Entry) -> bool:
+        return entry.payload is not None or self.arena(entry.holder) is not None
+
+    def can_reach(self, entry: Entry, patient: bool = False) -> bool:
+        if self.is_direct(entry):
+            return True
+        if self._absent.get(entry.holder, 0.0) > time.monotonic():
+            return False
+        peer = self._placement.peers.get(entry.node)
+        return peer is not None and peer.ready(patient)
+
+    def forget_departed(self) -> None:
+        """A mapped arena cannot be freed, so let go of those whose clients have left."""
+        now = time.monotonic()
+        self._absent = {holder: end for holder, end in self._absent.copy().items() if end > now}
+        for holder, arena in self._arenas.copy().items():
+            if len(self._arenas) > 4096 if arena is None else not is_open_here(holder):
+                self._arenas.pop(holder, None)
+
+    def close(self) -> None:
+        self._arenas.clear()
+
+    def arena(self, holder: Holder) -> memoryview | None:
+        """The holder's arena, if it can be read directly."""
+        try:
+            return self._arenas[holder]
+        except KeyError:
+            allowed = holder.node == self._node or not self._sockets_only
+            arena = self._arenas[holder] = view_arena(holder) if allowed else None
+            return arena
+
+    def fetch(
+        self,
+        entries: Sequence[Entry],
+        buffers: Sequence[memoryview],
+        deadline: float,
+        patient: bool = False,
+    ) -> list[bool]:
+        """Whether each buffer was filled in time."""
+        outcomes = [False] * len(entries)
+        distant: dict[Peer, list[int]] = defaultdict(list)
+        for i, entry in enumerate(entries):
+            if (peer := self._placement.peers.get(entry.node)) is not None:
+                distant[peer].append(i)
+        if not distant:
+            return outcomes
+        grace = max(entry.grace for entry in entries)
+        verifying = sum(entry.size for entry in entries) / _VERIFY_RATE
+        if grace > verifying:
+            grace -= verifying
+        else:
+            deadline -= min(verifying, DEADLINE / 5)
+        calls, rows_of = [], []
+        for peer, all_rows in distant.items():
+            rows = all_rows[: protocol.MOST_KEYS]
+            places = [(entries[i].holder.arena, entries[i].extents, entries[i].size) for i in rows]
+            request = protocol.Fetch(self._job, deadline - time.monotonic(), places)
+            calls.append(Call(peer, request, sinks=partial(_sinks, [buffers[i] for i in rows])))
+            rows_of.append(rows)
+        exchange(calls, deadline, patient=patient, grace=grace)
+        for call, rows in zip(calls, rows_of, strict=True):
+            arrived = call.received
+            if isinstance(call.reply, protocol.Payloads):
+                for i, present in zip(rows, call.reply.present, strict=False):
+                    arrived -= entries[i].size * present
+                    outcomes[i] = present and arrived >= 0
+                    if not present:
+                        self._absent[entries[i].holder] = time.monotonic() + _ABSENCE
+            if call.seconds and not patient:
+                finished = call.reply is not None and arrived >= 0
+                seconds = call.seconds / len(rows) * (2 - finished)
+                self.times.record(entries[rows[0]].node, entries[rows[0]].size, seconds)
+        return outcomes
+
+
+def _sinks(buffers: list[memoryview], reply: protocol.Reply) -> list[memoryview]:
+    if not isinstance(reply, protocol.Payloads):
+        return []
+    return [buffer for buffer, present in zip(buffers, reply.present, strict=False) if present]

@@ -1,0 +1,156 @@
+"""A connection to a cache process that never blocks, so that any wait can end on time."""
+
+import errno
+import os
+import select
+import socket
+import time
+from collections.abc import Callable, Iterable
+from typing import TypeVar
+
+from nearhit.cache.remote import protocol
+from nearhit.wire import Address, Buffer, WireError, frames
+from nearhit.wire.handshake import Handshake
+
+Sinks = Callable[[protocol.Reply], list[memoryview]]
+"""Given a reply, the buffers that its payload is to fill."""
+
+_Read = TypeVar("_Read", bytes, int)
+_READ = 1 << 16
+_DISCARD = memoryview(bytearray(1 << 18))
+
+# Builds the decoder, which would take half of the first lookup's time.
+frames.decode_header(frames.encode_head(protocol.Done(), 0)[frames.PREFIX.size :], protocol.Reply)
+
+
+class Link:
+    """A connection to a cache process, for one thread at a time. Close it after any `OSError`."""
+
+    def __init__(self, address: Address, secret: bytes) -> None:
+        self.socket = socket.socket(socket.AF_INET6 if ":" in address[0] else socket.AF_INET)
+        self.socket.setblocking(False)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if (error := self.socket.connect_ex(address)) not in (0, errno.EINPROGRESS):
+            self.socket.close()
+            raise OSError(error, os.strerror(error))
+        self.header: protocol.Reply | None = None  # of the reply that is arriving
+        self.received = 0  # bytes of its payload
+        self._handshake = Handshake(secret, client=True)
+        self._outgoing = [memoryview(self._handshake.opening)]
+        self._held: list[memoryview] = []  # a request that waits for the handshake
+        self._incoming = bytearray()
+        self.unread = 0
+        self._choose_sinks: Sinks | None = None
+        self._sinks: list[memoryview] = []
+
+    @property
+    def events(self) -> int:
+        return select.POLLIN | select.POLLOUT if self._outgoing else select.POLLIN
+
+    @property
+    def fresh(self) -> bool:
+        return bool(self._handshake.wanted)
+
+    def send(
+        self, request: protocol.Request, payload: Buffer = b"", sinks: Sinks | None = None
+    ) -> None:
+        views = frames.byte_views([payload])
+        head = memoryview(frames.encode_head(request, sum(map(len, views))))
+        (self._held if self.fresh else self._outgoing).extend([head, *views])
+        self._choose_sinks, self.received = sinks, 0
+        self._write()
+
+    def abandon(self) -> None:
+        """Stop using the caller's buffers. The rest of the reply will be discarded."""
+        self._choose_sinks, self._sinks = None, []
+
+    def advance(self, until: float = float("inf")) -> protocol.Reply | None:
+        """Do what can be done without waiting, and return a reply once it is whole."""
+        self._write()
+        try:
+            while self.header is None:
+                if not self._parse():
+                    self._incoming += self._checked(self.socket.recv(_READ))
+            while self.unread:
+                self._fill()
+                if self.unread and time.monotonic() > until:
+                    return None
+        except BlockingIOError:
+            return None
+        reply, self.header = self.header, None
+        return reply
+
+    def close(self) -> None:
+        self.socket.close()
+
+    def _write(self) -> None:
+        while self._outgoing:
+            try:
+                sent = self.socket.sendmsg(self._outgoing)
+            except BlockingIOError:
+                return
+            while self._outgoing and sent >= len(self._outgoing[0]):
+                sent -= len(self._outgoing.pop(0))
+            if sent:
+                self._outgoing[0] = self._outgoing[0][sent:]
+
+    def _parse(self) -> bool:
+        incoming = self._incoming
+        if wanted := self._handshake.wanted:
+            if len(incoming) < wanted:
+                return False
+            proof = self._handshake.feed(bytes(incoming[:wanted]))
+            del incoming[:wanted]
+            self._outgoing += [memoryview(proof), *self._held]
+            self._held = []
+            self._write()
+            return True
+        if len(incoming) < frames.PREFIX.size:
+            return False
+        size, unread = frames.decode_prefix(incoming)
+        if len(incoming) < (end := frames.PREFIX.size + size):
+            return False
+        header = frames.decode_header(incoming[frames.PREFIX.size : end], protocol.Reply)
+        del incoming[:end]
+        if self._choose_sinks is not None:
+            self._sinks = [sink for sink in self._choose_sinks(header) if sink]
+            if sum(map(len, self._sinks)) != unread:
+                raise WireError("the payload is not of the size that was asked for")
+        self.header, self.unread = header, unread
+        return True
+
+    def _fill(self) -> None:
+        sink = self._sinks[0] if self._sinks else _DISCARD[: self.unread]
+        if count := min(len(sink), len(self._incoming)):
+            sink[:count] = self._incoming[:count]
+            del self._incoming[:count]
+        else:
+            count = self._checked(self.socket.recv_into(sink))
+        self.unread -= count
+        self.received += count
+        if self._sinks:
+            self._sinks[:1] = [sink[count:]] if count < len(sink) else []
+
+    @staticmethod
+    def _checked(received: _Read) -> _Read:
+        if not received:
+            raise WireError("the connection was closed")
+        return received
+
+
+def wait(links: Iterable[Link], deadline: float, spin: float = 0.0) -> set[int]:
+    """The descriptors of the links that can advance; empty once the deadline has passed.
+
+    For `spin` seconds it keeps its core: on a busy machine, getting one back takes milliseconds.
+    """
+    sleep_from = time.monotonic() + spin
+    poll = select.poll()
+    for link in links:
+        poll.register(link.socket, link.events)
+    while (left := deadline - time.monotonic()) > 0:
+        # Milliseconds are rounded down, since a timer must not overshoot.
+        if ready := poll.poll(int(left * 1000) if time.monotonic() >= sleep_from else 0):
+            return {file for file, _ in ready}
+        if left < 0.001 and time.monotonic() >= sleep_from:
+            time.sleep(0.00005)
+    return set()

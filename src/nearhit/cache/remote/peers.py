@@ -1,0 +1,197 @@
+"""Requests to cache processes, each behind a circuit breaker.
+
+A process that lets a request run past its deadline gets no other until it has answered that one,
+so a paused or vanished process costs each client one deadline in all. One that answers, but late
+again and again, is left alone for longer each time.
+"""
+
+import threading
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+
+from nearhit.cache.local.entry import DEADLINE, PIECE
+from nearhit.cache.remote import link as links
+from nearhit.cache.remote import protocol
+from nearhit.cache.remote.addresses import Addresses
+from nearhit.cache.remote.link import Link, Sinks
+from nearhit.wire import Address, Buffer
+
+_FORGIVEN = 3  # late answers in a row before a pause
+_FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 4.0
+_RETRY = 3.0  # seconds after which an unanswered link is replaced
+_IDLE = 60.0
+_SPIN = 0.0004
+_SPARE_LINKS = 4
+_WORTH_DRAINING = 1 << 20
+
+
+class Peer:
+    """One life of a node's cache process. Thread-safe; connects when first used."""
+
+    def __init__(self, name: str, address: Address, addresses: Addresses, secret: bytes) -> None:
+        self.name = name
+        self.silent_since: float | None = None
+        self.used_at = 0.0
+        self.requests = self.connections = 0
+        self._address = address
+        self._addresses = addresses
+        self._secret = secret
+        self._lock = threading.Lock()
+        self._idle: list[Link] = []
+        self._overdue: Link | None = None
+        self._retry_at = self._paused_until = 0.0
+        self._late_in_a_row = 0
+        self._closed = False
+
+    def ready(self, patient: bool = False) -> bool:
+        """Whether a request is worth sending. A patient one can bear a slow answer."""
+        if self.silent_since is not None:
+            self.tend()
+        return self.silent_since is None and (patient or time.monotonic() >= self._paused_until)
+
+    def connect(self, deadline: float) -> Link:
+        host, port = self._address
+        link = Link((self._addresses.of(host, deadline), port), self._secret)
+        self.connections += 1
+        return link
+
+    def borrow(self, deadline: float) -> Link:
+        self.used_at = time.monotonic()
+        self.requests += 1
+        try:
+            return self._idle.pop()
+        except IndexError:
+            return self.connect(deadline)
+
+    def answered(self, link: Link, patient: bool) -> None:
+        if not patient:
+            self._late_in_a_row = 0
+        self._keep(link)
+
+    def failed(self, link: Link | None) -> None:
+        """A request ran out of time on `link`, or broke it."""
+        now = time.monotonic()
+        with self._lock:
+            self._late_in_a_row += 1
+            if (excess := self._late_in_a_row - _FORGIVEN) >= 0:
+                self._paused_until = now + min(_FIRST_PAUSE * 2 ** min(excess, 16), _LONGEST_PAUSE)
+            if link is not None and link.unread > _WORTH_DRAINING:
+                link.close()  # the peer is answering, so only this link is given up
+                return
+            self.silent_since = self.silent_since or now
+            if link is not None and self._overdue is None and not self._closed:
+                link.abandon()
+                self._overdue, self._retry_at = link, now + _RETRY
+            elif link is not None:
+                link.close()
+
+    def tend(self) -> None:
+        """Look, without waiting, for the sign of life that closes the breaker."""
+        if not self._lock.acquire(blocking=False):
+            return
+        now = time.monotonic()
+        try:
+            if self._overdue is not None and self._overdue.advance(now + 0.0002) is not None:
+                self._keep(self._overdue)
+                self._overdue = self.silent_since = None
+                self._retry_at = 0.0
+            elif self.silent_since and now >= self._retry_at:
+                self._drop_links()
+                self._retry_at = now + _RETRY
+                self._overdue = self.connect(now)
+                self._overdue.send(protocol.Ping())
+            elif not self.silent_since and now - self.used_at > _IDLE:
+                self._drop_links()
+        except OSError:
+            self._drop_links()
+            self._retry_at = now + _RETRY / 20
+        finally:
+            self._lock.release()
+
+    def hang_up(self) -> None:
+        """Close the links that are idle."""
+        with suppress(IndexError):
+            while True:
+                self._idle.pop().close()
+
+    def close(self) -> None:
+        with self._lock:
+            self._closed = True
+            self._retry_at = float("inf")
+            self._drop_links()
+
+    def _keep(self, link: Link) -> None:
+        self._idle.append(link)
+        if self._closed or len(self._idle) > _SPARE_LINKS:
+            with suppress(IndexError):
+                self._idle.pop().close()
+
+    def _drop_links(self) -> None:
+        self.hang_up()
+        if self._overdue is not None:
+            self._overdue.close()
+            self._overdue = None
+
+
+@dataclass(slots=True)
+class Call:
+    """One request to a cache process, and what has come of it."""
+
+    peer: Peer
+    request: protocol.Request
+    payload: Buffer = b""
+    sinks: Sinks | None = None
+    reply: protocol.Reply | None = None
+    """Set once its header has arrived; `received` bytes of its payload have."""
+    received: int = 0
+    seconds: float = 0.0
+    """How long it took, not counting a call that had to connect first."""
+
+
+def exchange(
+    calls: Sequence[Call], deadline: float, *, patient: bool = False, grace: float = 0.0
+) -> None:
+    """Make all calls at once, and return when they have been answered or at the deadline.
+
+    Each piece of payload that arrives earns another deadline, up to `grace` seconds in all.
+    """
+    started = time.monotonic()
+    waiting: dict[int, tuple[Call, Link, bool]] = {}
+    for call in calls:
+        if time.monotonic() < deadline and call.peer.ready(patient):
+            link = None
+            try:
+                link = call.peer.borrow(deadline)
+                link.send(call.request, call.payload, call.sinks)
+                waiting[link.socket.fileno()] = call, link, link.fresh
+            except OSError:
+                _broke(call, link)
+    until, spin = deadline, 0.0 if patient else _SPIN
+    try:
+        while waiting and (ready := links.wait([w[1] for w in waiting.values()], until, spin)):
+            for file in ready:
+                call, link, was_fresh = waiting[file]
+                try:
+                    reply = link.advance(until)
+                except OSError:
+                    _broke(call, waiting.pop(file)[1])
+                    continue
+                call.reply, call.received = reply or link.header, link.received
+                until = max(until, deadline + min(grace, link.received // PIECE * DEADLINE))
+                if reply is not None:
+                    call.seconds = 0.0 if was_fresh else time.monotonic() - started
+                    del waiting[file]
+                    call.peer.answered(link, patient)
+    finally:
+        for call, link, was_fresh in waiting.values():
+            call.seconds = 0.0 if was_fresh else time.monotonic() - started
+            call.peer.failed(link)
+            call.peer.tend()  # the answer may be there, if it was this process that was held up
+
+
+def _broke(call: Call, link: Link | None) -> None:
+    if link is not None:
+        link.close()
+    call.peer.failed(None)

@@ -1,0 +1,181 @@
+"""Fetches, ahead of time, what the cycle says will be looked up next.
+
+A solver asks for the same locations in the same order in every iteration, with inputs that change
+smoothly. So when an iteration starts, each location's next key is extrapolated from its last two.
+Those that this client could not answer itself are searched for in the background, and what is found
+is staged until its turn comes. Nobody waits for that, so it also works over a network too slow for
+the deadline. A guess decides only what is staged: the lookup itself is checked like any other.
+"""
+
+import threading
+import time
+from collections.abc import Callable
+
+import msgspec
+import numpy as np
+
+from nearhit.cache.local.entry import Entry
+from nearhit.cache.local.index import Index
+from nearhit.cache.policy.costs import PrefetchSchedule
+from nearhit.cache.remote.fetch import Fetcher
+from nearhit.cache.remote.search import Lookups, Search
+
+_MOST = 2048  # lookups remembered from one iteration
+_WIDENING = 1.5  # the next key is only guessed
+_BATCH = 32
+_BATCH_BYTES = 1 << 20
+_PATIENCE = 0.5
+
+_Wish = tuple[bytes, bytes, float]  # scope, key, radius
+
+
+class Prefetcher:
+    """Stages the entries that a client is expected to look up in this iteration.
+
+    `room` gives the bytes that may be staged; `wanted` filters what the index proposes.
+    """
+
+    def __init__(
+        self,
+        own: Index,
+        search: Search,
+        fetcher: Fetcher,
+        room: Callable[[], int],
+        wanted: Callable[[Entry], bool],
+    ) -> None:
+        self.hits = 0
+        self.used = False
+        self._own = own
+        self._search = search
+        self._fetcher = fetcher
+        self._room = room
+        self._wanted = wanted
+        self._wishes: dict[int, _Wish] = {}
+        self._earlier: dict[int, _Wish] = {}
+        self._round = _Round({}, {})
+        self._schedule = PrefetchSchedule()
+
+    def metadata(self, lookups: Lookups) -> None:
+        """Remember these lookups for the next iteration."""
+        if self._schedule.rest < 2 and len(self._wishes) < _MOST:
+            for i, (bucket,) in enumerate(lookups.probes):
+                if bucket not in self._wishes:
+                    key = lookups.keys[i].tobytes()
+                    self._wishes[bucket] = lookups.scopes[i], key, lookups.radii[i]
+
+    def take(self, lookups: Lookups, limit: int) -> list[list[Entry]] | None:
+        """The staged candidates for these lookups."""
+        current = self._round
+        if not current.wishes:
+            return None
+        found = current.staged.find(*lookups.query, limit)
+        hits = len(found) - found.count([])
+        current.hits += hits
+        self.hits += hits
+        current.passed([probes[0] for probes in lookups.probes])
+        return found
+
+    def next_iteration(self) -> None:
+        last, earlier = self._round, self._earlier
+        self._earlier, self._wishes = self._wishes, {}
+        last.end()
+        if last.wishes and last.earlier:  # a first guess, from one key, proves nothing
+            self._schedule.record(last.hits, last.fetched, last.asked)
+        else:
+            self._schedule.skip()
+        self._round = _Round({} if self._schedule.rest else self._earlier, earlier)
+        if self._round.wishes:
+            threading.Thread(target=self._stage, args=(self._round,), daemon=True).start()
+
+    def close(self) -> None:
+        self._round.end()
+
+    def _stage(self, current: "_Round") -> None:
+        order = list(current.wishes)
+        for start in range(0, len(order), _BATCH):
+            buckets = [each for each in order[start : start + _BATCH] if each not in current.done]
+            entries = self._candidates(current, buckets) if buckets and not current.ended else []
+            while entries and current.wait_for_room(entries[0].size, self._room()):
+                count = max(min(_BATCH_BYTES, self._room()) // (entries[0].size + 1), 1)
+                self._fetch(current, [e for e in entries[:count] if e.bucket not in current.done])
+                del entries[:count]
+
+    def _candidates(self, current: "_Round", buckets: list[int]) -> list[Entry]:
+        width = len(current.wishes[buckets[0]][1])
+        buckets = [bucket for bucket in buckets if len(current.wishes[bucket][1]) == width]
+        scopes, keys, radii = zip(*(current.wishes[bucket] for bucket in buckets), strict=True)
+        before = [current.earlier.get(bucket, current.wishes[bucket])[1] for bucket in buckets]
+        before = [old if len(old) == width else new for old, new in zip(before, keys, strict=True)]
+        now, then = (np.frombuffer(b"".join(each), np.float32) for each in (keys, before))
+        guesses = (2 * now - then).reshape(len(keys), -1)
+        probes = [[bucket] for bucket in buckets]
+        held = self._own.find(probes, guesses, list(radii), 1)
+        if not (rows := [row for row, entries in enumerate(held) if not entries]):
+            return []
+        current.asked += len(rows)
+        wider = [_WIDENING * radius for radius in radii]
+        lookups = Lookups(list(scopes), guesses, probes, wider, partitioned=False).select(rows)
+        proposed = self._search.propose(lookups, 4, time.monotonic() + _PATIENCE, patient=True)
+        best = (next(filter(self._wanted, entries), None) for entries in proposed if entries)
+        return [entry for entry in best if entry is not None and 0 <= entry.size <= self._room()]
+
+    def _fetch(self, current: "_Round", entries: list[Entry]) -> None:
+        distant = []
+        for entry in entries:
+            if self._fetcher.is_direct(entry):
+                current.stage(msgspec.structs.replace(entry))  # only the search is worth saving
+            else:
+                distant.append(entry)
+        buffers = [np.empty(entry.size, np.uint8).data for entry in distant]
+        filled = self._fetcher.fetch(distant, buffers, time.monotonic() + _PATIENCE, patient=True)
+        for entry, buffer, good in zip(distant, buffers, filled, strict=True):
+            if good:
+                self.used = True
+                current.fetched += 1
+                current.stage(msgspec.structs.replace(entry, payload=buffer))
+
+
+class _Round:
+    """One iteration's prefetching."""
+
+    def __init__(self, wishes: dict[int, _Wish], earlier: dict[int, _Wish]) -> None:
+        self.wishes = wishes
+        self.earlier = earlier
+        self.staged = Index()
+        self.done: set[int] = set()
+        self.hits = self.asked = self.fetched = 0
+        self.ended = False
+        self._places = {bucket: place for place, bucket in enumerate(wishes)}
+        self._size = 0
+        self._changed = threading.Condition()
+
+    def stage(self, entry: Entry) -> None:
+        entry.prefetched = True
+        with self._changed:
+            if self.staged.add(entry):
+                self._size += entry.overhead
+
+    def passed(self, buckets: list[int]) -> None:
+        """Free what was staged for these buckets, and for any that the cycle has skipped."""
+        with self._changed:
+            known = [bucket for bucket in buckets if bucket in self._places]
+            self.done.update(known)
+            reached = max((self._places[bucket] for bucket in known), default=0)
+            spent = [entry for bucket in known for entry in self.staged.items(bucket, 4)]
+            for entry in self.staged.items(None, 2):
+                if self._places.get(entry.bucket, 0) < reached - _BATCH:
+                    spent.append(entry)
+            for entry in spent:
+                if self.staged.pop(entry.id) is not None:
+                    self._size -= entry.overhead
+                    self._changed.notify()
+
+    def wait_for_room(self, size: int, room: int) -> bool:
+        with self._changed:
+            fits = self._changed.wait_for(lambda: self.ended or self._size + size <= room, 60)
+            return fits and not self.ended
+
+    def end(self) -> None:
+        with self._changed:
+            self.ended = True
+            self._changed.notify()

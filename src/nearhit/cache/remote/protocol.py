@@ -1,0 +1,111 @@
+"""The messages between clients and cache processes. A link carries one request at a time."""
+
+from typing import Annotated
+
+import msgspec
+
+from nearhit.cache.local.entry import Entry, Holder
+from nearhit.cache.local.index import MAX_LIMIT
+
+MOST_KEYS = 256
+"""The most keys in one query, entries in one change, or payloads in one fetch."""
+
+_Batch = msgspec.Meta(max_length=MOST_KEYS)
+
+
+class Message(msgspec.Struct, array_like=True, tag=True):
+    """A request or a reply, tagged with its class's name."""
+
+
+class Ping(Message):
+    """Asks only for a sign of life."""
+
+
+class Query(Message):
+    """Its payload is the keys. `scope` is empty unless the query is of one partitioned scope."""
+
+    job: str
+    patience: float
+    scope: bytes
+    probes: Annotated[list[list[int]], _Batch]
+    radii: list[float]
+    limit: Annotated[int, msgspec.Meta(ge=1, le=MAX_LIMIT)]
+
+
+class Publish(Message):
+    """Adds entries to a shard, and removes others."""
+
+    job: str
+    added: Annotated[list[Entry], _Batch]
+    removed: Annotated[list[tuple[bytes, int]], _Batch]
+    """Each is a partitioned scope, or nothing, and an entry's id."""
+
+
+class Subscribe(Message):
+    """Asks for the shard's part of a scope and every later change, unless that is over `most`."""
+
+    job: str
+    scope: bytes
+    bucket: int | None
+    """The scope's bucket, or None if it is partitioned."""
+    most: int
+
+
+class Fetch(Message):
+    """Asks a node for payloads in its clients' arenas."""
+
+    job: str
+    patience: float
+    places: Annotated[list[tuple[int, bytes, int]], _Batch]
+    """Each is an arena, extents in it, and a size."""
+
+
+class Report(Message):
+    """Offers an arena to its own node, and asks how much of the node's memory it may fill."""
+
+    job: str
+    holder: Holder
+    wanted: Annotated[int, msgspec.Meta(ge=0)]
+    used: int
+    published: bool
+    leaving: bool
+    counters: dict[str, int]
+
+
+class Done(Message):
+    """The request was carried out."""
+
+
+class Shed(Message):
+    """The request was not worth answering: it had expired, or asked for too much."""
+
+
+class Found(Message):
+    """The entries near each key of a query."""
+
+    entries: list[list[Entry]]
+
+
+class Changes(Message):
+    """What a subscribed scope has gained and lost."""
+
+    added: list[Entry]
+    removed: list[int]
+    complete: bool = False
+    """Set on the last part of what the scope held at first."""
+
+
+class Payloads(Message):
+    """Its payload is those of the places that are still there, one after another."""
+
+    present: list[bool]
+
+
+class Quota(Message):
+    """The bytes that the reporting client may fill."""
+
+    size: int
+
+
+Request = Ping | Query | Publish | Subscribe | Fetch | Report
+Reply = Done | Shed | Found | Changes | Payloads | Quota

@@ -1,0 +1,137 @@
+"""Tells the index, in the background and in batches, what a client holds."""
+
+import threading
+import time
+from collections import defaultdict, deque
+from collections.abc import Sequence
+
+import msgspec
+
+from nearhit.cache.local.entry import Entry, spans
+from nearhit.cache.local.own_entries import OwnEntries
+from nearhit.cache.remote import protocol
+from nearhit.cache.remote.peers import Call, Peer, exchange
+from nearhit.cache.remote.shard_ring import Ring, ShardRing
+
+INLINE = 4096
+"""Payloads up to this size travel with their keys, so that a hit needs no fetch."""
+
+_BATCH = 128
+_PATIENCE = 0.5
+_SHORTEST_WAIT, _LONGEST_WAIT = 0.01, 0.25
+_DUTY = 0.01  # the share of a core that publishing aims to stay under
+
+
+class Publisher:
+    """A client's queue of entries to add to the index or remove from it, and its sending thread."""
+
+    def __init__(self, job: str, placement: ShardRing, own_entries: OwnEntries) -> None:
+        self.published = False
+        self._job = job
+        self._placement = placement
+        self._own_entries = own_entries
+        self._ring = placement.ring
+        self._added: deque[Entry] = deque()
+        self._removed: deque[Entry] = deque()
+        self._wake = threading.Event()
+        self._progress = threading.Condition()
+        self._rounds = self._clean_round = 0
+        self._closed = False
+        self._thread = threading.Thread(target=self._run, name="cache publisher", daemon=True)
+
+    def add(self, entries: Sequence[Entry]) -> None:
+        self._added.extend(entries)
+        self._start()
+
+    def remove(self, entry: Entry) -> None:
+        self._removed.append(entry)
+        self._start()
+
+    def hurry(self) -> None:
+        self._wake.set()
+
+    def flush(self, timeout: float) -> bool:
+        with self._progress:
+            if not self.published:
+                return True
+            started = self._rounds
+            self._wake.set()
+            return self._progress.wait_for(lambda: self._clean_round > started, timeout)
+
+    def close(self) -> None:
+        self._closed = True
+        self._wake.set()
+
+    def _start(self) -> None:
+        if not self.published:
+            with self._progress:
+                if not self.published:
+                    self.published = True
+                    self._thread.start()
+
+    def _run(self) -> None:
+        pause = _SHORTEST_WAIT
+        while not self._closed:
+            self._wake.wait(pause)
+            self._wake.clear()
+            with self._progress:
+                self._rounds += 1
+            began = time.thread_time()
+            idle = not self._added and not self._removed
+            if self._round():
+                with self._progress:
+                    self._clean_round = self._rounds
+                    self._progress.notify_all()
+            pause = 2 * pause if idle else (time.thread_time() - began) / _DUTY
+            pause = min(max(pause, _SHORTEST_WAIT), _LONGEST_WAIT)
+
+    def _round(self) -> bool:
+        """Send what is due now. False if some of it has to be sent again."""
+        ring = self._placement.ring
+        if ring is not self._ring and ring.peers:
+            self._move_shards(self._ring, ring)
+            self._ring = ring
+        failed: list[Entry] = []
+        additions, removals = len(self._added), len(self._removed)
+        while (additions > 0 or removals > 0) and not self._closed:
+            added = [self._added.popleft() for _ in range(min(additions, _BATCH))]
+            removed = [self._removed.popleft() for _ in range(min(removals, _BATCH))]
+            additions, removals = additions - len(added), removals - len(removed)
+            added = [entry for entry in added if entry.stored]
+            failed += self._send(ring, added, removed) if ring.peers else added
+            time.sleep(0)  # lets a lookup have the interpreter
+        self._added.extend(failed)
+        return not failed
+
+    def _move_shards(self, old: Ring, new: Ring) -> None:
+        held = self._own_entries.policy.entries[:]
+        for start in range(0, len(held), 4 * _BATCH):
+            entries = [entry for entry in held[start : start + 4 * _BATCH] if entry.published]
+            buckets = [entry.bucket for entry in entries]
+            before = old.owners(buckets) if old.peers else [None] * len(buckets)
+            moves = zip(entries, before, new.owners(buckets), strict=True)
+            self._added.extend([entry for entry, was, now in moves if was is not now])
+            time.sleep(0)
+
+    def _send(self, ring: Ring, added: list[Entry], removed: list[Entry]) -> list[Entry]:
+        owners = ring.owners([entry.bucket for entry in added + removed])
+        batches: dict[Peer, protocol.Publish] = defaultdict(
+            lambda: protocol.Publish(self._job, [], [])
+        )
+        for entry, owner in zip(added, owners, strict=False):
+            entry.published, entry.seal = True, entry.description_sum()
+            batches[owner].added.append(
+                self._with_payload(entry) if entry.size <= INLINE else entry
+            )
+        for entry, owner in zip(removed, owners[len(added) :], strict=True):
+            batches[owner].removed.append((entry.table, entry.id))
+        calls = [Call(peer, batch) for peer, batch in batches.items()]
+        exchange(calls, time.monotonic() + _PATIENCE, patient=True)
+        unheard = {call.peer for call in calls if call.reply is None}
+        return [entry for entry, owner in zip(added, owners, strict=False) if owner in unheard]
+
+    def _with_payload(self, entry: Entry) -> Entry:
+        """A copy that carries its payload. If that has just been overwritten, readers will see."""
+        memory = self._own_entries.arena.memory
+        parts = [memory[start : start + size] for start, size in spans(entry.extents, entry.size)]
+        return msgspec.structs.replace(entry, payload=b"".join(parts))

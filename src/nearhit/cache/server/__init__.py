@@ -1,0 +1,1 @@
+"""The cache process: a shard of the index, and this node's payloads for others."""

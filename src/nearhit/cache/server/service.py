@@ -1,0 +1,250 @@
+"""The cache process: one shard of the index, and this node's payloads for other nodes.
+
+Nothing that a client needs in order to go on is kept here, so the process may stop or die at any
+moment. It loads neither NumPy nor anything else that is heavy.
+"""
+
+import asyncio
+import gc
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+import uvloop
+
+from nearhit.cache.local.entry import Entry
+from nearhit.cache.remote import protocol
+from nearhit.cache.server.quotas import Tenants
+from nearhit.cache.server.scheduler import FairScheduler
+from nearhit.cache.server.shard import Shard, Topic
+from nearhit.cluster.agent.cache_process import CacheSetup
+from nearhit.wire import WireError, frames
+from nearhit.wire.stream import FrameProtocol
+
+_KEYS_A_STEP = 16
+_ENTRIES_A_STEP = 64
+_MOST_KEY_BYTES = 16 << 20
+_BACKLOG = 8 << 20  # unsent bytes at which a subscriber is dropped
+_SWEEP = 1.0
+
+
+class CacheService:
+    """What the connections of one cache process share. Make it inside the running loop."""
+
+    def __init__(self, secret: bytes, memory: int) -> None:
+        self.secret = secret
+        self.memory = memory
+        self.totals: Counter[str] = Counter()
+        self.scheduler = FairScheduler()
+        self.shard = Shard(memory // 2, self._note_removal)
+        self.tenants = Tenants()
+        self.subscribers: dict[Topic, set[ClientSession]] = {}
+        self._changes: dict[Topic, protocol.Changes] = defaultdict(lambda: protocol.Changes([], []))
+        self._sweeping = False
+
+    @property
+    def arena_budget(self) -> int:
+        """What the shard leaves, in coarse steps so that quotas seldom change."""
+        step = self.memory // 16 + 1
+        return self.memory - (self.shard.used + step * 7 // 8) // step * step
+
+    def publish(self, request: protocol.Publish) -> None:
+        job = request.job
+        for scope, entry_id in request.removed:
+            self.shard.remove(job, scope, entry_id)
+        if self.subscribers:
+            for entry in request.added:
+                if (job, entry.scope) in self.subscribers:
+                    self._changes[job, entry.scope].added.append(entry)
+        self.shard.add(job, request.added)
+        self.totals["keys_published"] += len(request.added)
+        self._push_changes()
+
+    def keep_sweeping(self) -> None:
+        if not self._sweeping:
+            self._sweeping = True
+            asyncio.get_running_loop().call_later(
+                _SWEEP, lambda: self.scheduler.submit(None, self._sweep())
+            )
+
+    def metrics(self) -> bytes:
+        from nearhit.cache.server.metrics import (
+            Snapshot,  # a node that is never scraped stays small
+        )
+
+        totals = {
+            **self.totals,
+            **{f"client_{name}": count for name, count in self.tenants.counters.items()},
+            "keys_evicted": self.shard.evicted,
+            "subscriptions": sum(map(len, self.subscribers.values())),
+            "index_bytes": self.shard.used,
+            "limit_bytes": self.memory,
+        }
+        by_job = {"keys": self.shard.keys_by_job(), "arena_bytes": self.tenants.bytes_by_job()}
+        return Snapshot(totals, by_job).text()
+
+    def _sweep(self) -> Iterator[None]:
+        self._sweeping = False
+        self.tenants.sweep(self.arena_budget)
+        while self.shard.expire(_ENTRIES_A_STEP):
+            yield
+        self._push_changes()
+        if self.tenants or self.shard.used:
+            self.keep_sweeping()
+
+    def _note_removal(self, job: str, entry: Entry) -> None:
+        if (job, entry.scope) in self.subscribers:
+            self._changes[job, entry.scope].removed.append(entry.id)
+
+    def _push_changes(self) -> None:
+        while self._changes:
+            topic, changes = self._changes.popitem()
+            frame = frames.encode_head(changes, 0)
+            for session in list(self.subscribers.get(topic, ())):
+                if session.transport.get_write_buffer_size() > _BACKLOG:
+                    session.transport.abort()
+                elif not session.transport.is_closing():
+                    session.transport.write(frame)
+
+
+class ClientSession(FrameProtocol):
+    """One client's link."""
+
+    def __init__(self, service: CacheService) -> None:
+        super().__init__(service.secret, protocol.Request, max_payload=_MOST_KEY_BYTES)
+        self._service = service
+        self._totals = service.totals
+        self._topic: Topic | None = None
+        self._open = self._busy = False
+        self._paused_snapshot: Iterator[None] | None = None
+
+    def authenticated(self) -> None:
+        self._open = True
+        self._totals.update(("connections", "connections_accepted"))
+
+    def closed(self, error: Exception | None) -> None:
+        self._totals["connections"] -= self._open
+        self._totals["connections_refused"] += isinstance(error, WireError)
+        if self._topic is not None:
+            sessions = self._service.subscribers[self._topic]
+            sessions.discard(self)
+            if not sessions:
+                del self._service.subscribers[self._topic]
+
+    def frame_received(self, header: protocol.Request, payload: memoryview) -> None:
+        if self._busy:
+            raise WireError("a request came before the last one was answered")
+        self._busy = True
+        self._totals["requests"] += 1
+        service = self._service
+        match header:
+            case protocol.Query(job, patience, _, probes, radii):
+                if not probes or len(radii) != len(probes) or len(payload) % (4 * len(probes)):
+                    raise WireError("a query needs a key and a radius for each list of buckets")
+                task = self._query(header, payload, time.monotonic() + patience)
+                service.scheduler.submit(job, task)
+            case protocol.Fetch(job, patience):
+                service.scheduler.submit(job, self._fetch(header, time.monotonic() + patience))
+            case protocol.Publish(job):
+                service.scheduler.submit((job, "background"), self._publish(header))
+            case protocol.Subscribe(job):
+                service.scheduler.submit((job, "background"), self._subscribe(header))
+            case protocol.Report():
+                self._reply(protocol.Quota(service.tenants.update(header, service.arena_budget)))
+                service.keep_sweeping()
+            case protocol.Ping():
+                self._reply(protocol.Done())
+
+    def resume_writing(self) -> None:
+        super().resume_writing()
+        if self._paused_snapshot is not None and self._topic is not None:
+            self._service.scheduler.submit((self._topic[0], "background"), self._paused_snapshot)
+            self._paused_snapshot = None
+
+    def _reply(self, reply: protocol.Reply, *buffers: memoryview) -> None:
+        self._busy = False
+        self.send(reply, *buffers)
+
+    def _shed_if_past(self, deadline: float) -> bool:
+        if late := time.monotonic() > deadline:
+            self._totals["shed"] += 1
+            self._reply(protocol.Shed())
+        return late
+
+    def _query(self, query: protocol.Query, keys: memoryview, deadline: float) -> Iterator[None]:
+        found: list[list[Entry]] = []
+        size = len(keys) // len(query.probes)
+        for start in range(0, len(query.probes), _KEYS_A_STEP):
+            if start:
+                yield
+            if self._shed_if_past(deadline):
+                return
+            stop = start + _KEYS_A_STEP
+            found += self._service.shard.table(query.job, query.scope).find(
+                query.probes[start:stop],
+                keys[start * size : stop * size],
+                query.radii[start:stop],
+                query.limit,
+            )
+        self._totals["lookups"] += len(found)
+        self._totals["lookups_matched"] += len(found) - found.count([])
+        try:
+            self._reply(protocol.Found(found))
+        except ValueError:  # too large for a frame
+            self._reply(protocol.Shed())
+
+    def _fetch(self, fetch: protocol.Fetch, deadline: float) -> Iterator[None]:
+        if not self._shed_if_past(deadline):
+            payloads = [self._service.tenants.payload(fetch.job, *place) for place in fetch.places]
+            views = [view for payload in payloads for view in payload or ()]
+            self._totals["fetches"] += len(payloads) - payloads.count(None)
+            self._totals["fetched_bytes"] += sum(map(len, views))
+            self._reply(protocol.Payloads([payload is not None for payload in payloads]), *views)
+        yield from ()
+
+    def _publish(self, request: protocol.Publish) -> Iterator[None]:
+        self._service.publish(request)
+        self._service.keep_sweeping()
+        self._reply(protocol.Done())
+        yield from ()
+
+    def _subscribe(self, request: protocol.Subscribe) -> Iterator[None]:
+        partitioned = request.bucket is None
+        table = self._service.shard.table(request.job, request.scope if partitioned else b"")
+        first = table.items(request.bucket, 1)
+        most = max(request.most, 0) // first[0].overhead if first else 1
+        entries = table.items(request.bucket, min(most, len(table)) + 1)
+        if len(entries) > most or self.transport.is_closing():
+            self._reply(protocol.Shed())
+            return
+        self._topic = request.job, request.scope
+        self._service.subscribers.setdefault(self._topic, set()).add(self)
+        yield from self._snapshot(entries)
+
+    def _snapshot(self, entries: list[Entry]) -> Iterator[None]:
+        while not self.transport.is_closing():
+            part = entries[:_ENTRIES_A_STEP]
+            del entries[:_ENTRIES_A_STEP]
+            self.send(protocol.Changes(part, [], complete=not entries))
+            if not entries:
+                return
+            if self._stalled:
+                self._paused_snapshot = self._snapshot(entries)
+                return
+            yield
+
+
+def serve(setup: CacheSetup) -> None:
+    """Run until killed."""
+
+    async def run() -> None:
+        service = CacheService(setup.secret, setup.memory)
+        loop = asyncio.get_running_loop()
+        server = await loop.create_server(
+            lambda: ClientSession(service), sock=setup.listener, backlog=4096
+        )
+        setup.answer_agent(service.metrics)
+        await server.serve_forever()
+
+    gc.freeze()
+    uvloop.run(run())

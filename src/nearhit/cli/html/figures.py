@@ -1,0 +1,110 @@
+"""The pictures on a run's page, as PNG."""
+
+import io
+
+import numpy as np
+from matplotlib.axes import Axes
+from matplotlib.colors import ListedColormap
+from matplotlib.figure import Figure
+from matplotlib.image import imsave
+from matplotlib.ticker import MaxNLocator, NullFormatter, StrMethodFormatter
+
+from nearhit.recon.job.run_report import RunReport
+from nearhit.scans.volumes.reading import Volume
+
+_BLUE, _GREEN, _RED, _GREY = "#1f5fa8", "#2a8a57", "#c2402a", "#e6e8eb"
+_MOST_PIXELS = 1024
+
+
+def slices(volume: Volume) -> tuple[list[tuple[str, bytes]], tuple[float, float]]:
+    """Three slices through the sample and one cut across them, with their one grey scale."""
+    depth, height, width = volume.shape
+    step = -(-width // _MOST_PIXELS)
+    cut = np.nan_to_num(volume[:, height // 2 : height // 2 + 1][:, 0])
+    mass = np.cumsum(np.abs(cut).sum(axis=1, dtype=np.float64) + 1e-30)
+    chosen = np.unique(np.searchsorted(mass, mass[-1] * np.array([0.2, 0.5, 0.8]))).tolist()
+    images = {f"z = {z}": volume[z : z + 1, ::step, ::step][0] for z in chosen}
+    images[f"y = {height // 2}, with z from 0 at the top to {depth - 1}"] = cut[::step, ::step]
+    values = np.concatenate([np.nan_to_num(image).ravel() for image in images.values()])
+    low, high = np.quantile(values, [0.001, 0.999]).tolist()
+    pictures = []
+    for caption, image in images.items():
+        file = io.BytesIO()
+        imsave(file, image, vmin=low, vmax=high, cmap="gray", format="png")
+        pictures.append((caption, file.getvalue()))
+    return pictures, (low, high)
+
+
+def convergence(run: RunReport) -> bytes:
+    axes = _chart(run, "change in the volume")
+    axes.plot(np.arange(1, len(run.change) + 1), run.change, color=_BLUE, marker=".")
+    _logarithmic(axes, run.change)
+    return _png(axes)
+
+
+def timeline(run: RunReport) -> bytes:
+    axes = _chart(run, "seconds")
+    seconds = run.iteration_seconds
+    edges = np.arange(len(seconds) + 1) + 0.5
+    axes.stairs(seconds, edges, fill=True, color=_BLUE, label="iteration")
+    top = 1.1 * max(seconds) or 1
+    for marks, level, style, colour, label in (
+        (run.saved, top, "v", _GREEN, "saved"),
+        (run.resumed_from, 1.08 * top, "X", _RED, "resumed from"),
+    ):
+        if marks:
+            axes.plot(marks, [level] * len(marks), style, color=colour, label=label, clip_on=False)
+    axes.set_ylim(0, 1.4 * top)
+    axes.legend(ncols=3, loc="upper center", frameon=False)
+    return _png(axes)
+
+
+def hits(run: RunReport) -> bytes:
+    planes = max(map(len, run.hits))
+    grid = np.array([[mark == "1" for mark in row.ljust(planes)] for row in run.hits])
+    axes = _chart(run, "plane (0 is the lowest frequency)")
+    axes.imshow(
+        grid.T,
+        ListedColormap([_GREY, _GREEN]),
+        vmin=0,
+        vmax=1,
+        aspect="auto",
+        origin="lower",
+        interpolation="nearest",
+        extent=(0.5, len(grid) + 0.5, -0.5, planes - 0.5),
+    )
+    axes.grid(False)
+    return _png(axes)
+
+
+def audits(run: RunReport) -> bytes:
+    axes = _chart(run, "error of a reused result")
+    errors = [audit[-1] for audit in run.audits]
+    axes.plot([audit[0] for audit in run.audits], errors, ".", color=_BLUE)
+    _logarithmic(axes, errors)
+    return _png(axes)
+
+
+def _chart(run: RunReport, label: str) -> Axes:
+    axes = Figure(figsize=(5.6, 3.2), dpi=160, layout="constrained").subplots()
+    axes.set(xlabel="iteration", ylabel=label, xlim=(0, run.iterations + 1), axisbelow=True)
+    axes.xaxis.set_major_locator(MaxNLocator(integer=True, steps=[1, 2, 5, 10]))
+    axes.spines[["top", "right"]].set_visible(False)
+    axes.grid(color=_GREY)
+    return axes
+
+
+def _logarithmic(axes: Axes, values: list[float]) -> None:
+    positive = [value for value in values if value > 0]
+    if positive and max(positive) > 20 * min(positive):
+        axes.set_yscale("log")
+        axes.yaxis.set_major_formatter(StrMethodFormatter("{x:g}"))
+        axes.yaxis.set_minor_formatter(NullFormatter())
+
+
+def _png(axes: Axes) -> bytes:
+    file = io.BytesIO()
+    figure = axes.get_figure(root=True)
+    assert figure is not None
+    figure.savefig(file, format="png")
+    return file.getvalue()

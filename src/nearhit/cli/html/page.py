@@ -1,0 +1,184 @@
+"""A run as one HTML page, with no script and nothing to fetch."""
+
+import base64
+import statistics
+from collections.abc import Iterable
+from html import escape
+from pathlib import Path
+
+from nearhit.cli.html import figures
+from nearhit.errors import NearhitError
+from nearhit.recon.job.run_report import RunReport
+from nearhit.scans.volumes.reading import open_volume
+
+_POLICY = "default-src 'none'; img-src data:; style-src 'unsafe-inline'"
+_STYLE = """
+body { font: 16px/1.45 system-ui, sans-serif; color: #1d2329; background: #fff;
+       max-width: 70rem; margin: 2rem auto; padding: 0 1rem; overflow-wrap: anywhere }
+h2 { margin-top: 2.2rem; border-bottom: 1px solid #d8dce0 }
+h3 { font-size: 1rem; margin-bottom: .4rem }
+.row { display: grid; gap: 1.2rem; grid-template-columns: repeat(auto-fit, minmax(var(--w), 1fr)) }
+.cards { --w: 10rem } .slices { --w: 15rem } .pair { --w: min(24rem, 100%); align-items: start }
+.cards p { background: #f1f4f7; border-radius: .4rem; padding: .7rem 1rem; margin: 0 }
+.cards b { display: block; font-size: 1.6rem }
+figure { margin: 0 } figure img { width: 100%; display: block }
+.slices img, .cut img { image-rendering: pixelated; max-height: 30rem; object-fit: contain;
+                        object-position: left }
+.cut { margin-top: 1rem } figcaption, .aside { color: #55606b; font-size: .9rem }
+.notice { background: #fff4d6; padding: .6rem 1rem; border-radius: .4rem }
+table { border-collapse: collapse; width: 100% }
+th, td { text-align: left; vertical-align: top; padding: .25rem 1rem .25rem 0;
+         border-bottom: 1px solid #eceef1 }
+th { font-weight: 500; width: 45% }
+"""
+
+
+class _Html(str):
+    """Markup made here. Any other string is text, and is escaped on its way into a tag."""
+
+
+def _tag(name: str, *content: object, **attributes: str) -> _Html:
+    inside = "".join(part if isinstance(part, _Html) else escape(str(part)) for part in content)
+    marks = "".join(f' {key.rstrip("_")}="{escape(value)}"' for key, value in attributes.items())
+    return _Html(f"<img{marks}>" if name == "img" else f"<{name}{marks}>{inside}</{name}>\n")
+
+
+def _figure(png: bytes, caption: str) -> _Html:
+    source = "data:image/png;base64," + base64.b64encode(png).decode()
+    return _tag("figure", _tag("img", src=source, alt=caption), _tag("figcaption", caption))
+
+
+def _table(rows: Iterable[tuple[object, object]]) -> _Html:
+    return _tag("table", *(_tag("tr", _tag("th", name), _tag("td", text)) for name, text in rows))
+
+
+def _section(title: str, *content: _Html) -> _Html:
+    return _tag("section", _tag("h2", title), *content)
+
+
+def _pair(*content: _Html) -> _Html:
+    return _tag("div", *content, class_="row pair")
+
+
+def _listed(values: Iterable[object]) -> str:
+    return ", ".join(map(str, values)) or "none"
+
+
+def render(run: RunReport, folder: Path) -> str:
+    """`folder` holds the report, and is searched for volumes that have moved with it."""
+    title = f"Reconstruction of {Path(run.scan).name or 'a scan'}"
+    body = _tag(
+        "body",
+        _tag("h1", title),
+        _cards(run),
+        *(_tag("p", notice, class_="notice") for notice in run.notices),
+        _section("Slices", *(_volume(Path(path), folder) for path in run.volumes)),
+        _convergence(run),
+        _reuse(run),
+        _saves(run),
+        _details(run),
+    )
+    return (
+        '<!doctype html>\n<html lang="en"><head><meta charset="utf-8">\n'
+        '<meta name="viewport" content="width=device-width, initial-scale=1">\n'
+        f'<meta http-equiv="Content-Security-Policy" content="{_POLICY}">\n'
+        f"{_tag('title', title)}<style>{_STYLE}</style></head>\n{body}</html>\n"
+    )
+
+
+def _cards(run: RunReport) -> _Html:
+    cards = [(f"{run.seconds:.1f} s", f"for {run.iterations} iterations")]
+    if run.misfit is not None:
+        cards.append((f"{run.misfit:.3g}", "misfit: the share of the data left unexplained"))
+    if run.cache:
+        outcome = "saved" if run.seconds_saved >= 0 else "lost"
+        cards += [
+            (f"{run.hit_rate:.0%}", "of planes were reused"),
+            (f"{abs(run.seconds_saved):.1f} s", f"{outcome} by the cache, by its own estimate"),
+        ]
+    cards += [(str(len(run.saved)), "saves"), (str(len(run.resumed_from)), "resumes")]
+    return _tag(
+        "div", *(_tag("p", _tag("b", big), text) for big, text in cards), class_="row cards"
+    )
+
+
+def _volume(path: Path, folder: Path) -> _Html:
+    moved = folder / path.name
+    try:
+        with open_volume(moved if moved.exists() and not path.exists() else path) as volume:
+            pictures, (low, high) = figures.slices(volume)
+    except NearhitError as error:
+        return _tag("p", f"No slices can be shown: {error}", class_="notice")
+    *slices, cut = (_figure(png, caption) for caption, png in pictures)
+    size = f" of {volume.pixel_size:g} µm" if volume.pixel_size else ""
+    note = f"{' × '.join(map(str, volume.shape))} voxels{size} (z, y, x). "
+    note += f"Black is {low:.3g} and white {high:.3g}, in attenuation per pixel."
+    return _tag(
+        "div",
+        _tag("h3", path),
+        _tag("p", note, class_="aside"),
+        _tag("div", *slices, class_="row slices"),
+        _tag("div", cut, class_="cut"),
+    )
+
+
+def _convergence(run: RunReport) -> _Html:
+    if not run.change:
+        return _section("Convergence", _tag("p", "The run recorded no steps."))
+    caption = f"Each iteration's step over the volume's norm. The last was {run.change[-1]:.2g}."
+    phases = _table((name, f"{seconds:.2f} s") for name, seconds in run.phases.items())
+    spent = _tag("div", _tag("h3", "Where the leading node's time went"), phases)
+    return _section("Convergence", _pair(_figure(figures.convergence(run), caption), spent))
+
+
+def _reuse(run: RunReport) -> _Html:
+    if not run.cache:
+        return _section("Reuse", _tag("p", "This was an exact solve, with --no-cache."))
+    parts = []
+    if any(run.hits):
+        caption = "Hits by plane and iteration: green was reused, and grey computed."
+        parts.append(_figure(figures.hits(run), caption))
+    if errors := [audit[-1] for audit in run.audits]:
+        caption = (
+            f"Audited errors: {len(errors)} hits were also computed exactly. Their median relative "
+            f"error was {statistics.median(errors):.2g}, and the largest {max(errors):.2g}. "
+            "Each is relative to its own plane's result, so it can be large for a faint plane. "
+            "It is not the volume's drift, which nearhit compare measures."
+        )
+        parts.append(_figure(figures.audits(run), caption))
+    else:
+        parts.append(_tag("p", "No hit was audited."))
+    counts = {
+        "Lookups": run.lookups,
+        "Hits on the same node": run.hits_local,
+        "Hits from another node": run.hits_remote,
+        "Late, so recomputed": run.late,
+        "Bypassed, as reuse would not have paid": run.bypassed,
+    }
+    return _section("Reuse", _pair(*parts), _table((k, f"{n:,}") for k, n in counts.items()))
+
+
+def _saves(run: RunReport) -> _Html:
+    rows = [("Saved iterations", _listed(run.saved)), ("Resumed from", _listed(run.resumed_from))]
+    if run.save_seconds:
+        rows.append(
+            ("A save took, in the background", f"{statistics.mean(run.save_seconds):.2g} s")
+        )
+    rows += [(f"Recovery from iteration {each.iteration}", each.reason) for each in run.recoveries]
+    parts = [_table(rows)]
+    if run.iteration_seconds:
+        parts.insert(0, _figure(figures.timeline(run), "The time of each iteration."))
+    return _section("Saves and recoveries", _pair(*parts))
+
+
+def _details(run: RunReport) -> _Html:
+    facts = {
+        "Scan": run.scan,
+        "Job": run.job,
+        "Nodes": run.nodes,
+        "Repaired pixels": f"{run.repaired_pixels:,}",
+        "Peak memory of a worker": f"{run.peak_memory / 1e6:,.0f} MB",
+        "Sent between workers": f"{run.bytes_sent / 1e6:,.0f} MB",
+    }
+    parameters = [(k, v) for k, v in run.parameters.items() if v is not None and k != "job"]
+    return _section("The run and its parameters", _pair(_table(facts.items()), _table(parameters)))

@@ -1,0 +1,1 @@
+"""Files that other machines see whole and at once, also on NFS."""

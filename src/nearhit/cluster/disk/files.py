@@ -1,0 +1,69 @@
+"""Small files that appear whole or not at all."""
+
+import errno
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from nearhit.cluster.disk import nfs
+
+ANOTHER_FOLDER = (
+    "choose a folder on another with --work-dir (for a lasting cluster: DIR or --data-dir)"
+)
+
+
+def sync_folder(folder: Path) -> None:
+    """Make changes to the names in a folder durable, and visible to other machines."""
+    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+    nfs.announce(folder)
+
+
+def make_folder(folder: Path) -> None:
+    """Make a folder and its parents, so that they survive a power loss."""
+    if not folder.is_dir():
+        make_folder(folder.parent)
+        folder.mkdir(exist_ok=True)
+        sync_folder(folder.parent)
+
+
+@contextmanager
+def draft(folder: Path, content: bytes, *, durable: bool, mode: int = 0o666) -> Iterator[Path]:
+    """A hidden file in `folder` that holds `content`, to be linked or renamed to its real name."""
+    path = folder / f".draft-{os.urandom(8).hex()}"
+    try:
+        with open(path, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+            file.write(content)
+            file.flush()
+            if durable:
+                os.fsync(file.fileno())
+        yield path
+    finally:
+        path.unlink(missing_ok=True)
+
+
+def claim(source: Path, name: Path) -> bool:
+    """Give a draft this name unless the name is taken."""
+    try:
+        os.link(source, name)
+    except FileExistsError:
+        return source.samefile(name)  # NFS reports a repeated request for a link as a failure
+    except OSError as error:
+        if error.errno not in (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS):
+            raise
+        raise OSError(f"its file system has no hard links; {ANOTHER_FOLDER}") from None
+    return True
+
+
+def create_once(path: Path, content: bytes, mode: int = 0o666) -> bytes:
+    """Durably create a file unless it exists, and return what it holds either way."""
+    nfs.refresh(path.parent)
+    if not path.exists():
+        with draft(path.parent, content, durable=True, mode=mode) as source:
+            claim(source, path)
+        sync_folder(path.parent)
+    return path.read_bytes()

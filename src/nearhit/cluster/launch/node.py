@@ -1,0 +1,107 @@
+"""One node that joins a cluster by itself, as `nearhit node` does."""
+
+import logging
+import os
+import random
+import signal
+import socket
+import sys
+import time
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+
+from nearhit.cluster import resources
+from nearhit.cluster.agent import children
+from nearhit.cluster.agent.main import Agent, log_to_stderr
+from nearhit.cluster.agent.presence import Presence
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.membership import control, roster
+from nearhit.cluster.membership.member import Member
+from nearhit.cluster.options import NodeOptions, Plan
+from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.errors import NearhitError
+
+_JOIN_PATIENCE = 180.0  # etcd may be starting too, or busy with a thousand other joins
+_log = logging.getLogger(__name__)
+
+
+def default_name() -> str:
+    return socket.gethostname().partition(".")[0]
+
+
+def default_data_dir(cluster: Cluster, name: str) -> Path:
+    if cluster.folder:
+        return cluster.folder / "nodes" / name
+    home = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state")
+    return home / "nearhit" / cluster.identity / name
+
+
+def default_advertise(listen: str) -> str:
+    return socket.gethostname() if listen in ("0.0.0.0", "::") else listen
+
+
+def become(cluster: Cluster, options: NodeOptions) -> NoReturn:
+    """Replace this process with a node. A new interpreter sheds the command line's modules."""
+    plan = msgspec.json.encode(Plan(cluster.spec, [options], parent=None)).decode()
+    command = [*children.python(__name__), plan]
+    os.execve(command[0], command, os.environ | children.ONE_BLAS_THREAD)
+
+
+def run(cluster: Cluster, options: NodeOptions) -> None:
+    """Serve until SIGTERM, Ctrl-C or `cluster down`."""
+
+    def join(presence: Presence) -> None:
+        deadline = time.monotonic() + _JOIN_PATIENCE
+        while True:
+            try:
+                _check_newcomer(cluster, member := presence.introduce())
+                cluster.registry.publish(roster.joined([member]))
+                break
+            except RegistryUnavailable as error:
+                if time.monotonic() > deadline:
+                    raise
+                _log.warning("waiting for the registry: %s", error)
+                time.sleep(random.uniform(1, 10))
+        presence.greet()
+        presence.start(delay=random.uniform(0, cluster.poll_interval - 1))
+        _log.info("joined %s at %s:%d, data in %s", cluster.spec, *member.control, member.data_dir)
+
+    log_to_stderr(options.name)
+    Agent(cluster, options).run(join, (signal.SIGTERM, signal.SIGINT))
+
+
+def _check_newcomer(cluster: Cluster, me: Member) -> None:
+    for other in cluster.roster.refresh().members.values():
+        if not other.up:
+            continue
+        if other.name == me.name:
+            if other.control != me.control and control.probe(other, cluster.secret):
+                raise NearhitError(f"a node named {me.name} is up on {other.host}; pass --name")
+        elif not resources.may_share_loopback(me.host, other.host):
+            for member in filter(_on_loopback, (me, other)):
+                raise NearhitError(
+                    f"{other.name} is on another machine ({other.host}), and {member.name} listens "
+                    "only on loopback; start every node with --listen 0.0.0.0 "
+                    f"(if {other.name} no longer runs, `nearhit cluster down` clears it)"
+                )
+
+
+def _on_loopback(member: Member) -> bool:
+    host = member.control[0]
+    return host in ("localhost", "::1") or host.startswith("127.")
+
+
+def _main() -> None:
+    plan = msgspec.json.decode(sys.argv[1], type=Plan)
+    try:
+        run(Cluster.open(plan.cluster), plan.nodes[0])
+    except NearhitError as error:
+        sys.exit(f"error: {error}")
+    except KeyboardInterrupt:
+        sys.exit(128 + signal.SIGINT)
+
+
+if __name__ == "__main__":
+    _main()

@@ -1,0 +1,259 @@
+"""One cluster from the same command on every rank of `srun` or `mpirun`.
+
+The ranks meet in the registry of a shared folder. Rank 0 posts a call, every rank answers it, and
+rank 0 posts the plan. Call and answers carry nonces, so nothing that an earlier run left in the
+folder can be taken for this one's.
+"""
+
+import os
+import signal
+import socket
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from nearhit.cluster import jobs, resources
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local, networks
+from nearhit.cluster.launch.tasks import Ranks
+from nearhit.cluster.options import LOOPBACK, NodeOptions, Programs
+from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.errors import NearhitError
+from nearhit.wire.server import Server
+
+DATA_VARIABLE = "NEARHIT_DATA_DIR"
+_ORPHANED = 10.0  # seconds that ranks stay on with neither rank 0's node nor a job
+_LEAVING = 5.0
+_EVERYWHERE = "0.0.0.0"
+T = TypeVar("T")
+
+
+class _Answer(msgspec.Struct):
+    """What a rank tells the others about itself."""
+
+    call: bytes
+    nonce: bytes
+    host: networks.Host
+    cores: list[int]
+    quota: int  # cores that its control group allows
+
+
+@contextmanager
+def cluster_of_ranks(
+    folder: local.Place,
+    ranks: Ranks,
+    memory: int | None = None,
+    cache_memory: int | None = None,
+    *,
+    interface: str | None = None,
+    timeout: float = 120.0,
+    programs: Programs | None = None,
+) -> Iterator[tuple[Cluster, int]]:
+    """Make this rank a node, and yield the cluster and the rank once every node is up.
+
+    Rank 0 drives the job inside the block. The others leave it at once, and then keep their nodes
+    up, through SIGTERM too, until rank 0 has left it. SIGUSR1 counts as SIGTERM. `interface` names
+    the network to use in place of the fastest. Call it from the main thread.
+    """
+    cluster, home = local.open_folder(folder)
+    with ExitStack() as stack:
+        # Open MPI 5 kills its ranks just after SIGTERM, but passes SIGUSR1 on and lets them be.
+        # The nodes' processes inherit this setting, since Slurm signals them all.
+        stack.callback(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, signal.SIG_IGN))
+        lock = stack.enter_context(local.take_over(cluster, home)) if ranks.rank == 0 else None
+        meeting = _Meeting(cluster, ranks, timeout)
+        answers = meeting.convene() if ranks.rank == 0 else meeting.attend()
+        address = meeting.choose_network(answers, interface)
+        call = answers[0].call
+        try:
+            node = _node(cluster, answers, ranks.rank, memory, cache_memory, programs or Programs())
+            listen = address if interface or address == LOOPBACK else _EVERYWHERE
+            node = msgspec.structs.replace(node, listen=listen, advertise=address)
+            stack.enter_context(local.tied_nodes(cluster, [node], lock)).wait_until_ready()
+        except NearhitError as error:
+            cluster.registry.post("ranks/failed", call + f"rank {ranks.rank}: {error}".encode())
+            raise
+        signal.signal(signal.SIGUSR1, lambda *_: signal.raise_signal(signal.SIGTERM))
+        meeting.await_nodes(call)
+        if ranks.rank == 0:
+            stack.callback(meeting.adjourn, call)
+        else:
+            for number in (signal.SIGTERM, signal.SIGINT):
+                stack.callback(signal.signal, number, signal.signal(number, signal.SIG_IGN))
+        yield cluster, ranks.rank
+        if ranks.rank:
+            meeting.await_end(call)
+
+
+class _Meeting:
+    """One rank's side of what the ranks settle through the registry."""
+
+    def __init__(self, cluster: Cluster, ranks: Ranks, timeout: float) -> None:
+        self._cluster = cluster
+        self._registry = cluster.registry
+        self._ranks = ranks
+        self._timeout = timeout
+        self._nonce = os.urandom(16)
+
+    def convene(self) -> list[_Answer]:
+        self._registry.post("ranks/call", self._nonce)
+        answers = [self._answer(self._nonce)]
+
+        def answer_of(rank: int) -> _Answer | None:
+            posted = self._registry.peek(f"ranks/answer/{rank}")
+            answer = _decode(posted, _Answer)
+            return answer if answer and answer.call == self._nonce else None
+
+        for rank in range(1, self._ranks.size):
+            answers.append(self._wait(lambda: answer_of(len(answers)), f"rank {rank}"))
+        self._registry.post("ranks/plan", msgspec.msgpack.encode(answers))
+        return answers
+
+    def attend(self) -> list[_Answer]:
+        answered: set[bytes] = set()
+
+        def plan() -> list[_Answer] | None:
+            if (call := self._registry.peek("ranks/call")) and call not in answered:
+                answered.add(call)
+                encoded = msgspec.msgpack.encode(self._answer(call))
+                self._registry.post(f"ranks/answer/{self._ranks.rank}", encoded)
+            posted = self._registry.peek("ranks/plan")
+            answers = _decode(posted, list[_Answer]) or []
+            return answers if any(answer.nonce == self._nonce for answer in answers) else None
+
+        return self._wait(plan, "rank 0")
+
+    def choose_network(self, answers: list[_Answer], interface: str | None) -> str:
+        """This rank's address. Each rank tries every network to a rank on the next machine."""
+        rank, hosts = self._ranks.rank, [answer.host for answer in answers]
+        ring = [*range(rank, len(hosts)), *range(rank)]
+        peer = next((other for other in ring if hosts[other].machine != hosts[rank].machine), None)
+        if peer is None:
+            return LOOPBACK
+        found = [networks.named(hosts, interface)] if interface else networks.candidates(hosts)
+        call, secret = answers[0].call, self._cluster.secret
+        listen = found[0].addresses[rank] if interface else _EVERYWHERE
+        with Server(listen, secret, networks.take_trial) as trials:
+            self._tell("port", call, trials.address[1])
+            port = self._hear("port", call, peer)
+            rates = [networks.measure((each.addresses[peer], port), secret) for each in found]
+            self._tell("rates", call, rates)
+            if rank == 0:
+                everyone = [self._hear("rates", call, other) for other in range(len(hosts))]
+                self._tell("lowest", call, [min(each) for each in zip(*everyone, strict=True)])
+            lowest = self._hear("lowest", call, 0)
+        if best := networks.fastest(found, lowest):
+            return best.addresses[rank]
+        tried = ", ".join(network.addresses[rank] for network in found)
+        raise NearhitError(
+            f"the ranks cannot all reach each other on any network (this one is {tried}); "
+            "check the firewall, or name another network with --interface"
+        )
+
+    def await_nodes(self, call: bytes) -> None:
+        def all_up() -> bool | None:
+            if (failure := self._registry.peek("ranks/failed") or b"").startswith(call):
+                raise NearhitError(f"a node did not start; {failure.removeprefix(call).decode()}")
+            up = {member.name for member in self._cluster.members() if member.up}
+            ready = all(_name(rank) in up for rank in range(self._ranks.size))
+            return ready or self._registry.peek("ranks/ready") == call or None
+
+        self._wait(all_up, "the other ranks' nodes")
+        if self._ranks.rank == 0:
+            self._registry.post("ranks/ready", call)
+
+    def await_end(self, call: bytes) -> None:
+        """If rank 0 dies, the others stay for as long as its job runs."""
+        needed = time.monotonic()
+        while time.monotonic() - needed < _ORPHANED:
+            with suppress(RegistryUnavailable):
+                if self._registry.peek("ranks/end") == call:
+                    return
+                view = self._cluster.roster.refresh(max_age=self._cluster.poll_interval)
+                if view.members[_name(self._ranks.rank)].life in view.stopped:
+                    return
+            view = self._cluster.roster.view
+            if view.jobs or view.members[_name(0)].up:
+                needed = time.monotonic()
+            time.sleep(0.1 * self._cluster.poll_interval)
+
+    def adjourn(self, call: bytes) -> None:
+        """Let the other ranks go, and give their nodes time to stop using the folder."""
+        for job in jobs.active(self._cluster):  # or its workers would take this for a failure
+            jobs.deactivate(self._cluster, job)
+        self._registry.post("ranks/end", call)
+        others = set(map(_name, range(1, self._ranks.size)))
+        deadline = time.monotonic() + _LEAVING
+        while time.monotonic() < deadline:
+            if not any(member.up and member.name in others for member in self._cluster.members()):
+                return
+            time.sleep(0.02)
+
+    def _answer(self, call: bytes) -> _Answer:
+        cores = sorted(os.sched_getaffinity(0))
+        host = networks.this_host(resources.machine_identity())
+        return _Answer(call, self._nonce, host, cores, resources.machine_cores())
+
+    def _tell(self, topic: str, call: bytes, news: object) -> None:
+        key = f"ranks/{topic}/{self._ranks.rank}"
+        self._registry.post(key, call + msgspec.msgpack.encode(news))
+
+    def _hear(self, topic: str, call: bytes, speaker: int) -> Any:
+        def heard() -> bytes | None:
+            posted = self._registry.peek(f"ranks/{topic}/{speaker}") or b""
+            return posted.removeprefix(call) if posted.startswith(call) else None
+
+        return msgspec.msgpack.decode(self._wait(heard, f"rank {speaker}"))
+
+    def _wait(self, attempt: Callable[[], T | None], what: str) -> T:
+        started = time.monotonic()
+        while (result := attempt()) is None:
+            if (waited := time.monotonic() - started) > self._timeout:
+                raise NearhitError(
+                    f"rank {self._ranks.rank} of {self._ranks.size} waited {self._timeout:g} s for "
+                    f"{what} in {self._cluster.spec}; every rank must run the same command and "
+                    "see the same folder"
+                )
+            time.sleep(min(0.5, 0.01 + waited / 10))
+        return result
+
+
+def _decode(posted: bytes | None, kind: type[T]) -> T | None:
+    with suppress(msgspec.ValidationError):  # left by a run of another version
+        return msgspec.msgpack.decode(posted, type=kind) if posted else None
+    return None
+
+
+def _name(rank: int) -> str:
+    return f"node{rank}"
+
+
+def _node(
+    cluster: Cluster,
+    answers: list[_Answer],
+    rank: int,
+    memory: int | None,
+    cache_memory: int | None,
+    programs: Programs,
+) -> NodeOptions:
+    me = answers[rank]
+    here = [answer for answer in answers if answer.host.machine == me.host.machine]
+    users = Counter(core for answer in here for core in answer.cores)
+    share = sum(1 / users[core] for core in me.cores) * me.quota / len(me.cores)
+    data_dir = Path(cluster.spec, "nodes", _name(rank))
+    if scratch := os.environ.get(DATA_VARIABLE):  # found again whichever rank the machine gets
+        place = f"{socket.gethostname()}-{here.index(me)}"
+        data_dir = Path(scratch).resolve() / cluster.identity / place
+    return NodeOptions(
+        name=_name(rank),
+        data_dir=str(data_dir),
+        cores=max(1, round(share)),
+        memory=memory,
+        cache_memory=resources.choose_cache_memory(cache_memory, memory, len(here)),
+        programs=programs,
+    )

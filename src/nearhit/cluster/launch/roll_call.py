@@ -1,0 +1,191 @@
+"""Finding out which of a launcher's tasks run the same command.
+
+A launcher's variables do not say: its tasks may be a farm with a scan each, or only one may call
+nearhit. So each task signs a roll, a small registry in a hidden folder that is named after the
+launch and the command. The roll closes when all have signed, or when nobody has for a while. Those
+on it are the group, and the lowest leads. The leader posts a beat, and removes the roll at the end.
+"""
+
+import hashlib
+import logging
+import os
+import shutil
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+
+from nearhit.cluster.disk import nfs
+from nearhit.cluster.launch import tasks
+from nearhit.cluster.launch.tasks import Ranks
+from nearhit.cluster.registry import etcd_url
+from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.cluster.registry.folder import FolderRegistry
+from nearhit.errors import NearhitError
+
+RANKS_VARIABLE = "NEARHIT_RANKS"
+ALONE = Ranks(0, 1)
+_WAIT_ALONE = 10.0  # seconds for a second task to sign
+_WAIT_IN_COMPANY = 30.0  # seconds for each further one
+_BEAT = 0.5
+_SILENCE = 10.0  # seconds without a beat after which the leader counts as gone
+_log = logging.getLogger(__name__)
+
+
+@contextmanager
+def group_for(command: object, folder: Path, *, together: bool) -> Iterator[Ranks | None]:
+    """This process's place among the tasks that run `command`, or None if it has nothing to do.
+
+    `command` is plain data, and `folder` is one that those tasks share. With `together` they all
+    work. Without it the leader is `ALONE`, and the others get None once it has finished.
+    """
+    me, mode = tasks.detect(), os.environ.get(RANKS_VARIABLE) or "auto"
+    if mode not in ("auto", "all", "none"):
+        raise NearhitError(f"{RANKS_VARIABLE} must be auto, all or none, not {mode!r}")
+    if me is None or mode == "none" or tasks.typed_in_shell():
+        yield ALONE
+        return
+    if mode == "all" and me.size != tasks.UNKNOWN:
+        yield me if together else None if me.rank else ALONE
+        return
+    described = msgspec.json.encode((tasks.launch_identity(), me.size, command), order="sorted")
+    roll = _Roll(folder / f".nearhit-ranks-{hashlib.sha256(described).hexdigest()[:16]}", me)
+    group = roll.sign()
+    if group[:1] == [me.rank]:
+        if len(group) < me.size:
+            _log.warning(
+                f"note: {len(group)} of the launcher's {me.size} tasks came with this command, and "
+                f"it goes on without the others ({RANKS_VARIABLE}=none skips the wait, and "
+                f"{RANKS_VARIABLE}=all insists on every task)"
+            )
+        with roll.leading(until_read=together and len(group) == me.size):
+            yield Ranks(0, len(group)) if together else ALONE
+    elif together and me.rank in group:
+        yield Ranks(group.index(me.rank), len(group))
+    else:
+        if together and group:
+            _log.warning(f"note: task {me.rank} came late; task {group[0]} runs this command")
+        roll.outlast_leader()
+        yield None
+
+
+def as_on_any_machine(path: str | os.PathLike[str]) -> str:
+    """A path from its mount point on, since machines may mount it in different places."""
+    if etcd_url.is_url(os.fspath(path)):
+        return etcd_url.split_login(os.fspath(path))[0]
+    whole = Path(path).expanduser().resolve()
+    return str(whole.relative_to(next(filter(os.path.ismount, (whole, *whole.parents)))))
+
+
+class _Roll:
+    """One task's access to the roll of one command."""
+
+    def __init__(self, folder: Path, me: Ranks) -> None:
+        self._folder = folder
+        self._me = me
+        self._signature = f"signed/{me.rank}/"
+        self._registry: FolderRegistry | None = None
+
+    def sign(self) -> list[int]:
+        """The group's ranks in order, or none if it has finished already."""
+        nfs.refresh_way_to(self._folder)
+        try:
+            self._folder.mkdir(exist_ok=True)
+            registry = FolderRegistry(self._folder)
+            earlier = registry.get("group")
+            if earlier and self._beats(registry):
+                self._registry = registry
+                return msgspec.json.decode(earlier.value, type=list[int])
+            registry.post(self._signature, b"")
+        except (OSError, RegistryUnavailable):
+            return self._present_or_all([self._me.rank])
+        try:  # a group that a killed run left is replaced
+            group = self._await_group(registry, earlier.version if earlier else 0)
+            self._registry = registry
+        except RegistryUnavailable:
+            return self._present_or_all([self._me.rank] if self._exists() else [])
+        finally:
+            with suppress(RegistryUnavailable):
+                registry.delete(self._signature)
+                if not registry.keys(""):  # no group was recorded, and nobody else waits
+                    self._remove()
+        return group
+
+    @contextmanager
+    def leading(self, *, until_read: bool) -> Iterator[None]:
+        """Beat until the block ends, or with `until_read` until every task knows the group."""
+        ended = threading.Event()
+
+        def beat(registry: FolderRegistry) -> None:
+            while True:
+                with suppress(RegistryUnavailable):
+                    registry.post("beat", os.urandom(8))
+                    if until_read and not registry.keys("signed/"):
+                        return self._remove()
+                if ended.wait(_BEAT):
+                    return None
+
+        beating = threading.Thread(target=beat, args=(self._registry,), daemon=True)
+        if self._registry:
+            beating.start()
+        try:
+            yield
+        finally:
+            ended.set()
+            if self._registry:
+                beating.join(_SILENCE)
+            self._remove()
+
+    def outlast_leader(self) -> None:
+        """So that tasks which go through a list of commands stay in step."""
+        while self._registry and self._beats(self._registry):
+            time.sleep(_BEAT)
+
+    def _await_group(self, registry: FolderRegistry, version: int) -> list[int]:
+        present: list[int] = []
+        began = arrived = time.monotonic()
+        while not (group := registry.get("group")) or group.version == version:
+            others = (int(key.split("/")[1]) for key in registry.keys("signed/"))
+            signed = sorted({self._me.rank, *others})
+            if signed != present:
+                present, arrived = signed, time.monotonic()
+            expects_more = 1 < len(present) < self._me.size
+            patience = _WAIT_IN_COMPANY if expects_more else _WAIT_ALONE
+            if len(present) == self._me.size or time.monotonic() - arrived > patience:
+                ranks = self._present_or_all(present)
+                if ranks[0] not in present:  # nobody would remove the record
+                    return ranks
+                registry.swap("group", version, msgspec.json.encode(ranks))
+            else:
+                time.sleep(min(0.25, 0.01 + (time.monotonic() - began) / 10))
+        return msgspec.json.decode(group.value, type=list[int])
+
+    def _present_or_all(self, present: list[int]) -> list[int]:
+        """Absent tasks are still counted in if they are sure to be on their way."""
+        if len(present) < self._me.size and tasks.all_run_nearhit():
+            return list(range(self._me.size))
+        return present
+
+    def _beats(self, registry: FolderRegistry) -> bool:
+        last, deadline = None, time.monotonic() + _SILENCE
+        while time.monotonic() < deadline and self._exists():
+            with suppress(RegistryUnavailable):
+                beat = registry.peek("beat") or b""
+                if last is not None and beat and beat != last:
+                    return True
+                last = beat
+            time.sleep(0.1)
+        return False
+
+    def _exists(self) -> bool:
+        nfs.refresh_way_to(self._folder)
+        return self._folder.exists()
+
+    def _remove(self) -> None:
+        with suppress(OSError):  # renamed first, so that no task sees half of it
+            doomed = self._folder.rename(f"{self._folder}-{os.urandom(4).hex()}")
+            nfs.announce(self._folder.parent)
+            shutil.rmtree(doomed, ignore_errors=True)

@@ -1,0 +1,1 @@
+"""Who is in the cluster, and how to call a member's agent."""

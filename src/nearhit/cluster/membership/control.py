@@ -1,0 +1,98 @@
+"""The messages of an agent's control port, and the calls that send them."""
+
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import TypeVar
+
+import msgspec
+
+from nearhit.cluster.membership.member import Member, Pids
+from nearhit.parallel import parallel_map
+from nearhit.wire import Address, WireError
+from nearhit.wire.connection import Connection
+
+_FAN_OUT = 64
+T = TypeVar("T")
+
+
+class Ping(msgspec.Struct, tag=True):
+    """From a node that watches this one. Answered with the node's name."""
+
+
+class Wake(msgspec.Struct, tag=True):
+    """Read the roster now. Answered with True."""
+
+
+class Check(msgspec.Struct, tag=True):
+    """Can you reach this node? Answered with a bool."""
+
+    member: Member
+
+
+class Probe(msgspec.Struct, tag=True):
+    """Answered with `Health`."""
+
+
+class Runnable(msgspec.Struct, tag=True):
+    """Is this job's worker running, or waiting for a core? Answered with a bool."""
+
+    job: str
+
+
+Request = Ping | Wake | Check | Probe | Runnable
+
+
+class WorkerHealth(msgspec.Struct, frozen=True):
+    """What an agent knows of its worker for one job."""
+
+    pid: int | None  # None between a death and the restart
+    crashes: int  # in a row, each soon after its start
+    last_exit: int | None  # negative for a signal
+    log: str  # a path on the node's machine
+
+
+class Health(msgspec.Struct, frozen=True):
+    """A node's processes and counters, as its agent sees them now."""
+
+    name: str
+    pids: Pids
+    workers: dict[str, WorkerHealth]  # by job
+    counters: dict[str, int]
+
+
+def ask(address: Address, secret: bytes, request: Request, answer: type[T], timeout: float) -> T:
+    with Connection.open(address, secret, timeout) as connection:
+        connection.send(request)
+        reply: T = connection.receive(answer)[0]
+        return reply
+
+
+def probe(member: Member, secret: bytes, timeout: float = 2.0) -> Health | None:
+    """What the node's agent says right now, or None if it does not answer."""
+    with suppress(WireError):
+        health = ask(member.control, secret, Probe(), Health, timeout)
+        if health.name == member.name:  # another node may have taken a dead one's port
+            return health
+    return None
+
+
+def is_runnable(member: Member, secret: bytes, job: str, timeout: float) -> bool:
+    """Whether the node's agent says that its worker, though it may be silent, is only slow."""
+    with suppress(WireError):
+        return ask(member.control, secret, Runnable(job), bool, timeout)
+    return False
+
+
+def wake(members: Sequence[Member], secret: bytes, timeout: float = 0.5) -> None:
+    """Spare these nodes the wait for their next look at the roster. Failures are harmless."""
+
+    def wake_one(member: Member) -> None:
+        with suppress(WireError):
+            ask(member.control, secret, Wake(), bool, timeout)
+
+    for_each(members, wake_one)
+
+
+def for_each(members: Sequence[Member], call: Callable[[Member], T]) -> list[T]:
+    """Call for many nodes at once, so that silent ones do not add up their timeouts."""
+    return parallel_map(call, members, _FAN_OUT)

@@ -1,0 +1,107 @@
+"""The cluster's nodes and active jobs, as rows in the registry that are followed incrementally.
+
+    node/NAME    the `Member`, written only by that node or its launcher
+    down/NAME    a verdict on one life of the node, written by whoever found it dead
+    stop/NAME    an order to one life of the node to exit
+    job/ID       whether the job is active
+
+No row needs a compare-and-swap, so a thousand nodes that join at once do not contend, and a late
+verdict cannot harm a node that has since returned.
+"""
+
+import re
+import threading
+import time
+from collections.abc import Iterable
+from functools import cache, cached_property
+
+import msgspec
+
+from nearhit.cluster.membership.member import Member
+from nearhit.cluster.registry.base import Registry
+
+POLLS_A_SECOND = 100  # what the registry gets from all idle nodes together, at most
+_decode_member = msgspec.msgpack.Decoder(Member).decode
+
+Rows = dict[str, bytes]
+
+
+def joined(members: Iterable[Member]) -> Rows:
+    return {f"node/{member.name}": msgspec.msgpack.encode(member) for member in members}
+
+
+def found_dead(members: Iterable[Member]) -> Rows:
+    return {f"down/{member.name}": member.life.encode() for member in members}
+
+
+def stopped(members: Iterable[Member]) -> Rows:
+    return {f"stop/{member.name}": member.life.encode() for member in members}
+
+
+def job_state(job: str, *, active: bool) -> Rows:
+    return {f"job/{job}": b"active" if active else b""}
+
+
+class View(msgspec.Struct, frozen=True, dict=True):
+    """The roster at one moment. A change makes a new view, so `is` tells whether there was one."""
+
+    members: dict[str, Member] = {}
+    jobs: frozenset[str] = frozenset()
+    stopped: frozenset[str] = frozenset()  # lives
+
+    @cached_property
+    def in_order(self) -> list[Member]:
+        return sorted(self.members.values(), key=lambda member: _natural(member.name))
+
+    @property
+    def poll_interval(self) -> float:
+        """How often each node may look for changes, so that the registry's load stays flat."""
+        return max(1.0, len(self.members) / POLLS_A_SECOND)
+
+
+class Roster:
+    """Thread-safe. `view` is the last that was read."""
+
+    def __init__(self, registry: Registry) -> None:
+        self.view = View()
+        self._registry = registry
+        self._lock = threading.Lock()
+        self._cursor = 0
+        self._read_at = -float("inf")
+        self._nodes: dict[str, Member] = {}
+        self._marks: dict[str, dict[str, str]] = {"down": {}, "stop": {}, "job": {}}
+
+    def refresh(self, max_age: float = 0.0) -> View:
+        """Read what has changed, in one registry call, unless the view is fresh enough."""
+        asked_at = time.monotonic()
+        if asked_at - self._read_at < max_age:
+            return self.view
+        cursor, rows = self._registry.changes(self._cursor)
+        with self._lock:
+            if cursor > self._cursor:  # otherwise another thread has already read as far
+                self._apply(rows)
+                self._cursor = cursor
+            self._read_at = max(self._read_at, asked_at)
+        return self.view
+
+    def _apply(self, rows: Rows) -> None:
+        for row, value in rows.items():
+            kind, _, name = row.partition("/")
+            if kind == "node":
+                self._nodes[name] = _decode_member(value)
+            else:
+                self._marks[kind][name] = value.decode()
+        stopped_lives = frozenset(self._marks["stop"].values())
+        ended = stopped_lives.union(self._marks["down"].values())
+        members = {
+            name: msgspec.structs.replace(member, up=False) if member.life in ended else member
+            for name, member in self._nodes.items()
+        }
+        jobs = frozenset(job for job, state in self._marks["job"].items() if state)
+        self.view = View(members, jobs, stopped_lives)
+
+
+@cache
+def _natural(name: str) -> str:
+    """Sorts node2 before node10."""
+    return re.sub(r"\d+", lambda digits: digits[0].zfill(12), name)

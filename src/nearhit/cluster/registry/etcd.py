@@ -1,0 +1,218 @@
+"""The registry in etcd, through its JSON gateway, for machines that share no file system."""
+
+import http.client
+import random
+import re
+import ssl
+import time
+from base64 import b64decode, b64encode
+from collections.abc import Mapping
+from http import HTTPStatus
+from typing import Any
+
+import msgspec
+
+from nearhit.cluster.registry import etcd_tls, etcd_url
+from nearhit.cluster.registry.base import Record, RegistryUnavailable, seal, unseal
+from nearhit.cluster.registry.etcd_url import PASSWORD_VARIABLE, USER_VARIABLE
+from nearhit.errors import NearhitError
+
+_ATTEMPT_TIMEOUT = 2.0  # seconds for one member to answer before the next is asked
+_MAX_OPERATIONS = 100  # etcd allows 128 in a transaction
+_REFUSED = (400, 403)  # the request is wrong or forbidden, so no other member would take it
+_WANTS_LOGIN = re.compile(rb"user name is empty|invalid auth token|revision of auth store is old")
+_CLOSED = (ConnectionResetError, BrokenPipeError, ssl.SSLError, http.client.BadStatusLine)
+
+Json = dict[str, Any]
+
+
+class EtcdRegistry:
+    """A `Registry` at `etcd://HOST:PORT,HOST:PORT[/NAME]`, or with TLS at `etcds://...`.
+
+    Every request is one transaction. It goes to one member after another until `timeout`.
+    """
+
+    def __init__(self, url: str, secret: bytes, timeout: float = 10.0) -> None:
+        self.operations = 0
+        self._url, tls, self._members, name, self._login = etcd_url.parse(url)
+        self._tls = etcd_tls.context() if tls else None
+        self._token = ""
+        random.shuffle(self._members)  # spreads the nodes over the members
+        self._current = 0
+        self._secret = secret
+        self._timeout = timeout
+        self._idle: list[tuple[int, http.client.HTTPConnection]] = []
+        self._records, self._posts, self._roster, self._head = (
+            f"/nearhit/{name or 'default'}/{part}"
+            for part in ("records/", "posts/", "roster/", "head")
+        )
+
+    def get(self, key: str) -> Record | None:
+        return self._read(self._records, key)
+
+    def swap(self, key: str, version: int, value: bytes) -> bool:
+        path = self._records + key
+        write = _put(path, seal(self._secret, key, value))
+        answer, in_doubt = self._transact(
+            compare=[{"key": _text(path), "target": "VERSION", "version": version}],
+            success=[write],
+            failure=[{"request_range": {"key": _text(path)}}],
+        )
+        if answer.get("succeeded") or not in_doubt:
+            return bool(answer.get("succeeded"))
+        # An attempt that got no answer may be the very write that this one lost to.
+        for found in _found(answer):
+            if int(found["version"]) == version + 1:
+                return bool(found["value"] == write["request_put"]["value"])
+        raise RegistryUnavailable(f"etcd at {self._url} did not say whether {key!r} was written")
+
+    def post(self, key: str, value: bytes) -> None:
+        self._transact(success=[_put(self._posts + key, seal(self._secret, key, value))])
+
+    def peek(self, key: str) -> bytes | None:
+        record = self._read(self._posts, key)
+        return None if record is None else record.value
+
+    def keys(self, prefix: str) -> list[str]:
+        answer, _ = self._transact(
+            success=[
+                {"request_range": _span(part + prefix) | {"keys_only": True}}
+                for part in (self._records, self._posts)
+            ]
+        )
+        swapped = {_name(found, self._records) for found in _found(answer, 0)}
+        return sorted(swapped | {_name(found, self._posts) for found in _found(answer, 1)})
+
+    def delete(self, prefix: str) -> None:
+        spans = (_span(part + prefix) for part in (self._records, self._posts))
+        self._transact(success=[{"request_delete_range": span} for span in spans])
+
+    def publish(self, rows: Mapping[str, bytes]) -> None:
+        puts = [_put(self._roster + row, seal(self._secret, row, rows[row])) for row in rows]
+        for start in range(0, len(puts), _MAX_OPERATIONS):
+            self._transact(success=[*puts[start : start + _MAX_OPERATIONS], _put(self._head, b"")])
+
+    def withdraw(self, row: str) -> None:
+        self._transact(success=[{"request_delete_range": {"key": _text(self._roster + row)}}])
+
+    def changes(self, cursor: int) -> tuple[int, dict[str, bytes]]:
+        # The head key spares etcd a scan of the roster when nothing has changed.
+        moved = {"target": "MOD", "result": "GREATER", "mod_revision": cursor}
+        answer, _ = self._transact(
+            compare=[{"key": _text(self._head)} | moved],
+            success=[{"request_range": _span(self._roster) | {"min_mod_revision": cursor + 1}}],
+        )
+        if not answer.get("succeeded"):
+            return cursor, {}
+        sealed = {_name(found, self._roster): found for found in _found(answer)}
+        cursor = max((int(found["mod_revision"]) for found in sealed.values()), default=cursor)
+        return cursor, {row: self._value(row, found) for row, found in sealed.items()}
+
+    def _read(self, part: str, key: str) -> Record | None:
+        answer, _ = self._transact(success=[{"request_range": {"key": _text(part + key)}}])
+        for found in _found(answer):
+            return Record(int(found["version"]), self._value(key, found))
+        return None
+
+    def _value(self, key: str, found: Json) -> bytes:
+        return unseal(self._secret, key, b64decode(found.get("value", "")))
+
+    def _transact(self, **transaction: list[Json]) -> tuple[Json, bool]:
+        """The answer, and whether an earlier attempt went unanswered and may have taken effect."""
+        self.operations += 1
+        body = msgspec.json.encode(transaction)
+        deadline = time.monotonic() + self._timeout
+        in_doubt = False
+        attempts = 0
+        refusing: set[int] = set()
+        while True:
+            member, connection = self._connection()
+            # An overloaded etcd needs more time and fewer requests, not the same ones again.
+            patience = min(_ATTEMPT_TIMEOUT * 2**attempts, max(deadline - time.monotonic(), 0.1))
+            try:
+                if connection.sock is None:
+                    connection.connect()
+                connection.sock.settimeout(patience)
+                was_in_doubt, in_doubt = in_doubt, True
+                answer = self._request(connection, body)
+                self._idle.append((member, connection))
+                return answer, was_in_doubt
+            except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
+                connection.close()
+                self._current = (member + 1) % len(self._members)
+                if cause := etcd_tls.lasting_failure(error):
+                    refusing.add(member)
+                    if len(refusing) == len(self._members):
+                        raise NearhitError(f"cannot use etcd at {self._url}: {cause}") from None
+                if time.monotonic() > deadline:
+                    if not cause and isinstance(error, _CLOSED):
+                        cause = f"{error}; {etcd_tls.advice(bool(self._tls))}"
+                    raise RegistryUnavailable(
+                        f"etcd at {self._url} gave no answer in {self._timeout:g} s: "
+                        f"{cause or error}"
+                    ) from None
+                attempts += 1
+                time.sleep(random.uniform(0, min(0.02 * 2**attempts, 1.0)))
+
+    def _request(self, connection: http.client.HTTPConnection, body: bytes) -> Json:
+        status, content = _post(connection, "kv/txn", body, self._token)
+        if status != HTTPStatus.OK and self._login and _WANTS_LOGIN.search(content):
+            login = msgspec.json.encode({"name": self._login[0], "password": self._login[1]})
+            status, content = _post(connection, "auth/authenticate", login, "")
+            if status == HTTPStatus.OK:
+                self._token = msgspec.json.decode(content, type=Json)["token"]
+                status, content = _post(connection, "kv/txn", body, self._token)
+        if status == HTTPStatus.OK:
+            return msgspec.json.decode(content, type=Json)
+        reason = content[:200].decode(errors="replace").strip()
+        if not self._login and _WANTS_LOGIN.search(content):
+            reason = f"it needs a login; set {USER_VARIABLE} and {PASSWORD_VARIABLE}"
+        elif status not in _REFUSED or _WANTS_LOGIN.search(content):
+            raise http.client.HTTPException(f"status {status}: {reason}")
+        connection.close()
+        raise NearhitError(f"etcd at {self._url} refused a request: {reason}")
+
+    def _connection(self) -> tuple[int, http.client.HTTPConnection]:
+        while True:
+            current = self._current
+            try:
+                member, connection = self._idle.pop()
+            except IndexError:
+                return current, self._connect_to(*self._members[current])
+            if member == current:
+                return member, connection
+            connection.close()
+
+    def _connect_to(self, host: str, port: int) -> http.client.HTTPConnection:
+        if self._tls is None:
+            return http.client.HTTPConnection(host, port, timeout=_ATTEMPT_TIMEOUT)
+        return http.client.HTTPSConnection(host, port, timeout=_ATTEMPT_TIMEOUT, context=self._tls)
+
+
+def _post(
+    connection: http.client.HTTPConnection, path: str, body: bytes, token: str
+) -> tuple[int, bytes]:
+    headers = {"Content-Type": "application/json"} | ({"Authorization": token} if token else {})
+    connection.request("POST", f"/v3/{path}", body, headers)
+    response = connection.getresponse()
+    return response.status, response.read()
+
+
+def _text(data: str | bytes) -> str:
+    return b64encode(data.encode() if isinstance(data, str) else data).decode()
+
+
+def _put(key: str, value: bytes) -> Json:
+    return {"request_put": {"key": _text(key), "value": _text(value)}}
+
+
+def _span(prefix: str) -> Json:
+    return {"key": _text(prefix), "range_end": _text(prefix.encode() + b"\xff")}  # never in UTF-8
+
+
+def _found(answer: Json, index: int = 0) -> list[Json]:
+    return list(answer["responses"][index]["response_range"].get("kvs", ()))
+
+
+def _name(found: Json, part: str) -> str:
+    return b64decode(found["key"]).decode().removeprefix(part)

@@ -1,0 +1,1 @@
+"""Finding and checking the geometry on a small copy of the scan."""

@@ -1,0 +1,118 @@
+"""The misfit of each candidate in a search for the axis, the tilt or the roll."""
+
+import math
+from collections.abc import Sequence
+from concurrent.futures import Executor
+from typing import NamedTuple
+
+import numpy as np
+
+from nearhit.lamino.checks.agreement import Agreement, Fit, Pairs, lowest
+from nearhit.lamino.checks.roll import upright
+from nearhit.lamino.checks.sampling import Sampling
+from nearhit.parallel import parallel_map
+
+EFFORT = 4  # a trial's copy of the scan, in units of the one that a job examines
+
+_ROUGH_PAIRS, _PAIRS, _ALL_PAIRS = 40_000, 200_000, 10_000_000
+_GROUPS = 8  # of pairs, whose separate answers show how sure the whole is
+_LEAST_TILT = 4.0  # degrees; nearer to plain tomography, views share too little to show the tilt
+
+
+class Ranking(NamedTuple):
+    """Misfits in the order of the candidates. Axes are prepared columns, and angles degrees."""
+
+    misfits: np.ndarray
+    axis: float
+    """The axis that fits best."""
+    error: float
+    """The standard error of the best value."""
+    elsewhere: float | None = None
+    """A distant axis, or a tilt of the other sign, that fits far better than any candidate."""
+
+
+class Ranker:
+    """Ranks candidates on a copy of the scan. Each method gives None if the copy can't tell."""
+
+    def __init__(self, sampling: Sampling, copy: np.ndarray, pool: Executor | None = None) -> None:
+        self._sampling, self._pool = sampling, pool
+        self._views = copy.reshape(-1, *sampling.shape)
+
+    def axes(self, axes: Sequence[float], tilt: float, roll: float) -> Ranking | None:
+        spectra = self._spectra(bool(tilt), float(np.median(axes)), roll)
+        fit = spectra.fit(spectra.pairs(math.radians(tilt), _PAIRS), math.radians(tilt))
+        if not fit.is_clear:
+            return None
+        misfits = np.array([fit.at(self._sampling.binned(axis)) for axis in axes])
+        error = fit.axis_error * self._sampling.factor
+        axis = self._sampling.unbinned(fit.axis)
+        distant = not min(axes) <= axis <= max(axes) and fit.beats(misfits.min())
+        return Ranking(misfits, axis, error, axis if distant else None)
+
+    def tilts(self, tilts: Sequence[float], axis: float, roll: float) -> Ranking | None:
+        """`axis` is only what the roll turns about: a slightly wrong one can't bias the tilt."""
+        spectra = self._spectra(True, axis, roll)
+        middle = max(tilts[0], tilts[-1], tilts[len(tilts) // 2], key=abs)
+        pairs = spectra.pairs(math.radians(middle), _ROUGH_PAIRS)
+        tilt, _, fit = self._best(spectra, pairs, [(each, 0.0) for each in tilts])
+        mirrored, _, rival = self._best(spectra, pairs, [(-each, 0.0) for each in tilts[::2]])
+        other_sign = mirrored if rival.beats(fit.misfit) and abs(mirrored) >= _LEAST_TILT else None
+        if other_sign is None and (not fit.is_clear or abs(tilt) < _LEAST_TILT):
+            return None
+        column = fit.axis if other_sign is None else rival.axis
+        ranking = self._rank(spectra, [(each, 0.0) for each in tilts], column, tilts)
+        return ranking._replace(elsewhere=other_sign)
+
+    def rolls(self, rolls: Sequence[float], axis: float, tilt: float) -> Ranking | None:
+        spectra = self._spectra(bool(tilt), axis, 0.0)
+        pairs = spectra.pairs(math.radians(tilt), _ROUGH_PAIRS)
+        _, roll, fit = self._best(spectra, pairs, [(tilt, each) for each in rolls])
+        if not fit.is_clear:
+            return None
+        # Views that lean make the estimate fall short, so rank on nearly upright ones.
+        spectra = self._spectra(bool(tilt), self._sampling.unbinned(fit.axis), roll)
+        return self._rank(spectra, [(tilt, each - roll) for each in rolls], fit.axis, rolls)
+
+    def _spectra(self, tilted: bool, axis: float, roll: float) -> Agreement:
+        s = self._sampling
+        views = upright(self._views, s.binned(axis), math.radians(roll))
+        return Agreement(views, s.angles, s.binned(s.height // 2), tilted, self._pool)
+
+    def _best(
+        self, spectra: Agreement, pairs: Pairs, candidates: list[tuple[float, float]]
+    ) -> tuple[float, float, Fit]:
+        """The tilt and roll that fit best, each candidate with the axis that suits it."""
+        some = candidates[:: max(len(candidates) // 100, 1)]
+        fits = parallel_map(lambda each: _fit(spectra, pairs, *each), some, self._pool)
+        best = int(np.argmin([fit.misfit for fit in fits]))
+        return *some[best], fits[best]
+
+    def _rank(
+        self,
+        spectra: Agreement,
+        candidates: list[tuple[float, float]],
+        column: float,
+        values: Sequence[float],
+    ) -> Ranking:
+        count = min(_PAIRS, _ALL_PAIRS // len(candidates))
+        cycles = max(self._sampling.shape) / (2 * np.pi)
+
+        def misfits(candidate: tuple[float, float]) -> list[float]:
+            # Pairs are drawn for each tilt, so that all are judged on the same frequencies.
+            pairs = spectra.pairs(math.radians(candidate[0]), count)
+            # Groups of different frequencies have independent noise, however alike the views are.
+            band = (abs(pairs.frequency) * cycles).astype(int) % _GROUPS
+            fits = (_fit(spectra, pairs.take(band == at), *candidate) for at in range(_GROUPS))
+            shares = np.bincount(band, minlength=_GROUPS) if len(band) else np.ones(_GROUPS)
+            shares = shares / shares.sum()
+            return [share * fit.at(column) for share, fit in zip(shares, fits, strict=True)]
+
+        table = np.array(parallel_map(misfits, candidates, self._pool))
+        total = table.sum(axis=1)
+        without_each = [lowest(np.array(values), total - part) for part in table.T]
+        error = math.sqrt((_GROUPS - 1) * np.var(without_each))
+        return Ranking(total, self._sampling.unbinned(column), error)
+
+
+def _fit(spectra: Agreement, pairs: Pairs, tilt: float, roll: float) -> Fit:
+    return spectra.fit(pairs, math.radians(tilt), math.radians(roll))

@@ -1,0 +1,61 @@
+"""Mistakes that show in a scan's views under any tilt and axis."""
+
+import math
+
+import numpy as np
+
+from nearhit.lamino.checks.sampling import around_the_arc
+
+_BLOCKS = 16  # across a view; phase fringes cancel within one
+_NEGATIVE_SHARE = 0.25
+_LEAST_BLOCKS = 128  # in a view that is compared with others; fewer can be alike by chance
+_ALIKE = 0.5  # of the usual squared distance between views
+_BROKEN_SHARE = 0.1
+
+
+def block_means(views: np.ndarray, blocks: int) -> tuple[np.ndarray, int]:
+    """The views in about `blocks` columns, and the number of pixels in a block."""
+    count, height, width = views.shape
+    across = max(width // blocks, 1)
+    down = min(across, height)
+    rows, cols = height // down, width // across
+    bands = views[:, : rows * down, : cols * across].reshape(count, rows, down, -1).sum(axis=2)
+    means = bands.reshape(count, rows, cols, across) @ np.full(across, 1 / (down * across), "f4")
+    return means, down * across
+
+
+def is_negative(views: np.ndarray) -> bool:
+    """Whether much of the sample needs negative values to explain it."""
+    means, pixels = block_means(views, _BLOCKS)
+    noise = float(np.median(abs(np.diff(views[:: len(views) // 8, ::2], 2)))) * 0.6
+    doubt = 5 * noise / math.sqrt(pixels)
+
+    def energy(values: np.ndarray) -> float:
+        return float(np.sum(np.maximum(values - doubt, 0) ** 2))
+
+    # Flats that were too dim make the air negative, but leave the sample above it.
+    rim = np.median(means[..., [0, -1]], axis=(1, 2), keepdims=True)
+    if energy(means - rim) > 10 * energy(rim - means) + _NEGATIVE_SHARE * energy(-means):
+        return False
+    return energy(-means) > _NEGATIVE_SHARE * energy(abs(means)) > doubt**2 * len(views)
+
+
+def is_out_of_order(views: np.ndarray, angles: np.ndarray) -> bool:
+    """Whether views that are said to be neighbours are much more like views said to be far off."""
+    if views[0].size < _LEAST_BLOCKS // 2:
+        return False
+    order, along = around_the_arc(angles)
+    across = max(_BLOCKS, math.isqrt(_LEAST_BLOCKS * views.shape[2] // views.shape[1]))
+    means = block_means(views, across)[0].reshape(len(views), -1)[order]
+    means = means - means.mean(axis=0)
+    means -= means.mean(axis=1, keepdims=True)
+    products = means @ means.T
+    unlike = np.add.outer(products.diagonal(), products.diagonal()) - 2 * products
+    apart = np.pi - abs(abs(np.subtract.outer(along, along)) - np.pi)
+    # A view has a true neighbour on each side, so two others must look more like it.
+    rivals = np.where(apart[:-1] > 1.5 * np.diff(along)[:, None] + 1e-9, unlike[:-1], np.inf)
+    closest = np.partition(rivals, 1, axis=1)[:, 1]
+    # A symmetric sample looks the same from far off too, but then its neighbours are also alike.
+    stated, alike = unlike.diagonal(1), _ALIKE * np.median(unlike)
+    broken = (stated > np.maximum(1.5 * closest, alike)) & (closest < alike)
+    return bool(broken.mean() > _BROKEN_SHARE)

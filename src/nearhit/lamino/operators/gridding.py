@@ -1,0 +1,85 @@
+"""A plane's Fourier transform along straight lines, and its adjoint, to about 1e-5.
+
+Samples are interpolated from a twice finer grid of frequencies with the "exponential of
+semicircle" window (Barnett, Magland and af Klinteberg, 2019), whose taper is divided out.
+"""
+
+import numpy as np
+
+from nearhit.lamino.native import builds
+from nearhit.lamino.native.fft import Fft
+from nearhit.lamino.scratch import scratch
+
+_SHARPNESS = 2.3 * builds.TAPS
+
+
+class Gridding:
+    """Pixel `[i, j]` of a plane is at `Y = i - n/2`, `X = j - n/2`. Thread-safe.
+
+    The line of angle `t` has `samples` frequencies along `(cos t, sin t)`, in the order of an FFT,
+    and passes the origin at `offset` radians per pixel along `(-sin t, cos t)`.
+    """
+
+    def __init__(self, n: int, samples: int, fft: Fft) -> None:
+        self._native = builds.operators()
+        self._n, self._samples, self._fft = n, samples, fft
+        beyond = np.arange(builds.TAP_STEPS + 3)[:, None] / builds.TAP_STEPS
+        tap = np.arange(-16, 16) // 2
+        self._taps = (_window(tap - (builds.TAPS // 2 - 1) - beyond) * (tap < builds.TAPS)).astype(
+            "f"
+        )
+        cells = np.arange(-8 * builds.TAPS, 8 * builds.TAPS + 1) / 16
+        taper = np.cos(np.outer(np.arange(n) - n // 2, cells) * np.pi / fft.length) @ _window(cells)
+        self._tables = plane_tables(fft, 16 / taper, origin=n // 2)
+
+    def to_lines(
+        self, angles: np.ndarray, offset: float, weights: np.ndarray, plane: np.ndarray
+    ) -> np.ndarray:
+        """The transform of `plane` as `[angle, sample]`, times each sample's weight."""
+        values = np.empty((len(angles), self._samples), np.complex64)
+        self._native.to_lines(*self._arguments(plane, angles, offset, 1), values, weights)
+        return values
+
+    def from_lines(
+        self,
+        angles: np.ndarray,
+        offset: float,
+        values: np.ndarray,
+        weights: np.ndarray,
+        plane: np.ndarray,
+        factors: np.ndarray | complex = 1,
+    ) -> None:
+        """Write the adjoint of `to_lines` to `plane`, with one more factor for each line."""
+        self._native.from_lines(*self._arguments(plane, angles, offset, factors), values, weights)
+
+    def _arguments(
+        self, plane: np.ndarray, angles: np.ndarray, offset: float, factors: np.ndarray | complex
+    ) -> tuple:
+        size = 2 * self._fft.length
+        along = np.exp(1j * angles) * size
+        lines = np.empty((len(angles), 3), complex)
+        lines[:, 0] = along * (1j * offset / (2 * np.pi))
+        lines[:, 1] = along / self._samples
+        lines[:, 2] = factors
+        order = np.argsort(np.mod(angles, 2 * np.pi)).astype(np.int32)  # neighbours share cells
+        grid = scratch("grid", (size + builds.GRID_MARGIN,) * 2, np.complex64)
+        work = plane_work(self._n, self._fft)
+        return self._tables, plane, work, grid, self._taps, lines.view(np.float64), order
+
+
+def plane_tables(fft: Fft, scales: np.ndarray, origin: int) -> tuple:
+    """The native 2-D transform to twice `fft`'s length, with `scales` applied along each axis."""
+    odd = scales * np.exp(-1j * np.pi * (np.arange(len(scales)) - origin) / fft.length)
+    factors = np.stack([scales, odd.real, odd.imag], axis=1).astype(np.float32)
+    order = np.stack([fft.order, fft.order + fft.length], axis=1).ravel()
+    return fft.radices, fft.roots, order, factors, origin
+
+
+def plane_work(n: int, fft: Fft) -> np.ndarray:
+    """This thread's working memory for that transform."""
+    return scratch("work", (2 * (n + 48) * (2 * fft.length + builds.PANEL_GAP),))
+
+
+def _window(cells: np.ndarray) -> np.ndarray:
+    inside = 1 - (2 * cells / builds.TAPS) ** 2
+    return np.where(inside > 0, np.exp(_SHARPNESS * (np.sqrt(np.abs(inside)) - 1)), 0)

@@ -1,0 +1,208 @@
+"""The 2-D operator of each plane, and its normal operator as one convolution.
+
+Plane `p` has the detector-row frequency `kv`. At angle `t` and column frequency `ku`, its spectrum
+is the plane's Fourier transform at
+
+    kX = ku cos t - kv sin(tilt) sin t        kY = ku sin t + kv sin(tilt) cos t
+
+so each angle samples one straight line. `backproject(project(.))` depends only on the difference
+`d` between two pixels' positions: it is a convolution with
+
+    T(d) = sum over t and ku of weight(ku) exp(i k.d) / Wp
+
+Since T(-d) is the conjugate of T(d), two quadrants of `d` give all of T, and its spectrum is real.
+Two symmetries of the angles each halve a kernel's memory and the time to make it. If they come in
+opposite pairs, T is real and even. If `-t` is an angle whenever `t` is, T is even in X. An even
+number of equal steps over a full turn has the first, and if it starts at 0, both.
+
+An offset scan's misfit also has a factor for each detector column, on both sides of the weight.
+That is no convolution, so its normal operator projects and backprojects, and a plane's kernel holds
+only the plane's number. But untilted, opposite views are mirror images. If every view has its
+opposite, weighting the data alone joins each pair into one whole view, and the convolution holds.
+"""
+
+import math
+from functools import cached_property
+
+import numpy as np
+
+from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.native import builds
+from nearhit.lamino.native.fft import Fft
+from nearhit.lamino.operators.gridding import Gridding, plane_tables, plane_work
+from nearhit.lamino.operators.lipschitz import lipschitz
+from nearhit.lamino.operators.spectra import (
+    column_frequencies,
+    column_phases,
+    column_shares,
+    misfit_weights,
+    row_frequencies,
+)
+from nearhit.lamino.scratch import release, scratch
+
+_SYMMETRY_PIXELS = 2e-3  # how far a point n pixels from the axis may be from its mirror image
+_JOIN = 0.5  # the same, for views that are joined
+_OFFSET_NORM = 2  # the most that a column of an offset scan counts
+
+
+class Planes:
+    """A plane is float32 `[y, 2, x]`: real and imaginary parts, row by row. Thread-safe."""
+
+    def __init__(self, geometry: Geometry) -> None:
+        self.geometry = geometry
+        self._native = builds.operators()
+        n, width = geometry.n, geometry.padded_width
+        self._fft = fft = Fft.cheapest(n, dimensions=2)
+        self._gridding = Gridding(n, width, fft)
+        self._angles = np.array(geometry.angles)
+        self._offsets = row_frequencies(geometry) * math.sin(geometry.tilt)
+        self._weights = (misfit_weights(geometry) / math.sqrt(width)).astype(np.float32)
+        self._unweighted = np.full(width, 1 / math.sqrt(width), np.float32)
+        # Untilted, opposite angles sample the same line, so half a turn is as good as a whole one.
+        turn = self._angles if geometry.tilt else np.r_[self._angles, self._angles + np.pi]
+        self._paired = _same_angles(turn, turn + np.pi, _SYMMETRY_PIXELS / n)
+        self._mirrored = _same_angles(turn, -turn, _SYMMETRY_PIXELS / n)
+        # Sorted round the circle, any half of paired angles in a row has one of each pair.
+        self._kernel_angles = np.sort(turn % (2 * np.pi))[: len(turn) // (1 + self._paired)]
+        self._convolution = plane_tables(fft, np.ones(n), origin=0)
+        # Each quadrant has half of the axes. The factor 2 adds the opposite quadrant.
+        shares = np.r_[0.5, np.ones(n - 1)] * math.sqrt(2) / (2 * fft.length)
+        self._quadrant = plane_tables(fft, shares, origin=0)
+
+        size, lanes = 2 * fft.length, self._native.lanes()
+        positions = self._convolution[2]
+        self._opposite = np.empty(size, np.int32)  # the position of each position's negative
+        self._opposite[positions] = positions[-np.arange(size)]
+        columns = np.arange(size, dtype=np.int32)
+        if self._mirrored:
+            first = np.minimum(columns, self._opposite)
+            columns = (np.cumsum(first == columns, dtype=np.int32) - 1)[first]
+        self._columns = columns, columns[self._opposite]  # where a gain is, and that of -kX
+        blocks = fft.length // lanes + 1 if self._paired else size // lanes
+        self.kernel_shape = (blocks, int(columns.max()) + 1, lanes)
+        joined = not geometry.tilt and _same_angles(self._angles, self._angles + np.pi, _JOIN / n)
+        self._convolves = joined or not geometry.offset_scan
+        if not self._convolves:
+            self.kernel_shape = (1, 1, lanes)
+
+    @cached_property
+    def lipschitz(self) -> float:
+        """The norm of the whole normal operator."""
+        return lipschitz(self.geometry) * (1 if self._convolves else _OFFSET_NORM)
+
+    @property
+    def norm(self) -> float:
+        """The same bound in the units of planes."""
+        return self.lipschitz * math.cos(self.geometry.tilt)
+
+    def kernel(self, p: int, out: np.ndarray) -> None:
+        """Write what `apply` needs for plane `p` to `out`, a float32 array of `kernel_shape`.
+
+        The layout suits this processor's vectors, so a kernel must not move between machines.
+        """
+        if not self._convolves:
+            out[:] = p
+        elif self.geometry.tilt:
+            self._make_kernel(p, out)
+        else:
+            out[:] = self._untilted_kernel
+
+    def kernel_layout(self) -> np.ndarray:
+        """For each `[y, x]` frequency of a plain FFT, the flat index of its gain in a kernel."""
+        stored, columns, lanes = self.kernel_shape
+        positions = self._convolution[2]
+        size = len(positions)
+        blocks, frequency = size // lanes, -np.arange(size, dtype=np.int32) % size  # y runs down
+        negated = frequency % blocks >= stored
+        frequency[negated] = size - frequency[negated]
+        rows = frequency % blocks * columns * lanes + frequency // blocks
+        return rows[:, None] + lanes * np.array(self._columns)[:, positions][negated.astype(int)]
+
+    def apply(self, kernel: np.ndarray, plane: np.ndarray) -> None:
+        """Replace `plane` by `backproject(project(plane))`."""
+        if not self._convolves:
+            p = int(kernel.flat[0])
+            self.backproject(p, self.project(p, plane), plane)
+            return
+        release("grid", "quadrant")  # set-up is over, and they are five times a plane's size
+        work = plane_work(self.geometry.n, self._fft)
+        self._native.convolve(self._convolution, plane[::-1], work, kernel, *self._columns)
+
+    def backproject(self, p: int, spectrum: np.ndarray, out: np.ndarray) -> None:
+        """Weight plane `p`'s `[angle, column]` spectrum and apply the adjoint of `project`."""
+        weights = self._weights
+        if self.geometry.offset_scan:
+            spectrum, weights = self._weigh_by_column(spectrum), self._unweighted
+        self._gridding.from_lines(self._angles, self._offsets[p], spectrum, weights, out[::-1])
+
+    def project(self, p: int, plane: np.ndarray) -> np.ndarray:
+        """Plane `p`'s `[angle, column]` spectrum, unweighted."""
+        return self._gridding.to_lines(
+            self._angles, self._offsets[p], self._unweighted, plane[::-1]
+        )
+
+    def _weigh_by_column(self, spectrum: np.ndarray) -> np.ndarray:
+        from scipy import fft  # slow to import, but several times as fast as NumPy's on many rows
+
+        g = self.geometry
+        phases, shares = column_phases(g), column_shares(g).astype(np.float32)
+        before = shares if self._convolves else np.sqrt(shares)
+        after = 1 if self._convolves else before
+        lines = spectrum * phases.conj()
+        for by_column, factors in (before, misfit_weights(g).astype(np.float32)), (after, phases):
+            lines = fft.ifft(lines, overwrite_x=True)
+            lines *= by_column
+            lines = fft.fft(lines, overwrite_x=True)
+            lines *= factors
+        return lines
+
+    @cached_property
+    def _untilted_kernel(self) -> np.ndarray:
+        """Without a tilt, all planes have the same kernel."""
+        kernel = np.empty(self.kernel_shape, np.float32)
+        self._make_kernel(0, kernel)
+        return kernel
+
+    def _make_kernel(self, p: int, out: np.ndarray) -> None:
+        n = self.geometry.n
+        quadrant, work = scratch("quadrant", (n, 2, n)), plane_work(n, self._fft)
+        out[:] = 0
+        for angles, phases, columns in self._quadrants:
+            # Sampled so, the plane's pixel [i, j] is T at dY = i and dX = j.
+            shifts = np.exp(0.5j * n * self._offsets[p] * (np.cos(angles) - np.sin(angles)))
+            self._gridding.from_lines(
+                angles, self._offsets[p], phases, self._weights, quadrant, shifts
+            )
+            if self._paired:
+                quadrant[:, 1] = 0
+            self._native.add_to_kernel(self._quadrant, quadrant, work, out, columns, columns)
+        if self._mirrored:  # the other columns have had a share from each of kX and -kX
+            out[:, self._columns[0][self._opposite == np.arange(len(self._opposite))]] *= 2
+
+    @cached_property
+    def _quadrants(self) -> list[tuple[np.ndarray, np.ndarray, np.ndarray]]:
+        """For each quadrant: angles, the samples that bring it into view, and kernel columns."""
+        scale = len(self._angles) / len(self._kernel_angles) / math.sqrt(self.geometry.padded_width)
+
+        def phases(angles: np.ndarray) -> np.ndarray:
+            reach = self.geometry.n / 2 * (np.cos(angles) + np.sin(angles))
+            turns = np.outer(reach, column_frequencies(self.geometry) / (2 * np.pi))
+            radians = (2 * np.pi * (turns - np.rint(turns))).astype(np.float32)
+            waves = np.stack([np.cos(radians), np.sin(radians)], axis=-1).view(np.complex64)
+            return waves[..., 0] * scale
+
+        # Reversing the rotation mirrors T in X.
+        both = zip((self._kernel_angles, -self._kernel_angles), self._columns, strict=True)
+        return [
+            (angles, phases(angles), columns)
+            for angles, columns in list(both)[: 2 - self._mirrored]
+        ]
+
+
+def _same_angles(some: np.ndarray, others: np.ndarray, tolerance: float) -> bool:
+    # The circle is cut where no angle is, so that rounding can't move one to the far end.
+    turn = np.sort(some % (2 * np.pi))
+    gaps = np.diff(turn, append=turn[0] + 2 * np.pi)
+    cut = turn[gaps.argmax()] + gaps.max() / 2
+    first, second = (np.sort((angles - cut) % (2 * np.pi)) for angles in (some, others))
+    return bool(np.abs(first - second).max() <= tolerance)

@@ -1,0 +1,120 @@
+"""Projections to spectra: the 2-D Fourier transform that sorts the data by plane.
+
+Its phases refer to the point on which the volume's centre falls, and it is scaled to keep the norm
+of a shadow that fits in one period. Projections are real, so no negative row frequency is kept.
+"""
+
+from functools import lru_cache
+
+import numpy as np
+
+from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.operators.realdft import RealDft
+from nearhit.lamino.scratch import scratch
+
+
+def row_frequencies(geometry: Geometry) -> np.ndarray:
+    """Each plane's frequency along the detector's rows, in radians per pixel."""
+    return 2 * np.pi * np.arange(geometry.planes) / geometry.period
+
+
+def column_frequencies(geometry: Geometry) -> np.ndarray:
+    """The frequencies along the last axis of a spectrum, in radians per pixel."""
+    return 2 * np.pi * np.fft.fftfreq(geometry.padded_width)
+
+
+def plane_scales(geometry: Geometry) -> np.ndarray:
+    """Each plane's factor, which counts its mirror image too if it has one."""
+    mirrored = 2 * np.arange(geometry.planes) % geometry.period != 0
+    return np.sqrt((1 + mirrored) / geometry.period)
+
+
+def misfit_weights(geometry: Geometry) -> np.ndarray:
+    """The weight of each column frequency in the misfit: the ramp filter to a power, at most 1."""
+    ramp = np.abs(column_frequencies(geometry)) / np.pi
+    ramp[0] = 0.5 / geometry.padded_width  # the ramp's mean over the central bin
+    weights = ramp**geometry.weighting
+    if geometry.padded_width % 2 == 0:
+        weights[geometry.padded_width // 2] = 0  # real data has no phase at the Nyquist frequency
+    return weights
+
+
+def column_shares(geometry: Geometry) -> np.ndarray:
+    """How much each padded column of an offset scan counts in the misfit.
+
+    The share rises smoothly from 0 at the detector's near edge to 1, and on to 2 as far beyond the
+    axis. So a column and its mirror image, which the opposite view sees, count as two together.
+    Equal shares give the least noise, so most of a wide overlap has 1.
+    """
+    g = geometry
+    side = 1 if 2 * g.axis < g.width else -1
+    shared = max(min(g.axis, g.width - 1 - g.axis) + 0.5, 0.5)
+    beyond = side * (np.arange(g.padded_width) - g.column_offset - g.axis)
+    ramp = min(shared, g.width / 8)
+    risen = np.clip((abs(beyond) - shared) / ramp + 1, 0, 1)
+    return 1 + np.sign(beyond) * np.sin(np.pi / 2 * risen) ** 2
+
+
+def column_phases(geometry: Geometry) -> np.ndarray:
+    """The factors that make a padded row's FFT refer to the rotation axis."""
+    column = geometry.axis + geometry.column_offset
+    return np.exp(1j * column * column_frequencies(geometry)).astype(np.complex64)
+
+
+def overlap(geometry: Geometry) -> tuple[tuple[slice, slice], tuple[slice, slice]]:
+    """The (rows, columns) that both detectors have: on the real one, and on the padded one."""
+
+    def common(offset: int, real: int, padded: int) -> tuple[slice, slice]:
+        start = max(0, -offset)
+        stop = max(start, min(real, padded - offset))
+        return slice(start, stop), slice(start + offset, stop + offset)
+
+    rows = common(geometry.row_offset, geometry.height, geometry.padded_height)
+    columns = common(geometry.column_offset, geometry.width, geometry.padded_width)
+    return (rows[0], columns[0]), (rows[1], columns[1])
+
+
+def pad(geometry: Geometry, projections: np.ndarray) -> np.ndarray:
+    """Place `[angle, row, col]` projections on the padded detector, with zeros around them."""
+    real, placed = overlap(geometry)
+    padded = np.zeros((len(projections), geometry.padded_height, geometry.padded_width), np.float32)
+    padded[:, *placed] = projections[:, *real]
+    return padded
+
+
+def unpad(geometry: Geometry, padded: np.ndarray) -> np.ndarray:
+    """The real detector's part of padded projections: the adjoint of `pad`."""
+    real, placed = overlap(geometry)
+    projections = np.zeros((len(padded), geometry.height, geometry.width), np.float32)
+    projections[:, *real] = padded[:, *placed]
+    return projections
+
+
+def to_spectra(geometry: Geometry, padded: np.ndarray, out: np.ndarray | None = None) -> np.ndarray:
+    """Transform any number of padded projections to complex64 `[plane, angle, column]`."""
+    if out is None:
+        out = np.empty((geometry.planes, len(padded), geometry.padded_width), np.complex64)
+    down, across = _transforms(geometry)
+    parts = scratch("parts", (geometry.planes, 1, 2, geometry.padded_width))
+    lines = scratch("lines", (geometry.planes, geometry.padded_width), np.complex64)
+    for angle, projection in enumerate(np.ascontiguousarray(padded, np.float32)):
+        down.forward(projection[None], np.arange(geometry.planes), parts)
+        lines.real, lines.imag = parts[:, 0, 0], parts[:, 0, 1]
+        np.multiply(np.fft.fft(lines, norm="ortho", out=lines), across, out=out[:, angle])
+    return out
+
+
+def from_spectra(geometry: Geometry, spectra: np.ndarray) -> np.ndarray:
+    """Padded projections from their spectra: the adjoint of `to_spectra`."""
+    down, across = _transforms(geometry)
+    lines = np.fft.ifft(spectra * across.conj(), norm="ortho")
+    padded = np.empty((spectra.shape[1], geometry.padded_height, geometry.padded_width), np.float32)
+    down.adjoint(np.stack([lines.real, lines.imag], axis=2, dtype=np.float32), padded)
+    return padded
+
+
+@lru_cache(1)
+def _transforms(geometry: Geometry) -> tuple[RealDft, np.ndarray]:
+    row = geometry.centre_row + geometry.row_offset
+    down = RealDft(geometry.padded_height, row, geometry.period, plane_scales(geometry))
+    return down, column_phases(geometry)

@@ -1,0 +1,144 @@
+"""A simulated scan: a phantom, a detector with an uneven beam, and photon noise.
+
+Every frame has its own random stream, so any frame can be computed alone, in any order.
+"""
+
+import math
+from collections.abc import Callable
+from concurrent.futures import Executor
+from dataclasses import replace
+from functools import cached_property
+
+import msgspec
+import numpy as np
+
+from nearhit.errors import NearhitError
+from nearhit.lamino.simulation import projector
+from nearhit.lamino.simulation.phantoms import Phantom, make_phantom
+from nearhit.parallel import parallel_map
+
+REFERENCE_FRAMES = 20
+_FILL = 0.92  # of the field of view, by a sample that fits
+_DEPTH = 0.8  # of the slices
+_ATTENUATION = 0.8  # along the longest ray through material of the mean density
+_DARK_LEVEL, _READ_NOISE, _BRIGHTEST = 100.0, 2.0, 40_000.0
+_BEAM, _PROJECTION, _FLAT, _DARK = range(4)
+
+
+class Simulation(msgspec.Struct, frozen=True, kw_only=True):
+    """Everything that determines a scan. Zero or None stands for the default."""
+
+    phantom: str = "chip"
+    size: int = 128  # detector columns
+    slices: int = 0  # size / 4
+    tilt: float = 20.0  # degrees
+    seed: int = 0
+    dose: float = 10_000.0  # photons a pixel in the open beam
+    angles: int = 0  # size
+    arc: float = 360.0  # degrees
+    axis: float | None = None  # size / 2
+    sample_width: float | None = None  # diameter over detector width; just fits
+    height: int = 0  # detector rows; just holds the shadow of a sample that fits
+
+    def __post_init__(self) -> None:
+        width = 1 if self.sample_width is None else self.sample_width
+        rules = {
+            "the size must be from 16 to 8192": 16 <= self.size <= 8192,
+            "there can be at most 8192 slices": 0 <= self.slices <= 8192,
+            "there can be at most 8192 detector rows": 0 <= self.height <= 8192,
+            "there can be at most 100000 angles": 0 <= self.angles <= 100_000,
+            "the lamino angle must be between -80 and 80 degrees": abs(self.tilt) <= 80,
+            "the seed must not be negative": self.seed >= 0,
+            "the dose must be from 1 to 1e12 photons": 1 <= self.dose <= 1e12,
+            "the arc must be above 0 and at most 360 degrees": 0 < self.arc <= 360,
+            "the sample width must be from 0.25 to 8 detector widths": 0.25 <= width <= 8,
+            "the rotation axis must be in the middle half of the detector": self.axis is None
+            or abs(self.axis - self.size / 2) <= self.size / 4,
+        }
+        for rule, holds in rules.items():
+            if not holds:
+                raise NearhitError(rule)
+
+
+class Simulator:
+    """Computes frames and the true volume. Thread-safe. `phantom` replaces the named one."""
+
+    def __init__(self, simulation: Simulation, phantom: Phantom | None = None) -> None:
+        self.simulation = spec = simulation
+        self.width = spec.size
+        self.slices = spec.slices or 2 * math.ceil(spec.size / 8)
+        self.axis = spec.size / 2 if spec.axis is None else spec.axis
+        self.tilt = math.radians(spec.tilt)
+        count = spec.angles or spec.size
+        self.degrees = np.arange(count) * (spec.arc / count)
+        self.angles = np.radians(self.degrees)
+        sin, cos = abs(math.sin(self.tilt)), math.cos(self.tilt)
+        self.height = spec.height or 2 * math.ceil((spec.size * sin + self.slices * cos) / 2)
+        if phantom is None:
+            radius = _FILL * min(self.axis, spec.size - 1 - self.axis)
+            if spec.sample_width is not None:
+                radius = spec.sample_width * spec.size / 2
+            phantom = make_phantom(spec.phantom, spec.size, _DEPTH * self.slices, radius, spec.seed)
+        path = 1 / max(cos / (2 * phantom.radius), sin / phantom.thickness)
+        density = projector.mass(phantom.shapes) / (math.pi * phantom.radius**2 * phantom.thickness)
+        table = phantom.shapes.copy()
+        table[:, projector.DENSITY] *= _ATTENUATION / (path * density)
+        self.phantom = replace(phantom, shapes=table)
+
+    def line_integrals(self, index: int) -> np.ndarray:
+        """Projection `index` without noise."""
+        return projector.project(
+            self.phantom.shapes, self.angles[index], self.tilt, self.height, self.width, self.axis
+        )[0]
+
+    def frame(self, index: int) -> np.ndarray:
+        """The uint16 counts of projection `index`."""
+        return self._detect(self._beam * np.exp(-self.line_integrals(index)), _PROJECTION, index)
+
+    def flat(self, index: int) -> np.ndarray:
+        return self._detect(self._beam, _FLAT, index)
+
+    def dark(self, index: int) -> np.ndarray:
+        return self._detect(np.zeros_like(self._beam), _DARK, index)
+
+    def attenuation(self, pool: Executor | None = None) -> np.ndarray:
+        """The whole noisy scan after flat, dark and -log, for studies that need no file."""
+
+        def stack(make: Callable[[int], np.ndarray], count: int) -> np.ndarray:
+            return np.array(parallel_map(make, range(count), pool), np.float32)
+
+        flat, dark = (stack(make, REFERENCE_FRAMES).mean(axis=0) for make in (self.flat, self.dark))
+        counts = np.maximum(stack(self.frame, len(self.angles)) - dark, 0.5)
+        return np.log(np.maximum(flat - dark, 0.5) / counts)
+
+    def truth_rows(
+        self, rows: range | None = None, n: int | None = None, nz: int | None = None
+    ) -> np.ndarray:
+        """Rows [y, z, x] of the true attenuation per pixel; by default on the output's grid."""
+        n = n or self.width - self.width % 2
+        return projector.sample_rows(self.phantom.shapes, n, nz or self.slices, rows)
+
+    def truth(self, pool: Executor | None = None, nz: int | None = None) -> np.ndarray:
+        """The whole true volume [z, y, x], as a reconstruction would write it."""
+        rows = range(self.width - self.width % 2)
+        blocks = [rows[y : y + 8] for y in rows[::8]]
+        parts = parallel_map(lambda block: self.truth_rows(block, nz=nz), blocks, pool)
+        return np.concatenate([part.swapaxes(0, 1) for part in parts], axis=1)
+
+    @cached_property
+    def _beam(self) -> np.ndarray:
+        """Photons a pixel: a smooth profile, times each pixel's own efficiency."""
+        v, u = np.linspace(-1, 1, self.height)[:, None], np.linspace(-1, 1, self.width)
+        efficiency = self._random(_BEAM, 0).uniform(0.97, 1.03, (self.height, self.width))
+        profile = 1.1 * np.exp(-0.1 * u**2 - 0.2 * v**2)
+        return (self.simulation.dose * profile * efficiency).astype(np.float32)
+
+    def _random(self, stream: int, index: int) -> np.random.Generator:
+        return np.random.default_rng([self.simulation.seed, 1 + stream, index])
+
+    def _detect(self, photons: np.ndarray, stream: int, index: int) -> np.ndarray:
+        rng = self._random(stream, index)
+        counts = rng.poisson(photons).astype(np.float32)
+        counts *= _BRIGHTEST / max(self.simulation.dose, _BRIGHTEST / 16)
+        counts += _READ_NOISE * rng.standard_normal(counts.shape, np.float32) + (_DARK_LEVEL + 0.5)
+        return counts.clip(0, 65535).astype(np.uint16)

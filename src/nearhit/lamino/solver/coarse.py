@@ -1,0 +1,178 @@
+"""A small real-space model of the whole illuminated sample, seen by the detector as it really is.
+
+A view is two linear steps. The slices are resampled on a grid that turns with the beam (sparse,
+different for each angle). Each column of that grid is then summed along the tilted rays (one
+dense matrix for every angle). Volumes are [y * x, z], so both steps are matrix products.
+"""
+
+from __future__ import annotations
+
+import math
+import operator
+from concurrent.futures import Executor
+from dataclasses import dataclass
+from functools import reduce
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from nearhit.errors import NearhitError
+from nearhit.lamino.solver.fista import momentum
+from nearhit.parallel import parallel_map
+
+if TYPE_CHECKING:
+    from scipy import sparse
+
+_VIEWS_PER_TASK = 12
+_RADII = 64
+_LAYER_STEPS = 3
+_SHORTEST_RAY = 0.1  # of the longest: grazing rays are not trusted more than this
+_LEAST_SEEN = 0.02  # of the best-seen voxel: bounds the step of those that few rays cross
+_NEGATIVE = 0.1  # of the peak: views below this are signed data, such as phase
+
+
+@dataclass(frozen=True)
+class Cells:
+    """`count` equal cells that cover `start` to `stop`, in fine pixels."""
+
+    start: float
+    stop: float
+    count: int
+
+    @classmethod
+    def covering(cls, start: float, stop: float, size: float) -> Cells:
+        return cls(start, stop, max(math.ceil((stop - start) / size - 1e-9), 1))
+
+    @property
+    def size(self) -> float:
+        return (self.stop - self.start) / self.count
+
+    @property
+    def centres(self) -> np.ndarray:
+        return self.start + (np.arange(self.count) + 0.5) * self.size
+
+    def overlap(self, centres: np.ndarray, width: float) -> np.ndarray:
+        """[cell, ...]: the share of each cell that an interval around each of `centres` covers."""
+        distance = np.abs(np.subtract.outer(self.centres, centres))
+        return np.clip((self.size + width) / 2 - distance, 0, min(width, self.size)) / self.size
+
+    def interpolation(self, points: np.ndarray) -> np.ndarray:
+        """[point, cell]: cubic interpolation between centres, held constant beyond the ends."""
+        position = np.clip((points - self.start) / self.size - 0.5, 0, self.count - 1)
+        d = np.abs(np.subtract.outer(position, np.arange(self.count)))
+        weights = np.where(
+            d < 1, (1.5 * d - 2.5) * d * d + 1, -(d - 1) * (d - 2) ** 2 / 2 * (d < 2)
+        )
+        return (weights / weights.sum(axis=1, keepdims=True)).astype(np.float32)
+
+    def extended(self, start: float, stop: float) -> Cells:
+        """These cells and as many more as it takes to cover `start` to `stop`."""
+        before = max(math.ceil((self.start - start) / self.size), 0)
+        after = max(math.ceil((stop - self.stop) / self.size), 0)
+        count = self.count + before + after
+        return Cells(self.start - before * self.size, self.stop + after * self.size, count)
+
+
+class Projector:
+    """From a volume on `lateral` x `lateral` x `depth` to views [angle, col, row]."""
+
+    def __init__(self, lateral: Cells, depth: Cells, cols: Cells, rows: Cells, tilt: float) -> None:
+        self.lateral, self.depth, self.cols, self.rows = lateral, depth, cols, rows
+        # Rays are summed over sub-cells, which keeps a uniform slab's shadow free of ripples.
+        parts = (np.arange(8) - 3.5) / 8
+        along = np.add.outer(lateral.centres, parts * lateral.size) * math.sin(tilt)
+        landing = np.add.outer(along, depth.centres * math.cos(tilt))
+        share = rows.overlap(landing, depth.size * math.cos(tilt)).mean(axis=2)
+        length = lateral.size / math.cos(tilt)
+        self._rays = np.ascontiguousarray(share.reshape(rows.count, -1).T * length, np.float32)
+
+    def turn(self, angles: np.ndarray) -> sparse.csr_array:
+        """Bilinear resampling from [y * x] to [angle * col * along the beam]."""
+        from scipy import sparse  # slow to import, and only wide samples need it
+
+        n = self.lateral.count
+        beam = np.add.outer(self.cols.centres, 1j * self.lateral.centres)
+        points = np.multiply.outer(np.exp(1j * angles), beam / self.lateral.size).ravel()
+        x, y = (part.astype(np.float32) + (n - 1) / 2 for part in (points.real, points.imag))
+        inside = (np.minimum(x, y) >= 0) & (np.maximum(x, y) < n - 1)
+        (x, left), (y, low) = np.modf(x[inside]), np.modf(y[inside])
+        weights = np.stack([(1 - y) * (1 - x), (1 - y) * x, y * (1 - x), y * x], axis=1)
+        voxels = np.add.outer((low * n + left).astype(np.int32), np.array([0, 1, n, n + 1], "i4"))
+        starts = np.concatenate([[0], 4 * np.cumsum(inside)]).astype(np.int32)
+        return sparse.csr_array((weights.ravel(), voxels.ravel(), starts), (len(points), n * n))
+
+    def forward(self, turn: sparse.csr_array, volume: np.ndarray) -> np.ndarray:
+        views = (turn @ volume).reshape(-1, len(self._rays)) @ self._rays
+        return views.reshape(-1, self.cols.count, self.rows.count)
+
+    def adjoint(self, turn: sparse.csr_array, views: np.ndarray) -> np.ndarray:
+        spread = views.reshape(-1, self.rows.count) @ self._rays.T
+        return turn.T @ spread.reshape(-1, self.depth.count)
+
+
+def fit(
+    projector: Projector,
+    angles: np.ndarray,
+    views: np.ndarray,
+    iterations: int,
+    pool: Executor | None,
+) -> np.ndarray:
+    """The volume that explains `views`, by FISTA with SIRT's scaling, from a fitted disc.
+
+    It is kept non-negative unless the views are not. The work is cut in the same places whatever
+    the pool, so the result does not depend on it.
+    """
+    parts = [slice(a, a + _VIEWS_PER_TASK) for a in range(0, len(angles), _VIEWS_PER_TASK)]
+    turns = parallel_map(lambda part: projector.turn(angles[part]), parts, pool)
+    ones = np.ones((projector.lateral.count**2, projector.depth.count), np.float32)
+    lengths = np.concatenate(parallel_map(lambda turn: projector.forward(turn, ones), turns, pool))
+    if not lengths.any():
+        raise NearhitError("None of the chosen slices is seen by the chosen detector rows.")
+    per_ray = (lengths > 0) / np.maximum(lengths, _SHORTEST_RAY * lengths.max())
+
+    def gradient(volume: np.ndarray, target: np.ndarray) -> np.ndarray:
+        def share(task: int) -> np.ndarray:
+            turn, part = turns[task], parts[task]
+            misfit = projector.forward(turn, volume) - target[part]
+            return projector.adjoint(turn, misfit * per_ray[part])
+
+        return reduce(operator.iadd, parallel_map(share, range(len(parts)), pool))
+
+    seen = gradient(ones, np.zeros_like(views))
+    step = 1 / np.maximum(seen, _LEAST_SEEN * seen.max())
+    floor = 0 if views.min() >= -_NEGATIVE * views.max() else -np.inf
+    volume = ahead = _best_disc(projector, views.mean(axis=0))
+    for iteration in range(iterations):
+        previous, volume = volume, np.maximum(ahead - step * gradient(ahead, views), floor)
+        ahead = volume + momentum(iteration) * (volume - previous)
+    return volume
+
+
+def _best_disc(projector: Projector, mean_view: np.ndarray) -> np.ndarray:
+    """The disc of uniform layers whose shadow is most like the mean view.
+
+    Cut projections leave the density of the centre and the amount of material around it open to
+    trade, untilted ones above all. Starting at about the sample's real width settles that.
+    """
+    lateral, turn = projector.lateral, projector.turn(np.zeros(1))
+    distance = np.hypot.outer(lateral.centres, lateral.centres).reshape(-1, 1).astype(np.float32)
+    layers = np.ones(projector.depth.count, np.float32)
+
+    def disc(radius: float) -> np.ndarray:
+        return np.clip((radius - distance) / lateral.size + 0.5, 0, 1) * layers
+
+    def likeness(radius: float) -> float:
+        shadow = projector.forward(turn, disc(radius))[0]
+        return abs(float(np.vdot(shadow, mean_view))) / (float(np.linalg.norm(shadow)) or 1)
+
+    radii = np.geomspace(4 * lateral.size, math.sqrt(2) * lateral.stop, _RADII)
+    shape = disc(max(radii.tolist(), key=likeness))
+
+    def by_layer(view: np.ndarray) -> np.ndarray:
+        return (shape * projector.adjoint(turn, view)).sum(axis=0)
+
+    seen, density = by_layer(projector.forward(turn, shape)), 0 * layers
+    for _ in range(_LAYER_STEPS):
+        misfit = mean_view - projector.forward(turn, shape * density)
+        density += by_layer(misfit) / np.maximum(seen, _LEAST_SEEN * seen.max())
+    return shape * density

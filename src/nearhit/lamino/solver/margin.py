@@ -1,0 +1,139 @@
+"""Projections of a sample that reaches past the detector, made fit for the padded detector.
+
+Planes are independent only if the data is the whole shadow of what lies in the grid. A coarse solve
+that knows the detector's true extent supplies both corrections: it adds the unmeasured margin of
+the grid's shadow, and takes away the shadow of whatever lies outside the grid.
+"""
+
+import math
+from concurrent.futures import Executor
+from typing import NamedTuple, Protocol
+
+import numpy as np
+
+from nearhit.lamino.geometry import Geometry, field_width
+from nearhit.lamino.solver.coarse import Cells, Projector, fit
+from nearhit.parallel import parallel_map
+
+
+class Group(Protocol):
+    """The ranks that share the projections."""
+
+    def allreduce(self, array: np.ndarray, /) -> np.ndarray: ...
+
+
+class Projections(Protocol):
+    """An array, or something that reads the few projections that are asked for."""
+
+    def __getitem__(self, index: int, /) -> np.ndarray: ...
+
+
+class Effort(NamedTuple):
+    """The size of the coarse problem, which does not grow with the scan."""
+
+    columns: int = 32
+    most_layers: int = 48
+    views: int = 49  # odd: untilted, opposite views are the same view
+    iterations: int = 40
+    reach: float = 1.5  # detector widths from the axis
+    fade: float = 4.0  # coarse columns over which the misfit at the detector's edge dies away
+
+
+class _Axis:
+    """The rows or the columns of the real, the padded and the coarse detector."""
+
+    def __init__(self, real: np.ndarray, offset: int, padded: int, cell: float, fade: float):
+        position = np.arange(padded) - offset
+        nearest = position.clip(0, len(real) - 1)
+        beyond = abs(position - nearest)
+        self.measured = Cells.covering(real[0] - 0.5, real[-1] + 0.5, cell)
+        self.binning = self.measured.overlap(real, 1).astype(np.float32)
+        self.cells = self.measured.extended(real[0] + position[0], real[0] + position[-1])
+        self.to_padded = self.cells.interpolation(real[0] + position)
+        first, last = np.flatnonzero(beyond <= beyond.min() + fade)[[0, -1]]
+        self.near = slice(first, last + 1)
+        self.nearest = nearest[self.near]
+        self.to_nearest = self.cells.interpolation(real[self.nearest])
+        self.fade = np.cos(np.pi / 2 * np.minimum(beyond[self.near] / fade, 1), dtype="f4") ** 2
+
+
+class Coarse(NamedTuple):
+    """A coarse volume, and the part of it that lies inside the solved grid."""
+
+    inside: np.ndarray
+    whole: np.ndarray
+    projector: Projector
+    rows: _Axis
+    cols: _Axis
+
+
+def solve_coarse(
+    geometry: Geometry,
+    projections: Projections,
+    angles: slice = slice(None),
+    group: Group | None = None,
+    pool: Executor | None = None,
+    effort: Effort = Effort(),  # noqa: B008
+) -> Coarse:
+    """Collective: each rank passes its own range of the angles, and all get the same answer."""
+    g = geometry
+    sin, cos = abs(math.sin(g.tilt)), math.cos(g.tilt)
+    u = np.arange(g.width) - g.axis
+    v = np.arange(g.height) - g.centre_row
+    field = max(g.width, field_width(g.width, g.axis, g.offset_scan))
+    cell = max(field / effort.columns, 1)
+    layer = max(cell / 2, g.nz / effort.most_layers, 1)
+    cols = _Axis(u, g.column_offset, g.padded_width, cell, effort.fade * cell)
+    rows = _Axis(v, g.row_offset, g.padded_height, layer, effort.fade * cell)
+    lit = math.hypot(abs(u).max(), (abs(v).max() + g.nz * cos / 2) / max(sin, 1e-3))
+    reach = max(min(lit, effort.reach * field), g.n / 2) + cell
+    lateral = Cells.covering(-reach, reach, cell)
+    depth = Cells.covering(-(g.nz // 2) - 0.5, g.nz - g.nz // 2 - 0.5, layer)
+
+    every = np.array(g.angles)
+    count = min(effort.views, len(every))
+    chosen = np.argsort(every % (2 * np.pi), kind="stable")[np.arange(count) * len(every) // count]
+    mine = range(len(every))[angles]
+    views = np.zeros((count, cols.measured.count, rows.measured.count), np.float32)
+
+    def shrink(view: int) -> None:
+        views[view] = cols.binning @ projections[chosen[view] - mine.start].T @ rows.binning.T
+
+    parallel_map(shrink, np.flatnonzero(np.isin(chosen, mine)).tolist(), pool)
+    if group:
+        views = group.allreduce(views)
+    measuring = Projector(lateral, depth, cols.measured, rows.measured, g.tilt)
+    whole = fit(measuring, every[chosen], views, effort.iterations, pool)
+    edge = np.clip((g.n / 2 - 1 - abs(lateral.centres)) / lateral.size - 0.5, 0, 1).astype("f4")
+    window = np.outer(edge, edge).reshape(-1, 1)
+    inside = whole * window
+    # Few rays cross the outside, so the fit uses it to mimic detail that lies inside. Taking that
+    # from the data would harm the volume.
+    whole = inside + _blurred(whole, lateral.count) * (1 - window)
+    return Coarse(
+        inside, whole, Projector(lateral, depth, cols.cells, rows.cells, g.tilt), rows, cols
+    )
+
+
+def _blurred(volume: np.ndarray, n: int) -> np.ndarray:
+    """Each slice of a coarse volume, smoothed by a Gaussian of one cell."""
+    bell = np.exp(-0.5 * np.subtract.outer(np.arange(n), np.arange(n)) ** 2)
+    bell = np.where(bell > 1e-4, bell / bell.sum(axis=1, keepdims=True), 0).astype(np.float32)
+    return (bell @ (bell @ volume.reshape(n, -1)).reshape(n, n, -1)).reshape(volume.shape)
+
+
+def fill(
+    geometry: Geometry, coarse: Coarse, projections: np.ndarray, angles: slice = slice(None)
+) -> np.ndarray:
+    """Padded `[angle, row, col]` projections for a range of the angles. Thread-safe."""
+    inside, whole, projector, rows, cols = coarse
+    padded = np.empty((len(projections), geometry.padded_height, geometry.padded_width), np.float32)
+    for out, measured, angle in zip(padded, projections, geometry.angles[angles], strict=True):
+        turn = projector.turn(np.array([angle]))
+        np.matmul(rows.to_padded, projector.forward(turn, inside)[0].T @ cols.to_padded.T, out=out)
+        misfit = measured.take(rows.nearest, axis=0).take(cols.nearest, axis=1)
+        misfit -= rows.to_nearest @ (projector.forward(turn, whole)[0].T @ cols.to_nearest.T)
+        misfit *= rows.fade[:, None]
+        misfit *= cols.fade
+        out[rows.near, cols.near] += misfit
+    return padded

@@ -1,0 +1,58 @@
+"""An estimate of |projection of a volume - data| / |data|, from a sample of the measured pixels.
+
+The data is taken as the solver sees it. For a sample wider than the solved grid, that is without
+the shadow of what lies outside the grid.
+"""
+
+import msgspec
+import numpy as np
+
+from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.operators.spectra import column_phases, plane_scales, row_frequencies
+
+_VIEWS = 13  # odd: untilted, opposite views are the same view
+_LINES = 32  # rows, and columns, of each view
+
+
+class Probe:
+    """A lattice of pixels in a few views, at which spectra can be turned back into projections."""
+
+    def __init__(self, geometry: Geometry) -> None:
+        g = geometry
+        order = np.argsort(np.mod(g.angles, 2 * np.pi), kind="stable")
+        self.views: list[int] = order[_spread(len(order), _VIEWS)].tolist()
+        self.geometry = msgspec.structs.replace(g, angles=tuple(g.angles[i] for i in self.views))
+        """The scan with only those views."""
+        self._rows, self._columns = _spread(g.height, _LINES), _spread(g.width, _LINES)
+        self.shape = (len(self.views), len(self._rows), len(self._columns))
+        rows, columns = self._rows + g.row_offset, self._columns + g.column_offset
+        self._reached = np.outer(
+            (rows >= 0) & (rows < g.padded_height), (columns >= 0) & (columns < g.padded_width)
+        )
+        self._padded_columns = columns.clip(0, g.padded_width - 1)
+        self._phases = column_phases(g).conj()
+        turns = np.outer(self._rows - g.centre_row, row_frequencies(g))
+        self._down = plane_scales(g) * np.exp(1j * turns)
+
+    def columns(self, spectra: np.ndarray) -> np.ndarray:
+        """The lattice's columns of any `[..., column frequency]` lines of spectra."""
+        return np.fft.ifft(spectra * self._phases, norm="ortho")[..., self._padded_columns]
+
+    def sample(self, frame: np.ndarray, spectrum: np.ndarray) -> np.ndarray:
+        """One view's pixels as they were measured, and as the solver sees them in `spectrum`."""
+        measured = frame[np.ix_(self._rows, self._columns)]
+        seen = (self._down @ self.columns(spectrum)).real
+        return np.stack(
+            [measured, np.where(self._reached, seen, 0 if self.geometry.wide else measured)]
+        )
+
+    def misfit(self, samples: np.ndarray, columns: np.ndarray) -> float:
+        """From every view's `sample`, and the `[plane, view, column]` of a volume's spectra."""
+        model = (self._down @ columns.swapaxes(0, 1)).real * self._reached
+        data = float(np.linalg.norm(samples[:, 0]))
+        return float(np.linalg.norm(model - samples[:, 1])) / data if data else 0.0
+
+
+def _spread(total: int, most: int) -> np.ndarray:
+    count = min(total, most)
+    return (2 * np.arange(count) + 1) * total // (2 * count)

@@ -1,0 +1,81 @@
+"""What a few projections tell about a scan: whether the sample fits, and the scale of its noise."""
+
+import math
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike
+
+from nearhit.lamino.geometry import Geometry, fast_length, field_width, suits_offset_scan
+from nearhit.lamino.operators.spectra import misfit_weights
+
+DEFAULT_WEIGHTING = 0.5
+DEFAULT_TV_WEIGHT = 1.0
+SURVEY_FRAMES = 16
+
+_AIR = 0.04  # of the peak: the detector's rim sees only air if it stays below this
+_RIM_PARTS = 8
+_LINES = 64  # detector rows of each frame from which the noise and the peak are estimated
+_WIDER = 1.25  # the grid of a wide sample, in detector widths
+_WIDER_UNTILTED = 2.0  # level rays cross far more of the outside, whose detail needs room
+_LEAST_TILT = 8.0  # degrees
+_LEAST_NOISE = 0.005  # of the peak: what voxels cannot model counts as noise
+_TV_PER_NOISE = 0.4
+
+
+class Survey(msgspec.Struct, frozen=True):
+    """What the `recon` command measures on a few projections, before the nodes read any."""
+
+    grid: int | None
+    """The width to solve on if the detector cuts the sample's shadow."""
+    noise: float
+    """The standard deviation of one pixel's attenuation."""
+    peak: float
+    """The attenuation through the thickest parts of the sample."""
+    cut_at: tuple[str, ...] = ()
+    """The detector's edges that cut the shadow: left, right, top or bottom."""
+
+
+def survey(projections: np.ndarray, tilt: float) -> Survey:
+    """Look at about SURVEY_FRAMES projections spread over the scan. `tilt` is in degrees."""
+    _, height, width = projections.shape
+    lines = projections[:, :: max(height // _LINES, 1)]
+    peak = float(np.quantile(np.abs(lines), 0.99))
+    bends = np.abs(np.diff(lines, 2))
+    noise = 1.4826 * float(np.median(bends)) / math.sqrt(6) if bends.size else 0.0
+    rims = {"left": projections[..., 0], "right": projections[..., -1]}
+    if tilt:  # untilted, what is above or below the rows casts no shadow on them
+        rims |= {"top": projections[:, 0], "bottom": projections[:, -1]}
+
+    def is_cut(rim: np.ndarray) -> bool:
+        return any(
+            np.abs(part.mean(axis=1)).max() > _AIR * peak + 4.5 * noise / math.sqrt(part.shape[1])
+            for part in np.array_split(rim, min(_RIM_PARTS, rim.shape[1]), axis=1)
+        )
+
+    cut_at = tuple(edge for edge, rim in rims.items() if is_cut(rim))
+    return Survey(wide_grid(width, tilt) if cut_at else None, noise, peak, cut_at)
+
+
+def choose_grid(
+    found: Survey, angles: ArrayLike, tilt: float, width: int, axis: float
+) -> tuple[int | None, bool]:
+    """`make_geometry`'s `grid` and `offset_scan`, for a scan with this axis."""
+    near = "left" if 2 * axis < width else "right"
+    if near not in found.cut_at or not suits_offset_scan(angles, width, axis):
+        return found.grid, False
+    fits = found.cut_at == (near,)
+    return None if fits else wide_grid(field_width(width, axis, True), tilt), True
+
+
+def wide_grid(width: int, tilt: float) -> int:
+    """The width to solve on for a sample that reaches past a detector of this width."""
+    wider = _WIDER if abs(tilt) >= _LEAST_TILT else _WIDER_UNTILTED
+    return 16 * fast_length(math.ceil(wider * width / 16))
+
+
+def tv_threshold(geometry: Geometry, survey: Survey, lipschitz: float, tv_weight: float) -> float:
+    """The weight of the TV proximal step, in proportion to the noise in the data term."""
+    noise = math.hypot(survey.noise, _LEAST_NOISE * survey.peak)
+    gain = math.sqrt(len(geometry.angles) * np.mean(misfit_weights(geometry) ** 2))
+    return tv_weight * _TV_PER_NOISE * noise * gain / lipschitz

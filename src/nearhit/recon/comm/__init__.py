@@ -1,0 +1,1 @@
+"""How the workers of an epoch exchange planes and sums."""

@@ -1,0 +1,106 @@
+"""The job that follows from a scan and the user's options."""
+
+import msgspec
+import numpy as np
+
+from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
+from nearhit.errors import NearhitError
+from nearhit.lamino.geometry import default_slices, make_geometry
+from nearhit.lamino.solver import survey
+from nearhit.recon.job.options import Options
+from nearhit.recon.job.scan_stamp import ScanStamp
+from nearhit.recon.job.spec import JobSpec, Problem, Request, Settled, digest
+from nearhit.recon.partition import tile_count
+from nearhit.scans.frames import in_threads
+from nearhit.scans.prepare.preparer import Preparer
+from nearhit.scans.scan import Scan
+from nearhit.scans.slab import choose_slab
+from nearhit.scans.source import ScanSource
+from nearhit.scans.volumes.spec import VolumeSpec, format_for
+
+
+def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, JobSpec]:
+    """The job's id and its specification. What the user left open has a default for now."""
+    scan_stamp = ScanStamp(scan).text
+    axis = scan.axis(options.rotation_axis)
+    shape = (scan.angles, options.lamino_angle, scan.height, scan.width, axis)
+    make_geometry(*shape, slices=1)  # refuses a bad tilt before any frame is read
+    depth = default_slices(scan.height, options.lamino_angle)
+    rows = options.lamino_start_row, options.lamino_end_row
+    written = choose_slab(depth, source.bin_factor, options.slices, *rows)
+    # Under a tilt every ray crosses the whole sample, so a part of it can't be solved alone.
+    windowed = rows != (0, -1) and options.lamino_angle and not options.no_checks
+    window = written if windowed else None
+    nz, z_offset = (depth, 0) if window else written
+    chosen = _spread_over(len(scan.angles), survey.SURVEY_FRAMES)
+    preparer = Preparer(source, scan.references())
+    frames = in_threads(lambda i: preparer.prepare(scan.read_raw(i, i + 1), i)[0], chosen)
+    sample = np.concatenate(list(frames))
+    found = survey.survey(sample, options.lamino_angle)
+    weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
+    tolerance = DEFAULT_TOLERANCE if options.tolerance is None else options.tolerance
+    grid, offset_scan = survey.choose_grid(
+        found, scan.angles, options.lamino_angle, scan.width, axis
+    )
+    roll = options.rotation_axis_roll
+    geometry = make_geometry(*shape, nz, weighting, grid, z_offset, roll or 0.0, offset_scan)
+    whole = window or (options.slices, rows) == (None, (0, -1))
+    given = None if options.rotation_axis is None else axis, roll, None if whole else (nz, z_offset)
+    columns = scan.column(0), scan.column(1)
+    request = Request(options.lamino_angle, *given, not options.no_checks, columns, window)
+    problem = Problem(
+        geometry,
+        options.tv_weight,
+        options.iterations,
+        not options.allow_negative,
+        None if options.no_cache else tolerance,
+    )
+    formats = [format_for(str(path), options.save_format) for path in options.outputs]
+    if options.out.endswith("/") and "h5" in formats:
+        raise NearhitError(
+            f"--out {options.out} names a folder; add a file name such as volume.h5, "
+            "or pass --save-format tiff or zarr"
+        )
+    # The survey's figures are left out: their last digits may differ between machines.
+    outputs = list(map(str, options.outputs))
+    job = digest(outputs, formats, scan.fingerprint(), problem, given, found.cut_at, written)
+    parameters = {
+        "job": job,
+        "lamino_angle": options.lamino_angle,
+        "rotation_axis": options.rotation_axis,
+        "slices": written[0],
+        "z_offset": written[1],
+        "grid": geometry.n,
+        "iterations": options.iterations,
+        "weighting": weighting,
+        "allow_negative": options.allow_negative,
+        "tolerance": problem.tolerance,
+    } | {
+        name: value
+        for name, value in msgspec.structs.asdict(source).items()
+        if value is not None and value not in source.files and name != "mends"
+    }
+    size = geometry.crop.stop - geometry.crop.start
+    volumes = tuple(
+        VolumeSpec(
+            str(path),
+            kind,
+            (written[0], size, size),
+            scan.pixel_size,
+            parameters | {"tv_weight": weight},
+            options.overwrite,
+        )
+        for path, kind, weight in zip(options.outputs, formats, options.tv_weight, strict=True)
+    )
+    # An axis that is still to be found may make the grid narrower, down to the detector's width.
+    tiles = tile_count(make_geometry(*shape, nz) if request.axis is None else geometry)
+    spec = JobSpec(
+        problem, source, scan_stamp, found, volumes, tiles, options.out_on_nodes, request=request
+    )
+    # Labelled so, the volumes need no remaking if the nodes settle on these defaults.
+    expected = spec.settle(Settled(axis, roll or 0.0, (nz, z_offset)))
+    return job, msgspec.structs.replace(spec, volumes=expected.solved_volumes)
+
+
+def _spread_over(total: int, count: int) -> list[int]:
+    return sorted({total * index // count for index in range(count)})

@@ -1,0 +1,73 @@
+"""Finding a job that nearhit 0.1.0 left unfinished, from the command that started it.
+
+That version stored format 1, and took the middle column and the whole depth where this one examines
+the scan. Its saves fit only its own geometry, so such a job goes on under its own id and problem.
+"""
+
+import math
+
+import msgspec
+from msgspec.structs import replace
+
+from nearhit.cluster.registry.base import Registry
+from nearhit.recon.job.options import Options
+from nearhit.recon.job.spec import JobSpec, digest, read_spec
+from nearhit.scans.scan import Scan
+from nearhit.scans.slab import choose_slab
+from nearhit.state.ledger import Ledger, list_jobs
+
+_WEIGHTING, _TOLERANCE = 0.5, 0.1  # its defaults
+
+
+def released_job(
+    registry: Registry, scan: Scan, options: Options, spec: JobSpec
+) -> tuple[str, JobSpec] | None:
+    """The id and specification to go on with. `spec` is what the command would submit today."""
+    outputs = [volume.path for volume in spec.volumes], [volume.format for volume in spec.volumes]
+    for job, record in list_jobs(registry).items():
+        if not record.needs_state:
+            continue
+        stored = Ledger(registry, job).spec()
+        old = read_spec(stored)
+        if old.format != 1 or not _same_options(old, scan, options):
+            continue
+        problem = msgspec.json.decode(stored)["problem"]
+        problem = {name: problem[name] for name in _PROBLEM}
+        problem["geometry"] = {name: problem["geometry"][name] for name in _GEOMETRY}
+        unmended = (
+            Scan(replace(scan.source, mends=None), scan.layout) if scan.source.mends else scan
+        )
+        if job == digest(*outputs, unmended.fingerprint(), problem):
+            volumes = tuple(
+                replace(theirs, pixel_size=ours.pixel_size, overwrite=ours.overwrite)
+                for theirs, ours in zip(old.volumes, spec.volumes, strict=True)
+            )
+            return job, replace(
+                spec, problem=old.problem, survey=old.survey, volumes=volumes, tiles=old.tiles,
+                request=None, format=old.format,
+            )  # fmt: skip
+    return None
+
+
+_PROBLEM = ("geometry", "tv_weights", "iterations", "nonnegative", "tolerance")
+_GEOMETRY = (
+    "angles", "tilt", "height", "width", "axis", "n", "nz", "padded_height", "padded_width",
+    "period", "weighting", "wide", "z_offset",
+)  # fmt: skip
+"""The fields that made its id, in their order."""
+
+
+def _same_options(old: JobSpec, scan: Scan, options: Options) -> bool:
+    problem, g, tilt = old.problem, old.problem.geometry, math.radians(options.lamino_angle)
+    tolerance = _TOLERANCE if options.tolerance is None else options.tolerance
+    depth = 2 * math.ceil(scan.height / math.cos(tilt) / 2)
+    rows = options.lamino_start_row, options.lamino_end_row
+    return (
+        not options.rotation_axis_roll
+        and (g.tilt, g.axis) == (tilt, scan.axis(options.rotation_axis))
+        and (g.nz, g.z_offset) == choose_slab(depth, scan.source.bin_factor, options.slices, *rows)
+        and g.weighting == (_WEIGHTING if options.weighting is None else options.weighting)
+        and (problem.tv_weights, problem.iterations) == (options.tv_weight, options.iterations)
+        and problem.nonnegative != options.allow_negative
+        and problem.tolerance == (None if options.no_cache else tolerance)
+    )

@@ -1,0 +1,187 @@
+"""The `recon` command's wait for a job: through the queue, and on to its report or its failure."""
+
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from nearhit.clock import awake
+from nearhit.cluster import jobs
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch.local import NodesFailed
+from nearhit.cluster.membership import control
+from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.errors import NearhitError
+from nearhit.recon.job import endings, relay
+from nearhit.recon.job.admission import Queue, Ticket
+from nearhit.recon.job.capacity import solving_nodes
+from nearhit.recon.job.records import JobRecords, Orders, Progress
+from nearhit.recon.job.run_report import RunReport
+from nearhit.state.ledger import Ledger
+
+_POLL = 0.01
+_SLOWEST_POLL = 0.5
+_CHECK_AFTER = 2.0
+_CHECK_QUEUE = 0.5
+_CRASHES = 5
+SILENCE = 120.0
+"""How long a job may show no sign of life, not counting time in which the command is paused."""
+
+Watcher = Callable[[Progress], None]
+
+
+class Suspended(NearhitError):
+    """The job was told to stop, and has saved."""
+
+
+class Watch:
+    """Follows one submitted job. It has a `ticket` unless its cluster is private."""
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        job: str,
+        ticket: Ticket | None,
+        server: relay.Relay,
+        watcher: Watcher,
+    ) -> None:
+        self._cluster, self._job, self._ticket = cluster, job, ticket
+        self._relay, self._watcher = server, watcher
+        self._ledger, self._job_records = (
+            Ledger(cluster.registry, job),
+            JobRecords(cluster.registry, job),
+        )
+        self._queue = Queue(cluster)
+        self._posted: Progress | None = None
+        self._relayed: Progress | None = None
+        self._heard_at = self._checked_at = awake()
+        self._queued = False
+        self._signs: dict[str, tuple[Progress | None, float]] = {}
+        self._trouble = ""
+        """Why the registry takes no writes."""
+
+    def start(self) -> None:
+        """Have the job run, or wait its turn. Harmless if that is so already."""
+        if self._ticket is None:
+            if self._job not in jobs.active(self._cluster):
+                jobs.activate(self._cluster, self._job)
+            return
+        tickets = self._queue.advance(self._ticket)
+        self._queued = any(t.job == self._job and t.reservation is None for t in tickets)
+
+    def until_done(self, orders: Orders, stopping: threading.Event) -> RunReport:
+        began = time.monotonic()
+        while awake() - self._heard_at < SILENCE:
+            if self._relay.report:
+                return self._relay.report
+            if stopping.is_set() and not orders.suspend:
+                orders.suspend = True
+                try:
+                    self._job_records.orders.post(orders)
+                except RegistryUnavailable as error:
+                    raise Suspended(f"stopped without a further save, since {error}") from None
+            with suppress(RegistryUnavailable):
+                if report := self._look():
+                    return report
+            if awake() - self._checked_at > (_CHECK_QUEUE if self._queued else _CHECK_AFTER):
+                self._check()
+                self._checked_at = awake()
+            time.sleep(min(_POLL + (time.monotonic() - began) / 1000, _SLOWEST_POLL))
+        cause = self._trouble or f"see the logs in the nodes' data folders{self._a_log_folder()}"
+        raise NodesFailed(
+            f"no worker of job {self._job} has been heard from for {SILENCE:.0f} s; {cause}. "
+            "Running the command again resumes the job."
+        )
+
+    def _look(self) -> RunReport | None:
+        if (relayed := self._relay.progress) and relayed is not self._relayed:
+            self._relayed, self._heard_at = relayed, awake()
+            self._tell(notice=self._trouble or relayed.notice)
+        record, progress = self._ledger.read(), self._job_records.progress.peek()
+        if progress and progress != self._posted:
+            self._posted, self._trouble = progress, ""
+            self._relayed = self._relay.progress = None
+            self._heard_at = self._checked_at = awake()
+            self._watcher(progress)
+        if record is None:
+            raise NearhitError(
+                f"job {self._job} ended so long ago that the cluster no longer has its report"
+            )
+        if record.status == "done" and (report := self._job_records.report.peek()):
+            return report
+        written = progress and progress.state == "finishing"
+        if record.status == "failed" and not record.saved and not written:
+            endings.cancel(self._cluster, self._job)  # there is nothing to keep
+        if record.status in ("failed", "cancelled"):
+            raise NearhitError(record.message or f"job {self._job} was {record.status}")
+        if progress and progress.state == "suspended":
+            raise Suspended(_stopped(progress))
+        return None
+
+    def _check(self) -> None:
+        """Nothing new has reached the registry for a while. Find out why."""
+        try:
+            if not self._queued:
+                self._job_records.probe.post(True)
+            self._trouble = ""
+            self.start()  # a worker of the previous run can deactivate the job as this one starts
+            if self._queued:
+                self._wait_in_queue()
+            else:
+                self._check_workers()
+        except RegistryUnavailable as error:
+            if not self._trouble:
+                self._trouble = f"nothing can be saved, since {error}"
+                self._tell(notice=self._trouble)
+
+    def _tell(self, **changes: str) -> None:
+        if last := self._relayed or self._posted:
+            self._watcher(replace(last, **changes))
+
+    def _wait_in_queue(self) -> None:
+        """Say what the job waits for, and move aside any job that holds room without using it."""
+        tickets = self._queue.tickets()
+        running = [ticket.job for ticket in tickets if ticket.reservation]
+        waiting = [ticket.job for ticket in tickets if ticket.reservation is None]
+        if self._job in waiting:
+            ahead = waiting.index(self._job)
+            reason = self._queue.shortage
+            if ahead:
+                reason = f"{ahead} earlier job{'s' * (ahead > 1)} to start"
+            self._tell(state="queued", notice=f"queued, waiting for {reason}")
+        if not solving_nodes(self._cluster):
+            return
+        now = self._heard_at = awake()
+        self._signs = {job: self._signs.get(job, (None, now)) for job in running}
+        for job, (last, since) in self._signs.items():
+            progress = JobRecords(self._cluster.registry, job).progress.peek()
+            if progress and progress != last and progress.notice != relay.WAITING:
+                self._signs[job] = progress, now
+            elif now - since > SILENCE:
+                self._queue.send_back(job)
+
+    def _check_workers(self) -> None:
+        cluster, nodes = self._cluster, solving_nodes(self._cluster)
+        healths = control.for_each(nodes, lambda node: control.probe(node, cluster.secret))
+        workers = [health and health.workers.get(self._job) for health in healths]
+        if (first := next(iter(workers), None)) and all(
+            w and w.crashes >= _CRASHES for w in workers
+        ):
+            raise NodesFailed(
+                f"the workers keep ending with status {first.last_exit}; "
+                f"see {first.log} on node {nodes[0].name}"
+            )
+
+    def _a_log_folder(self) -> str:
+        nodes = [node for node in self._cluster.roster.view.in_order if not node.cache_only]
+        return f", such as {nodes[0].data_dir}/logs" if nodes else ""
+
+
+def _stopped(progress: Progress) -> str:
+    if progress.saved_iteration is None:
+        return f"stopped with nothing saved ({progress.notice})"
+    return (
+        f"stopped with iteration {progress.saved_iteration} saved; run the command again to resume"
+    )

@@ -1,0 +1,1 @@
+"""What the command and the workers both know of a job."""

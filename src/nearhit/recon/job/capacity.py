@@ -1,0 +1,187 @@
+"""Holding a job's needs against its nodes, and against what other jobs have reserved on them."""
+
+import math
+import os
+import shutil
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import msgspec
+
+from nearhit.cluster.handle import Cluster, Member
+from nearhit.cluster.resources import machine_identity, machine_memory
+from nearhit.errors import NearhitError
+from nearhit.lamino.geometry import Geometry
+from nearhit.recon.job.memory import Budget, MemoryNeeds, size_text
+from nearhit.recon.job.spec import JobSpec
+from nearhit.state.saves.saver import free_space
+
+_OF_THE_MACHINE = 0.9
+"""The share of a machine's memory that the jobs on its nodes may have between them."""
+_SPARE_WORKER = 64 << 20
+"""A job also has a waiting worker on each node that is not in its team."""
+_STORED_RESULTS = 2.5
+"""Room for the cache's two results of each plane, with their keys."""
+_MOST_UNSEEN = 4
+"""A slab may be this many times as thick as all that the detector can see."""
+
+
+class Reservation(msgspec.Struct, frozen=True):
+    """The bytes that a job may use on each node of its team."""
+
+    team: tuple[str, ...]
+    memory: int
+    disk: int
+
+
+class OutputDisk(msgspec.Struct, frozen=True):
+    """The disk that is to hold a job's volumes, as its command saw it."""
+
+    host: str
+    device: int
+    free: int
+    size: int
+    """Of the volumes."""
+
+    @classmethod
+    def of(cls, spec: JobSpec) -> "OutputDisk | None":
+        if not spec.gathered:
+            return None
+        folder = os.path.dirname(spec.gathered[0].path)
+        free = shutil.disk_usage(folder).free
+        return cls(machine_identity(), os.stat(folder).st_dev, free, _output_bytes(spec))
+
+
+class Holding(NamedTuple):
+    """All that one job takes of a cluster."""
+
+    reservation: Reservation
+    output: OutputDisk | None
+
+
+class DiskUse(NamedTuple):
+    """One disk: what a job needs of it, what it has free, and what others have reserved on it."""
+
+    name: str
+    needed: int
+    free: int
+    reserved: int
+
+
+def solving_nodes(cluster: Cluster) -> list[Member]:
+    return [node for node in cluster.members() if node.up and not node.cache_only]
+
+
+def needs_of(spec: JobSpec, team: list[Member]) -> MemoryNeeds:
+    return MemoryNeeds.of(
+        spec.problem.geometry,
+        len(team),
+        max(node.cores for node in team),
+        len(spec.problem.tv_weights),
+        spec.problem.tolerance is not None,
+        spec.source.remove_stripe_method != "none",
+    )
+
+
+def memory_left(
+    team: list[Member], nodes: list[Member], others: Sequence[Reservation] = ()
+) -> tuple[int, Member]:
+    """What each node of `team` can have beside the `others`, and the node that sets this limit."""
+    on_node: Counter[str] = Counter()
+    on_host: Counter[str] = Counter()
+    for other in others:
+        names = set(other.team)
+        for node in nodes:
+            used = other.memory if node.name in names else _SPARE_WORKER
+            on_node[node.name] += used
+            on_host[node.host] += used
+    neighbours = Counter(node.host for node in team)
+
+    def left(node: Member) -> int:
+        machine = _OF_THE_MACHINE * (node.machine_memory or machine_memory())
+        share = int(machine - on_host[node.host]) // neighbours[node.host]
+        if node.memory is None:
+            return share
+        return min(node.memory - on_node[node.name], share) if others else node.memory
+
+    tightest = min(team, key=left)
+    return left(tightest), tightest
+
+
+def budget_within(needs: MemoryNeeds, limit: int, node: Member) -> Budget:
+    whose = "--memory" if node.memory else f"the share of its machine that {node.name} has"
+    return needs.budget(limit, whose)
+
+
+def reserve(spec: JobSpec, needs: MemoryNeeds, team: list[Member], limit: int) -> Reservation:
+    """As much of `limit` as the job has a use for, and the disk that it then needs."""
+    useful = needs.memory + int(needs.cached * _STORED_RESULTS * needs.solves * needs.planes)
+    memory = max(min(useful, limit), needs.least_memory)
+    disk = needs.saves_disk + needs.scratch_disk(budget_within(needs, memory, team[0]))
+    disk += spec.out_on_nodes * _output_bytes(spec) // len(team)
+    return Reservation(tuple(node.name for node in team), memory, disk)
+
+
+def disk_use(
+    cluster: Cluster, nodes: list[Member], mine: Holding, others: Sequence[Holding]
+) -> list[DiskUse]:
+    """Each disk that `mine` needs. Nodes that don't answer are left out."""
+    holdings = [mine, *others]
+    wanted = {name for holding in holdings for name in holding.reservation.team}
+    disk_of: dict[str, tuple[str, int]] = {}
+    disks: dict[tuple[str, int], tuple[str, int]] = {}
+    for node, space in free_space(cluster, [node for node in nodes if node.name in wanted]):
+        disk_of[node.name] = node.host, space.device
+        name = f"the disk of {node.data_dir} ({node.name})"
+        disks.setdefault(disk_of[node.name], (name, space.free))
+    if output := mine.output:
+        disks.setdefault((output.host, output.device), ("the disk of --out", output.free))
+    needed, reserved = Counter[tuple[str, int]](), Counter[tuple[str, int]]()
+    for holding in holdings:
+        total = needed if holding is mine else reserved
+        for name in disk_of.keys() & holding.reservation.team:
+            total[disk_of[name]] += holding.reservation.disk
+        if output := holding.output:
+            total[output.host, output.device] += output.size
+    return [
+        DiskUse(name, needed[disk], free, reserved[disk])
+        for disk, (name, free) in disks.items()
+        if needed[disk]
+    ]
+
+
+def check_nodes(
+    cluster: Cluster, spec: JobSpec, team: list[Member], others: Sequence[Holding], resumes: bool
+) -> None:
+    """Refuse now a job that these nodes could not hold even after the `others` have ended."""
+    needs, nodes = needs_of(spec, team), solving_nodes(cluster)
+    limit, tightest = memory_left(team, nodes)
+    budget_within(needs, limit, tightest)
+    if not resumes:  # or else its own files take up the space
+        check_disks(
+            cluster, Holding(reserve(spec, needs, team, limit), OutputDisk.of(spec)), others
+        )
+
+
+def check_disks(cluster: Cluster, mine: Holding, others: Sequence[Holding]) -> None:
+    for disk in disk_use(cluster, solving_nodes(cluster), mine, others):
+        if disk.needed > disk.free + disk.reserved:
+            raise NearhitError(
+                f"this job needs {size_text(disk.needed)} on {disk.name}, "
+                f"which has {size_text(disk.free)} free"
+            )
+
+
+def check_thickness(geometry: Geometry) -> None:
+    """Refuse a slab that is nearly all out of the detector's sight, which is a slip of the pen."""
+    g = geometry
+    seen = math.ceil(g.height / math.cos(g.tilt) + g.n * abs(math.tan(g.tilt)))
+    if g.nz > _MOST_UNSEEN * max(seen, 64):
+        raise NearhitError(
+            f"--slices {g.nz} is far more than the {seen} slices that the detector can see"
+        )
+
+
+def _output_bytes(spec: JobSpec) -> int:
+    return sum(4 * math.prod(volume.shape) for volume in spec.volumes)

@@ -1,0 +1,42 @@
+"""What a job's first epoch finds out about the scan, kept in the registry for every later one."""
+
+from typing import Generic, TypeVar
+
+import msgspec
+
+from nearhit.cluster.registry.base import Registry
+from nearhit.recon.job.spec import JobSpec, Settled
+from nearhit.state.records import JobRecord
+
+Value = TypeVar("Value")
+
+
+class _Finding(Generic[Value]):
+    """A durable value that the first writer sets."""
+
+    def __init__(self, registry: Registry, key: str, kind: type[Value]) -> None:
+        self._registry, self._key, self._kind = registry, key, kind
+
+    def get(self) -> Value | None:
+        stored = self._registry.get(self._key)
+        return msgspec.msgpack.decode(stored.value, type=self._kind) if stored else None
+
+    def keep(self, value: Value) -> Value:
+        """Store `value` unless there is one already. Returns the one that stands."""
+        if self._registry.swap(self._key, 0, msgspec.msgpack.encode(value)):
+            return value
+        return self.get() or value
+
+
+class Findings:
+    """The findings of one run of a job. `--restart` begins a new run, which has none."""
+
+    def __init__(self, registry: Registry, run: str) -> None:
+        self.settled = _Finding(registry, f"findings/{run}/settled", Settled)
+        self.samples = _Finding(registry, f"findings/{run}/samples", bytes)
+        """The pixels for the misfit, so that the end of the job need not read the scan."""
+
+
+def as_solved(registry: Registry, spec: JobSpec, record: JobRecord) -> JobSpec:
+    """`spec` with the geometry that the nodes have settled, or as it is if they have not yet."""
+    return spec.settle(Findings(registry, record.run).settled.get())

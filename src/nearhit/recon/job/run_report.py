@@ -1,0 +1,71 @@
+"""The figures of a run: the content of `RUN.json`."""
+
+import msgspec
+
+from nearhit.scans.mends import LeftOut
+
+
+class Tally(msgspec.Struct):
+    """The figures that build up over iterations. They are saved with the state."""
+
+    lookups: int = 0
+    hits_local: int = 0
+    hits_remote: int = 0
+    late: int = 0
+    bypassed: int = 0
+    change: list[float] = []
+    """For each iteration, the size of its step relative to the volume (first TV weight)."""
+    iteration_seconds: list[float] = []
+    hits: list[str] = []
+    """For each iteration, one character for each plane: 1 for a hit (first TV weight)."""
+    audits: list[tuple[int, float]] = []
+    """Pairs of an iteration and a relative error that an audit measured in it."""
+    seconds_saved: float = 0.0
+    """The cache's own estimate of the time that it saved, less the time that it took."""
+    repaired_pixels: int = 0
+    shortening: float | None = None
+    """The factor on the estimated step, if the solve had to measure the operator's norm."""
+    discarded: int = 0
+    """The iterations before that. They come on top of those asked for, and are numbered too."""
+
+    @property
+    def hit_rate(self) -> float:
+        return (self.hits_local + self.hits_remote) / max(self.lookups + self.bypassed, 1)
+
+
+class Recovery(msgspec.Struct):
+    """One new epoch after a failure."""
+
+    iteration: int
+    """The saved iteration from which the job went on, or 0 if there was none yet."""
+    reason: str
+
+
+class RunReport(Tally):
+    """Everything that is reported of a finished job."""
+
+    job: str = ""
+    scan: str = ""
+    volumes: list[str] = []
+    seconds: float = 0.0
+    """From the start of the command that collected the result to the finished volume."""
+    iterations: int = 0
+    misfit: float | None = None
+    """An estimate of |projection of the volume - data| / |data| (first TV weight)."""
+    saved: list[int] = []
+    resumed_from: list[int] = []
+    recoveries: list[Recovery] = []
+    save_seconds: list[float] = []
+    """From start to commit, for the saves of the last epoch."""
+    nodes: int = 0
+    cache: bool = True
+    parameters: dict[str, object] = {}
+    phases: dict[str, float] = {}
+    """The leader's seconds in each phase of the last epoch."""
+    peak_memory: int = 0
+    """The largest resident size of any worker, in bytes."""
+    bytes_sent: int = 0
+    """Sent between workers in the last epoch, saves excluded."""
+    left_out: list[LeftOut] = []
+    """The projections, flats and darks that were not used. `notices` lists every mend in words."""
+    notices: list[str] = []

@@ -1,0 +1,78 @@
+"""Telling whether a scan's files are still the ones that a job was made from."""
+
+import os
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from nearhit.errors import NearhitError
+from nearhit.recon.job.spec import digest
+from nearhit.recon.job.synthetic import is_recipe, open_any
+from nearhit.scans.scan import Scan
+
+_Status = tuple[int, int, int] | None
+
+
+class ScanStamp:
+    """The inode, size and date of every file that an open scan reads, as they are now."""
+
+    def __init__(self, scan: Scan) -> None:
+        self._found = {path: _status(path) for path in scan.paths()}
+        # Equal on machines that see the same files. Any copy of a recipe gives the same frames.
+        recipe = is_recipe(scan.source) and Path(scan.source.path).read_bytes()
+        self.text = digest(recipe or [*self._found.values()])
+        self._renewing = threading.Lock()
+        self._renewed = ""  # the file whose change was last found to be harmless
+
+    def check(self, since: str | None = None) -> None:
+        """Raise if a file has changed, or the stamp has been renewed since its text was `since`."""
+        if path := self._changed() or (since not in (None, self.text) and self._renewed):
+            raise NearhitError(
+                f"{path} has changed since the job was submitted; "
+                "run the command again once the scan is complete"
+            )
+
+    def renew(self, scan: Scan) -> str:
+        """Accept files that were touched or copied again, if they still hold `scan`.
+
+        Returns the text that now stands. Only for use before a read: during one, a file that ends
+        up the same may have been half written.
+        """
+        with self._renewing:
+            if path := self._changed():
+                with suppress(NearhitError), open_any(scan.source) as reopened:
+                    stamp = ScanStamp(reopened)
+                    still_open = Scan(scan.source, scan.layout)
+                    if reopened.fingerprint() == scan.fingerprint() == still_open.fingerprint():
+                        self._renewed, self.text, self._found = path, stamp.text, stamp._found
+            self.check()
+            return self.text
+
+    def _changed(self) -> str | None:
+        """A file that has gone is no change: it is either still open, or fails when it is read."""
+        changed = (path for path, was in self._found.items() if _status(path) not in (was, None))
+        return next(changed, None)
+
+    @contextmanager
+    def unchanged(self) -> Iterator[None]:
+        """Raise if what the block read can't be trusted. That also explains its own failure."""
+        try:
+            yield
+        except Exception:
+            self.check()
+            raise
+        self.check()
+
+
+def _status(path: str) -> _Status:
+    try:
+        # Opening a file makes an NFS client ask the server, rather than trust what it remembers.
+        file = os.open(path, os.O_RDONLY)
+    except OSError:
+        return None
+    try:
+        found = os.fstat(file)
+    finally:
+        os.close(file)
+    return found.st_ino, found.st_size, found.st_mtime_ns

@@ -1,0 +1,155 @@
+"""Everything that the workers need to know about a job."""
+
+import msgspec
+import xxhash
+from msgspec.structs import replace
+
+from nearhit.errors import NearhitError
+from nearhit.lamino.geometry import Geometry, make_geometry
+from nearhit.lamino.solver.survey import Survey, choose_grid
+from nearhit.recon.partition import tile_count
+from nearhit.scans.source import ScanSource
+from nearhit.scans.volumes.writing import VolumeSpec
+
+FORMAT = 2
+"""Format 1 has no `request`, and reads as a job whose geometry is settled already."""
+
+
+class Problem(msgspec.Struct, frozen=True):
+    """The parameters that affect the result."""
+
+    geometry: Geometry
+    tv_weights: tuple[float, ...]
+    iterations: int
+    nonnegative: bool
+    tolerance: float | None
+    """None for the exact solve."""
+
+
+class Settled(msgspec.Struct, frozen=True):
+    """The geometry to solve with, in prepared pixels and degrees."""
+
+    axis: float
+    roll: float
+    slab: tuple[int, int]
+    """Its `nz` and `z_offset`."""
+
+
+class Request(msgspec.Struct, frozen=True):
+    """The geometry that the user gave, in the same units. The nodes settle whatever is None."""
+
+    tilt: float
+    axis: float | None
+    roll: float | None
+    slab: tuple[int, int] | None
+    checks: bool
+    """Whether to stop if another geometry explains the scan better."""
+    columns: tuple[float, float]
+    """Prepared columns 0 and 1, as values of `--rotation-axis`."""
+    window: tuple[int, int] | None = None
+    """The `nz` and `z_offset` of the slices to write, if they are not the default volume's."""
+
+    def column(self, axis: float) -> float:
+        """A prepared column as a value of `--rotation-axis`."""
+        first, second = self.columns
+        return round(first + (second - first) * axis, 6)
+
+
+class JobSpec(msgspec.Struct, frozen=True):
+    """A job as the `recon` command stores it. `settle` gives it the geometry that is solved."""
+
+    problem: Problem
+    source: ScanSource
+    scan_stamp: str
+    survey: Survey
+    volumes: tuple[VolumeSpec, ...]
+    """One for each TV weight."""
+    tiles: int
+    out_on_nodes: bool = False
+    format: int = FORMAT
+    request: Request | None = None
+    settled: Settled | None = None
+
+    def settle(self, settled: Settled | None) -> "JobSpec":
+        """The same job with this geometry. `volumes` stay as the command staged them."""
+        if settled is None or self.request is None:
+            return self
+        g, tilt, axis = self.problem.geometry, self.request.tilt, settled.axis
+        grid, offset_scan = choose_grid(self.survey, g.angles, tilt, g.width, axis)
+        nz, z_offset = settled.slab
+        geometry = make_geometry(
+            g.angles, tilt, g.height, g.width, axis, nz, g.weighting, grid, z_offset,
+            settled.roll, offset_scan,
+        )  # fmt: skip
+        return replace(
+            self,
+            problem=replace(self.problem, geometry=geometry),
+            tiles=max(self.tiles, tile_count(geometry)),  # the team was chosen for `self.tiles`
+            settled=settled,
+        )
+
+    @property
+    def slab_is_open(self) -> bool:
+        """Whether the depth is only an upper bound, until the nodes have found the sample."""
+        asked = self.request
+        return bool(asked and asked.tilt and asked.slab is None and self.settled is None)
+
+    def least(self) -> "JobSpec":
+        """The smallest job that this one may turn out to be."""
+        thinnest = Settled(self.problem.geometry.axis, 0.0, (1, 0))
+        return self.settle(thinnest) if self.slab_is_open else self
+
+    @property
+    def _first_solved(self) -> int:
+        """The volume's slice on which the solved slab starts. It may lie outside a window."""
+        if self.request is None or self.request.slab:
+            return 0
+        g = self.problem.geometry
+        depth, z_offset = self.request.window or (self.volumes[0].shape[0], 0)
+        return depth // 2 - z_offset + g.z_offset - g.nz // 2
+
+    @property
+    def written_slices(self) -> range:
+        """The solved slices that lie in the volume. If none do, one slice of zeros is written."""
+        first, depth = self._first_solved, self.volumes[0].shape[0]
+        return range(max(-first, 0), min(depth - first, self.problem.geometry.nz))
+
+    @property
+    def solved_volumes(self) -> tuple[VolumeSpec, ...]:
+        """`volumes`, with the width that was solved and labelled with the geometry used."""
+        if self.settled is None or self.request is None:
+            return self.volumes
+        g, depth = self.problem.geometry, self.volumes[0].shape[0]
+        first, kept = self._first_solved, self.written_slices
+        size = g.crop.stop - g.crop.start
+        used = {
+            "rotation_axis": self.request.column(g.axis),
+            "rotation_axis_roll": self.settled.roll,
+            "solved_slices": [first, first + g.nz],
+            "grid": g.n,
+        }
+        return tuple(
+            replace(
+                volume,
+                shape=(depth, size, size),
+                parameters=volume.parameters | used,
+                slab=(first + kept.start, first + kept.stop) if kept else (0, 1),
+            )
+            for volume in self.volumes
+        )
+
+    @property
+    def gathered(self) -> tuple[VolumeSpec, ...]:
+        """The volumes that are written whole, at their own paths."""
+        return () if self.out_on_nodes else self.volumes
+
+
+def read_spec(stored: bytes) -> JobSpec:
+    spec = msgspec.json.decode(stored, type=JobSpec)
+    if spec.format > FORMAT:
+        raise NearhitError(f"the job has format {spec.format}, which needs a newer nearhit")
+    return spec
+
+
+def digest(*parts: object) -> str:
+    return xxhash.xxh3_64_hexdigest(msgspec.msgpack.encode(parts))

@@ -1,0 +1,125 @@
+"""From raw frames to the data term: the adjoint of the operator, applied to the projections."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from nearhit.lamino.checks.roll import upright
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.solver import margin
+from nearhit.lamino.solver.misfit import Probe
+from nearhit.parallel import parallel_map
+from nearhit.recon.comm.stacks import Stack
+from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.memory import BATCH_BYTES
+from nearhit.recon.job.relay import FrameSource
+from nearhit.recon.partition import batches, length, shifted
+from nearhit.recon.solve.workspace import Workspace
+from nearhit.scans.prepare.preparer import Preparer
+from nearhit.scans.prepare.stripes import remove_stripes
+
+
+class _Projections:
+    """This node's prepared projections, numbered from its first."""
+
+    def __init__(self, workspace: Workspace, frames: FrameSource) -> None:
+        self._workspace, self._frames = workspace, frames
+        self._preparer = Preparer(workspace.spec.source, frames.references())
+        self.angles = workspace.partition.angles[workspace.mesh.rank]
+        self.repaired: dict[int, int] = {}
+
+    def __getitem__(self, index: int) -> np.ndarray:
+        g = self._workspace.geometry
+        return upright(self._prepare(slice(index, index + 1))[0], g.axis, g.roll)[0]
+
+    def read(self, batch: slice) -> np.ndarray:
+        prepared, self.repaired[batch.start] = self._prepare(batch)
+        return prepared
+
+    def _prepare(self, batch: slice) -> tuple[np.ndarray, int]:
+        self._workspace.mesh.check()
+        span = shifted(batch, self.angles.start)
+        return self._preparer.prepare(self._frames.read_raw(span.start, span.stop), span.start)
+
+
+def compute_data_term(
+    workspace: Workspace, frames: FrameSource, findings: Findings, data_term: np.ndarray
+) -> int:
+    """Collective. Fills this node's rows, and returns how many of its pixels were repaired."""
+    projections = _Projections(workspace, frames)
+    with workspace.timer.timed("read"):
+        detector, samples = _spectra(workspace, projections)
+        samples = workspace.mesh.allreduce(samples)
+        if workspace.mesh.rank == 0:
+            findings.samples.keep(samples.tobytes())
+    with workspace.timer.timed("backproject"):
+        workspace.stacks.each_plane(detector, workspace.operator.backproject, workspace.planes)
+        workspace.local.each_tile(workspace.z.adjoint, workspace.planes, [data_term], write=False)
+    return sum(projections.repaired.values())
+
+
+def _spectra(workspace: Workspace, projections: _Projections) -> tuple[Stack, np.ndarray]:
+    """This node's spectra, and its share of the samples for the misfit."""
+    g, mine = workspace.geometry, projections.angles
+    coarse = None
+    if g.wide:
+        with workspace.timer.timed("margin"):
+            coarse = margin.solve_coarse(g, projections, mine, workspace.mesh, workspace.pool)
+
+    stripes = workspace.spec.source.remove_stripe_method != "none"
+    each = 8 * g.planes * g.padded_width + stripes * 4 * g.height * g.width
+    cuts = workspace.local.windows(length(mine), each)
+    cleaned = (
+        _cleaned(workspace, projections, cuts).bands(read=True, write=False) if stripes else None
+    )
+    angles = workspace.partition.angles
+    detector = workspace.stacks.new(
+        "spectra", g.planes, angles, cuts, (g.padded_width,), np.complex64
+    )
+    probe = Probe(g)
+    samples = np.zeros((len(probe.views), 2, *probe.shape[1:]), np.float32)
+
+    def transform(batch: slice, out: np.ndarray, held: np.ndarray | None = None) -> None:
+        frames = projections.read(batch) if held is None else held.swapaxes(0, 1)
+        frames, span = upright(frames, g.axis, g.roll), shifted(batch, mine.start)
+        padded = spectra.pad(g, frames) if coarse is None else margin.fill(g, coarse, frames, span)
+        spectra.to_spectra(g, padded, out)
+        for number, view in enumerate(probe.views):
+            if 0 <= (index := view - span.start) < len(frames):
+                samples[number] = probe.sample(frames[index], out[:, index])
+
+    passes = [detector.bands(read=False, write=True), *([cleaned] if cleaned else [])]
+    for cut, *bands in zip(cuts, *passes, strict=True):
+        _each_batch(workspace, transform, cut, bands)
+    return detector, samples
+
+
+def _cleaned(workspace: Workspace, projections: _Projections, cuts: list[slice]) -> Stack:
+    """This node's projections as `[row, angle, column]`, with stripes removed."""
+    g = workspace.geometry
+    held = workspace.stacks.new(
+        "projections", g.height, workspace.partition.angles, cuts, (g.width,), np.float32
+    )
+
+    def store(batch: slice, out: np.ndarray) -> None:
+        out[...] = projections.read(batch).swapaxes(0, 1)
+
+    def clean(row: int, sinogram: np.ndarray, _: np.ndarray) -> None:
+        method = workspace.spec.source.remove_stripe_method
+        remove_stripes(method, sinogram[:, None], np.array(g.angles))
+
+    for cut, band in zip(cuts, held.bands(read=False, write=True), strict=True):
+        _each_batch(workspace, store, cut, [band])
+    with workspace.timer.timed("stripes"):
+        workspace.stacks.each_plane(held, clean, held)
+    return held
+
+
+def _each_batch(workspace: Workspace, task: Callable[..., None], cut: slice, bands: list) -> None:
+    """Call `task` with each small range of the angles in `cut`, and its part of the bands."""
+
+    def run(batch: slice) -> None:
+        task(shifted(batch, cut.start), *(band[:, batch] for band in bands))
+
+    frame = 4 * workspace.geometry.padded_height * workspace.geometry.padded_width
+    parallel_map(run, batches(length(cut), BATCH_BYTES // frame), workspace.pool)

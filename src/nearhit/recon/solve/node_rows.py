@@ -1,0 +1,90 @@
+"""Passes over one node's rows."""
+
+from collections.abc import Callable, Iterator
+from concurrent.futures import Executor
+from contextlib import AbstractContextManager
+from typing import Any
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.operators.ztransform import ZTransform
+from nearhit.parallel import parallel_map
+from nearhit.recon.comm.mesh import Mesh
+from nearhit.recon.comm.stacks import Stack
+from nearhit.recon.job.memory import Budget, row_bytes
+from nearhit.recon.partition import Partition, batches, length, split
+from nearhit.recon.solve.phases import PhaseTimer
+from nearhit.state.offload.pager import Pager, in_memory
+
+
+class NodeRows:
+    """One node's rows of a job, as a `fista.Domain`. Their arrays may be partly on disk."""
+
+    def __init__(
+        self,
+        geometry: Geometry,
+        partition: Partition,
+        budget: Budget,
+        mesh: Mesh,
+        pool: Executor,
+        cores: int,
+        pager: Pager,
+        timer: PhaseTimer,
+    ) -> None:
+        self.geometry, self.z, self.rows = geometry, ZTransform(geometry), partition.rows[mesh.rank]
+        self.pool, self._timer, self._cores = pool, timer, cores
+        self._partition, self._budget, self._mesh, self._pager = partition, budget, mesh, pager
+        self.cuts = self.windows(length(self.rows), row_bytes(geometry))
+        """The ranges of its rows that this node has in memory at a time."""
+
+    def windows(self, count: int, each: int) -> list[slice]:
+        """Ranges of `count` things of `each` bytes, to be worked on one range at a time."""
+        window = self._budget.window
+        return batches(count, window // each if window else count)
+
+    def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
+        """A zeroed array for this node's rows. The cache needs its inputs to stay in memory."""
+        if self._budget.cached and name.startswith("ahead"):
+            return in_memory(shape, dtype)
+        return self._pager.array(name, shape, dtype)
+
+    def each_window(self, arrays: list[np.ndarray]) -> Iterator[slice]:
+        return self._pager.stream(self.cuts, lambda cut: [array[cut] for array in arrays])
+
+    def allreduce(self, values: np.ndarray) -> np.ndarray:
+        return self._mesh.allreduce(values)
+
+    def each_tile(
+        self,
+        task: Callable[..., Any],
+        planes: Stack | None,
+        volumes: list[np.ndarray],
+        *,
+        write: bool = False,
+    ) -> list:
+        """The results of `task` on each few rows of the planes, if any, and of the volumes.
+
+        It either reads the planes, or with `write` fills those that the exchange is to work on.
+        """
+
+        def run(parts: list[np.ndarray]) -> Any:
+            self._mesh.check()
+            return task(*parts)
+
+        results = []
+        bands = [planes.bands(read=not write, write=write)] if planes else []
+        for cut, *band in zip(self.each_window(volumes), *bands, strict=True):
+            count = length(cut)
+            tiles = (
+                split(count, min(count, self._cores))
+                if self._budget.window
+                else self._partition.tiles.values()
+            )
+            parts = [[*(b[:, t] for b in band), *(v[cut][t] for v in volumes)] for t in tiles]
+            results += parallel_map(run, parts, self.pool)
+        return results
+
+    def timed(self, phase: str) -> AbstractContextManager[None]:
+        return self._timer.timed(phase)

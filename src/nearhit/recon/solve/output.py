@@ -1,0 +1,78 @@
+"""Writing this node's rows of the finished volumes."""
+
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from nearhit.parallel import parallel_map
+from nearhit.recon.job.relay import Files
+from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.partition import length, shifted
+from nearhit.recon.solve.workspace import Workspace
+from nearhit.scans.volumes import writing
+
+_ROWS_AT_ONCE = 16
+_BYTES_AT_ONCE = 64 << 20
+
+
+def write_volumes(
+    workspace: Workspace, spec: JobSpec, files: Files, solved: list[np.ndarray]
+) -> list[str]:
+    """Collective. Returns `NODE:PATH` for each file that stays on this node."""
+    labelled = spec.solved_volumes
+    if spec.gathered and spec.settled:
+        if workspace.mesh.rank == 0:
+            for number, volume in enumerate(labelled):
+                files.remake(number, volume)
+        workspace.mesh.barrier()
+    crop = workspace.geometry.crop
+    kept = slice(max(workspace.rows.start, crop.start), min(workspace.rows.stop, crop.stop))
+    if length(kept) <= 0:
+        return []
+    place, slices = shifted(kept, -crop.start), spec.written_slices
+    parts = []
+    for number, whole in enumerate(solved):
+        rows = whole[shifted(kept, -workspace.rows.start), :, crop]
+        rows = rows[:, slices.start : slices.stop] if slices else np.zeros_like(rows[:, :1])
+        if spec.out_on_nodes:
+            part = _part(labelled[number], place, Path(workspace.node.data_dir) / "volumes")
+            writing.create(part)
+            _write(workspace, rows, 0, partial(writing.write_rows, part))
+            writing.finish(part)
+            parts.append(f"{workspace.node.name}:{part.path}")
+        else:
+            _write(workspace, rows, place.start, partial(files.write_rows, number))
+    return parts
+
+
+def _part(volume: writing.VolumeSpec, rows: slice, folder: Path) -> writing.VolumeSpec:
+    """The job's id is in the path, so a part replaces only the same rows of the same job."""
+    name = Path(volume.path)
+    name = name.with_stem(f"{name.stem}_y{rows.start:05d}")
+    return msgspec.structs.replace(
+        volume,
+        path=str(folder / str(volume.parameters["job"]) / name.name),
+        shape=(volume.shape[0], length(rows), volume.shape[2]),
+        parameters=volume.parameters | {"first_y": rows.start},
+        overwrite=True,
+    )
+
+
+def _write(
+    workspace: Workspace, rows: np.ndarray, first: int, write: Callable[[int, np.ndarray], None]
+) -> None:
+    def write_batch(batch: slice) -> None:
+        workspace.mesh.check()
+        with workspace.pager.using([rows[batch]]):
+            write(first + batch.start, rows[batch])
+
+    window = workspace.budget.window
+    size = min(_BYTES_AT_ONCE, window // workspace.node.cores) if window else _BYTES_AT_ONCE
+    most = min(_ROWS_AT_ONCE, size // rows.strides[0])
+    # Batches end on multiples of a power of two, so that they hold whole rows of a Zarr pyramid.
+    step = 2 ** (max(most, 1).bit_length() - 1)
+    ends = [0, *range(step - first % step, len(rows), step), len(rows)]
+    parallel_map(write_batch, list(map(slice, ends, ends[1:])), workspace.pool)

@@ -1,0 +1,60 @@
+"""One node's rows of a job's solves, which advance in lockstep: one for each TV weight."""
+
+import numpy as np
+
+from nearhit.lamino.solver import step_size
+from nearhit.lamino.solver.fista import Fista, Sums
+from nearhit.lamino.solver.survey import tv_threshold
+from nearhit.recon.job.run_report import Tally
+from nearhit.recon.solve.halos import HaloSwap
+from nearhit.recon.solve.normal import Normal
+from nearhit.recon.solve.workspace import Workspace
+
+
+class Solver:
+    """Holds the state. Its step is in the `Tally` that is saved with it."""
+
+    def __init__(self, workspace: Workspace) -> None:
+        self._workspace = workspace
+        geometry, problem, norm = (
+            workspace.geometry,
+            workspace.spec.problem,
+            workspace.operator.lipschitz,
+        )
+        self.solves = [
+            Fista(
+                workspace.local,
+                1 / norm,
+                tv_threshold(geometry, workspace.spec.survey, norm, weight),
+                problem.nonnegative,
+                str(number),
+            )
+            for number, weight in enumerate(problem.tv_weights)
+        ]
+        self.data_term = workspace.local.array("data", self.solves[0].volume.shape, np.float32)
+
+    def arrays(self) -> dict[str, np.ndarray]:
+        """The state that changes, by name."""
+        return {name: array for solve in self.solves for name, array in solve.arrays().items()}
+
+    def step(self, normal: Normal, iteration: int, tally: Tally) -> np.ndarray:
+        """Collective. Returns this node's `Sums` for each solve."""
+        sums = []
+        for number, solve in enumerate(self.solves):
+            halos = HaloSwap(self._workspace, solve)
+            planes = normal.apply(solve.ahead, number)
+            done = iteration - tally.discarded - 1
+            sums.append(solve.step(done, planes, self.data_term, tally.shortening or 1.0, halos))
+        normal.next_iteration()
+        return np.array(sums)
+
+    def check_step(self, normal: Normal, iteration: int, sums: list[Sums], tally: Tally) -> None:
+        """Collective. Start again with a measured step, if the summed `sums` call for it."""
+        if tally.shortening is not None or not any(map(step_size.turned_back, sums)):
+            return
+        with self._workspace.timer.timed("step size"):
+            norm = step_size.measure_norm(self.solves[0], self.data_term, normal.exact)
+            tally.shortening = step_size.shortening(self._workspace.operator.lipschitz, norm)
+            tally.discarded = iteration
+            for solve in self.solves:
+                solve.reset()

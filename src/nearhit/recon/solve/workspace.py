@@ -1,0 +1,76 @@
+"""What every phase of one worker's epoch works with."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+from msgspec.structs import replace
+
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.cluster.membership.member import Member
+from nearhit.lamino.operators.planes import Planes
+from nearhit.recon.comm.exchange import Exchange
+from nearhit.recon.comm.mesh import Mesh
+from nearhit.recon.comm.shared_exchange import SharedExchange
+from nearhit.recon.comm.socket_exchange import SocketExchange
+from nearhit.recon.comm.stacks import Stack
+from nearhit.recon.job.memory import Budget
+from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.partition import Partition
+from nearhit.recon.solve.node_rows import NodeRows
+from nearhit.recon.solve.phases import PhaseTimer
+from nearhit.recon.solve.plane_stacks import PlaneStacks
+from nearhit.state.offload.pager import Pager
+
+
+class Workspace:
+    """A worker's part of the job, its threads and operators, and its planes, for one epoch."""
+
+    def __init__(
+        self, spec: JobSpec, budget: Budget, mesh: Mesh, team: list[Member], scratch: Path
+    ) -> None:
+        self.budget = budget
+        team = [replace(member, cores=min(member.cores, self.budget.cores)) for member in team]
+        node = team[mesh.rank]
+        self.spec, self.mesh, self.node = spec, mesh, node
+        self.geometry = geometry = spec.problem.geometry
+        self.partition = Partition.of(geometry, spec.tiles, mesh.rank, mesh.size)
+        self.rows = self.partition.rows[mesh.rank]
+        self.pool = ThreadPoolExecutor(node.cores, "solver")
+        self.couriers = ThreadPoolExecutor(2, "halo")
+        self.pager = Pager(scratch, self.budget.arrays)
+        self.timer = PhaseTimer()
+        self.local = NodeRows(
+            geometry, self.partition, budget, mesh, self.pool, node.cores, self.pager, self.timer
+        )
+        self.exchange = self._choose_exchange(team)
+        self.operator = Planes(geometry)
+        self.z = self.local.z
+        self.stacks = PlaneStacks(self.exchange, budget, mesh, self.pool, self.pager)
+        self.planes = self.new_planes()
+
+    def close(self) -> None:
+        self.pool.shutdown(cancel_futures=True)
+        self.couriers.shutdown(cancel_futures=True)
+        self.exchange.close()
+        self.pager.close()
+
+    def new_planes(self) -> Stack:
+        """Collective."""
+        g, rows, offload = self.geometry, self.partition.rows, not self.budget.planes_fit
+        return self.stacks.new(
+            "planes", g.planes, rows, self.local.cuts, (2, g.n), np.float32, offload
+        )
+
+    def _choose_exchange(self, team: list[Member]) -> Exchange:
+        """Shared pages belong to no one node, so under a limit only a few planes are shared."""
+        mesh, few = self.mesh, not self.budget.planes_fit
+        unlimited = self.node.memory is None and self.budget.window is None
+        willing = (unlimited or few) and not os.environ.get(SOCKETS_ONLY_VARIABLE)
+        together = willing and all(member.host == self.node.host for member in team)
+        shared = SharedExchange(mesh, self.pool, self.pager.array if few else None)
+        if mesh.allreduce(np.array([int(together)]))[0] == mesh.size and shared.start():
+            return shared
+        threads = min(member.cores for member in team)
+        return SocketExchange(mesh, self.pool, threads, self.pager.array)

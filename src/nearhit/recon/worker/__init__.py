@@ -1,0 +1,1 @@
+"""The worker process: elections, epochs and saves."""

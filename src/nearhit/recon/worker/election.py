@@ -1,0 +1,319 @@
+"""Choosing the workers of an epoch, at the start and after a failure. Any worker can do it.
+
+`Election` only decides. It is given events and the time, and answers each with one instruction,
+which `elector` carries out. Safety comes from the ledger alone: one swap raises the epoch, and it
+fences the old team. The waits here only make it likely that the best-connected worker is the one
+whose swap succeeds.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Set
+from dataclasses import dataclass
+from enum import Enum
+
+from msgspec.structs import replace
+
+from nearhit.cluster.membership.member import Member
+from nearhit.recon.comm.mesh import LONGEST_STARVATION
+from nearhit.recon.job.records import Endpoint
+from nearhit.recon.job.run_report import Recovery
+from nearhit.recon.worker.team import Team
+from nearhit.state.records import JobRecord
+
+LEADER_SILENCE = 10.0
+"""After this long without a beat from the leader, a spare asks whether the team still works."""
+GATHER_AT_START = 15.0
+GATHER_AFTER_FAILURE = 1.5
+"""How long to wait for the worker of a node that is up, which its agent is starting."""
+TURN = 0.8
+"""Workers take turns to propose, so that they don't all probe each other at once."""
+MINORITY_DELAY = 5.0
+LOST_AFTER = 30.0
+"""How long saved tiles may be out of reach before the job refuses to go on."""
+FUTILE = 25
+"""This many recoveries in a row from the same save stop the job."""
+_LONGEST_NAP = 0.5
+
+
+class State(Enum):
+    """What a probe has found out about a worker."""
+
+    FREE = "it can join an epoch"
+    SERVING = "it is still in an epoch"
+    STARVED = "it doesn't answer yet, but its agent sees it running or waiting for a core"
+    GONE = "it has certainly ended, or has not started"
+    SILENT = "nothing is known"
+
+
+@dataclass(frozen=True)
+class Worker:
+    """The result of probing one node's worker."""
+
+    node: Member
+    state: State
+    endpoint: Endpoint | None = None
+    unreached: Set[str] = frozenset()
+    """The nodes with which it could not connect in its last epoch."""
+
+
+# Events
+
+
+@dataclass(frozen=True)
+class RegistryRead:
+    """Answers `ReadRegistry`."""
+
+    record: JobRecord | None
+    beat: tuple[int, int] | None
+    """The leader's epoch and its count of beats."""
+    candidates: list[str]
+    """The nodes that could serve, as last heard."""
+
+
+@dataclass(frozen=True)
+class Probed:
+    """Answers `ProbeTeam` and `ProbeAll`."""
+
+    workers: list[Worker]
+    wanted: int | None = None
+    """The size of team that the user has asked for."""
+
+
+@dataclass(frozen=True)
+class SaveChecked:
+    """Answers `CheckSave` with what is out of reach."""
+
+    missing: list[str]
+
+
+Event = RegistryRead | Probed | SaveChecked | None
+"""None follows an instruction that has no result, or for which the registry didn't answer."""
+
+
+# Instructions
+
+
+@dataclass(frozen=True)
+class ReadRegistry:
+    """Wait `after` seconds, and read the job's record, the leader's beat and the roster."""
+
+    after: float
+
+
+@dataclass(frozen=True)
+class ProbeTeam:
+    """Probe these workers of the current epoch."""
+
+    epoch: int
+    workers: list[tuple[Member, Endpoint]]
+
+
+@dataclass(frozen=True)
+class ProbeAll:
+    """Probe the present worker of every node that could serve."""
+
+    epoch: int
+
+
+@dataclass(frozen=True)
+class CheckSave:
+    """Find out whether these nodes can reach all of the last save."""
+
+    record: JobRecord
+    reachable: list[Member]
+
+
+@dataclass(frozen=True)
+class Propose:
+    """Try to raise the epoch. With `futile`, then stop the job for that reason."""
+
+    record: JobRecord
+    team: Team
+    futile: str = ""
+
+
+@dataclass(frozen=True)
+class ReportLoss:
+    """Tell the user that saved tiles are out of reach. If it is `final`, stop the job."""
+
+    record: JobRecord
+    text: str
+    final: bool
+
+
+@dataclass(frozen=True)
+class Join:
+    """The election is over, and this worker is in the team."""
+
+    record: JobRecord
+    team: Team
+
+
+@dataclass(frozen=True)
+class Leave:
+    """The job has ended."""
+
+
+Instruction = ReadRegistry | ProbeTeam | ProbeAll | CheckSave | Propose | ReportLoss | Join | Leave
+
+
+class Election:
+    """One worker's decisions, from leaving an epoch (or starting) until it joins the next.
+
+    `left` is the epoch that it has left and `reason` says why. A team has at most `most` workers.
+    """
+
+    def __init__(
+        self, name: str, endpoint: Endpoint, most: int, left: Join | None, reason: str, now: float
+    ) -> None:
+        self._name, self._endpoint, self._most = name, endpoint, most
+        self._left, self._reason = left, reason
+        self._began = self._now = now
+        self._last: Instruction | None = None
+        self._candidates: list[str] = []
+        self._probed = Probed([])
+        self._watch(JobRecord("", epoch=-1))
+
+    def handle(self, event: Event, now: float) -> Instruction:
+        """The next thing to do, given the result of the last. Start with None."""
+        self._now = now
+        match event:
+            case RegistryRead():
+                self._last = self._on_read(event)
+            case Probed() if isinstance(self._last, ProbeTeam):
+                self._last = self._on_team_probed(event.workers)
+            case Probed():
+                self._last = self._on_all_probed(event)
+            case SaveChecked():
+                self._last = self._on_save_checked(event.missing)
+            case None if self._last is None or isinstance(self._last, Propose):
+                self._last = ReadRegistry(0)
+            case None:
+                self._last = self._look_again()
+        return self._last
+
+    def _watch(self, record: JobRecord) -> None:
+        """Start on an epoch that this worker has not seen in this election."""
+        self._record = record
+        left = self._left
+        self._team = left.team if left and left.record.epoch == record.epoch else Team.of(record)
+        self._veteran = self._endpoint in self._team.endpoints
+        self._beat: tuple[int, int] | None = None
+        self._beat_at = self._now
+        self._over_at: float | None = None
+        self._turn_from = -math.inf
+        self._missing_at: float | None = None
+
+    def _on_read(self, read: RegistryRead) -> Instruction:
+        record = read.record
+        if not record or record.status != "running":
+            return Leave()
+        if record.epoch != self._record.epoch:
+            self._watch(record)
+        self._record, self._candidates, team = record, read.candidates, self._team
+        if self._veteran and not (self._left and self._left.record.epoch == record.epoch):
+            # Only the swap that raised the epoch settled which save is the last.
+            last = [replace(r, iteration=_saved_iteration(record)) for r in team.recoveries[-1:]]
+            return Join(record, replace(team, recoveries=team.recoveries[:-1] + last))
+        if self._veteran or not team.endpoints:
+            return self._take_turn()
+        if read.beat and read.beat != self._beat:
+            self._beat, self._beat_at = read.beat, self._now
+        workers = list(zip(team.members, team.endpoints, strict=True))
+        return ProbeTeam(record.epoch, workers if self._leader_is_silent() else workers[:1])
+
+    def _on_team_probed(self, workers: list[Worker]) -> Instruction:
+        """A spare steps in only if no worker of the team is left to carry on."""
+        states, team = {worker.state for worker in workers}, self._team
+        whole_team = len(workers) == len(team.endpoints)
+        if states == {State.GONE} and not whole_team:
+            return ProbeTeam(
+                self._record.epoch, list(zip(team.members, team.endpoints, strict=True))
+            )
+        unheard = self._now - self._beat_at
+        working = State.SERVING in states or (
+            State.STARVED in states and unheard < LONGEST_STARVATION
+        )
+        if whole_team and (states == {State.GONE} or (self._leader_is_silent() and not working)):
+            return self._take_turn()
+        self._over_at = None
+        return self._look_again()
+
+    def _take_turn(self) -> Instruction:
+        if self._over_at is None:
+            self._over_at = self._turn_from = self._now
+        names = [node.name for node in self._team.members] if self._veteran else self._candidates
+        place = names.index(self._name) if self._name in names else len(names)
+        if self._now - self._turn_from < TURN * math.sqrt(place):
+            return self._look_again()
+        return ProbeAll(self._record.epoch)
+
+    def _on_all_probed(self, probed: Probed) -> Instruction:
+        assert self._over_at is not None
+        waited, states = self._now - self._over_at, {worker.state for worker in probed.workers}
+        if states & {State.SERVING, State.STARVED} and waited < LONGEST_STARVATION:
+            self._turn_from = self._now  # or everyone's probes would starve them further
+            return self._look_again()
+        patience = GATHER_AFTER_FAILURE if self._veteran else GATHER_AT_START
+        if State.GONE in states and waited < patience:
+            return self._look_again()
+        free = [worker for worker in probed.workers if worker.state is State.FREE]
+        before = len(self._team.endpoints)
+        minority = 2 * len(free) < before or (len(free) == 1 and before > 1)
+        if not free or (minority and waited < MINORITY_DELAY):
+            return self._look_again()
+        self._probed = Probed(free, probed.wanted)
+        if self._record.saved:
+            return CheckSave(self._record, [worker.node for worker in free])
+        return self._propose()
+
+    def _on_save_checked(self, missing: list[str]) -> Instruction:
+        if not missing:
+            self._missing_at = None
+            return self._propose()
+        if self._missing_at is None:
+            self._missing_at = self._now
+        iteration = _saved_iteration(self._record)
+        text = (
+            f"no reachable disk holds these parts of saved iteration {iteration}: "
+            + ", ".join(missing[:8])
+            + (f" and {len(missing) - 8} more" if len(missing) > 8 else "")
+        )
+        return ReportLoss(self._record, text, self._now - self._missing_at >= LOST_AFTER)
+
+    def _propose(self) -> Propose:
+        old, free = self._team, self._probed.workers
+        connected = fully_connected({worker.node.name: worker.unreached for worker in free})
+        found = [(w.node, w.endpoint) for w in free if w.endpoint and w.node.name in connected]
+        veterans = {node.name for node in old.members}
+        found.sort(key=lambda pair: pair[0].name not in veterans)
+        chosen = found[: min(self._most, self._probed.wanted or self._most)]
+        chosen.sort(key=lambda pair: (pair[0].host, len(pair[0].name), pair[0].name))
+        reason = self._reason or "the job's workers had stopped"
+        recovery = Recovery(_saved_iteration(self._record), reason)
+        recoveries = [*old.recoveries, recovery] if old.endpoints else []
+        team = Team([node for node, _ in chosen], [endpoint for _, endpoint in chosen], recoveries)
+        if len(recoveries) % FUTILE == 0 and len({r.iteration for r in recoveries[-FUTILE:]}) == 1:
+            futile = f"the job failed {FUTILE} times without a new save, last because {reason}"
+            return Propose(self._record, team, futile)
+        return Propose(self._record, team)
+
+    def _leader_is_silent(self) -> bool:
+        return self._now - self._beat_at > LEADER_SILENCE
+
+    def _look_again(self) -> ReadRegistry:
+        return ReadRegistry(min(0.005 + (self._now - self._began) / 20, _LONGEST_NAP))
+
+
+def fully_connected(unreached: dict[str, Set[str]]) -> set[str]:
+    """Leave out one end of each broken link, the nodes with most of them first."""
+    kept = set(unreached)
+    links = {frozenset((node, other)) for node in kept for other in unreached[node] & kept}
+    while broken := Counter(node for link in links if link <= kept for node in link):
+        kept.remove(max(sorted(broken), key=broken.__getitem__))
+    return kept
+
+
+def _saved_iteration(record: JobRecord) -> int:
+    return record.saved.iteration if record.saved else 0

@@ -1,0 +1,280 @@
+"""What one worker does in one epoch: load or set up, iterate and save, write the volume."""
+
+import math
+import resource
+import threading
+import time
+from collections.abc import Mapping
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from nearhit.cache.client import connect
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.errors import NearhitError
+from nearhit.lamino.solver.fista import Sums
+from nearhit.recon.comm.mesh import Mesh, MeshBroken
+from nearhit.recon.job.admission import agree_on_budget
+from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
+from nearhit.recon.job.relay import Files
+from nearhit.recon.job.run_report import RunReport, Tally
+from nearhit.recon.job.spec import JobSpec, read_spec
+from nearhit.recon.solve.data_term import compute_data_term
+from nearhit.recon.solve.misfit import measure_misfit
+from nearhit.recon.solve.normal import Normal
+from nearhit.recon.solve.output import write_volumes
+from nearhit.recon.solve.solver import Solver
+from nearhit.recon.solve.workspace import Workspace
+from nearhit.recon.worker.examination import settle
+from nearhit.recon.worker.saving import CONSTANT, Order, Saving
+from nearhit.recon.worker.team import Team
+from nearhit.state.errors import Fenced, StateLost
+from nearhit.state.ledger import Ledger
+from nearhit.state.records import JobRecord
+from nearhit.state.saves.saver import Saver
+
+_BEAT = 0.2
+_Usage = tuple[int, int, list[str]]
+"""A worker's peak memory, the bytes that it sent, and the files that it keeps."""
+
+RECOVERABLE = (MeshBroken, Fenced, StateLost, RegistryUnavailable, ConnectionError, TimeoutError)
+"""Failures that end the epoch but not the job. The next election finds out what is really lost."""
+
+
+class Epoch:
+    """One worker's work with one team, from the last save until the job or the team ends."""
+
+    def __init__(
+        self, cluster: Cluster, job: str, spec: JobSpec, record: JobRecord, team: Team, mesh: Mesh
+    ) -> None:
+        self._cluster, self._job, self._spec = cluster, job, spec
+        self._record, self._team, self._mesh = record, team, mesh
+        self._node = team.members[mesh.rank]
+        self._leads = mesh.rank == 0
+        self._job_records = JobRecords(cluster.registry, job)
+        self._orders = self._job_records.orders.peek() or Orders(Settings())
+        self._ledger = Ledger(cluster.registry, job)
+        self._files = Files(spec, self._job_records, cluster.secret, mesh)
+        self._findings = Findings(cluster.registry, record.run)
+        self._first = record.saved.iteration + 1 if record.saved else 1
+        self._tally = Tally()
+        self._progress = Progress(job, spec.problem.iterations, nodes=mesh.size, epoch=record.epoch)
+        self._posting, self._started = threading.Lock(), False
+
+    def run(self) -> None:
+        """Returns once the job is done or suspended. Raises if the epoch ends first."""
+        mesh = self._mesh
+        with ExitStack() as stack:
+            stack.push(self._end_on_failure)
+            if self._leads:
+                threading.Thread(target=self._beat, daemon=True).start()
+            began = time.perf_counter()
+            self._spec = settle(
+                self._cluster,
+                self._job,
+                self._spec,
+                self._findings,
+                self._files,
+                self._team.members,
+                mesh,
+            )
+            problem, examining = self._spec.problem, time.perf_counter() - began
+            scratch = Path(self._node.data_dir) / "scratch" / self._job
+            budget = agree_on_budget(self._cluster, self._job, self._spec, self._team.members, mesh)
+            self._workspace = workspace = Workspace(
+                self._spec, budget, mesh, self._team.members, scratch
+            )
+            stack.callback(workspace.close)
+            workspace.timer.seconds["examine"] = examining
+            saver = Saver(
+                self._cluster, self._job, self._record.epoch, self._node, self._team.members,
+                workspace.pager, workspace.budget.snapshot,
+            )  # fmt: skip
+            stack.callback(saver.close)
+            cache = None
+            if problem.tolerance is not None and workspace.budget.cached:
+                cache = stack.enter_context(
+                    connect(
+                        self._cluster,
+                        job=self._job,
+                        geometry=msgspec.to_builtins(problem.geometry),
+                        tolerance=problem.tolerance,
+                        node=self._node.name,
+                        memory=workspace.budget.spare,
+                        iterations=range(self._first - 1, problem.iterations),
+                    )
+                )
+            # Again, to unblock every thread before the callbacks above wait for them.
+            stack.push(self._end_on_failure)
+            self._solver = Solver(workspace)
+            self._saving = Saving(
+                saver,
+                mesh,
+                self._record.saves,
+                problem.iterations,
+                self._orders.settings.save_every,
+                sum(tile.nbytes for tile in self._tiles(Order.EVERYTHING).values()),
+            )
+            self._started = True
+            self._start(saver)
+            if self._solve(Normal(workspace, cache)):
+                self._finish()
+            else:
+                self._suspend()
+
+    def _end_on_failure(self, _: object, error: BaseException | None, __: object) -> None:
+        if error is None:
+            return
+        if not isinstance(error, RECOVERABLE):
+            # Before the peers notice, so that they don't start another epoch.
+            cause = str(error) if isinstance(error, NearhitError) else repr(error)
+            with suppress(*RECOVERABLE):
+                self._ledger.set_status(self._record.epoch, "failed", cause)
+        self._mesh.end(f"node {self._node.name}: {error}")
+
+    def _tiles(self, order: Order) -> Mapping[str, np.ndarray]:
+        arrays = self._solver.arrays()
+        if order == Order.EVERYTHING:
+            arrays[CONSTANT] = self._solver.data_term
+        return {
+            f"{name}-{number}": array[rows]
+            for name, array in arrays.items()
+            for number, rows in self._workspace.partition.tiles.items()
+        }
+
+    def _start(self, saver: Saver) -> None:
+        workspace = self._workspace
+        if self._record.saved:
+            self._progress.state = "loading"
+            with workspace.timer.timed("load"):
+                manifest = saver.open_saved(self._record)
+                saver.load(manifest, self._tiles(Order.EVERYTHING), workspace.pool)
+                self._mesh.barrier()
+            self._tally = msgspec.msgpack.decode(manifest.meta, type=Tally)
+            self._progress.iteration = manifest.iteration
+            self._saving.resume(manifest)
+        else:
+            self._progress.state = "reading"
+            with self._files.frames() as frames:
+                repaired = compute_data_term(
+                    workspace, frames, self._findings, self._solver.data_term
+                )
+            self._tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
+
+    def _solve(self, normal: Normal) -> bool:
+        """True after the last iteration, and False if the job was told to stop before it."""
+        workspace, tally, iteration = self._workspace, self._tally, self._first - 1
+        self._progress.state = "solving"
+        while iteration < (last := self._spec.problem.iterations + tally.discarded):
+            iteration, began = iteration + 1, time.perf_counter()
+            self._progress.iterations = self._saving.iterations = last
+            mine = self._solver.step(normal, iteration, tally)
+            with workspace.timer.timed("agree"):
+                stop = self._leads and self._orders.suspend and iteration < last
+                order = self._saving.decide(iteration, stop) if self._leads else Order.NONE
+                agreed = self._mesh.allreduce(np.array([order, stop, *mine.ravel()]))
+            if not np.isfinite(agreed).all():
+                raise NearhitError(f"the volume stopped being finite in iteration {iteration}")
+            sums = [Sums(*each) for each in agreed[2:].reshape(mine.shape).tolist()]
+            tally.change.append(math.sqrt(sums[0].change / sums[0].size) if sums[0].size else 0.0)
+            self._solver.check_step(normal, iteration, sums, tally)
+            tally.iteration_seconds.append(time.perf_counter() - began)
+            self._progress.iteration, self._progress.hit_rate = iteration, normal.hit_rate
+            if agreed[0]:
+                with workspace.timer.timed("stage"):
+                    tiles = self._tiles(Order(int(agreed[0])))
+                    figures = normal.added_to(tally) if self._leads else None
+                    self._saving.start(
+                        iteration, tiles, msgspec.msgpack.encode(figures), workspace.pool
+                    )
+            if agreed[1]:
+                return False
+        self._tally = normal.added_to(tally)
+        return True
+
+    def _suspend(self) -> None:
+        if self._leads:
+            self._progress.state = "saving"
+            self._saving.hand_off()
+            self._post("suspended")
+        # The command now stops the nodes. Until then this epoch stays alive, so none follows it.
+        while not self._mesh.ended.wait(_BEAT):
+            if self._leads and not self._orders.suspend:
+                return
+
+    def _finish(self) -> None:
+        workspace, mesh = self._workspace, self._mesh
+        self._progress.state = "writing"
+        with workspace.timer.timed("write"):
+            # A command that has attached since may have asked for the volumes in another way.
+            latest = read_spec(self._ledger.spec()) if self._leads else None
+            self._spec = mesh.share(latest, JobSpec).settle(self._spec.settled)
+            self._files = Files(self._spec, self._job_records, self._cluster.secret, mesh)
+            solved = [each.volume for each in self._solver.solves]
+            misfit = measure_misfit(workspace, self._findings, solved[0])
+            parts = write_volumes(workspace, self._spec, self._files, solved)
+            peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
+            usage = mesh.gather((peak, mesh.bytes_sent, parts), _Usage)
+        if self._leads:
+            with workspace.timer.timed("last save"):
+                if self._saving.owes_a_save():
+                    self._saving.wait()
+            with workspace.timer.timed("write"):
+                self._post("finishing")
+                for number in range(len(self._spec.gathered)):
+                    self._files.finish(number)
+            self._files.announce(self._report(usage, misfit))
+            self._post("done")
+            self._ledger.set_status(self._record.epoch, "done")
+        mesh.barrier()
+
+    def _report(self, usage: list[_Usage], misfit: float | None) -> RunReport:
+        spec = self._spec
+        return RunReport(
+            **msgspec.structs.asdict(self._tally),
+            job=self._job,
+            scan=spec.source.path,
+            volumes=[volume.path for volume in spec.gathered]
+            + [part for _, _, parts in usage for part in parts],
+            iterations=spec.problem.iterations,
+            saved=self._saving.saved,
+            resumed_from=[recovery.iteration for recovery in self._team.recoveries],
+            recoveries=self._team.recoveries,
+            save_seconds=self._saving.seconds,
+            nodes=self._mesh.size,
+            cache=spec.problem.tolerance is not None,
+            misfit=misfit,
+            parameters=dict(spec.solved_volumes[0].parameters),
+            phases=dict(self._workspace.timer.seconds),
+            peak_memory=max(peak for peak, _, _ in usage),
+            bytes_sent=sum(sent for _, sent, _ in usage),
+            notices=[text for text in (self._saving.notice, self._memory_notice()) if text],
+        )
+
+    def _memory_notice(self) -> str:
+        if self._spec.problem.tolerance is None or self._workspace.budget.cached:
+            return ""
+        return "the cache is off, since its planes don't fit in memory"
+
+    def _beat(self) -> None:
+        while not self._mesh.ended.is_set():
+            with suppress(RegistryUnavailable):
+                self._orders = self._job_records.orders.peek() or self._orders
+                self._post()
+            self._mesh.ended.wait(_BEAT)
+
+    def _post(self, state: str | None = None) -> None:
+        progress = self._progress
+        saved = self._saving.saved if self._started else self._record.saves
+        with self._posting:
+            progress.state = state or progress.state
+            progress.saved_iteration = saved[-1] if saved else None
+            progress.notice = self._files.notice
+            if self._started and not progress.notice:
+                progress.notice = self._saving.notice or self._memory_notice()
+            progress.beat += 1
+            self._files.announce(progress)

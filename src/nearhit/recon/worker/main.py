@@ -1,0 +1,114 @@
+"""The worker process: it serves one job, epoch after epoch, until the job ends."""
+
+import faulthandler
+import gc
+import logging
+import os
+import sys
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import msgspec
+
+from nearhit.clock import awake
+from nearhit.cluster import jobs
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.membership import control
+from nearhit.errors import NearhitError
+from nearhit.recon.comm.mesh import Mesh
+from nearhit.recon.job.admission import Queue
+from nearhit.recon.job.records import JobRecords
+from nearhit.recon.job.spec import read_spec
+from nearhit.recon.worker.elector import Elector
+from nearhit.recon.worker.epoch import RECOVERABLE, Epoch
+from nearhit.recon.worker.listener import Listener
+from nearhit.recon.worker.team import Team
+from nearhit.state.errors import StateLost
+from nearhit.state.ledger import Ledger
+
+log = logging.getLogger(__name__)
+
+LEAVING = 10.0
+"""Seconds in which a worker must be out of an epoch that has ended."""
+
+
+def serve(assignment: jobs.Assignment) -> None:
+    cluster, job, node = Cluster.open(assignment.cluster), assignment.job, assignment.node
+    ledger = Ledger(cluster.registry, job)
+    if not ((found := ledger.read()) and found.status == "running"):
+        Queue(cluster).advance()
+        jobs.switch(cluster, off=[job])  # even if it is off: this node's agent has not heard so
+        return
+    spec = read_spec(ledger.spec())
+    listener = Listener(assignment.host, node.agent[0], cluster.secret)
+    JobRecords(cluster.registry, job).endpoint(node.name).post(listener.endpoint)
+    elector = Elector(cluster, job, node.name, listener, spec)
+    reason, lost = "", None
+    while elected := elector.next_epoch(reason):
+        record, team = elected.record, elected.team
+        mesh = _mesh_of(cluster, job, team, team.endpoints.index(listener.endpoint))
+        log.info("epoch %d: rank %d of %d", record.epoch, mesh.rank, mesh.size)
+        try:
+            with replaced_if_stuck(mesh.ended):
+                listener.open_mesh(record.epoch, mesh, team.endpoints)
+                if team.recoveries:
+                    gc.collect()  # or cycles would keep the last epoch's planes and threads
+                Epoch(cluster, job, spec, record, team, mesh).run()
+        except (*RECOVERABLE, NearhitError) as error:
+            if isinstance(error, StateLost) and lost == record.saved:
+                # Every node was reachable twice running, so the copies themselves are damaged.
+                elector.refuse(record.epoch, str(error))
+            lost = record.saved if isinstance(error, StateLost) else lost
+            reason = str(error)
+            log.warning("epoch %d ended: %s", record.epoch, reason)
+        except Exception:
+            log.exception("epoch %d failed", record.epoch)
+        finally:
+            mesh.end(f"node {node.name} left the epoch")
+            listener.serving = False
+    Queue(cluster).advance()  # first, since deactivating ends this process
+    jobs.deactivate(cluster, job)
+
+
+def _mesh_of(cluster: Cluster, job: str, team: Team, rank: int) -> Mesh:
+    def is_starved(peer: int, timeout: float) -> bool:
+        return control.is_runnable(team.members[peer], cluster.secret, job, timeout)
+
+    return Mesh(rank, [member.name for member in team.members], is_starved)
+
+
+@contextmanager
+def replaced_if_stuck(ended: threading.Event) -> Iterator[None]:
+    """End the process if the block goes on for long after `ended`. The agent starts a new one.
+
+    A thread that is stuck in a library or on a disk can't be stopped in any other way.
+    """
+    left = threading.Event()
+
+    def watch() -> None:
+        ended.wait()
+        deadline = awake() + LEAVING
+        while not left.wait(0.1):
+            if awake() > deadline:
+                log.error("still in an epoch that ended %.0f s ago; starting afresh", LEAVING)
+                faulthandler.dump_traceback()
+                os._exit(1)
+
+    threading.Thread(target=watch, name="watchdog", daemon=True).start()
+    try:
+        yield
+    finally:
+        left.set()
+
+
+def main() -> None:
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    # A thread that returns from native code or a socket should not wait long for the interpreter.
+    sys.setswitchinterval(0.0005)
+    if line := sys.stdin.readline():
+        serve(msgspec.json.decode(line, type=jobs.Assignment))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,210 @@
+"""When a job saves, and the background work that takes a save from staged to committed.
+
+The leader decides and tells the others with each iteration's sums. One save runs at a time.
+"""
+
+import logging
+import threading
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from enum import IntEnum
+
+import numpy as np
+
+from nearhit.clock import awake
+from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.recon.comm.mesh import Mesh, MeshBroken
+from nearhit.state.errors import Fenced, SaveDelayed, StateLost
+from nearhit.state.records import Manifest, Tile
+from nearhit.state.saves.guard import LOOK_SECONDS, CopyGuard
+from nearhit.state.saves.saver import Saver, Staged
+
+log = logging.getLogger(__name__)
+
+SHARE = 0.05
+LEAST = 2
+LONGEST_GAP = 600.0
+_RETRY_GAP = 2.0
+_SLOWEST_DISK = 20e6
+"""Bytes a second. The solve stops waiting for a first save that runs slower than this."""
+_ONE_DISK = "only one node has a disk, so nothing counts as saved"
+CONSTANT = "data"
+"""The prefix of tiles that are saved once."""
+
+
+class Order(IntEnum):
+    """What the leader tells every node to save after an iteration."""
+
+    NONE = 0
+    STATE = 1
+    EVERYTHING = 2
+
+
+class Saving:
+    """One worker's saves in one epoch. The leader's also decides when, and commits them."""
+
+    def __init__(
+        self,
+        saver: Saver,
+        mesh: Mesh,
+        saved: list[int],
+        iterations: int,
+        every: int | None,
+        state_bytes: int,
+    ) -> None:
+        self._saver, self._mesh = saver, mesh
+        self.iterations, self._every = iterations, every
+        self.saved = list(saved)
+        self.seconds: list[float] = []
+        self._delay = "" if saver.can_save else _ONE_DISK
+        self._constant: list[Tile] = []
+        self._manifest: Manifest | None = None
+        self._idle = threading.Event()
+        self._idle.set()
+        self._began = awake()
+        self._patience = 10 + state_bytes / _SLOWEST_DISK
+        self._guard = CopyGuard(saver)
+
+    @property
+    def notice(self) -> str:
+        """What the user should know about the saves, if anything."""
+        return self._delay or self._guard.problem
+
+    def resume(self, manifest: Manifest) -> None:
+        """Take over a loaded generation. The leader restores its second copies."""
+        self._constant = [tile for tile in manifest.tiles if tile.name.startswith(CONSTANT)]
+        if self._mesh.rank == 0:
+            self._keep(manifest)
+            if self._saver.can_save:
+                self._in_background(lambda: self._saver.repair(manifest))
+
+    def decide(self, iteration: int, urgent: bool) -> Order:
+        """The leader's choice after `iteration`."""
+        if not self._saver.can_save:
+            self._delay = _ONE_DISK
+            return Order.NONE
+        last = iteration == self.iterations
+        if self._guard.lost and self._is_idle() and awake() - self._began > _RETRY_GAP:
+            self._constant = []  # the nodes still have everything in memory
+            return Order.EVERYTHING
+        if urgent or (self._every and iteration % self._every == 0):
+            due = self.wait()
+        elif self._every:
+            due = False
+        elif last:
+            due = len(self.saved) < LEAST and self.wait() and len(self.saved) < LEAST
+        else:
+            due = self._is_idle() and self._fits(iteration)
+        if not due:
+            return Order.NONE
+        return Order.STATE if self._constant else Order.EVERYTHING
+
+    def owes_a_save(self) -> bool:
+        """Whether the job should wait for the running save before it ends."""
+        return bool(self._every) or len(self.saved) < LEAST
+
+    def wait(self) -> bool:
+        """Wait for the running save, unless it has been much slower than saves should be."""
+        while awake() < self._began + self._patience and not self._idle.wait(LOOK_SECONDS):
+            self._mesh.check()
+        return self._is_idle()
+
+    def _is_idle(self) -> bool:
+        """Tells the user what an overdue save is waiting for."""
+        if self._idle.is_set():
+            return True
+        if awake() >= self._began + self._patience:
+            others = [f"node {name} or its partner" for name in self._mesh.awaited("saved")]
+            cause = self._saver.waiting_for or ", ".join(others) or "the registry"
+            self._delay = f"saves are delayed, waiting for {cause}"
+        return False
+
+    def start(
+        self, iteration: int, tiles: Mapping[str, np.ndarray], meta: bytes, pool: ThreadPoolExecutor
+    ) -> None:
+        """Every rank calls this on the leader's order. The solver may change `tiles` afterwards."""
+        self._began = awake()
+        staged: Staged | str
+        try:
+            staged = self._saver.stage(iteration, tiles, pool)
+        except (OSError, SaveDelayed) as error:
+            staged = self._blame(error)
+        self._in_background(lambda: self._complete(iteration, staged, meta))
+
+    def hand_off(self) -> None:
+        """Leader: copy the last save to the shared folder, for other machines to resume from."""
+        self.wait()
+        if self._manifest:
+            self._saver.hand_off(self._manifest)
+
+    def _fits(self, iteration: int) -> bool:
+        gap = awake() - self._began
+        if self._delay and gap < _RETRY_GAP:
+            return False
+        if len(self.saved) < LEAST and iteration > len(self.saved) * self.iterations // 3:
+            return True
+        return gap >= min(max([*self.seconds[-1:], 0.1]) / SHARE, LONGEST_GAP)
+
+    def _complete(self, iteration: int, staged: Staged | str, meta: bytes) -> None:
+        mine: list[Tile] | str
+        try:
+            mine = staged if isinstance(staged, str) else self._saver.secure(staged)
+        except (OSError, SaveDelayed) as error:
+            mine = self._blame(error)
+            assert not isinstance(staged, str)
+            staged.release()
+        parts = self._mesh.gather(mine, list[Tile] | str, ("saved", iteration, 0))
+        if self._mesh.rank:
+            return
+        if failures := [part for part in parts if isinstance(part, str)]:
+            raise SaveDelayed(failures[0])
+        tiles = [*self._constant, *(tile for part in parts for tile in part)]
+        self._keep(self._saver.commit(iteration, tiles, meta))
+        self._constant = [tile for tile in tiles if tile.name.startswith(CONSTANT)]
+        self.saved.append(iteration)
+        self.seconds.append(awake() - self._began)
+        self._delay = ""
+        self._patience = max(4 * self.seconds[-1], 5.0)
+
+    def _keep(self, manifest: Manifest) -> None:
+        """Leader: this is the last save. From the first one on, a thread guards its copies."""
+        first, self._manifest = self._manifest is None, manifest
+        self._guard.follow(manifest)
+        if first:
+            threading.Thread(target=self._guard_copies, name="copies", daemon=True).start()
+
+    def _guard_copies(self) -> None:
+        with self._ending_the_epoch():
+            while not self._mesh.ended.wait(LOOK_SECONDS):
+                self._guard.look(awake())
+
+    @contextmanager
+    def _ending_the_epoch(self) -> Iterator[None]:
+        """For background work, whose failure nobody else would see."""
+        try:
+            yield
+        except (Fenced, MeshBroken) as error:
+            self._mesh.end(str(error))
+        except Exception as error:
+            log.exception("saving failed")
+            self._mesh.end(f"saving failed: {error!r}")
+
+    def _blame(self, error: Exception) -> str:
+        return f"node {self._mesh.names[self._mesh.rank]}: {error}"
+
+    def _in_background(self, task: Callable[[], None]) -> None:
+        def run() -> None:
+            with self._ending_the_epoch():
+                try:
+                    task()
+                except (OSError, SaveDelayed, RegistryUnavailable) as error:
+                    self._delay = f"saves are delayed: {error}"
+                except StateLost as error:
+                    # The constant tiles are still in memory, so the next save writes them anew.
+                    self._constant = []
+                    self._delay = f"saves are delayed: {error}"
+            self._idle.set()
+
+        self._idle.clear()
+        threading.Thread(target=run, daemon=True).start()

@@ -1,0 +1,22 @@
+"""The workers of one epoch, as the job's record names them."""
+
+import msgspec
+
+from nearhit.cluster.membership.member import Member
+from nearhit.recon.job.records import Endpoint
+from nearhit.recon.job.run_report import Recovery
+from nearhit.state.records import JobRecord
+
+
+class Team(msgspec.Struct):
+    """An epoch's nodes and their workers, in order of rank, and the recoveries that led to it."""
+
+    members: list[Member]
+    endpoints: list[Endpoint] = msgspec.field(name="seats")  # as stored
+    recoveries: list[Recovery]
+
+    @classmethod
+    def of(cls, record: JobRecord) -> "Team":
+        if not record.team:
+            return cls([], [], [])
+        return msgspec.msgpack.decode(record.team, type=cls)

@@ -1,0 +1,101 @@
+"""From raw frames to attenuation: flat and dark correction, repair, binning and the logarithm.
+
+Each frame is prepared by itself, so the result doesn't depend on how frames are batched.
+"""
+
+import numpy as np
+
+from nearhit.errors import NearhitError
+from nearhit.scans.mends import Mends
+from nearhit.scans.prepare.references import References
+from nearhit.scans.prepare.repair import BlankFrame, Repairer
+from nearhit.scans.source import ScanSource
+
+_PIXELS_AT_ONCE = 1 << 17
+_DEAD_RESPONSE = 0.01  # of the median pixel's
+
+
+class Preparer:
+    """Turns a scan's raw frames into attenuation. It needs no file, and threads may share one."""
+
+    def __init__(self, source: ScanSource, references: References) -> None:
+        self._source = source
+        self._factor = source.bin_factor
+        self._take_log = source.normalised != "attenuation"
+        self._mends = source.mends or Mends()
+        self._beam = np.array(self._mends.beam, np.float32)
+        self._dark = self._gain = dead = None
+        if source.normalised is None:
+            response = references.frame(references.response)
+            lit = response[:: max(1, len(response) // 64)]
+            lit = lit[(lit > 0) & np.isfinite(lit)]
+            floor = _DEAD_RESPONSE * np.median(lit) if len(lit) else 0
+            dead = ~((response > floor) & np.isfinite(response))
+            for value in self._mends.gap_values:
+                dead |= np.isclose(response + references.frame(references.dark), value, rtol=1e-6)
+            self._dark = np.where(dead, np.float32(0), references.frame(references.dark))
+            self._gain = 1 / np.where(dead, np.float32(1), response)
+        gaps = bool(self._mends.gap_values)
+        self._repairer = Repairer(dead, references.noise, self._take_log, gaps)
+
+    def prepare(self, raw: np.ndarray, first: int | None = None) -> tuple[np.ndarray, int]:
+        """Attenuation as float32 `[angle, row, col]`, and how many raw pixels were repaired.
+
+        `first` is the number of `raw[0]` among the scan's projections. Only a scan whose beam
+        changes needs it, and error messages.
+        """
+        if len(self._beam) and first is None:
+            raise ValueError("this scan's beam changes, so `first` is needed")
+        count, rows, columns = raw.shape
+        out = np.empty((count, rows // self._factor, columns // self._factor), np.float32)
+        step = max(1, _PIXELS_AT_ONCE // (rows * columns))
+        scratch = np.empty((step, rows, columns), np.float32) if self._factor > 1 else None
+        repaired = 0
+        for start in range(0, count, step):
+            batch, target = raw[start : start + step], out[start : start + step]
+            frames = target if scratch is None else scratch[: len(batch)]
+            self._correct(batch, frames, (first or 0) + start)
+            try:
+                repaired += self._repairer.repair(frames)
+            except BlankFrame as blank:
+                raise self._blank(None if first is None else first + start + blank.index) from None
+            if scratch is not None:
+                bin_frames(frames, self._factor, target)
+            if self._take_log:
+                np.negative(np.log(target, out=target), out=target)
+        return out, repaired
+
+    def _correct(self, raw: np.ndarray, out: np.ndarray, first: int) -> None:
+        with np.errstate(all="ignore"):
+            np.copyto(out, raw, casting="unsafe")
+            if self._dark is not None and self._gain is not None:
+                out -= self._dark
+                out *= self._gain
+            if len(self._beam):
+                out /= self._beam[first : first + len(raw), None, None]
+            for value in self._mends.gap_values:
+                out[raw == raw.dtype.type(value)] = np.nan
+
+    def _blank(self, index: int | None) -> NearhitError:
+        which = "a projection"
+        if index is not None:
+            index += self._source.start_proj
+            for dropped in sorted(self._mends.dropped("projection")):
+                index += dropped <= index
+            which = f"projection {index}"
+        return NearhitError(
+            f"{which} of {self._source.path} is blank (no signal above the dark); "
+            "leave it out with --start-proj or --end-proj"
+        )
+
+
+def bin_frames(frames: np.ndarray, factor: int, out: np.ndarray) -> None:
+    """Average squares of `factor` pixels a side into `out`. Rows and columns left over are cut."""
+    _, height, width = out.shape
+    rows = frames[:, : height * factor : factor, : width * factor].copy()
+    for offset in range(1, factor):
+        rows += frames[:, offset : height * factor : factor, : width * factor]
+    out[:] = rows[:, :, ::factor]
+    for offset in range(1, factor):
+        out += rows[:, :, offset::factor]
+    out *= np.float32(1 / factor**2)

@@ -1,0 +1,1 @@
+"""Finding frames and angles in HDF5, TIFF and text files."""

@@ -1,0 +1,116 @@
+"""Turning stored angles into one angle in radians for each projection, without guessing."""
+
+import re
+
+import numpy as np
+
+from nearhit.errors import NearhitError
+from nearhit.scans.read.layout import AngleList, Layout
+from nearhit.scans.source import AngleUnits, ScanSource
+
+_TWO_TURNS_IN_RADIANS = 4 * np.pi + 0.1
+_FEW, _SMALL_SHARE = 3, 0.05  # of angles that the start or the end of a scan may add or lose
+_LONGEST_QUOTE = 100
+_REMEDY = "pass --angles-file FILE, --angles-path DATASET or --angle-step DEGREES"
+
+
+def units_named(text: str) -> AngleUnits | None:
+    """The angle unit that a label names, if it names exactly one."""
+    words = set(re.findall(r"[a-z]+|°", text.lower()))
+    degrees = bool(words & {"°", "deg", "degs", "degree", "degrees"})
+    radians = bool(words & {"rad", "rads", "radian", "radians"})
+    if degrees == radians:
+        return None
+    return "degrees" if degrees else "radians"
+
+
+def projection_angles(layout: Layout, chosen: range, source: ScanSource) -> AngleList:
+    """The angles of the chosen projections, in radians."""
+    stored = layout.angles
+    if source.angle_step is not None:
+        if layout.missing_file:
+            raise NearhitError(
+                f"{layout.missing_file}, so --angle-step would give the later ones wrong angles; "
+                "restore it, or pass --angles-file FILE with one angle for each file"
+            )
+        steps = source.angle_step * np.arange(len(layout.projections))
+        stored = AngleList(steps, "degrees", "--angle-step")
+    if stored is None:
+        raise NearhitError(f"found no angles for {source.path}; {_REMEDY}")
+    places = _one_for_each(stored, layout, chosen, source)
+    values = stored.values[places]
+    finite = values[np.isfinite(values)]
+    values = values[chosen.start : chosen.stop]
+    if len(bad := np.flatnonzero(~np.isfinite(values))):
+        remedy = _REMEDY
+        if stored.lines:
+            number, line = stored.lines[places[chosen.start + bad[0]]]
+            remedy = f"line {number} reads {quote(line)}"
+        raise NearhitError(
+            f"the angle of projection {chosen.start + bad[0]} in {stored.origin} is "
+            f"{values[bad[0]]}; {remedy}"
+        )
+    if np.ptp(values) == 0:
+        raise NearhitError(f"every chosen angle in {stored.origin} is {values[0]:g}; {_REMEDY}")
+    units = source.angle_units or stored.units
+    if units is None and np.ptp(finite) <= _TWO_TURNS_IN_RADIANS:
+        raise NearhitError(
+            f"the angles in {stored.origin} run from {finite.min():g} to {finite.max():g} "
+            "and state no units; pass --angle-units radians or --angle-units degrees"
+        )
+    radians = values if units == "radians" else np.deg2rad(values)
+    return AngleList(radians, "radians", f"{stored.origin}, in {units or 'degrees'}")
+
+
+def quote(line: str) -> str:
+    return repr(line.strip()[:_LONGEST_QUOTE])
+
+
+def _one_for_each(
+    stored: AngleList, layout: Layout, chosen: range, source: ScanSource
+) -> np.ndarray:
+    """Which of the stored angles belongs to each projection."""
+    projections = layout.projections
+    places, count = np.arange(len(stored.values)), len(projections)
+    if source.skip_angles is not None:
+        if not 0 <= source.skip_angles <= len(places) - chosen.stop:
+            raise NearhitError(
+                f"--skip-angles {source.skip_angles} doesn't leave {chosen.stop} of the "
+                f"{len(places)} angles in {stored.origin}"
+            )
+        return places[source.skip_angles :][:count]
+    if len(places) == count:
+        return places
+    if len(places) == projections.stack.shape[0]:
+        return projections.indices
+    raise NearhitError(
+        f"{stored.origin} has {len(places)} angles for {count} projections; "
+        + _why_miscounted(stored, layout)
+    )
+
+
+def _why_miscounted(stored: AngleList, layout: Layout) -> str:
+    """The likely cause and its remedy. Skipping angles is offered only where it can be right."""
+    angles, count = len(stored.values), len(layout.projections)
+    _, rows, columns = layout.projections.stack.shape
+    few = abs(angles - count) <= max(_FEW, _SMALL_SHARE * count)
+    if layout.missing_file and angles > count:
+        return f"{layout.missing_file}; restore it, or take its angle out of the list"
+    if angles in (rows, columns) and not (few and layout.flats):
+        return (
+            f"the frames have {angles} {'rows' if angles == rows else 'columns'}, so they may be "
+            "sinograms: store them as [angle, row, column], or give their dataset an `axes` "
+            "attribute such as y:theta:x"
+        )
+    if angles == count - 1 and stored.heading and re.search("[0-9]", stored.heading[1]):
+        number, line = stored.heading
+        return f"line {number}, {quote(line)}, was taken for a heading"
+    if not few:
+        return f"check that they belong to one scan, or {_REMEDY} with one angle for each"
+    dropped = "If any was lost in mid-scan, pass --angles-file FILE with one angle for each"
+    if angles > count:
+        return (
+            "pass --skip-angles 0 if the surplus is at the end, "
+            f"or --skip-angles {angles - count} if it is at the start. {dropped}"
+        )
+    return f"pass --skip-angles 0 --end-proj {angles} if the last projections have none. {dropped}"

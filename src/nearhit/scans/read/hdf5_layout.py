@@ -1,0 +1,250 @@
+"""Finding frames, angles and pixel size in Data Exchange and NXtomo files."""
+
+import posixpath
+from collections.abc import Iterator
+from dataclasses import replace
+from typing import Literal
+
+import h5py
+import numpy as np
+
+from nearhit.errors import NearhitError
+from nearhit.scans.frames import Frames
+from nearhit.scans.read import hdf5, hdf5_declared
+from nearhit.scans.read.angles import units_named
+from nearhit.scans.read.hdf5_stack import Hdf5Stack
+from nearhit.scans.read.layout import AngleList, Layout
+from nearhit.scans.source import ScanSource
+
+Role = Literal["flat", "dark"]
+
+_EXCHANGE_DATA = "/exchange/data"
+_EXCHANGE_NAMES = {"flat": "data_white", "dark": "data_dark"}
+_IMAGE_KEYS = {"projection": 0, "flat": 1, "dark": 2, "invalid": 3, "alignment": -1}
+_MICROMETRES = {"m": 1e6, "cm": 1e4, "mm": 1e3, "um": 1.0, "µm": 1.0, "μm": 1.0, "nm": 1e-3}
+_MICROMETRES |= dict.fromkeys(["micron", "microns", "micrometer", "micrometre"], 1.0)
+_MICROMETRES |= {"meter": 1e6, "metre": 1e6, "millimeter": 1e3, "nanometer": 1e-3}
+
+
+def read_layout(file: h5py.File, source: ScanSource) -> Layout:
+    data_path, key_path = _locate(file, source.data_path, source.image_key_path)
+    stack = Hdf5Stack(hdf5.require(file, data_path, "--data-path"))
+    keys = _image_keys(file, key_path, stack) if key_path else None
+    projections = Frames.of(stack, None if keys is None else np.flatnonzero(keys == 0))
+    if not len(projections):
+        raise NearhitError(f"{key_path} marks none of the frames in {stack.name} as a projection")
+    if keys is None:
+        projections = hdf5_declared.with_exchange_exposure(projections, file, flats=False)
+    else:
+        projections = hdf5_declared.with_beam(projections, file, data_path, key_path)
+
+    def references(role: Role, other_file: str | None, path: str | None) -> Frames | None:
+        if other_file or source.normalised:
+            return None
+        if path:
+            return Frames.of(Hdf5Stack(hdf5.require(file, path, f"--{role}-path")))
+        return _references(file, role, data_path, projections, keys)
+
+    own_angles = source.angles_file is None and source.angle_step is None
+    return Layout(
+        format="Data Exchange" if keys is None else "NXtomo",
+        projections=projections,
+        flats=references("flat", source.flat_file_name, source.flat_path),
+        darks=references("dark", source.dark_file_name, source.dark_path),
+        angles=_angles(file, source, data_path, stack) if own_angles else None,
+        pixel_size=_pixel_size(file, data_path),
+        flips=hdf5_declared.flips(file, data_path, key_path),
+        notes=("read the frames in the order that their `axes` declares",) * stack.reordered,
+    )
+
+
+def read_references(file: h5py.File, role: Role, path: str | None) -> Frames:
+    """The flats or darks of a file that was named as holding them."""
+    if path:
+        return Frames.of(Hdf5Stack(hdf5.require(file, path, f"--{role}-path")))
+    frames = _references(file, role, _EXCHANGE_DATA, None, None)
+    if frames is None and _keyed_stacks(file):
+        data_path, key_path = _locate(file, None, None)
+        stack = Hdf5Stack(hdf5.require(file, data_path, f"--{role}-path"))
+        keys = _image_keys(file, key_path, stack) if key_path else None
+        whole = hdf5_declared.with_beam(Frames.of(stack), file, data_path, key_path)
+        frames = _references(file, role, data_path, whole, keys)
+    if frames is None:
+        raise NearhitError(
+            f"found no {role}s in {file.filename}; name their dataset with --{role}-path"
+            + _suggest(file, dimensions=3)
+        )
+    return frames
+
+
+def _references(
+    file: h5py.File, role: Role, data_path: str, keyed: Frames | None, keys: np.ndarray | None
+) -> Frames | None:
+    if keyed is not None and keys is not None:
+        chosen = np.flatnonzero(keys == _IMAGE_KEYS[role])
+        return replace(keyed, indices=chosen) if len(chosen) else None
+    dataset = hdf5.find(file, posixpath.join(posixpath.dirname(data_path), _EXCHANGE_NAMES[role]))
+    if dataset is None or not dataset.size:
+        return None
+    frames = Frames.of(Hdf5Stack(dataset))
+    return hdf5_declared.with_exchange_exposure(frames, file, True) if role == "flat" else frames
+
+
+def _locate(file: h5py.File, data_path: str | None, key_path: str | None) -> tuple[str, str | None]:
+    """The paths of the frames and, if they mix projections with flats, of their image key."""
+    if data_path and key_path:
+        return data_path, key_path
+    if data_path is None and hdf5.find(file, _EXCHANGE_DATA) is not None:
+        return _EXCHANGE_DATA, key_path
+    keyed = _keyed_stacks(file)
+    if data_path:
+        named = hdf5.require(file, data_path, "--data-path")
+        matches = [key for path, key in keyed.items() if file.get(path) == named]
+        if not matches and (loose := _image_key_paths(file, length=len(named))):
+            raise NearhitError(
+                f"{data_path} may mix projections with flats and darks; "
+                f"pass --image-key-path with one of {', '.join(loose)}"
+            )
+        return data_path, matches[0] if matches else None
+    present = {path: key for path, key in keyed.items() if _holds_frames(file, path)}
+    if keyed and not present:
+        raise NearhitError("; ".join(_why_no_frames(file, path) for path in keyed))
+    keyed = present
+    if len(keyed) == 1:
+        [(found, found_key)] = keyed.items()
+        return found, key_path or found_key
+    if keyed:
+        raise NearhitError(
+            f"{file.filename} holds {len(keyed)} scans; "
+            f"pass --data-path with one of {', '.join(keyed)}"
+        )
+    raise NearhitError(
+        f"{file.filename} has neither {_EXCHANGE_DATA} nor an NXtomo stack; "
+        "name the frames with --data-path" + _suggest(file, dimensions=3)
+    )
+
+
+def _holds_frames(file: h5py.File, path: str) -> bool:
+    dataset = file.get(path)
+    return isinstance(dataset, h5py.Dataset) and dataset.ndim == 3
+
+
+def _why_no_frames(file: h5py.File, path: str) -> str:
+    try:
+        hdf5.find(file, path)
+    except NearhitError as error:
+        return str(error)
+    return f"{file.filename}:{path} is not a stack of frames"
+
+
+def _paths(file: h5py.File) -> list[str]:
+    paths: list[str] = []
+    file.visit_links(lambda name: paths.append("/" + name))
+    for name in file:  # a master file links whole entries from other files
+        if isinstance(file.get(name, getlink=True), h5py.ExternalLink):
+            entry = file.get(name)
+            if isinstance(entry, h5py.Group):
+                entry.visit_links(lambda inner, name=name: paths.append(f"/{name}/{inner}"))
+    return paths
+
+
+def _datasets(file: h5py.File, paths: list[str]) -> Iterator[tuple[str, h5py.Dataset]]:
+    """Those of the paths that lead to a dataset, each dataset once."""
+    seen = []
+    for path in paths:
+        dataset = file.get(path)
+        if isinstance(dataset, h5py.Dataset) and dataset not in seen:
+            seen.append(dataset)
+            yield path, dataset
+
+
+def _image_key_paths(file: h5py.File, length: int) -> list[str]:
+    named = [path for path in _paths(file) if posixpath.basename(path) == "image_key"]
+    return [path for path, key in _datasets(file, named) if key.shape == (length,)]
+
+
+def _keyed_stacks(file: h5py.File) -> dict[str, str]:
+    """Each `data` that has an `image_key` beside it, with that key's path, once for each entry."""
+    paths = _paths(file)
+    known = set(paths)
+    groups = [posixpath.dirname(path) for path in paths if path.endswith("/image_key")]
+    groups = [group for group in groups if posixpath.join(group, "data") in known]
+    detectors = {group.split("/")[1] for group in groups if "/instrument/" in group}
+    stacks = {}
+    for group in groups:
+        if "/instrument/" in group or group.split("/")[1] not in detectors:
+            control = posixpath.join(group, "image_key_control")  # alone in marking alignment
+            key = control if control in known else posixpath.join(group, "image_key")
+            stacks[posixpath.join(group, "data")] = key
+    return stacks
+
+
+def _suggest(file: h5py.File, dimensions: int) -> str:
+    found = [path for path, data in _datasets(file, _paths(file)) if data.ndim == dimensions]
+    return f" (it has {', '.join(found[:8])})" if found else ""
+
+
+def _image_keys(file: h5py.File, path: str, stack: Hdf5Stack) -> np.ndarray:
+    keys = hdf5.numbers(hdf5.require(file, path, "--image-key-path"))
+    if len(keys) != stack.shape[0]:
+        raise NearhitError(
+            f"{path} has {len(keys)} image keys for the {stack.shape[0]} frames of {stack.name}; "
+            "name another with --image-key-path"
+        )
+    if len(unknown := np.setdiff1d(keys, list(_IMAGE_KEYS.values()))):
+        raise NearhitError(
+            f"{path} holds the image key {unknown[0]:g}, which NXtomo doesn't define"
+        )
+    return keys
+
+
+def _angles(
+    file: h5py.File, source: ScanSource, data_path: str, stack: Hdf5Stack
+) -> AngleList | None:
+    if source.angles_path:
+        dataset = hdf5.require(file, source.angles_path, "--angles-path")
+    elif (dataset := _find_angles(file, data_path, stack.shape[0])) is None:
+        return None
+    stated = hdf5.text(dataset.attrs.get("units", dataset.attrs.get("unit", "")))
+    units = units_named(stated)
+    origin = hdf5.describe(dataset)
+    if stated and units is None and source.angle_units is None:
+        raise NearhitError(f"the units of {origin} are {stated!r}; pass --angle-units")
+    return AngleList(hdf5.numbers(dataset), units, origin, path=dataset.file.filename)
+
+
+def _find_angles(file: h5py.File, data_path: str, frames: int) -> h5py.Dataset | None:
+    """Look in the standard places, then for a lone rotation axis that shares the frames' group."""
+    group = posixpath.dirname(data_path)
+    for path in (f"{group}/theta", f"{hdf5_declared.entry_of(data_path)}/sample/rotation_angle"):
+        if (dataset := hdf5.find(file, path)) is not None:
+            return dataset
+    paths, data = _paths(file), file[data_path]
+    homes = {posixpath.dirname(p) for p in paths if p.endswith("/data") and file.get(p) == data}
+    named = [
+        path
+        for path in paths
+        if posixpath.dirname(path) in homes
+        and any(word in posixpath.basename(path).lower() for word in ("theta", "angle"))
+    ]
+    found = {path: axis for path, axis in _datasets(file, named) if axis.shape == (frames,)}
+    if len(found) > 1:
+        raise NearhitError(f"pass --angles-path with one of {', '.join(found)}")
+    return next(iter(found.values()), None)
+
+
+def _pixel_size(file: h5py.File, data_path: str) -> float | None:
+    """The pixel's size at the sample, where a file states it with its units."""
+    for path in (
+        f"{hdf5_declared.entry_of(data_path)}/sample/x_pixel_size",
+        f"{posixpath.dirname(data_path)}/x_pixel_size",
+        "/measurement/instrument/detection_system/objective/resolution",
+        "/measurement/instrument/detector/actual_pixel_size_x",
+    ):
+        dataset = file.get(path)
+        if isinstance(dataset, h5py.Dataset) and dataset.size == 1 and dataset.dtype.kind in "uif":
+            units = hdf5.text(dataset.attrs.get("units", dataset.attrs.get("unit", ""))).lower()
+            size = float(np.ravel(dataset[()])[0]) * _MICROMETRES.get(units, 0.0)
+            if 0 < size < np.inf:
+                return float(f"{size:.7g}")
+    return None

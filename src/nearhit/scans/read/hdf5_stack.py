@@ -1,0 +1,170 @@
+"""Frames in an HDF5 dataset.
+
+h5py lets one thread in at a time, so frames that are stored plainly are read by offset instead.
+"""
+
+import math
+import re
+from functools import cached_property
+
+import h5py
+import numpy as np
+import xxhash
+
+from nearhit.errors import NearhitError
+from nearhit.scans.frames import BATCH_BYTES, Stack, check_shape, in_threads, read_at
+from nearhit.scans.read import hdf5
+from nearhit.scans.read.hdf5_virtual import mapped_along
+
+_USUAL_ORDER = (0, 1, 2)
+
+
+def _declared_order(dataset: h5py.Dataset) -> tuple[int, ...]:
+    """The dataset's axes of frames, rows and columns, by an attribute such as `y:theta:x`."""
+    labels = ":".join(map(hdf5.text, np.ravel(dataset.attrs.get("axes", ()))))
+    names = [name.strip() for name in re.split("[:,]", labels.lower())]
+    if dataset.ndim != 3 or len(names) != 3 or (names.count("y"), names.count("x")) != (1, 1):
+        return _USUAL_ORDER
+    rows, columns = names.index("y"), names.index("x")
+    return 3 - rows - columns, rows, columns
+
+
+class Hdf5Stack(Stack):
+    """A dataset of one frame or many. `reordered` says that it is not `[frame, row, col]`."""
+
+    def __init__(self, dataset: h5py.Dataset) -> None:
+        self.name = hdf5.describe(dataset)
+        if dataset.ndim not in (2, 3) or dataset.dtype.kind not in "uif" or not dataset.size:
+            raise NearhitError(
+                f"{self.name} is not a stack of real frames: "
+                f"its shape is {dataset.shape} and its type {dataset.dtype}"
+            )
+        self._order = _declared_order(dataset)
+        self.reordered = self._order != _USUAL_ORDER
+        self.shape = self._in_order(dataset.shape)
+        check_shape(self.name, *self.shape)
+        self.paths = hdf5.check_readable(dataset)
+        self.dtype = dataset.dtype.newbyteorder("=")
+        self._dataset = dataset
+        self._file = dataset.file
+        self._descriptor = self._file.id.get_vfd_handle()
+        self._filtered = dataset.id.get_create_plist().get_nfilters() > 0
+        # HDF5 releases disagree on whether the offsets of chunks count a user block.
+        self._by_offset = self._file.userblock_size == 0 and not dataset.is_virtual
+        if self._filtered:
+            self.decoded_together = self._in_order(dataset.chunks)[:2]
+
+    def _in_order(self, sizes: tuple[int, ...]) -> tuple[int, int, int]:
+        frames, rows, columns = ((1, *sizes)[-3:][axis] for axis in self._order)
+        return frames, rows, columns
+
+    @cached_property
+    def _chunks(self) -> list[h5py.h5d.StoreInfo]:
+        chunks: list[h5py.h5d.StoreInfo] = []
+        if self._dataset.chunks:
+            self._dataset.id.chunk_iter(chunks.append)
+        return chunks
+
+    @cached_property
+    def _frame_offsets(self) -> np.ndarray | None:
+        """Where each frame starts in the file, if frames lie there whole."""
+        dataset = self._dataset
+        native = dataset.dtype.isnative and dataset.id.get_type() == h5py.h5t.py_create(self.dtype)
+        if not self._by_offset or self._filtered or self.reordered or not native:
+            return None
+        frame_bytes = self.shape[1] * self.shape[2] * self.dtype.itemsize
+        if (start := dataset.id.get_offset()) is not None:
+            return start + frame_bytes * np.arange(self.shape[0])
+        if dataset.chunks is None or dataset.chunks[1:] != self.shape[1:]:
+            return None
+        offsets = np.full(self.shape[0], -1)
+        for chunk in self._chunks:
+            held = offsets[chunk.chunk_offset[0] :][: dataset.chunks[0]]
+            held[:] = chunk.byte_offset + frame_bytes * np.arange(len(held))
+        return offsets
+
+    @cached_property
+    def _written(self) -> np.ndarray:
+        """Which frames are wholly stored or mapped. HDF5 reads the others as its fill value."""
+        dataset = self._dataset
+        if dataset.is_virtual:
+            mapped = mapped_along(dataset, self._order[0])
+            return mapped if dataset.ndim == 3 else np.array([mapped.all()])
+        if (whole := hdf5.has_every_chunk(dataset)) or dataset.ndim == 2:
+            return np.full(self.shape[0], whole)
+        each = np.ceil(np.divide(self.shape, self._in_order(dataset.chunks)))[1:].prod()
+        return self._sum_over_chunks(np.ones(len(self._chunks))) == each
+
+    def _sum_over_chunks(self, values: np.ndarray) -> np.ndarray:
+        """For each frame, the sum of the values of the chunks that hold it."""
+        axis = self._order[0]
+        depth = self._dataset.chunks[axis]
+        layers = np.array([chunk.chunk_offset[axis] // depth for chunk in self._chunks], int)
+        sums = np.bincount(layers, values, minlength=math.ceil(self.shape[0] / depth))
+        return sums[np.arange(self.shape[0]) // depth]
+
+    def stored_sizes(self) -> np.ndarray | None:
+        if not self._filtered or self._dataset.ndim == 2:
+            return None
+        sizes = np.array([chunk.size for chunk in self._chunks], float)
+        return self._sum_over_chunks(sizes) / self._dataset.chunks[self._order[0]]
+
+    def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
+        if not self._dataset.id.valid:  # its descriptor may by now be another file's
+            raise ValueError(f"{self.name} has been closed")
+        if not (written := self._written[first : first + len(out)]).all():
+            virtual = self._dataset.is_virtual
+            fault = "is not wholly mapped to a source" if virtual else "was never written"
+            raise NearhitError(
+                f"frame {first + int(written.argmin())} of {self.name} {fault}; "
+                "if it is a projection, leave it out with --start-proj or --end-proj"
+            )
+        if self._frame_offsets is None:
+            self._read_through_library(out, first, first_row)
+            return
+        offsets = self._frame_offsets[first : first + len(out)]
+        skipped = first_row * self.shape[2] * self.dtype.itemsize
+        if (np.diff(offsets) == out[0].nbytes).all():
+            read_at(self._descriptor, out, int(offsets[0]) + skipped, self.name)
+            return
+        for frame, offset in zip(out, offsets.tolist(), strict=True):
+            read_at(self._descriptor, frame, offset + skipped, self.name)
+
+    def _read_through_library(self, out: np.ndarray, first: int, first_row: int) -> None:
+        rows = slice(first_row, first_row + out.shape[1])
+        try:
+            if self._dataset.ndim == 2:
+                self._dataset.read_direct(out[0], np.s_[rows])
+            elif self.reordered:
+                box = (slice(first, first + len(out)), rows, slice(None))
+                stored = self._dataset[tuple(box[self._order.index(axis)] for axis in range(3))]
+                out[...] = stored.transpose(self._order)
+            else:
+                self._dataset.read_direct(out, np.s_[first : first + len(out), rows])
+        except OSError as error:
+            raise NearhitError(
+                f"cannot read frames {first} to {first + len(out) - 1} of {self.name}: {error}"
+            ) from None
+
+    def stored_digest(self) -> bytes | None:
+        return self._stored_digest
+
+    @cached_property
+    def _stored_digest(self) -> bytes | None:
+        """Hashes chunks as they are stored, which spares decompressing the whole scan."""
+        if not self._by_offset or self._frame_offsets is not None or not (chunks := self._chunks):
+            return None
+
+        def digest(group: list[h5py.h5d.StoreInfo]) -> bytes:
+            hasher = xxhash.xxh3_128()
+            for chunk in group:
+                stored = np.empty(chunk.size, np.uint8)
+                read_at(self._descriptor, stored, chunk.byte_offset, self.name)
+                hasher.update(f"{chunk.chunk_offset} {chunk.filter_mask}".encode())
+                hasher.update(stored.data)
+            return hasher.digest()
+
+        step = math.ceil(BATCH_BYTES / (math.prod(self._dataset.chunks) * self.dtype.itemsize))
+        groups = [chunks[start : start + step] for start in range(0, len(chunks), step)]
+        order = bytes(self._order) if self.reordered else b""
+        return xxhash.xxh3_128_digest(b"".join(in_threads(digest, groups)) + order)

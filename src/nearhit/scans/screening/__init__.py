@@ -1,0 +1,1 @@
+"""Finding and mending bad frames before a solve."""

@@ -1,0 +1,283 @@
+"""Looking a scan over before it is solved: mend what the data settles, and stop where it can't.
+
+Screening makes no pass of its own over a large scan. It sees every projection if the fingerprint
+reads them all. Otherwise it reads a few, and then more around each one that may be bad.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from nearhit.errors import NearhitError
+from nearhit.scans.frames import Frames
+from nearhit.scans.mends import LeftOut, Mends, numbered
+from nearhit.scans.prepare import pixel_values
+from nearhit.scans.prepare.pixel_values import few_of
+from nearhit.scans.prepare.references import darks_for
+from nearhit.scans.scan import Scan
+from nearhit.scans.screening import beam, lost_frames
+from nearhit.scans.screening.levels import Patches, cheap_band
+
+SMALL_SCAN = 16 << 20
+"""Bytes of projections that are cheap enough to read in any case."""
+
+_PROBES = 24
+_DARKEST = 0.003  # transmission; anything darker counts as this
+_NO_BEAM = 0.02  # of the usual transmission
+_MOST_LEFT_OUT = 1 / 3
+_TOO_BRIGHT = 1.2  # transmission
+_FRINGE_ROWS = 8  # so few may lie wholly in a bright phase fringe
+
+
+def screen(scan: Scan, checks: bool = True, fingerprint: bool = True) -> Scan:
+    """The scan with its mends, which `source.mends` lists. It is open for as long as `scan`.
+
+    Without `checks`, faults that can't be mended raise no error. With `fingerprint`, that is
+    computed in the same pass and kept.
+    """
+    if scan.layout.format == "recipe":
+        return scan
+    with np.errstate(all="ignore"):
+        mends = _Screening(scan, checks).run(fingerprint)
+    return scan if mends == Mends() else scan.mended(mends)
+
+
+class _Screening:
+    """Reads the levels of one scan's frames, and collects the verdicts on them."""
+
+    def __init__(self, scan: Scan, checks: bool) -> None:
+        self._scan, self._checks = scan, checks
+        self._left_out: list[LeftOut] = []
+        self._notes = list(scan.layout.notes)
+        if any(flips := scan.layout.flips):
+            ways = [way for way, flip in zip(("up-down", "left-right"), flips, strict=True) if flip]
+            self._notes.append(f"undid the {' and '.join(ways)} flip that the file declares")
+        stack = scan.projections.stack
+        rows, columns = scan.projections.frame_shape
+        self._small = len(scan.angles) * rows * columns * stack.dtype.itemsize <= SMALL_SCAN
+        self._band = None if self._small else cheap_band(scan.projections)
+        self._gap_values, usable = self._look_at_pixels()
+        rows_read = self._band or scan.projections.rows
+        self._patches = Patches(
+            usable[rows_read.start - scan.projections.rows.start :][: len(rows_read)]
+        )
+        self._levels = np.full((len(scan.angles), self._patches.count), np.nan)
+        self._seen = np.zeros(len(scan.angles), bool)
+        self._dark, self._open = np.zeros(self._patches.count), np.ones(self._patches.count)
+        self._beam = np.ones(len(scan.angles))
+        self._doubtful: list[int] = []
+
+    def run(self, fingerprint: bool) -> Mends:
+        scan = self._scan
+        if fingerprint:
+            scan.fingerprint(None if self._band else self._visit)
+        self._see(self._first_look())
+        if scan.flats:
+            self._judge_references(scan.flats)
+        reasons = self._judge_projections()
+        self._left_out[:0] = [
+            LeftOut("projection", int(scan.numbers[at]), reasons[at]) for at in sorted(reasons)
+        ]
+        kept = np.delete(self._beam, list(reasons))
+        changes = np.abs(kept - 1).max() > beam.LEAST_CHANGE / 2
+        # Rounded, so that the job's id doesn't hang on the last digits of a sum.
+        strengths = tuple(kept.round(5).tolist()) if changes else ()
+        return Mends(tuple(self._left_out), strengths, self._gap_values, tuple(self._notes))
+
+    def _look_at_pixels(self) -> tuple[tuple[float, ...], np.ndarray]:
+        """The values that mark gaps, and which pixels are in none."""
+        scan, source = self._scan, self._scan.source
+        together = scan.projections.stack.decoded_together
+        projections = scan.projections
+        if together and together[0] > 1 and not self._small:
+            projections = projections.only(np.arange(len(projections) // 2, len(projections))[:3])
+        frames = few_of(projections, 5)
+        flats = few_of(scan.flats, 3) if scan.flats else None
+        gaps = {}
+        if source.normalised != "attenuation":
+            gaps = pixel_values.find_gaps(frames, flats)
+        usable = ~np.any([np.zeros(frames.shape[1:], bool), *gaps.values()], axis=0)
+        if self._checks and source.normalised:
+            pixel_values.check_quantity(source.path, frames, source.normalised)
+        darks = few_of(scan.darks, 2) if scan.darks else np.zeros_like(frames[:1])
+        if self._checks and flats is not None:
+            pixel_values.check_saturation(source.path, frames, flats, darks, usable)
+        if gaps and flats is not None:
+            responds = flats.max(axis=0) > darks[0]  # the others are repaired as dead pixels
+            gaps = {value: pixels for value, pixels in gaps.items() if (pixels & responds).any()}
+        for value, pixels in gaps.items():
+            self._notes.append(
+                f"filled detector gaps: {np.count_nonzero(pixels)} pixels a frame hold {value:.10g}"
+            )
+        return tuple(gaps), usable
+
+    def _visit(self, start: int, frames: np.ndarray) -> None:
+        self._levels[start : start + len(frames)] = self._patches.levels(frames)
+        self._seen[start : start + len(frames)] = True
+
+    def _measure(self, frames: Frames) -> np.ndarray:
+        return self._patches.measure(replace(frames, rows=self._band) if self._band else frames)
+
+    def _see(self, wanted: np.ndarray) -> bool:
+        """Measure the marked projections. False if all were known."""
+        projections = self._scan.projections
+        blocks = projections.indices // (projections.stack.decoded_together or (1, 1))[0]
+        new = np.isin(blocks, blocks[wanted]) & ~self._seen
+        if new.any():
+            self._levels[new] = self._measure(projections.only(new))
+            self._seen |= new
+        return bool(new.any())
+
+    def _first_look(self) -> np.ndarray:
+        """Frames spread over the scan, and those that compress unlike their neighbours."""
+        projections = self._scan.projections
+        count = len(projections)
+        if self._small or self._band or self._seen.all():
+            return np.ones(count, bool)
+        depth = (projections.stack.decoded_together or (1, 1))[0]
+        wanted = np.zeros(count, bool)
+        wanted[np.linspace(0, count - 1, max(3, _PROBES // depth)).astype(int)] = True
+        if (sizes := projections.stack.stored_sizes()) is not None:
+            steps = np.abs(np.diff(np.log(np.maximum(sizes[projections.indices], 1))))
+            usual = np.median(steps[steps > 0]) if steps.any() else 0
+            jumps = steps > max(0.003, 6 * usual)
+            wanted |= _widened(np.r_[jumps, False], 6)
+        return wanted
+
+    def _judge_references(self, flats: Frames) -> None:
+        scan = self._scan
+        levels = self._measure(flats)
+        if scan.darks:
+            self._dark, under_flats = self._judge_darks(scan.darks, flats, levels)
+            levels = levels - under_flats
+        brightest = np.nan_to_num(levels).max(axis=0)
+        lit = brightest > 0.05 * np.quantile(brightest, 0.9)
+        if not lit.any():
+            return  # measuring the references says what is wrong
+        levels = np.nan_to_num(levels)
+        self._open = np.where(lit, brightest, np.nan)
+
+        exposed, on_flats = beam.declared_beam(scan.projections, flats, monitor=False)
+        declared = self._beam = exposed
+        self._doubtful = list(self._lost())
+        if scan.projections.monitor is not None:
+            monitored = beam.declared_beam(scan.projections, flats, monitor=True)
+            change = np.ptp(np.r_[monitored[0] / exposed, 1])
+            misfits = self._misfit(monitored[0]), self._misfit(exposed)
+            if change > beam.LEAST_CHANGE and (misfits[0] < 2 * misfits[1]).any():
+                declared, on_flats = monitored
+                self._note_beam("followed the beam monitor", declared / exposed)
+        if np.abs(exposed - 1).max() > beam.LEAST_CHANGE:
+            self._note_beam("allowed for unequal exposure times", exposed)
+
+        everything = scan.layout.projections
+        mixed = flats.stack is everything.stack
+        verdict = beam.judge_flats(
+            levels[:, lit] / on_flats[:, None],
+            np.searchsorted(everything.indices, flats.indices) if mixed else None,
+            scan.numbers if mixed else np.arange(len(scan.numbers)),
+            lambda drift: self._misfit(declared * drift),
+        )
+        self._left_out += [LeftOut("flat", at, why) for at, why in sorted(verdict.reasons.items())]
+        kept = np.delete(np.arange(len(flats)), list(verdict.reasons))
+        self._open = np.where(lit, levels[kept].mean(axis=0), np.nan)
+        self._beam = declared * verdict.drift / on_flats[kept].mean()
+        if (verdict.drift != 1).any():
+            self._note_beam("interpolated between flats from different times", verdict.drift)
+
+    def _note_beam(self, action: str, strengths: np.ndarray) -> None:
+        low, high = (f"{value:.1%}" for value in (strengths.min(), strengths.max()))
+        span = low if low == high else f"{low} to {high}"
+        self._notes.append(f"{action}: the projections' beam is {span} of the mean flat's")
+
+    def _judge_darks(
+        self, darks: Frames, flats: Frames, flat_levels: np.ndarray
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """The mean levels of the sound darks: under the projections, and under the flats."""
+        levels = np.nan_to_num(self._measure(darks))
+        flat_level = float(np.nan_to_num(flat_levels).mean(axis=1).max())
+        empty = ~levels.any(axis=1)
+        empty &= 2 * empty.sum() < len(darks) and np.median(levels) > 1
+        reasons = dict.fromkeys(np.flatnonzero(empty).tolist(), "empty")
+        means = []
+        for frames in (self._scan.projections, flats):
+            own = np.flatnonzero(darks_for(frames, darks) & ~empty)
+            own = own if len(own) else np.flatnonzero(~empty)
+            lit = beam.lit_darks(levels[own], flat_level)
+            reasons |= dict.fromkeys(own[lit].tolist(), "saw light")
+            means.append(levels[own[~lit]].mean(axis=0))
+        self._left_out += [LeftOut("dark", at, why) for at, why in sorted(reasons.items())]
+        return means[0], means[1]
+
+    def _transmission(self, strengths: np.ndarray) -> np.ndarray:
+        """`[seen projection, lit patch]`."""
+        levels = self._levels[self._seen]
+        counted = np.isfinite(self._open) & np.isfinite(levels).any(axis=0)
+        counted |= not counted.any()
+        passed = (levels - self._dark) / self._open / strengths[self._seen, None]
+        return np.nan_to_num(passed[:, counted])
+
+    def _misfit(self, strengths: np.ndarray) -> np.ndarray:
+        """The unevenness of the mean attenuation and of the least, in frames that aren't lost."""
+        attenuation = -np.log(np.maximum(self._transmission(strengths), _DARKEST))
+        both = np.stack([attenuation.mean(axis=1), attenuation.min(axis=1)], axis=1)
+        sound = ~np.isin(np.flatnonzero(self._seen), self._doubtful)
+        sound |= not sound.any()
+        return beam.unevenness(both[sound], self._scan.angles[self._seen][sound])
+
+    def _judge_projections(self) -> dict[int, str]:
+        reach = 6
+        while True:
+            reasons = self._lost()
+            bad = np.zeros(len(self._seen), bool)
+            bad[list(reasons)] = True
+            if not self._see(_widened(bad, reach)):
+                break
+            reach *= 2
+        path = self._scan.source.path
+        if len(reasons) > _MOST_LEFT_OUT * len(bad):
+            if self._checks:
+                raise NearhitError(
+                    f"{numbered('projection', self._scan.numbers[bad].tolist())} of {path} had no "
+                    f"beam or were blocked, which is {bad.mean():.0%} of the scan. Choose a range "
+                    "that you trust with --start-proj and --end-proj"
+                )
+            if bad.all():
+                return {}
+        tall = len(self._band or self._scan.projections.rows) > _FRINGE_ROWS
+        if self._checks and tall and self._scan.source.normalised != "attenuation":
+            bright = np.median(np.quantile(self._transmission(self._beam), 0.75, axis=1))
+            if bright > _TOO_BRIGHT:
+                raise NearhitError(
+                    f"the projections of {path} are {bright:.2g} times as bright as the open beam, "
+                    "and nothing in the files says why. Pass flats with the same beam and exposure "
+                    "with --flat-file-name"
+                )
+        return reasons
+
+    def _lost(self) -> dict[int, str]:
+        """Why each lost projection among those seen is left out."""
+        seen = np.flatnonzero(self._seen)
+        values = self._transmission(self._beam)
+        if self._scan.source.normalised == "attenuation":
+            attenuation, unlit = values.mean(axis=1), np.isnan(self._levels[seen]).all(axis=1)
+            attenuation /= max(1, np.quantile(np.abs(values), 0.9))  # phase has any scale
+        else:
+            attenuation = -np.log(values.clip(_DARKEST, 2)).mean(axis=1)
+            passed = values.mean(axis=1)
+            unlit = passed <= min(_DARKEST, _NO_BEAM * np.quantile(passed, 0.9))
+        reasons = dict.fromkeys(seen[unlit].tolist(), "no beam")
+        tests = {"blocked, or the beam dropped": lost_frames.blocked}
+        if self._scan.source.normalised != "attenuation":
+            tests = {"no sample in view, or overexposed": lost_frames.too_bright} | tests
+        for reason, test in tests.items():
+            if (rest := ~np.isin(seen, list(reasons))).any():
+                bad = test(attenuation[rest], self._scan.angles[seen[rest]])
+                reasons |= dict.fromkeys(seen[rest][bad].tolist(), reason)
+        return reasons
+
+
+def _widened(marks: np.ndarray, reach: int) -> np.ndarray:
+    total = np.r_[0, np.cumsum(marks)]
+    at = np.arange(len(marks))
+    return total[np.minimum(at + reach + 1, len(marks))] > total[np.maximum(at - reach, 0)]

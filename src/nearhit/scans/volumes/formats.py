@@ -1,0 +1,130 @@
+"""Empty volumes in each format.
+
+Every format keeps its slices uncompressed at known offsets, so that any process can write any
+rows with plain `pwrite`, and none needs a lock or the format's library.
+"""
+
+import json
+import math
+import os
+from pathlib import Path
+
+import msgspec
+
+from nearhit.scans.volumes import pyramid
+from nearhit.scans.volumes.spec import SaveFormat, VolumeSpec
+
+DATASET = "/exchange/data"
+PARAMETERS_FILE = "parameters.json"
+VALUES = "attenuation per pixel"
+
+
+def slice_file(volume: Path, format: SaveFormat, z: int, level: int = 0) -> Path:
+    """The file that holds a slice, in the formats that are folders."""
+    return volume / (f"recon_{z:05d}.tiff" if format == "tiff" else f"{level}/{z}/0/0")
+
+
+def level_count(volume: Path) -> int:
+    """How many levels a Zarr volume has. One that 0.1.0 began has no pyramid."""
+    return len(json.loads((volume / ".zattrs").read_bytes())["multiscales"][0]["datasets"])
+
+
+def create_empty(spec: VolumeSpec, volume: Path) -> int:
+    """Make the volume's files, and return the offset in each at which its voxels start."""
+    return {"h5": _hdf5, "tiff": _tiff, "zarr": _zarr}[spec.format](spec, volume)
+
+
+def _description(spec: VolumeSpec) -> dict[str, object]:
+    parameters = msgspec.to_builtins(spec.parameters)
+    return {"values": VALUES, "pixel_size_um": spec.pixel_size, "parameters": parameters}
+
+
+def _write_json(path: Path, content: object) -> None:
+    path.write_text(json.dumps(content, indent=2), encoding="utf-8")
+
+
+def _hdf5(spec: VolumeSpec, volume: Path) -> int:
+    import h5py
+
+    properties = h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+    properties.set_alloc_time(h5py.h5d.ALLOC_TIME_EARLY)
+    properties.set_fill_time(h5py.h5d.FILL_TIME_NEVER)
+    aligned = {"alignment_threshold": 1 << 16, "alignment_interval": 4096}
+    with h5py.File(volume, "w", locking=False, **aligned) as file:
+        file["implements"] = "exchange:process"
+        file["process/parameters"] = msgspec.json.encode(spec.parameters).decode()
+        space = h5py.h5s.create_simple(spec.shape)
+        group = file.create_group("exchange")
+        data = h5py.Dataset(
+            h5py.h5d.create(group.id, b"data", h5py.h5t.IEEE_F32LE, space, dcpl=properties)
+        )
+        data.attrs.update(axes="z:y:x", description=VALUES)
+        if spec.pixel_size:
+            data.attrs["element_size_um"] = [spec.pixel_size] * 3  # the name that Fiji reads
+        return int(data.id.get_offset())
+
+
+def _tiff(spec: VolumeSpec, volume: Path) -> int:
+    import tifffile
+
+    volume.mkdir()
+    _write_json(volume / PARAMETERS_FILE, _description(spec))
+    first, size = slice_file(volume, "tiff", 0), spec.pixel_size
+    metadata: dict[str, object] = {"Info": json.dumps(_description(spec))}
+    if size:
+        metadata |= {"unit": "micron", "spacing": size}
+    placed = tifffile.imwrite(
+        first,
+        shape=spec.shape[1:],
+        dtype="<f4",
+        imagej=True,
+        resolution=(1 / size, 1 / size) if size else None,
+        metadata=metadata,
+        returnoffset=True,
+    )
+    assert placed is not None
+    offset, length = placed
+    with first.open("rb") as file:
+        header = file.read(offset)
+    for z in range(1, spec.shape[0]):
+        _write_sparse(slice_file(volume, "tiff", z), header, length)
+    return offset
+
+
+def _zarr(spec: VolumeSpec, volume: Path) -> int:
+    """OME-Zarr 0.4, the version that Fiji and napari both read, with one chunk for each slice."""
+    volume.mkdir(parents=True)
+    shapes = pyramid.shapes(spec.shape)
+    unit = {"unit": "micrometer"} if spec.pixel_size else {}
+    image = {
+        "version": "0.4",
+        "name": Path(spec.path).stem,
+        "axes": [{"name": name, "type": "space", **unit} for name in "zyx"],
+        "datasets": [_zarr_level(level, spec.pixel_size or 1.0) for level in range(len(shapes))],
+        "type": "mean",
+    }
+    _write_json(volume / ".zgroup", {"zarr_format": 2})
+    _write_json(volume / ".zattrs", {"multiscales": [image], "nearhit": _description(spec)})
+    plain = {"compressor": None, "filters": None, "fill_value": 0.0, "order": "C"}
+    for level, shape in enumerate(shapes):
+        for z in range(shape[0]):
+            chunk = slice_file(volume, "zarr", z, level)
+            chunk.parent.mkdir(parents=True)
+            _write_sparse(chunk, b"", 4 * math.prod(shape[1:]))
+        array = {"zarr_format": 2, "shape": shape, "chunks": (1, *shape[1:]), "dtype": "<f4"}
+        _write_json(volume / f"{level}/.zarray", array | plain | {"dimension_separator": "/"})
+    return 0
+
+
+def _zarr_level(level: int, pixel_size: float) -> dict[str, object]:
+    """A coarse voxel lies at the centre of the fine ones that it is the mean of."""
+    size = pixel_size * 2**level
+    transforms = [{"type": "scale", "scale": [size] * 3}]
+    if level:
+        transforms.append({"type": "translation", "translation": [(size - pixel_size) / 2] * 3})
+    return {"path": str(level), "coordinateTransformations": transforms}
+
+
+def _write_sparse(path: Path, header: bytes, length: int) -> None:
+    path.write_bytes(header)
+    os.truncate(path, len(header) + length)

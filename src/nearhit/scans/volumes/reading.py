@@ -1,0 +1,106 @@
+"""Reading a finished volume, a few slices at a time."""
+
+import json
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any, Self
+
+import numpy as np
+
+from nearhit.errors import NearhitError
+from nearhit.scans.frames import Frames, Stack, read_at
+from nearhit.scans.volumes.formats import DATASET, PARAMETERS_FILE, slice_file
+
+
+class Volume:
+    """`shape` is (z, y, x), and `pixel_size` in micrometres or None. Threads may share one."""
+
+    def __init__(self, stack: Stack, description: dict[str, Any], files: ExitStack) -> None:
+        self.shape = stack.shape
+        self.pixel_size: float | None = description.get("pixel_size_um")
+        self.parameters: dict[str, Any] = description.get("parameters", {})
+        self._stack = stack
+        self._files = files
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._files.close()
+
+    def read(self, start: int = 0, stop: int | None = None) -> np.ndarray:
+        """Slices `start` to `stop` as float32 `[z, y, x]`."""
+        return self[start:stop]
+
+    def __getitem__(self, box: slice | tuple[slice, ...]) -> np.ndarray:
+        """A box, as of an array. Only its slices and rows are read."""
+        z, y, x = (*(box if isinstance(box, tuple) else (box,)), slice(None), slice(None))[:3]
+        first, stop, _ = y.indices(self.shape[1])
+        frames = Frames(self._stack, np.arange(self.shape[0])[z], range(first, max(first, stop)))
+        return frames.read(0, len(frames))[:, :: y.step, x].astype(np.float32, copy=False)
+
+
+def open_volume(path: str | Path) -> Volume:
+    path = Path(path)
+    with ExitStack() as files:
+        try:
+            if (path / ".zgroup").exists() or (path / "zarr.json").exists():
+                stack, description = _open_zarr(path)
+            elif path.is_dir() or path.suffix.lower() in (".tif", ".tiff"):
+                stack, description = _open_tiff(path)
+            else:
+                stack, description = _open_hdf5(path, files)
+        except (OSError, ValueError, KeyError) as error:
+            raise NearhitError(f"cannot read the volume {path}: {error}") from None
+        return Volume(stack, description, files.pop_all())
+
+
+def _open_hdf5(path: Path, files: ExitStack) -> tuple[Stack, dict[str, Any]]:
+    from nearhit.scans.read import hdf5
+    from nearhit.scans.read.hdf5_stack import Hdf5Stack
+
+    file = files.enter_context(hdf5.open_file(path))
+    dataset = hdf5.find(file, DATASET)
+    if dataset is None:
+        raise NearhitError(f"{path} holds no volume at {DATASET}")
+    description: dict[str, Any] = {}
+    if "element_size_um" in dataset.attrs:
+        description["pixel_size_um"] = float(np.ravel(dataset.attrs["element_size_um"])[-1])
+    if (parameters := hdf5.find(file, "/process/parameters")) is not None:
+        description["parameters"] = json.loads(parameters[()])
+    return Hdf5Stack(dataset), description
+
+
+def _open_tiff(path: Path) -> tuple[Stack, dict[str, Any]]:
+    from nearhit.scans.read import tiff
+
+    slices = tiff.files_in(path)
+    if not slices:
+        raise NearhitError(f"{path} holds no TIFF slices")
+    described = path / PARAMETERS_FILE
+    description = json.loads(described.read_bytes()) if described.exists() else {}
+    return tiff.TiffStack(slices, str(path)), description
+
+
+def _open_zarr(path: Path) -> tuple[Stack, dict[str, Any]]:
+    array = path / "0/.zarray"
+    layout = json.loads(array.read_bytes()) if array.exists() else {}
+    shape = layout.get("shape", [])
+    if layout.get("chunks") != [1, *shape[1:]] or layout["compressor"] or layout["dtype"] != "<f4":
+        raise NearhitError(f"{path} is not laid out as the Zarr volumes that nearhit writes")
+    description = json.loads((path / ".zattrs").read_bytes()).get("nearhit", {})
+    return _ZarrStack(path, tuple(shape)), description
+
+
+class _ZarrStack(Stack):
+    def __init__(self, path: Path, shape: tuple[int, int, int]) -> None:
+        self.name, self.shape, self.dtype = str(path), shape, np.dtype("<f4")
+
+    def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
+        for z, frame in enumerate(out, first):
+            chunk = slice_file(Path(self.name), "zarr", z)
+            try:
+                with chunk.open("rb", buffering=0) as file:
+                    read_at(file.fileno(), frame, 4 * first_row * self.shape[2], str(chunk))
+            except OSError as error:
+                raise NearhitError(f"cannot read {chunk}: {error.strerror}") from None

@@ -1,0 +1,92 @@
+"""Reading a pack from wherever its extents are intact."""
+
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import ExitStack
+from functools import partial
+from typing import Self
+
+from nearhit.state.disks.peers import Peers, cause
+from nearhit.state.disks.protocol import Disk
+from nearhit.state.disks.store import PackStore
+from nearhit.state.errors import StateLost
+from nearhit.state.packs import Block, Extent
+from nearhit.wire import WireTimeout
+
+Source = PackStore | Disk
+_Read = Callable[[int, memoryview], None]
+
+
+class Gatherer:
+    """Reads blocks of one pack, taking each extent from the first source where it verifies.
+
+    `sources` is consumed only as far as needed, so its later items may be costly to find.
+    """
+
+    def __init__(self, peers: Peers, pack: str, sources: Iterable[Source]) -> None:
+        self._peers = peers
+        self._pack = pack
+        self._untried = iter(sources)
+        self._readers: dict[str, _Read] = {}
+        self._problems: dict[str, str] = {}
+        self._timed_out = False
+        self._stack = ExitStack()
+
+    def read(self, block: Block, buffer: memoryview) -> memoryview:
+        """The block's verified bytes, at the start of an aligned `buffer`.
+
+        A holder that is only slow may have an intact copy, so that is a `TimeoutError`, not a loss.
+        """
+        self._peers.check_open()
+        data = buffer[: block.size]
+        wanted = [block]
+        for name, read in self._sources():
+            damaged: list[Extent] = []
+            for part in wanted:
+                into = data[part.offset - block.offset :][: part.size]
+                try:
+                    read(part.offset, into)
+                except OSError as error:
+                    self._failed(name, error)
+                    self._readers.pop(name, None)
+                    break
+                damaged += part.damaged(into)
+            else:
+                if not damaged:
+                    return data
+                self._problems[name] = "its copy fails the checksum"
+                wanted = [Block([extent]) for extent in damaged]
+        self._peers.check_open()
+        problems = "; ".join(f"{name}: {why}" for name, why in self._problems.items())
+        if self._timed_out:
+            raise TimeoutError(f"a holder of {self._pack} is too slow to answer: {problems}")
+        raise StateLost(problems or "no node that is up holds it")
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._stack.close()
+
+    def _failed(self, name: str, error: OSError) -> None:
+        self._problems[name] = cause(error)
+        self._timed_out |= isinstance(error, WireTimeout)
+
+    def _sources(self) -> Iterator[tuple[str, _Read]]:
+        yield from list(self._readers.items())
+        for source in self._untried:
+            name = str(source.data_dir) if isinstance(source, PackStore) else source.node
+            if name in self._readers or name in self._problems:
+                continue
+            try:
+                self._readers[name] = self._open(source)
+            except FileNotFoundError:
+                continue
+            except OSError as error:
+                self._failed(name, error)
+                continue
+            yield name, self._readers[name]
+
+    def _open(self, source: Source) -> _Read:
+        if isinstance(source, PackStore):
+            return self._stack.enter_context(source.reader(self._pack)).read
+        return partial(self._stack.enter_context(self._peers.session(source)).read, self._pack)

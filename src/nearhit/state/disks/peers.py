@@ -1,0 +1,155 @@
+"""Calls to other nodes' state services. Each is bounded, and all can be cancelled at once."""
+
+import threading
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+
+from nearhit.parallel import parallel_map
+from nearhit.state.disks import protocol
+from nearhit.state.disks.protocol import (
+    Collect,
+    Disk,
+    Done,
+    List,
+    Operation,
+    Refused,
+    Sweep,
+    Working,
+)
+from nearhit.state.errors import Fenced, SaveDelayed
+from nearhit.state.packs import Block
+from nearhit.wire.connection import Connection
+
+CONNECT_SECONDS = 2.0
+STALL_SECONDS = 10.0  # without a block moving
+FAN_OUT = 16
+_SHUNNED_SECONDS = 60.0
+_SLOWEST_SYNC = 10e6  # bytes a second
+
+
+def cause(error: Exception) -> str:
+    return getattr(error, "strerror", None) or str(error)
+
+
+class Session:
+    """One connection to one disk. A failure or a refusal is an `OSError`."""
+
+    def __init__(self, connection: Connection, disk: Disk, run: str, epoch: int | None) -> None:
+        self._connection = connection
+        self._heading = (disk.id, run, epoch)
+
+    def call(self, operation: Operation, seconds: float) -> Done:
+        self._request(operation, seconds)
+        return self._done()
+
+    def read(self, pack: str, offset: int, into: memoryview) -> None:
+        self.call(protocol.Read(pack, offset, len(into)), STALL_SECONDS)
+        self._connection.receive_into(into)
+
+    def put(self, pack: str, size: int, contents: Iterable[tuple[Block, memoryview]]) -> None:
+        """Returns once the pack has been verified and is on that disk."""
+        self._request(protocol.Put(pack, size), STALL_SECONDS)
+        self._reply()
+        for block, data in contents:
+            protocol.send(self._connection, protocol.Data(block.extents), data)
+        protocol.send(self._connection, protocol.Data([]))
+        self._connection.settimeout(sync_seconds(size))
+        self._done()
+
+    def _request(self, operation: Operation, seconds: float) -> None:
+        self._connection.settimeout(seconds)
+        protocol.send(self._connection, protocol.Request(*self._heading, operation))
+
+    def _reply(self) -> Working | Done:
+        reply = protocol.receive(self._connection, protocol.Reply)
+        if isinstance(reply, Refused):
+            raise Fenced(reply.reason) if reply.fenced else OSError(reply.reason)
+        return reply
+
+    def _done(self) -> Done:
+        while isinstance(reply := self._reply(), Working):
+            pass
+        return reply
+
+
+def sync_seconds(size: int) -> float:
+    return STALL_SECONDS + size / _SLOWEST_SYNC
+
+
+class Peers:
+    """A client of other nodes' disks, for one epoch of one run.
+
+    With `epoch` None it is never fenced, and cannot write.
+    """
+
+    def __init__(self, secret: bytes, run: str, epoch: int | None) -> None:
+        self.run = run
+        self.epoch = epoch
+        self._secret = secret
+        self._lock = threading.Lock()
+        self._open: set[Connection] = set()
+        self._closed = False
+        self.silent: dict[Disk, float] = {}
+        """When disks last failed to answer a broadcast, which for a while then passes them by."""
+
+    def check_open(self) -> None:
+        if self._closed:
+            raise SaveDelayed("the save was cancelled")
+
+    @contextmanager
+    def session(self, disk: Disk) -> Iterator[Session]:
+        self.check_open()
+        with Connection.open(disk.address, self._secret, CONNECT_SECONDS) as connection:
+            with self._lock:
+                self._open.add(connection)
+            try:
+                self.check_open()
+                yield Session(connection, disk, self.run, self.epoch)
+            finally:
+                with self._lock:
+                    self._open.discard(connection)
+
+    def call(self, disk: Disk, operation: Operation, seconds: float) -> Done:
+        with self.session(disk) as session:
+            return session.call(operation, seconds)
+
+    def broadcast(
+        self, operation: List | Collect | Sweep, disks: Sequence[Disk]
+    ) -> dict[str, list[str]]:
+        """Tell every disk, down a tree, so that no node calls more than `FAN_OUT` that answer.
+
+        Returns the packs that each disk then holds, by disk id. Silent disks are left out.
+        """
+
+        def tell(branch: Sequence[Disk]) -> dict[str, list[str]]:
+            for index, disk in enumerate(branch):
+                onward = list(branch[index + 1 :])
+                seconds = STALL_SECONDS * (1 + _depth(len(onward)))
+                try:
+                    return self.call(disk, protocol.Relay(operation, onward), seconds).packs
+                except OSError:
+                    continue
+            return {}
+
+        since = time.monotonic() - _SHUNNED_SECONDS
+        asked = [disk for disk in disks if self.silent.get(disk, since) <= since]
+        branches = [asked[first::FAN_OUT] for first in range(min(FAN_OUT, len(asked)))]
+        held = {
+            id_: packs
+            for part in parallel_map(tell, branches, FAN_OUT)
+            for id_, packs in part.items()
+        }
+        self.silent |= {disk: time.monotonic() for disk in asked if disk.id not in held}
+        return held
+
+    def close(self) -> None:
+        with self._lock:
+            self._closed = True
+            connections = list(self._open)
+        for connection in connections:
+            connection.close()
+
+
+def _depth(disks: int) -> int:
+    return 1 + _depth((disks - 1) // FAN_OUT) if disks else 0

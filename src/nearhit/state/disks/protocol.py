@@ -1,0 +1,155 @@
+"""Messages to and from the state service of a node's agent.
+
+Their lists grow with the state, so they travel in a frame's payload, ahead of any tile bytes. The
+frame's header is the message's length and checksum: one wrong bit in an epoch or in a list of packs
+to keep would cost a save.
+"""
+
+from typing import Annotated, Any
+
+import msgspec
+
+from nearhit.state.disks.store import PACK_NAME, RUN_NAME
+from nearhit.state.packs import BLOCK_SIZE, Extent, checksum
+from nearhit.wire.connection import Connection
+from nearhit.wire.frames import Address, WireError
+
+_MAX_MESSAGE = 256 << 20
+
+PackName = Annotated[str, msgspec.Meta(pattern=rf"\A{PACK_NAME}\Z")]
+RunName = Annotated[str, msgspec.Meta(pattern=rf"\A{RUN_NAME}\Z")]
+
+
+class Disk(msgspec.Struct, frozen=True, array_like=True):
+    """A node's disk, and the agent that serves it."""
+
+    node: str
+    id: str
+    host: str
+    address: Address
+
+
+class _Message(msgspec.Struct, frozen=True, tag=True):
+    pass
+
+
+class Put(_Message, frozen=True):
+    """Answered by `Working`. Then come `Data` messages until one is empty, and then `Done`."""
+
+    pack: PackName
+    size: int
+
+
+class Data(_Message, frozen=True):
+    """Followed, in the same frame, by the bytes of the block with these extents."""
+
+    extents: list[Extent]
+
+
+class Read(_Message, frozen=True):
+    """Answered by `Done` with the bytes, which the reader verifies."""
+
+    pack: PackName
+    offset: int
+    size: Annotated[int, msgspec.Meta(gt=0, le=BLOCK_SIZE)]
+
+
+class Verify(_Message, frozen=True):
+    """Read a pack through, and refuse if an extent fails its checksum."""
+
+    pack: PackName
+    extents: list[Extent]
+
+
+class Restore(_Message, frozen=True):
+    """Put a pack together from whichever copies are intact, here or in the hand-off folder."""
+
+    pack: PackName
+    extents: list[Extent]
+    sources: list[Disk]
+    hand_off: bool = False
+
+
+class List(_Message, frozen=True):
+    """Only list the packs that each disk holds."""
+
+
+class Collect(_Message, frozen=True):
+    """The generation of the request's epoch and this iteration has been committed."""
+
+    iteration: int
+    keep: frozenset[str]
+
+
+class Sweep(_Message, frozen=True):
+    """Delete the run's state if the registry says that it is no longer needed."""
+
+
+class Relay(_Message, frozen=True):
+    """Do `operation`, pass it to the disks in `onward`, and list the packs that each one holds."""
+
+    operation: List | Collect | Sweep
+    onward: list[Disk]
+
+
+class Measure(_Message, frozen=True):
+    """Answered by `Done` with the disk's space."""
+
+
+Operation = Put | Read | Verify | Restore | Relay | Measure
+
+
+class Space(msgspec.Struct, frozen=True):
+    """A disk's free bytes, and its device, which nodes on one machine may share."""
+
+    device: int
+    free: int
+
+
+class Request(msgspec.Struct, frozen=True):
+    """Names the disk, so that another node at a reused address is never counted as that disk."""
+
+    disk: str
+    run: RunName
+    epoch: int | None
+    operation: Operation
+
+
+class Working(_Message, frozen=True):
+    """Sent as a long operation progresses, so that only a stalled one times out."""
+
+
+class Done(_Message, frozen=True):
+    """The last reply to a request that succeeded."""
+
+    packs: dict[str, list[str]] = {}  # by disk id
+    space: Space | None = None
+
+
+class Refused(_Message, frozen=True):
+    """The last reply to a request that failed. `fenced` says that its epoch is over."""
+
+    reason: str
+    fenced: bool = False
+
+
+Reply = Working | Done | Refused
+
+
+def send(connection: Connection, message: msgspec.Struct, *data: memoryview) -> None:
+    encoded = msgspec.msgpack.encode(message)
+    connection.send((len(encoded), checksum(memoryview(encoded))), encoded, *data)
+
+
+def receive(connection: Connection, kind: Any) -> Any:
+    (size, expected), _ = connection.receive(tuple[int, int])
+    if not 0 < size <= _MAX_MESSAGE:
+        raise WireError(f"a message of {size} bytes is outside the limit of {_MAX_MESSAGE}")
+    encoded = bytearray(size)
+    connection.receive_into(encoded)
+    if checksum(memoryview(encoded)) != expected:
+        raise WireError("a message was damaged on its way")
+    try:
+        return msgspec.msgpack.decode(encoded, type=kind)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise WireError(f"a malformed message: {error}") from None

@@ -1,0 +1,183 @@
+"""The state service of a node's agent: takes, serves, checks, restores and deletes packs."""
+
+import logging
+import shutil
+import threading
+from pathlib import Path
+
+from nearhit.cluster.handle import Cluster
+from nearhit.errors import NearhitError
+from nearhit.parallel import parallel_map
+from nearhit.state.disks import protocol
+from nearhit.state.disks.gather import Gatherer, Source
+from nearhit.state.disks.peers import Peers, cause
+from nearhit.state.disks.protocol import Done, Refused, Request, Working
+from nearhit.state.disks.store import PackStore, handoff_store, runs_in, shared_stores
+from nearhit.state.errors import Fenced
+from nearhit.state.ledger import Ledger, job_of
+from nearhit.state.packs import BLOCK_SIZE, PAGE, Block, aligned_buffer, blocks
+from nearhit.wire.connection import Connection
+from nearhit.wire.frames import WireError
+
+SWEEP_SECONDS = 60.0
+_IDLE_SECONDS = 120.0
+
+_log = logging.getLogger(__name__)
+
+
+class StateService:
+    """Serves one node's disk to the other nodes. Pass `handle` to a `wire.server.Server`.
+
+    At start, and then every minute, it deletes the state of runs that have finished or been
+    discarded. That covers whatever ended while this node was down.
+    """
+
+    def __init__(self, cluster: Cluster, data_dir: Path, disk: str) -> None:
+        self._cluster = cluster
+        self._data_dir = Path(data_dir)
+        self._disk = disk
+        self._closed = threading.Event()
+        threading.Thread(target=self._keep_sweeping, name="sweep", daemon=True).start()
+
+    def close(self) -> None:
+        self._closed.set()
+
+    def handle(self, connection: Connection) -> None:
+        connection.settimeout(_IDLE_SECONDS)
+        buffer = aligned_buffer()
+        while True:
+            request = protocol.receive(connection, Request)
+            try:
+                self._answer(connection, request, buffer)
+            except WireError:
+                raise
+            except (OSError, NearhitError) as error:
+                protocol.send(connection, Refused(cause(error), isinstance(error, Fenced)))
+
+    def sweep(self, run: str) -> None:
+        """A run that the registry has never heard of is left alone: it may be another cluster's."""
+        record = Ledger(self._cluster.registry, job_of(run)).read()
+        if record and (record.run != run or not record.needs_state):
+            PackStore(self._data_dir, run).discard()
+
+    def _keep_sweeping(self) -> None:
+        while not self._closed.is_set():
+            for run in runs_in(self._data_dir):
+                try:
+                    self.sweep(run)
+                except (OSError, NearhitError) as error:
+                    _log.warning("cannot tell whether %s is still needed: %s", run, error)
+            self._closed.wait(SWEEP_SECONDS)
+
+    def _answer(self, connection: Connection, request: Request, buffer: memoryview) -> None:
+        if request.disk != self._disk:
+            raise OSError("another disk now answers at its address")
+        store = PackStore(self._data_dir, request.run)
+        peers = Peers(self._cluster.secret, request.run, request.epoch)
+        match request.operation:
+            case protocol.Read(pack, offset, size):
+                with store.reader(pack) as reader:
+                    reader.read(offset, buffer[:size])
+                protocol.send(connection, Done(), buffer[:size])
+                return
+            case protocol.Relay() as relay:
+                protocol.send(connection, Done(self._relay(relay, store, peers)))
+                return
+            case protocol.Measure():
+                free = shutil.disk_usage(self._data_dir).free
+                space = protocol.Space(self._data_dir.stat().st_dev, free)
+                protocol.send(connection, Done(space=space))
+                return
+            case protocol.Put() as put:
+                _take(connection, put, store, _epoch(peers), buffer)
+            case protocol.Verify() as verify:
+                _verify(connection, verify, store, buffer)
+            case protocol.Restore() as restore:
+                self._restore(connection, restore, store, peers, buffer)
+        protocol.send(connection, Done())
+
+    def _relay(self, relay: protocol.Relay, store: PackStore, peers: Peers) -> dict[str, list[str]]:
+        def here() -> dict[str, list[str]]:
+            if peers.epoch is not None:
+                store.fence(peers.epoch)
+            match relay.operation:
+                case protocol.Collect(iteration, keep):
+                    store.collect(_epoch(peers), iteration, keep)
+                case protocol.Sweep() if store.folder.exists():
+                    self.sweep(peers.run)
+            return {self._disk: store.packs()}
+
+        def onward() -> dict[str, list[str]]:
+            return peers.broadcast(relay.operation, relay.onward)
+
+        mine, theirs = parallel_map(lambda part: part(), [here, onward], 2)
+        return mine | theirs
+
+    def _restore(
+        self,
+        connection: Connection,
+        restore: protocol.Restore,
+        store: PackStore,
+        peers: Peers,
+        buffer: memoryview,
+    ) -> None:
+        folder = self._cluster.folder
+        target = store
+        if restore.hand_off:
+            if folder is None:
+                raise OSError("its cluster has no shared folder")
+            target = handoff_store(folder, peers.run)
+        sources: list[Source] = [store, *restore.sources, *shared_stores(folder, peers.run)]
+        parts = list(blocks(restore.extents))
+        size = parts[-1].offset + parts[-1].size if parts else PAGE
+        with (
+            Gatherer(peers, restore.pack, sources) as gatherer,
+            target.writer(restore.pack, size, _epoch(peers)) as writer,
+        ):
+            for block in parts:
+                writer.write(block.offset, gatherer.read(block, buffer))
+                protocol.send(connection, Working())
+            writer.finish()
+
+
+def _epoch(peers: Peers) -> int:
+    if peers.epoch is None:
+        raise OSError("a change needs an epoch")
+    return peers.epoch
+
+
+def _take(
+    connection: Connection, put: protocol.Put, store: PackStore, epoch: int, buffer: memoryview
+) -> None:
+    """After a failure the rest is still received, so that the sender gets to hear the reason."""
+    failure: OSError | None = None
+    with store.writer(put.pack, put.size, epoch) as writer:
+        protocol.send(connection, Working())
+        while extents := protocol.receive(connection, protocol.Data).extents:
+            block = Block(extents)
+            if not (0 < block.size <= BLOCK_SIZE and PAGE <= block.offset <= put.size - block.size):
+                raise WireError("a block lies outside its pack")
+            data = buffer[: block.size]
+            connection.receive_into(data)
+            if failure is None:
+                try:
+                    if block.damaged(data):
+                        raise OSError("a tile was damaged on its way")
+                    writer.write(block.offset, data)
+                except OSError as error:
+                    failure = error
+        if failure:
+            raise failure
+        store.fence(epoch)
+        writer.finish()
+
+
+def _verify(
+    connection: Connection, verify: protocol.Verify, store: PackStore, buffer: memoryview
+) -> None:
+    with store.reader(verify.pack) as reader:
+        for block in blocks(verify.extents):
+            reader.read(block.offset, buffer[: block.size])
+            if block.damaged(buffer):
+                raise OSError("its copy fails the checksum")
+            protocol.send(connection, Working())

@@ -1,0 +1,125 @@
+"""The packs of one run of a job in one folder, and the rules for deleting them.
+
+    DATA_DIR/state/RUN/EPOCH-ITERATION-TOKEN.pack
+    DATA_DIR/state/RUN/PACK.EPOCH-TOKEN.part          being written, in that epoch
+    DATA_DIR/state/RUN/EPOCH.epoch                    this store has heard of that epoch
+
+A node's agent and its workers use the same folder, so all that a store knows is in its file names.
+"""
+
+import os
+import re
+import shutil
+from collections.abc import Collection
+from contextlib import suppress
+from pathlib import Path
+
+from nearhit.cluster.disk import nfs
+from nearhit.cluster.disk.files import sync_folder
+from nearhit.state.errors import Fenced
+from nearhit.state.packs import PackReader, PackWriter
+from nearhit.state.steps import reached
+
+PACK_NAME = r"(\d+)-(\d+)-[0-9a-f]+\.pack"
+RUN_NAME = r"[^/]+\.[0-9a-f]+"
+_PARTIAL_NAME = PACK_NAME + r"\.(\d+)-[0-9a-f]+\.part"
+_EPOCH_NAME = r"(\d+)\.epoch"
+_STATE = "state"
+
+
+def new_pack_name(epoch: int, iteration: int) -> str:
+    return f"{epoch}-{iteration}-{os.urandom(8).hex()}.pack"
+
+
+def runs_in(data_dir: Path) -> list[str]:
+    return [name for name in _names(data_dir / _STATE) if re.fullmatch(RUN_NAME, name)]
+
+
+def handoff_store(cluster_folder: Path, run: str) -> "PackStore":
+    """Where a save is left for machines that have yet to be allocated."""
+    return PackStore(cluster_folder / "handoff", run)
+
+
+def shared_stores(cluster_folder: Path | None, run: str) -> list["PackStore"]:
+    """Stores inside the cluster's folder, which can be read without a running agent."""
+    if cluster_folder is None:
+        return []
+    nodes = cluster_folder / "nodes"
+    stores = [
+        handoff_store(cluster_folder, run),
+        *(PackStore(nodes / n, run) for n in _names(nodes)),
+    ]
+    return [store for store in stores if _names(store.folder)]
+
+
+def _names(folder: Path) -> list[str]:
+    nfs.refresh_way_to(folder)
+    try:
+        return sorted(os.listdir(folder))
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+
+
+class PackStore:
+    """The folder in which one disk keeps the packs of one run."""
+
+    def __init__(self, data_dir: Path, run: str) -> None:
+        self.data_dir = data_dir
+        self.folder = data_dir / _STATE / run
+
+    def packs(self) -> list[str]:
+        return [match[0] for match in self._matching(PACK_NAME)]
+
+    def reader(self, pack: str) -> PackReader:
+        nfs.refresh_way_to(self.folder / pack)
+        return PackReader(self.folder / pack)
+
+    def writer(self, pack: str, size: int, epoch: int) -> PackWriter:
+        nfs.refresh_way_to(self.folder)
+        self.folder.mkdir(parents=True, exist_ok=True)
+        if not self.fence(epoch):
+            for folder in (self.folder.parent, self.data_dir, self.data_dir.parent):
+                sync_folder(folder)  # the way to the packs must last as long as they do
+            self._mark(epoch)
+        partial = self.folder / f"{pack}.{epoch}-{os.urandom(4).hex()}.part"
+        return PackWriter(self.folder / pack, partial, size)
+
+    def fence(self, epoch: int) -> bool:
+        """Refuse `epoch` if a later one has been here, and any earlier one from now on.
+
+        Returns whether the store has been used before.
+        """
+        known = [int(match[1]) for match in self._matching(_EPOCH_NAME)]
+        if known and max(known) > epoch:
+            raise Fenced(f"Epoch {epoch} has been replaced by epoch {max(known)}")
+        if known and epoch not in known:
+            with suppress(OSError):  # a full disk still answers; the registry has the last word
+                self._mark(epoch)
+        return bool(known)
+
+    def collect(self, epoch: int, iteration: int, keep: Collection[str]) -> None:
+        """Delete what is older than a committed generation, except the packs that it `keep`s.
+
+        Any later generation is built from this one and from newer packs, so the order and the
+        lateness of these calls don't matter.
+        """
+
+        def superseded(match: re.Match[str]) -> bool:
+            pack = match[0].partition(".")[0] + ".pack"
+            return (int(match[1]), int(match[2])) < (epoch, iteration) and pack not in keep
+
+        names = [m[0] for m in self._matching(PACK_NAME) if superseded(m)]
+        names += [m[0] for m in self._matching(_PARTIAL_NAME) if superseded(m) or int(m[3]) < epoch]
+        for name in names:
+            reached("collect.deleting", folder=str(self.folder), pack=name)
+            (self.folder / name).unlink(missing_ok=True)
+
+    def discard(self) -> None:
+        reached("discard.deleting", folder=str(self.folder))
+        shutil.rmtree(self.folder, ignore_errors=True)  # what stays goes at the next sweep
+
+    def _mark(self, epoch: int) -> None:
+        (self.folder / f"{epoch}.epoch").touch()
+
+    def _matching(self, pattern: str) -> list[re.Match[str]]:
+        return [match for name in _names(self.folder) if (match := re.fullmatch(pattern, name))]

@@ -1,0 +1,1 @@
+"""Arrays that live on local disk beyond a memory budget."""

@@ -1,0 +1,198 @@
+"""Arrays that live on local disk once a memory budget is spent."""
+
+import math
+import os
+import threading
+import weakref
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple, Self, TypeVar
+
+import numpy as np
+from numpy.lib.array_utils import byte_bounds
+from numpy.typing import DTypeLike
+
+from nearhit.cluster.disk.space import reserve
+from nearhit.errors import NearhitError
+from nearhit.state.offload.banded import Banded
+from nearhit.state.offload.mapping import HUGE_PAGE, Mapping
+from nearhit.state.packs import PAGE, aligned_buffer, open_direct
+
+_PAGES_A_TASK = 4
+_QUEUE_DEPTH = 3
+
+Item = TypeVar("Item")
+
+
+def in_memory(shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
+    """A zeroed, aligned array that is never offloaded."""
+    count = math.prod(shape)
+    memory = aligned_buffer(max(count * np.dtype(dtype).itemsize, PAGE))
+    return np.frombuffer(memory, dtype, count).reshape(shape)
+
+
+class _Span(NamedTuple):
+    """The huge pages of a file that a view touches."""
+
+    mapping: Mapping
+    pages: slice
+
+    def ranges(self, chosen: np.ndarray) -> list[tuple[int, int]]:
+        """Byte ranges that cover the chosen ones."""
+        edges = np.flatnonzero(np.diff(chosen, prepend=False, append=False)) + self.pages.start
+        return [
+            (page * HUGE_PAGE, min(page + _PAGES_A_TASK, stop) * HUGE_PAGE)
+            for start, stop in edges.reshape(-1, 2).tolist()
+            for page in range(start, stop, _PAGES_A_TASK)
+        ]
+
+
+class Pager:
+    """Hands out zeroed arrays, of which as much stays in memory as the budget has room for.
+
+    Those asked for first get the memory. Memory and disk come back when an array and its views are
+    gone. On top of the budget come the parts in use, being read ahead, and being written behind.
+    """
+
+    def __init__(self, folder: Path, budget: int | None) -> None:
+        self._folder = Path(folder)
+        self._left = (1 << 62) if budget is None else budget
+        self._mappings: dict[int, Mapping] = {}
+        self._lock = threading.RLock()  # the garbage collector may call `_forget` under it
+        self._reads = ThreadPoolExecutor(_QUEUE_DEPTH, "prefetch")
+        self._writes = ThreadPoolExecutor(_QUEUE_DEPTH, "write-behind")
+        self._writing: dict[int, list[Future[None]]] = {}  # by the thread that started them
+
+    def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
+        """An ordinary array, right to read and write at any time, for use in ranges of rows.
+
+        Only what is touched inside `using` or `stream` is taken out of memory afterwards.
+        """
+        size = math.prod(shape) * np.dtype(dtype).itemsize
+        with self._lock:
+            resident = size if size <= self._left else self._left - self._left % HUGE_PAGE
+            if resident == size:
+                whole = np.frombuffer(aligned_buffer(max(size, PAGE)), np.uint8, size)
+            else:
+                mapping = Mapping(self._open(name, os.open, size - resident), size, resident)
+                whole = mapping.as_bytes()
+                self._mappings[id(whole)] = mapping
+            self._charge(whole, resident)
+        return whole.view(dtype).reshape(shape)
+
+    def banded(
+        self, name: str, shape: tuple[int, ...], dtype: DTypeLike, bands: Sequence[slice]
+    ) -> Banded:
+        """An array for use in `bands` of its second axis, and in groups along its first."""
+        with self._lock:
+            open_file = partial(self._open, name, open_direct)
+            array = Banded(shape, dtype, bands, self._left, open_file, self._reads)
+            self._charge(array, array.resident)
+        return array
+
+    @contextmanager
+    def using(
+        self, views: Iterable[np.ndarray], upcoming: Iterable[np.ndarray] = ()
+    ) -> Iterator[None]:
+        """Bracket work on `views`, while `upcoming` is read in the background. Thread-safe."""
+        if not self._mappings:
+            yield
+            return
+        used, ahead = self._spans(views), self._spans(upcoming)
+        with self._lock:
+            reading = self._claim(used)
+            for mapping, pages in used:
+                mapping.pins[pages] += 1
+                mapping.wanted[pages] = False
+            self._claim(ahead)
+        try:
+            for future in reading:
+                future.result()
+            yield
+        finally:
+            self._release(used)
+
+    def stream(
+        self, items: Sequence[Item], views_of: Callable[[Item], Iterable[np.ndarray]]
+    ) -> Iterator[Item]:
+        """Each item in turn, with its views in use and the next one's being read."""
+        for index, item in enumerate(items):
+            upcoming = [view for n in items[index + 1 : index + 2] for view in views_of(n)]
+            with self.using(views_of(item), upcoming):
+                yield item
+
+    def close(self) -> None:
+        self._reads.shutdown()
+        self._writes.shutdown()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _open(self, name: str, opener: Callable[[Path, int], int], size: int) -> int:
+        """A nameless file with its space reserved, so that the disk can't fill up under it."""
+        path = self._folder / f"{name}-{os.urandom(8).hex()}"
+        file = None
+        try:
+            self._folder.mkdir(parents=True, exist_ok=True)
+            file = opener(path, os.O_RDWR | os.O_CREAT)
+            path.unlink()
+            reserve(file, max(size, PAGE), fill=True)
+        except OSError as error:
+            if file is not None:
+                os.close(file)
+            raise NearhitError(
+                f"{self._folder} can't take {size >> 20} MiB for {name}: {error.strerror}"
+            ) from None
+        return file
+
+    def _charge(self, owner: object, resident: int) -> None:
+        self._left -= resident
+        weakref.finalize(owner, self._forget, id(owner), resident)
+
+    def _forget(self, key: int, resident: int) -> None:
+        with self._lock:
+            self._mappings.pop(key, None)
+            self._left += resident
+
+    def _spans(self, views: Iterable[np.ndarray]) -> list[_Span]:
+        spans = []
+        for view in views:
+            if view.size and (mapping := self._mappings.get(id(view.base))):
+                low, high = (max(at - mapping.address, 0) for at in byte_bounds(view))
+                if high:
+                    spans.append(_Span(mapping, slice(low // HUGE_PAGE, -(-high // HUGE_PAGE))))
+        return spans
+
+    def _claim(self, spans: list[_Span]) -> list[Future[None]]:
+        """Start reading whatever nobody has asked for yet."""
+        reading = []
+        for span in spans:
+            mapping, pages = span
+            unread = span.ranges(~mapping.wanted[pages] & (mapping.pins[pages] == 0))
+            mapping.wanted[pages] = True
+            reading += [self._reads.submit(mapping.read, *part) for part in unread]
+        return reading
+
+    def _release(self, used: list[_Span]) -> None:
+        """Start writing these out, and wait for the writes that this thread started last."""
+        writing = []
+        with self._lock:
+            for span in used:
+                mapping, pages = span
+                mapping.pins[pages] -= 1
+                idle = span.ranges((mapping.pins[pages] == 0) & ~mapping.wanted[pages])
+                with suppress(RuntimeError):  # closed, by a failure that abandoned a `stream`
+                    writing += [self._writes.submit(mapping.evict, *part) for part in idle]
+            earlier = self._writing.get(threading.get_ident(), [])
+            self._writing[threading.get_ident()] = writing
+        try:
+            for future in earlier:
+                future.result()
+        except OSError as error:
+            raise NearhitError(f"cannot write to {self._folder}: {error.strerror}") from None

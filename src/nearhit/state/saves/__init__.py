@@ -1,0 +1,1 @@
+"""A worker's side of saving on two disks, and of loading."""

@@ -1,0 +1,178 @@
+"""Finding, checking and restoring the copies of a run's packs.
+
+A disk counts as a copy only for the packs that it reports at the time of asking. So a node that
+comes back with an empty or an old disk counts for nothing that it has lost.
+"""
+
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+
+from nearhit.errors import NearhitError
+from nearhit.parallel import parallel_map
+from nearhit.state.disks import protocol
+from nearhit.state.disks.gather import Gatherer, Source
+from nearhit.state.disks.peers import FAN_OUT, STALL_SECONDS, Peers, cause, sync_seconds
+from nearhit.state.disks.protocol import Disk
+from nearhit.state.disks.store import PackStore, shared_stores
+from nearhit.state.errors import SaveDelayed, StateLost
+from nearhit.state.packs import aligned_buffer, blocks
+from nearhit.state.records import Manifest, PackContents, Saved, decode
+from nearhit.state.saves.placement import Placement
+from nearhit.state.steps import reached
+
+
+def lost(iteration: int, what: list[str]) -> StateLost:
+    more = f"\n  and {len(what) - 10} more" if len(what) > 10 else ""
+    return StateLost(
+        f"The save of iteration {iteration} can't be read, and the job won't fall back to an "
+        "earlier one. No intact copy can be reached of:\n  "
+        + "\n  ".join(what[:10])
+        + f"{more}\nBring one of those nodes back with its disk and run the command again, or "
+        "discard the job to start from the beginning."
+    )
+
+
+class Copies:
+    """The copies on the disks of one `placement`, which are listed once, when first needed."""
+
+    def __init__(
+        self,
+        peers: Peers,
+        placement: Placement,
+        folder: Path | None,
+        local: PackStore | None = None,
+    ) -> None:
+        self._peers = peers
+        self._placement = placement
+        self._folder = folder
+        self._local = local
+        self._listing = cache(self._list)
+
+    def holders(self, pack: str) -> list[Disk]:
+        return list(self._listing()[1].get(pack, ()))
+
+    def missing(self, packs: list[PackContents]) -> list[str]:
+        shared = {
+            p for store in shared_stores(self._folder, self._peers.run) for p in store.packs()
+        }
+        return [c.describe() for c in packs if c.pack not in shared and not self.holders(c.pack)]
+
+    def gatherer(self, contents: PackContents) -> Gatherer:
+        """This disk, the first holders, shared folders, and only then a search of every disk."""
+
+        def sources() -> Iterator[Source]:
+            if self._local:
+                yield self._local
+            yield from (d for d in self._placement.disks if d.node in contents.tiles[0].holders)
+            yield from shared_stores(self._folder, self._peers.run)
+            yield from self.holders(contents.pack)
+
+        return Gatherer(self._peers, contents.pack, sources())
+
+    def manifest(self, saved: Saved) -> Manifest:
+        contents = PackContents(saved.manifest.pack, [saved.manifest])
+        encoded, buffer = bytearray(), aligned_buffer()
+        try:
+            with self.gatherer(contents) as gatherer:
+                for block in blocks(contents.extents()):
+                    data = gatherer.read(block, buffer)
+                    encoded += b"".join(block.part(data, extent) for extent in block.extents)
+        except StateLost as error:
+            raise lost(saved.iteration, [f"{contents.describe()}: {error}"]) from None
+        return decode(encoded, Manifest, f"The manifest of iteration {saved.iteration}")
+
+    def ensure_two(self, packs: list[PackContents], *, verify: bool) -> None:
+        """Give each pack two independent copies, or raise `SaveDelayed` after doing what can be.
+
+        With `verify`, a copy counts only once its holder has read it through. The error is
+        `StateLost` if some pack has no copy left at all.
+        """
+        if not self._listing()[0]:
+            self._peers.silent.clear()
+            raise SaveDelayed("no node's agent answers")
+        if not verify:
+            packs = [c for c in packs if not self._placement.enough(self.holders(c.pack))]
+        problems = parallel_map(lambda contents: self._ensure_two(contents, verify), packs, FAN_OUT)
+        for kind in (StateLost, SaveDelayed):
+            if error := next((p for p in problems if isinstance(p, kind)), None):
+                self._peers.silent.clear()  # they are needed, so next time they are worth the wait
+                raise error
+
+    def hand_off(self, packs: list[PackContents], present: set[str]) -> None:
+        """Have holders copy into the hand-off folder the packs that are not `present` there."""
+
+        def copy(contents: PackContents) -> None:
+            problems: dict[str, str] = {}
+            first = contents.tiles[0].holders[:1]
+            for disk in sorted(self.holders(contents.pack), key=lambda d: d.node not in first):
+                try:
+                    return self._restore(contents, disk, hand_off=True)
+                except OSError as error:
+                    problems[disk.node] = cause(error)
+            why = self._placement.shortfall(problems)
+            raise SaveDelayed(f"{contents.describe()} can't be copied to {self._folder}: {why}")
+
+        self._listing()
+        parallel_map(copy, [each for each in packs if each.pack not in present], FAN_OUT)
+
+    def _list(self) -> tuple[set[str], dict[str, list[Disk]]]:
+        """The ids of the disks that answered, and the holders of each pack."""
+        held = self._peers.broadcast(protocol.List(), self._placement.disks)
+        holders: dict[str, list[Disk]] = {}
+        for disk in self._placement.disks:
+            for pack in held.get(disk.id, ()):
+                holders.setdefault(pack, []).append(disk)
+        return set(held), holders
+
+    def _ensure_two(self, contents: PackContents, verify: bool) -> NearhitError | None:
+        placement = self._placement
+        listed = self.holders(contents.pack)
+        good = [disk for disk in listed if not verify or self._intact(contents, disk)]
+        spread = placement.disks[hash(contents.pack) % len(placement.disks)]
+        answered = self._listing()[0]
+        problems: dict[str, str] = {}
+        for disk in dict.fromkeys(listed + placement.ring_from(good[0] if good else spread)):
+            if placement.enough(good):
+                break
+            if disk in good or not placement.helps(disk, good):
+                continue
+            if disk.id not in answered:
+                problems[disk.node] = "it doesn't answer"
+                continue
+            try:
+                self._restore(contents, disk, good)
+            except OSError as error:
+                problems[disk.node] = cause(error)
+                continue
+            good.append(disk)
+            reached("repair.copied", run=self._peers.run, pack=contents.pack, node=disk.node)
+        if placement.enough(good):
+            return None
+        kind, holders = (SaveDelayed, "only one disk") if good else (StateLost, "no disk")
+        if len(good) > 1:
+            holders = "only one host"
+        return kind(f"{holders} holds {contents.describe()}: {placement.shortfall(problems)}")
+
+    def _intact(self, contents: PackContents, disk: Disk) -> bool:
+        with suppress(OSError):
+            self._peers.call(
+                disk, protocol.Verify(contents.pack, contents.extents()), STALL_SECONDS
+            )
+            return True
+        return False
+
+    def _restore(
+        self,
+        contents: PackContents,
+        disk: Disk,
+        good: list[Disk] | None = None,
+        hand_off: bool = False,
+    ) -> None:
+        sources = [
+            d for d in dict.fromkeys((good or []) + self.holders(contents.pack)) if d != disk
+        ]
+        restore = protocol.Restore(contents.pack, contents.extents(), sources, hand_off)
+        size = sum(tile.size for tile in contents.tiles)
+        self._peers.call(disk, restore, STALL_SECONDS + sync_seconds(size))

@@ -1,0 +1,50 @@
+"""Keeping the last save on two disks until the next one replaces it."""
+
+from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.state.errors import SaveDelayed, StateLost
+from nearhit.state.records import Manifest
+from nearhit.state.saves.saver import Saver
+
+LOOK_SECONDS = 0.25
+_RETRY_SECONDS = 2.0
+_RECOUNT_SECONDS = 30.0
+"""Files can also vanish from a node that stays up, which only asking the disks shows."""
+
+
+class CopyGuard:
+    """Restores the last save's second copies when any node that may hold one is lost.
+
+    A holder need not be solving, so its loss need not end the epoch. The leader calls `follow`
+    with each save, and `look` every `LOOK_SECONDS` from one thread.
+    """
+
+    def __init__(self, saver: Saver) -> None:
+        self.problem = ""
+        """Why the last save is not on two disks, in words for the user."""
+        self.lost = False
+        """Whether some of it is on no disk that answers, so that only a new save can help."""
+        self._saver = saver
+        self._manifest: Manifest | None = None
+        self._disks: set[tuple[str, str]] | None = None
+        self._due = 0.0
+
+    def follow(self, manifest: Manifest) -> None:
+        self._manifest, self.problem, self.lost = manifest, "", False
+
+    def look(self, now: float) -> None:
+        manifest, problem, lost = self._manifest, "", False
+        assert manifest
+        try:
+            disks = self._saver.disks_up()
+            if disks == self._disks and now < self._due:
+                return
+            self._disks = disks
+            self._saver.restore(manifest)
+        except RegistryUnavailable:
+            return
+        except (OSError, SaveDelayed, StateLost) as error:
+            problem = f"the last save is not on two disks: {error}"
+            lost = isinstance(error, StateLost)
+        self._due = now + (_RETRY_SECONDS if problem else _RECOUNT_SECONDS)
+        if manifest is self._manifest:
+            self.problem, self.lost = problem, lost

@@ -1,0 +1,53 @@
+"""Writing to this node's disk without hanging on it."""
+
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future, wait
+
+from nearhit.clock import awake
+from nearhit.state.disks import peers
+from nearhit.state.saves.staging import Staged
+
+_LOOK_SECONDS = 0.05
+
+
+class OwnDisk:
+    """Writes a node's packs to its own disk, and gives up on a disk that stalls.
+
+    A write that stops making progress is left behind in its thread, which can't be interrupted.
+    Until that thread comes back, further writes fail at once.
+    """
+
+    def __init__(self, check_open: Callable[[], None]) -> None:
+        self._check_open = check_open
+        self._abandoned: Future[None] | None = None
+
+    def keep(self, staged: Staged) -> None:
+        if self._abandoned and not self._abandoned.done():
+            raise OSError("its disk has stalled")
+        written: Future[None] = Future()
+        deadline = awake() + peers.STALL_SECONDS
+
+        def progress(seconds: float | None = None) -> None:
+            nonlocal deadline
+            if self._abandoned is written:  # the tiles' memory may hold something else by now
+                raise OSError("the write was abandoned")
+            deadline = awake() + (seconds or peers.STALL_SECONDS)
+
+        def write() -> None:
+            try:
+                staged.keep_here(progress, lambda: progress(peers.sync_seconds(staged.size)))
+                written.set_result(None)
+            except BaseException as error:
+                written.set_exception(error)
+
+        threading.Thread(target=write, name="own disk", daemon=True).start()
+        try:
+            while not wait([written], _LOOK_SECONDS).done:
+                self._check_open()
+                if awake() > deadline:
+                    raise OSError("its disk has stalled")
+        except BaseException:
+            self._abandoned = written
+            raise
+        written.result()

@@ -1,0 +1,54 @@
+"""Which disks may hold the two copies of a pack, and which to try first."""
+
+from collections import Counter
+from collections.abc import Collection, Iterable
+
+from nearhit.cluster.membership.member import Member
+from nearhit.state.disks.protocol import Disk
+
+
+def disk_of(member: Member) -> Disk:
+    return Disk(member.name, member.disk, member.host, member.agent)
+
+
+def live_disks(members: Iterable[Member]) -> list[Disk]:
+    return [disk_of(member) for member in members if member.up and not member.cache_only]
+
+
+class Placement:
+    """The disks that are up, in a ring that alternates between hosts.
+
+    A disk's partner is the next one round the ring that is on another host, so that every disk
+    takes about as many second copies as it sends.
+    """
+
+    def __init__(self, disks: Iterable[Disk]) -> None:
+        unique = {disk.id: disk for disk in disks}.values()
+        on_host: Counter[str] = Counter()
+        places = {}
+        for disk in sorted(unique, key=lambda disk: disk.node):
+            places[disk] = (on_host[disk.host], disk.host)
+            on_host[disk.host] += 1
+        self.disks = sorted(places, key=places.__getitem__)
+        self._several_hosts = len(on_host) > 1
+
+    def independent(self, one: Disk, other: Disk) -> bool:
+        return one.id != other.id and (one.host != other.host or not self._several_hosts)
+
+    def enough(self, holders: Collection[Disk]) -> bool:
+        return any(self.independent(one, other) for one in holders for other in holders)
+
+    def helps(self, disk: Disk, holders: Collection[Disk]) -> bool:
+        """Whether a copy on `disk` would bring `holders` nearer to being enough."""
+        return not holders or any(self.independent(disk, holder) for holder in holders)
+
+    def ring_from(self, first: Disk) -> list[Disk]:
+        start = next((n for n, disk in enumerate(self.disks) if disk.id == first.id), 0)
+        return self.disks[start:] + self.disks[:start]
+
+    def shortfall(self, problems: dict[str, str]) -> str:
+        if not problems:
+            return "no second node with a disk is up"
+        listed = [f"{node}: {problem}" for node, problem in problems.items()]
+        more = f"; and {len(listed) - 3} more" if len(listed) > 3 else ""
+        return "; ".join(listed[:3]) + more

@@ -1,0 +1,339 @@
+"""Saving a generation on two disks, committing it, and reading it back.
+
+    every node   staged = saver.stage(iteration, tiles, pool)     the solver waits for this alone
+    every node   tiles = saver.secure(staged)                     in the background
+    the leader   saver.commit(iteration, all_tiles, meta)         now the iteration is saved
+
+A generation's tiles may be staged in several packs, and a commit may carry tiles over from the
+previous one. What a commit doesn't list, and is older than it, is deleted.
+"""
+
+import threading
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from concurrent.futures import Executor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from nearhit.cluster.handle import Cluster, Member
+from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.errors import NearhitError
+from nearhit.parallel import parallel_map
+from nearhit.state.disks import protocol
+from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers, cause
+from nearhit.state.disks.protocol import Disk
+from nearhit.state.disks.store import PackStore, handoff_store, new_pack_name, shared_stores
+from nearhit.state.errors import Fenced, SaveDelayed, StateLost
+from nearhit.state.ledger import Ledger
+from nearhit.state.offload.pager import Pager
+from nearhit.state.packs import Block, aligned_buffer, blocks
+from nearhit.state.records import JobRecord, Manifest, PackContents, Saved, Tile, by_pack
+from nearhit.state.saves.copies import Copies, lost
+from nearhit.state.saves.own_disk import OwnDisk
+from nearhit.state.saves.placement import Placement, disk_of, live_disks
+from nearhit.state.saves.staging import Arrays, Buffer, Snapshots, Staged, as_array
+from nearhit.state.steps import Step, reached
+
+_BLOCKS_A_READER = 8
+_LOOK_SECONDS = 5.0
+
+
+class Saver:
+    """One node's part in the saves of one epoch.
+
+    Tiles are staged in memory if they fit in `snapshot_memory`, and otherwise on this node's disk.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        job: str,
+        epoch: int,
+        me: Member,
+        team: list[Member],
+        pager: Pager | None = None,
+        snapshot_memory: int = 0,
+    ) -> None:
+        self._cluster = cluster
+        self._ledger = Ledger(cluster.registry, job)
+        record = self._ledger.read()
+        if record is None or record.epoch != epoch:
+            raise Fenced(f"Job {job} is not in epoch {epoch}")
+        self._run = record.run
+        self._epoch = epoch
+        self._saved = record.saved
+        self._me = disk_of(me)
+        self._store = PackStore(Path(me.data_dir), record.run)
+        self._peers = Peers(cluster.secret, record.run, epoch)
+        self._own_disk = OwnDisk(self._peers.check_open)
+        self._pager = pager
+        self._snapshots = Snapshots(snapshot_memory)
+        self._placement = Placement(map(disk_of, team))
+        self._failures: Counter[str] = Counter()
+        self._waits: list[str] = []
+        self._committing = threading.Lock()  # keeps collection away from a running repair
+        self._repair_failed = False
+        self._refresh_placement()
+
+    @property
+    def can_save(self) -> bool:
+        """Whether there are two disks. While there is one, it looks for another now and then."""
+        if len(self._placement.disks) < 2:
+            self._refresh_placement(max_age=_LOOK_SECONDS)
+        return len(self._placement.disks) > 1
+
+    @property
+    def waiting_for(self) -> str | None:
+        """What the save in flight is waiting for, in words for the user."""
+        return next(iter(self._waits[:1]), None)
+
+    def stage(self, iteration: int, tiles: Mapping[str, Buffer], pool: Executor | None) -> Staged:
+        """Copy the tiles, after which the caller may change them."""
+        staged = Staged(self._store, new_pack_name(self._epoch, iteration), self._epoch, iteration)
+        try:
+            staged.fill(tiles, self._snapshots, pool, self._pager)
+        except BaseException as error:
+            staged.release()
+            if isinstance(error, OSError):
+                raise SaveDelayed(f"{self._me.node}: {cause(error)}") from None
+            raise
+        self._reached("save.staged", iteration)
+        return staged
+
+    def secure(self, staged: Staged) -> list[Tile]:
+        """Return once two independent disks hold the tiles, and release them.
+
+        After `SaveDelayed`, call again or call `staged.release()`.
+        """
+        holders: list[Disk] = []
+        problems: dict[str, str] = {}
+        self._place(staged, holders, problems)
+        if not self._placement.enough(holders):
+            self._refresh_placement()
+            self._place(staged, holders, problems)
+        self._peers.check_open()
+        if not self._placement.enough(holders):
+            raise SaveDelayed(self._placement.shortfall(problems))
+        staged.release()
+        nodes = tuple(disk.node for disk in holders)
+        self._reached("save.secured", staged.iteration, pack=staged.pack, holders=nodes)
+        return [replace(tile, holders=nodes).sealed() for tile in staged.tiles]
+
+    def commit(self, iteration: int, tiles: list[Tile], meta: bytes) -> Manifest:
+        """Make `tiles` and `meta` the job's last save, and delete what it replaces."""
+        if any(tile != tile.sealed() for tile in tiles):
+            raise SaveDelayed("a list of tiles was damaged on its way")
+        if repeated := [name for name, n in Counter(t.name for t in tiles).items() if n > 1]:
+            raise ValueError(f"A save can't have two tiles named {repeated[0]}")
+        manifest = Manifest(iteration, self._epoch, list(tiles), meta)
+        with self._committing:
+            self._reached("commit.started", iteration)
+            saved = Saved(iteration, self._epoch, self._store_manifest(manifest))
+            self._reached("commit.manifest_stored", iteration)
+            packs = by_pack([*tiles, saved.manifest])
+            with self._waiting("second copies"):
+                self._copies(refresh=True).ensure_two(packs, verify=False)
+            self._reached("commit.copies_checked", iteration)
+            self._peers.check_open()
+            try:
+                with self._waiting("the registry"):
+                    self._ledger.commit(self._run, saved)
+            except RegistryUnavailable as error:
+                raise SaveDelayed(f"the registry doesn't answer: {error}") from None
+            self._saved = saved
+            self._reached("commit.swapped", iteration)
+            self._collect(iteration, frozenset(contents.pack for contents in packs))
+            self._reached("commit.collected", iteration)
+        return manifest
+
+    def open_saved(self, record: JobRecord) -> Manifest:
+        if record.saved is None:
+            raise ValueError("The job has no save")
+        manifest = self._copies().manifest(record.saved)
+        self._reached("recover.manifest_read", manifest.iteration)
+        return manifest
+
+    def load(self, manifest: Manifest, into: Mapping[str, Buffer], pool: Executor | None) -> None:
+        """Fill the buffers with the verified tiles of those names."""
+        tiles = {tile.name: tile for tile in manifest.tiles}
+        targets = {name: as_array(buffer) for name, buffer in into.items()}
+        for name, array in targets.items():
+            if name not in tiles or tiles[name].size != array.nbytes:
+                raise NearhitError(
+                    f"The save of iteration {manifest.iteration} has no tile {name} of "
+                    f"{array.nbytes} bytes"
+                )
+        copies = self._copies()
+
+        def read(task: tuple[PackContents, list[Block]]) -> str | None:
+            contents, parts = task
+            placed = {tile.offset: targets[tile.name] for tile in contents.tiles if tile.size}
+            arrays, buffer = Arrays(placed, self._pager), aligned_buffer()
+            try:
+                with copies.gatherer(contents) as gatherer:
+                    for block in parts:
+                        arrays.copy(block, gatherer.read(block, buffer), to_arrays=True)
+            except StateLost as error:
+                return f"{contents.describe()}: {error}"
+            return None
+
+        tasks = [
+            (contents, parts[first : first + _BLOCKS_A_READER])
+            for contents in by_pack(tiles[name] for name in targets)
+            for parts in [list(blocks(contents.extents()))]
+            for first in range(0, len(parts), _BLOCKS_A_READER)
+        ]
+        if missing := [*dict.fromkeys(filter(None, parallel_map(read, tasks, pool)))]:
+            raise lost(manifest.iteration, missing)
+        self._reached("recover.loaded", manifest.iteration)
+
+    def repair(self, manifest: Manifest) -> None:
+        """Verify every copy of the last save and restore those that are missing or damaged.
+
+        Commits wait meanwhile. If one got in first, only the tiles that it kept are looked at.
+        """
+        with self._committing, self._waiting("second copies of the last save"):
+            self._reached("repair.started", manifest.iteration)
+            self._repair_failed = True
+            self._copies(refresh=True).ensure_two(self._packs_of(manifest), verify=True)
+            self._repair_failed = False
+            self._reached("repair.finished", manifest.iteration)
+
+    def restore(self, manifest: Manifest) -> None:
+        """Like `repair`, but it takes the disks' word for what they hold, and so is quick."""
+        with self._committing, self._waiting("second copies of the last save"):
+            packs = self._packs_of(manifest)
+            self._copies(refresh=True).ensure_two(packs, verify=self._repair_failed)
+            self._repair_failed = False
+
+    def disks_up(self) -> set[tuple[str, str]]:
+        """Changes whenever a node ends, starts or returns, or its disk is replaced."""
+        return {(m.life, m.disk) for m in self._cluster.members() if m.up and not m.cache_only}
+
+    def hand_off(self, manifest: Manifest) -> None:
+        """Copy the last save into the cluster's folder, for nodes that can't reach these disks."""
+        folder = self._cluster.folder
+        if folder is None:
+            return
+        with self._committing, self._waiting(str(folder)):
+            present = {p for store in shared_stores(folder, self._run) for p in store.packs()}
+            self._copies().hand_off(self._packs_of(manifest), present)
+
+    def close(self) -> None:
+        """Cancel whatever is in flight, which then raises `SaveDelayed`."""
+        self._peers.close()
+
+    def _place(self, staged: Staged, holders: list[Disk], problems: dict[str, str]) -> None:
+        """Write here and to a partner at once, then to other disks in place of any that fails."""
+
+        def write(disk: Disk) -> None:
+            try:
+                with self._waiting(f"the disk of {disk.node}"):
+                    if disk.id == self._me.id:
+                        self._own_disk.keep(staged)
+                    else:
+                        with self._peers.session(disk) as session:
+                            contents = staged.contents(self._peers.check_open)
+                            session.put(staged.pack, staged.size, contents)
+            except OSError as error:
+                problems[disk.node] = cause(error)
+                self._failures[disk.node] += 1
+            else:
+                holders.append(disk)
+
+        placement = self._placement
+        ring = placement.ring_from(self._me)
+        ring.sort(key=lambda disk: 0 if disk.id == self._me.id else self._failures[disk.node])
+        while not placement.enough(holders):
+            chosen: list[Disk] = []
+            for disk in ring:
+                planned = holders + chosen
+                if placement.enough(planned):
+                    break
+                if disk.node not in problems and placement.helps(disk, planned):
+                    chosen.append(disk)
+            if not placement.enough(holders + chosen):
+                break
+            parallel_map(write, chosen, FAN_OUT)
+        holders.sort(key=lambda disk: disk.id != self._me.id)
+
+    def _store_manifest(self, manifest: Manifest) -> Tile:
+        encoded = msgspec.json.encode(manifest)
+        iteration = manifest.iteration
+        staged = Staged(self._store, new_pack_name(self._epoch, iteration), self._epoch, iteration)
+        staged.fill({"manifest": encoded}, Snapshots(limit=1 << 40), None, None)
+        return self.secure(staged)[0]
+
+    def _collect(self, iteration: int, keep: frozenset[str]) -> None:
+        """The save stands whatever happens here. What is left goes after the next one."""
+        with suppress(OSError, Fenced, SaveDelayed):
+            self._peers.broadcast(protocol.Collect(iteration, keep), self._placement.disks)
+            if self._cluster.folder:
+                handoff_store(self._cluster.folder, self._run).collect(self._epoch, iteration, keep)
+
+    def _packs_of(self, manifest: Manifest) -> list[PackContents]:
+        saved = self._saved
+        if saved is None:
+            raise ValueError("The job has no save")
+        if (saved.epoch, saved.iteration) != (manifest.epoch, manifest.iteration):
+            manifest = self._copies().manifest(saved)
+        return by_pack([*manifest.tiles, saved.manifest])
+
+    def _copies(self, refresh: bool = False) -> Copies:
+        if refresh:
+            self._refresh_placement()
+        return Copies(self._peers, self._placement, self._cluster.folder, self._store)
+
+    def _refresh_placement(self, max_age: float = 0.0) -> None:
+        """Not part of an ordinary `secure`, so a save's load on the registry is the leader's."""
+        with suppress(RegistryUnavailable):
+            self._placement = Placement(live_disks(self._cluster.members(max_age)))
+
+    @contextmanager
+    def _waiting(self, what: str) -> Iterator[None]:
+        self._waits.append(what)
+        try:
+            yield
+        finally:
+            self._waits.remove(what)
+
+    def _reached(self, step: Step, iteration: int, **details: object) -> None:
+        reached(step, run=self._run, epoch=self._epoch, iteration=iteration, **details)
+
+
+def available(cluster: Cluster, job: str, record: JobRecord, reachable: list[Member]) -> list[str]:
+    """What the last save needs that neither `reachable` nor a shared folder holds."""
+    if record.saved is None:
+        return []
+    peers = Peers(cluster.secret, record.run, None)
+    disks = [disk_of(member) for member in reachable if not member.cache_only]
+    copies = Copies(peers, Placement(disks), cluster.folder)
+    try:
+        return copies.missing(by_pack(copies.manifest(record.saved).tiles))
+    except (StateLost, TimeoutError):
+        return [PackContents(record.saved.manifest.pack, [record.saved.manifest]).describe()]
+
+
+def free_space(cluster: Cluster, members: list[Member]) -> list[tuple[Member, protocol.Space]]:
+    """The space on the disks of those members that answer."""
+    peers = Peers(cluster.secret, "any.0", None)
+
+    def ask(member: Member) -> protocol.Space | None:
+        with suppress(OSError):
+            return peers.call(disk_of(member), protocol.Measure(), CONNECT_SECONDS).space
+        return None
+
+    answers = zip(members, parallel_map(ask, members, FAN_OUT), strict=True)
+    return [(member, space) for member, space in answers if space]
+
+
+def discard(cluster: Cluster, job: str) -> None:
+    """Delete a job's state, ending the job if it is unfinished. Nodes that are down do so later."""
+    record = Ledger(cluster.registry, job).mark_discarded()
+    peers = Peers(cluster.secret, record.run, None)
+    peers.broadcast(protocol.Sweep(), live_disks(cluster.members()))
+    for store in shared_stores(cluster.folder, record.run):
+        store.discard()

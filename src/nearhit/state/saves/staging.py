@@ -1,0 +1,218 @@
+"""Moving tiles between the solver's arrays and the layout of a pack."""
+
+import threading
+from bisect import bisect_right
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import Executor
+from contextlib import nullcontext
+from typing import Any
+
+import numpy as np
+
+from nearhit.parallel import parallel_map
+from nearhit.state.disks.store import PackStore
+from nearhit.state.offload.pager import Pager
+from nearhit.state.packs import (
+    EXTENT_SIZE,
+    PAGE,
+    Block,
+    Extent,
+    PackReader,
+    PackWriter,
+    aligned_buffer,
+    blocks,
+    checksum,
+    whole_pages,
+)
+from nearhit.state.records import Tile
+
+Buffer = np.ndarray | bytes | bytearray | memoryview
+
+
+def as_array(buffer: Buffer) -> np.ndarray:
+    return buffer if isinstance(buffer, np.ndarray) else np.frombuffer(buffer, np.uint8)
+
+
+def _views(array: np.ndarray, start: int, stop: int) -> Iterator[np.ndarray]:
+    """Views that cover elements `start:stop` of the array in C order, whatever its strides."""
+    if array.ndim <= 1 or array.flags.c_contiguous:
+        yield (array if array.ndim == 1 else array.reshape(-1))[start:stop]
+        return
+    row = array[0].size
+    while start < stop:
+        index, inside = divmod(start, row)
+        if inside or stop - start < row:
+            count = min(row - inside, stop - start)
+            yield from _views(array[index], inside, inside + count)
+        else:
+            count = (stop - start) // row * row
+            yield array[index : index + count // row]
+        start += count
+
+
+class Arrays:
+    """Arrays, each at its offset in a pack."""
+
+    def __init__(self, placed: Mapping[int, np.ndarray], pager: Pager | None) -> None:
+        self._placed = placed
+        self._offsets = sorted(placed)
+        self._pager = pager
+
+    def copy(self, block: Block, data: memoryview, *, to_arrays: bool) -> None:
+        pairs = list(self._pairs(block, data))
+        views = [view for view, _ in pairs]
+        with self._pager.using(views) if self._pager else nullcontext():
+            for view, packed in pairs:
+                np.copyto(*((view, packed) if to_arrays else (packed, view)))
+
+    def _pairs(self, block: Block, data: memoryview) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+        for extent in block.extents:
+            offset = self._offsets[bisect_right(self._offsets, extent.offset) - 1]
+            array = self._placed[offset]
+            packed = np.frombuffer(block.part(data, extent), array.dtype)
+            start = (extent.offset - offset) // array.itemsize
+            for view in _views(array, start, start + packed.size):
+                yield view, packed[: view.size].reshape(view.shape)
+                packed = packed[view.size :]
+
+
+class Snapshots:
+    """Lends memory for staged packs up to `limit`, and keeps it: fresh pages cost more to fill."""
+
+    def __init__(self, limit: int) -> None:
+        self._limit = limit
+        self._lent = 0
+        self._spare: memoryview | None = None
+        self._lock = threading.Lock()
+
+    def borrow(self, size: int, padding: int) -> memoryview | None:
+        """The `padding` within `size` is not held against the limit."""
+        with self._lock:
+            memory = self._spare
+            if memory is not None and len(memory) >= size:
+                self._spare = None
+            elif self._lent + size - padding <= self._limit:
+                memory, self._spare = aligned_buffer(size), None
+            else:
+                return None
+            self._lent += len(memory)
+            return memory
+
+    def give_back(self, memory: memoryview) -> None:
+        with self._lock:
+            self._lent -= len(memory)
+            if self._spare is None or len(memory) > len(self._spare):
+                self._spare = memory
+
+
+class Staged:
+    """A checksummed copy of some tiles, laid out as a pack.
+
+    It is in memory if `snapshots` has room, and otherwise on this node's disk, not yet synced.
+    """
+
+    def __init__(self, store: PackStore, pack: str, epoch: int, iteration: int) -> None:
+        self.pack = pack
+        self.iteration = iteration
+        self.size = PAGE
+        self.tiles: list[Tile] = []
+        self._store = store
+        self._epoch = epoch
+        self._blocks: list[Block] = []
+        self._memory: memoryview | None = None
+        self._snapshots: Snapshots | None = None
+        self._writer: PackWriter | None = None
+        self._reader: PackReader | None = None
+        self._durable = False
+
+    def fill(
+        self,
+        tiles: Mapping[str, Buffer],
+        snapshots: Snapshots,
+        pool: Executor | None,
+        pager: Pager | None,
+    ) -> None:
+        places: dict[str, tuple[int, np.ndarray]] = {}
+        for name, buffer in tiles.items():
+            places[name] = (self.size, array := as_array(buffer))
+            self.size += whole_pages(array.nbytes)
+        arrays = Arrays({offset: a for offset, a in places.values() if a.size}, pager)
+        padding = self.size - sum(array.nbytes for _, array in places.values())
+        self._snapshots, self._memory = snapshots, snapshots.borrow(self.size, padding)
+        if self._memory is None:
+            self._writer = self._store.writer(self.pack, self.size, self._epoch)
+            self._reader = PackReader(self._writer.partial)
+        local: Any = threading.local()
+
+        def take(block: Block) -> Block:
+            if self._memory is not None:
+                data = self._memory[block.offset :][: block.size]
+            else:
+                local.buffer = getattr(local, "buffer", None) or aligned_buffer()
+                data = local.buffer[: block.size]
+            arrays.copy(block, data, to_arrays=False)
+            if self._writer:
+                self._writer.write(block.offset, data)
+            return Block(
+                [e._replace(checksum=checksum(block.part(data, e))) for e in block.extents]
+            )
+
+        def starts(offset: int, array: np.ndarray) -> range:
+            return range(offset, offset + array.nbytes, EXTENT_SIZE)
+
+        extents = (
+            Extent(start, min(EXTENT_SIZE, offset + array.nbytes - start))
+            for offset, array in places.values()
+            for start in starts(offset, array)
+        )
+        self._blocks = parallel_map(take, blocks(extents), pool)
+        sums = {e.offset: e.checksum for block in self._blocks for e in block.extents}
+        self.tiles = [
+            Tile(name, array.nbytes, self.pack, offset, tuple(map(sums.__getitem__, where)))
+            for name, (offset, array) in places.items()
+            for where in [starts(offset, array)]
+        ]
+
+    def contents(self, check: Callable[[], None]) -> Iterator[tuple[Block, memoryview]]:
+        """Each block with its bytes, valid until the next. `check` may raise between them."""
+        memory, reader = self._memory, self._reader
+        if memory is None and reader is None:
+            raise ValueError("These tiles have been released")
+        buffer = aligned_buffer()
+        for block in self._blocks:
+            check()
+            if memory is not None:
+                yield block, memory[block.offset :][: block.size]
+            elif reader is not None:
+                reader.read(block.offset, buffer[: block.size])
+                yield block, buffer[: block.size]
+
+    def keep_here(self, check: Callable[[], None], before_sync: Callable[[], None]) -> None:
+        """Make the copy on this node's disk durable, unless one of the callbacks raises."""
+        if self._durable:
+            return
+        if self._memory is not None:
+            with self._store.writer(self.pack, self.size, self._epoch) as writer:
+                for block, data in self.contents(check):
+                    writer.write(block.offset, data)
+                before_sync()
+                writer.finish()
+        else:
+            unsynced, self._writer = self._writer, None
+            if unsynced is None:  # after a failed fsync, a second one would report success
+                raise OSError("its disk has failed to keep these tiles")
+            with unsynced:
+                before_sync()
+                unsynced.finish()
+        self._durable = True
+
+    def release(self) -> None:
+        """Free the memory or the unsynced file. Copies that are already durable stay."""
+        memory, self._memory = self._memory, None
+        reader, self._reader = self._reader, None
+        if memory is not None and self._snapshots:
+            self._snapshots.give_back(memory)
+        if reader:
+            reader.close()
+        if self._writer:
+            self._writer.close()

@@ -1,0 +1,1 @@
+"""Trial slices for the rotation axis, the tilt and the roll."""

@@ -1,0 +1,154 @@
+"""What a geometry trial leaves behind: labelled slices, a contact sheet and their scores."""
+
+import os
+import re
+import shutil
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+import tifffile
+
+from nearhit.errors import NearhitError
+from nearhit.trials.options import TrialOptions
+
+SHEET = "contact_sheet.png"
+RECORD = "trials.json"
+
+_OWN_NAME = re.compile(rf"(axis|tilt|roll)_-?[0-9]+\.[0-9]{{2}}\.tiff|{SHEET}|{RECORD}")
+_COLUMNS, _TILES, _TILE_PIXELS = 6, 24, 256
+
+
+class Trial(msgspec.Struct, frozen=True):
+    """One candidate and its slice. `misfit` is None if the projections can't tell it."""
+
+    value: float
+    sharpness: float
+    file: str
+    misfit: float | None = None
+
+
+class Trials(msgspec.Struct, frozen=True):
+    """`suggestion` is the best value of `option`, and `doubt` any reason to distrust it."""
+
+    option: str
+    suggestion: float
+    doubt: str | None
+    folder: str
+    z: int
+    trials: list[Trial]
+    parameters: dict[str, Any]
+
+
+def folder_beside(out: str | os.PathLike[str], options: TrialOptions) -> Path:
+    """Where trials go, given the path that the full volume will have."""
+    out = Path(out).absolute()
+    return out.with_name(f"{out.stem}_{options.varied.folder}")
+
+
+class TrialFolder:
+    """The folder of one trial. Checks at once that `size` bytes can be written to it."""
+
+    def __init__(self, path: Path, options: TrialOptions, size: int) -> None:
+        self.path = path
+        self._name = options.varied.file
+        self._cleared = False
+        try:
+            path.mkdir(exist_ok=True)
+            tempfile.TemporaryFile(dir=path).close()
+            free = shutil.disk_usage(path).free + sum(f.stat().st_size for f in self._earlier())
+        except OSError as error:
+            raise NearhitError(f"cannot write trials to {path}: {error.strerror}") from None
+        if size > free:
+            raise NearhitError(
+                f"the trials need {size / 1e9:.3g} GB, but {path} has {free / 1e9:.3g} GB free; "
+                "pass --binning or try fewer candidates"
+            )
+
+    def _earlier(self) -> list[Path]:
+        return [file for file in self.path.iterdir() if _OWN_NAME.fullmatch(file.name)]
+
+    def clear_once(self) -> None:
+        """Remove an earlier trial's files, which would pass for this one's."""
+        if not self._cleared:
+            for file in self._earlier():
+                file.unlink()
+        self._cleared = True
+
+    def write(self, value: float, image: np.ndarray) -> str:
+        file = self.path / self._name.format(value)
+        try:
+            tifffile.imwrite(file, image, imagej=True, metadata={"Labels": [file.stem]})
+        except OSError as error:
+            raise NearhitError(f"cannot write {file}: {error.strerror}") from None
+        return file.name
+
+    def finish(self, result: Trials) -> None:
+        try:
+            (self.path / RECORD).write_bytes(msgspec.json.format(msgspec.json.encode(result)))
+            _draw_sheet(result)
+        except OSError as error:
+            raise NearhitError(f"cannot write to {self.path}: {error.strerror}") from None
+
+
+def _shown(count: int, best: int) -> list[int]:
+    """The best candidate's neighbours, then others spread over the whole range."""
+    nearest = sorted(range(count), key=lambda index: abs(index - best))
+    spread = np.linspace(0, count - 1, _TILES // 2).round().astype(int).tolist()
+    return sorted(list(dict.fromkeys([*nearest[:9], *spread, *nearest]))[:_TILES])
+
+
+def _busiest_window(image: np.ndarray) -> tuple[slice, slice]:
+    """The tile near the centre with the most edges, which is where a wrong geometry shows."""
+    size = min(_TILE_PIXELS, len(image))
+    reach = min(len(image) // 4, (len(image) - size) // 2)
+    starts = (len(image) - size) // 2 + np.linspace(-reach, reach, 7).astype(int)
+    windows = [np.s_[y : y + size, x : x + size] for y in starts for x in starts]
+    return max(windows, key=lambda window: float(np.diff(image[window][::2, ::2]).var()))
+
+
+def _draw_sheet(result: Trials) -> None:
+    from matplotlib.figure import Figure
+    from matplotlib.patches import Rectangle
+
+    folder, trials = Path(result.folder), result.trials
+    values = [trial.value for trial in trials]
+    best = values.index(result.suggestion)
+    whole = tifffile.imread(folder / trials[best].file)
+    window = _busiest_window(whole)
+    low, high = np.quantile(whole[window], [0.002, 0.998])
+    shown = _shown(len(trials), best)
+    size, rows = len(whole[window]), -(-len(shown) // _COLUMNS)
+    pitch = size + max(1, size // 64)
+    mosaic = np.full((rows * pitch, _COLUMNS * pitch), np.nan, np.float32)
+
+    height = 4.4 + 2.6 * rows
+    figure = Figure(figsize=(2.6 * _COLUMNS, height), dpi=100)
+    tiles = figure.add_axes((0, 0, 1, 2.6 * rows / height))
+    for place, index in enumerate(shown):
+        y, x = (pitch * part for part in divmod(place, _COLUMNS))
+        image = tifffile.memmap(folder / trials[index].file, mode="r")
+        mosaic[y : y + size, x : x + size] = image[window]
+        box = {"color": "gold" if index == best else "white", "pad": 2}
+        tiles.text(x + size * 0.03, y + size * 0.03, f"{values[index]:.2f}", va="top", bbox=box)
+    tiles.imshow(mosaic, cmap="gray", vmin=low, vmax=high, interpolation="nearest")
+    tiles.set_axis_off()
+
+    overview = figure.add_axes((0.01, 1 - 4.3 / height, 4 / 2.6 / _COLUMNS, 4 / height))
+    step, edge = max(1, len(whole) // 800), len(whole)
+    overview.imshow(whole[::step, ::step], "gray", vmin=low, vmax=high, extent=(0, edge, edge, 0))
+    corner = (window[1].start, window[0].start)
+    overview.add_patch(Rectangle(corner, size, size, fill=False, edgecolor="gold"))
+    overview.set_axis_off()
+
+    curve = figure.add_axes((0.34, 1 - 3.8 / height, 0.64, 3.3 / height))
+    measure = "sharpness" if trials[best].misfit is None else "misfit"
+    scores = [getattr(trial, measure) for trial in trials]
+    curve.plot(values, scores, ".-")
+    curve.plot(values[best], scores[best], "o", color="goldenrod", markersize=10)
+    title = f"Best: {result.option} {result.suggestion:.2f}"
+    curve.set(xlabel=result.option, ylabel=measure)
+    curve.set_title(f"{title}, but {result.doubt}" if result.doubt else title)
+    figure.savefig(folder / SHEET, pil_kwargs={"compress_level": 1})
