@@ -29,7 +29,7 @@ _FIELDS = {"epoch": rb"\xa5epoch(?=[\x01-\x3f])", "keep": rb"(?s)\xa4keep..\d+-\
 """What precedes a number or a pack's name in MessagePack."""
 
 
-def install(rig, metadata):
+def install(rig, note):
     """Returns the function to call at each step."""
     settings = json.loads((rig / "settings.json").read_text())
     chance = random.Random(settings["seed"])
@@ -41,10 +41,10 @@ def install(rig, metadata):
                 pass
         for name in os.listdir(rig / "traps"):
             if trap := _claim(rig / "traps" / name, step):
-                metadata("trap", name=name, step=step, action=trap["action"])
+                note("trap", name=name, step=step, action=trap["action"])
                 _act(trap["action"], rig / "traps" / name, subject, chance)
 
-    _add_steps(rig, reach, metadata)
+    _add_steps(rig, reach, note)
     _insist_on_reuse(settings["blend"])
     _act_large(settings["groups"], settings["offload"], settings["queued"])
     if settings["plant"]:
@@ -105,7 +105,7 @@ def _keep_other_threads_from_running(seconds):
     sys.setswitchinterval(usual)
 
 
-def _add_steps(rig, reach, metadata):
+def _add_steps(rig, reach, note):
     """Steps beyond those that the product announces."""
 
     def caller():
@@ -174,7 +174,7 @@ def _add_steps(rig, reach, metadata):
 
         @around(module.Ledger, "commit")
         def _(commit, self, run, saved):
-            metadata("sight", manifest=saved.manifest.pack, copies=_look(rig, run, listed.tiles))
+            note("sight", manifest=saved.manifest.pack, copies=_look(rig, run, listed.tiles))
             reach("commit.swapping")
             return commit(self, run, saved)
 

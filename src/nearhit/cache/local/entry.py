@@ -53,7 +53,7 @@ class Entry(msgspec.Struct, array_like=True, gc=False, eq=False):
     extents: bytes = b""
     sums: bytes = b""
     seal: int = 0
-    """The `description_sum` when it was published: lets the metadata be trusted before the fetch."""
+    """The `description_sum` when published: lets the metadata be trusted before the fetch."""
     payload: bytes | None = None
     """Set where the payload travels with the key: small results, and prefetched ones."""
 
@@ -124,4 +124,4 @@ class StoreUsage:
     publish: bool = True
     """Whether other clients can find its entries."""
     accepts: Callable[[Entry], bool] = lambda entry: True
-    """Whether another client's entry has metadata that the operator can use. If not, it is a miss."""
+    """Whether another client's entry has metadata that the operator can use, or is a miss."""
