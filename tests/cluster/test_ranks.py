@@ -176,3 +176,8 @@ def test_stated_speeds_decide_between_networks_that_measure_alike():
     assert networks.fastest(found, [2e9, 1e8]) == found[0]
     unknown = [msgspec.structs.replace(host(number), behind_name=None) for number in (1, 2)]
     assert networks.candidates(unknown)[0].addresses == ("host1", "host2")
+
+
+def test_a_lone_program_that_has_started_mpi_is_no_rank():
+    assert tasks.detect({"PMIX_RANK": "0"}) == tasks.Ranks(0, tasks.UNKNOWN)
+    assert tasks.detect({"PMIX_RANK": "0", "OMPI_MCA_ess": "singleton"}) is None

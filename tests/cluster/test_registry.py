@@ -237,3 +237,13 @@ def test_etcd_holds_values_past_its_request_limit(etcd, tmp_path, compressible):
     assert len(plain.keys("")) == (2 if compressible else 2 + 2 * 4)
     registry.delete("job/")
     assert plain.keys("") == []
+
+
+def test_a_swap_loses_to_a_deletion_that_overtakes_it(tmp_path, monkeypatch):
+    from nearhit.cluster.registry import folder
+
+    registry, claim = folder.FolderRegistry(tmp_path), folder.claim
+    assert registry.swap("key", 0, b"first")
+    monkeypatch.setattr(folder, "claim", lambda *paths: registry.delete("key") or claim(*paths))
+    assert not registry.swap("key", 1, b"second")
+    assert registry.get("key") is None

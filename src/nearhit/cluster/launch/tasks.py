@@ -42,6 +42,8 @@ _LAUNCHERS = (  # mpirun first: inside a Slurm job its ranks see Slurm's variabl
 
 def detect(environment: Mapping[str, str] = os.environ) -> Ranks | None:
     """This process's place, if it is one of several that a launcher started."""
+    if environment.get("OMPI_MCA_ess") == "singleton":  # a lone program has imported mpi4py
+        return None
     for launcher in _LAUNCHERS:
         if found := _place(launcher, environment):
             return found if found.size != 1 else None

@@ -54,19 +54,15 @@ class FolderRegistry:
         folder = self._records / _file_name(key)
         with self._operation():
             nfs.refresh(self._records)  # a missing key is an answer; a missing registry is not
-            try:
+            with self._unless_deleted():
                 if not (version := _last_number(folder)):
                     return None
                 sealed = (folder / str(version)).read_bytes()
                 if self._synced.get(key) != sealed:  # its writer may have died before syncing
                     sync_folder(folder)
                     self._synced[key] = sealed
-            except OSError as error:
-                if error.errno not in (errno.ENOENT, errno.ESTALE):
-                    raise
-                nfs.refresh(self._records)
-                return None
-        return Record(version, unseal(self._secret, key, sealed))
+                return Record(version, unseal(self._secret, key, sealed))
+        return None
 
     def swap(self, key: str, version: int, value: bytes) -> bool:
         folder = self._records / _file_name(key)
@@ -77,11 +73,13 @@ class FolderRegistry:
                 sync_folder(self._records)
             elif not _has_version(folder, version):
                 return False
-            with draft(folder, seal(self._secret, key, value), durable=True) as source:
-                if not claim(source, folder / str(version + 1)):
-                    return False
-            sync_folder(folder)
-        return True
+            swapped = False
+            with self._unless_deleted():
+                with draft(folder, seal(self._secret, key, value), durable=True) as source:
+                    swapped = claim(source, folder / str(version + 1))
+                if swapped:
+                    sync_folder(folder)
+        return swapped
 
     def post(self, key: str, value: bytes) -> None:
         sealed = seal(self._secret, key, value)
@@ -167,6 +165,16 @@ class FolderRegistry:
         old += [f"{_SUMMARY}{n}" for n in _numbers(self._roster, _SUMMARY) if n < last]
         for name in old:  # oldest first: while a batch is there, so are all after it
             (self._roster / name).unlink(missing_ok=True)
+
+    @contextmanager
+    def _unless_deleted(self) -> Iterator[None]:
+        """Leave the block quietly if its key is deleted meanwhile, but not the whole registry."""
+        try:
+            yield
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.ESTALE):
+                raise
+            nfs.refresh(self._records)
 
     @contextmanager
     def _operation(self) -> Iterator[None]:
