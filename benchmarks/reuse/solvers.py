@@ -328,5 +328,8 @@ FAMILIES = {
     "Barzilai-Borwein": Family(barzilai_borwein, 600),
     "Armijo line search": Family(armijo, 150),
     "Line search that only shortens": Family(monotone_descent, 150),
+    "Line search that only shortens, never needed": Family(
+        partial(monotone_descent, step=0.9), 150
+    ),
     "Plug-and-play denoiser": Family(denoiser, 1500),
 }

@@ -8,6 +8,7 @@ from scipy.sparse.linalg import lsqr
 
 import nearhit
 from nearhit.cache.adapters import cached_linear_operator
+from nearhit.cache.policy.costs import CostModel
 
 SIZE = 2048
 SPECTRUM = 1 / (1 + np.arange(SIZE) / 4)
@@ -235,3 +236,40 @@ def test_dim_chunks_stay_on_course_beside_a_bright_one(solver, form):
         x = solve(lambda name, f: cache.operator(name, linear=True, solver=solver).wrap(f))
         assert cache.stats()["hits_local"] > (0.25 if solver else 0.1) * cache.stats()["lookups"]
     assert max(map(drift, x, exact)) < 0.01
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float64, np.complex128])
+@pytest.mark.parametrize("chunks", [1, 4])
+def test_a_line_search_that_has_never_failed_does_not_stall_at_a_hit(dtype, chunks):
+    truth = np.random.default_rng(7).random((chunks, SIZE)) * SPECTRUM**0.5
+    spectrum = SPECTRUM.astype(dtype)
+    data = (spectrum * truth * (1 + 1j if dtype == np.complex128 else 1)).astype(dtype)
+
+    def search(apply):
+        x, value, gradient, step = np.zeros_like(data), 0.0, -data, 0.9
+        for _ in range(100):
+            for _ in range(30):
+                trial = x - step * gradient
+                slope = np.array([apply(row, p) for p, row in enumerate(trial)]) - data
+                reached = np.vdot(trial.astype(complex), slope - data).real / 2
+                if reached <= value - step / 2 * np.linalg.norm(gradient) ** 2:
+                    break
+                step /= 2
+            x, value, gradient = trial, reached, slope
+        return x
+
+    with connect() as cache:
+        x = search(cache.operator("n", linear=True).wrap(lambda x: spectrum * x))
+        assert cache.stats()["hits_local"] > 10 * chunks
+    assert drift(x, search(lambda x, _: spectrum * x)) < 0.001
+
+
+def test_calls_that_bypass_the_cache_are_not_taken_for_a_restart(monkeypatch, caplog):
+    monkeypatch.setattr(CostModel, "allows", lambda self, _: not 25 <= self.rounds < 100)
+    start, heading = np.random.default_rng(8).random((2, SIZE))
+    with connect() as cache:
+        wrapped = cache.operator("n", linear=True, solver="plain-fista").wrap(normal)
+        for i in range(120):
+            wrapped(start + 1e-2 * 0.95**i * heading, 0)
+        assert cache.stats()["hits_local"] > 20
+    assert "restarts" not in caplog.text

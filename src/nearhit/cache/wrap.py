@@ -7,6 +7,7 @@ import time
 from collections import OrderedDict, deque
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
+from itertools import compress
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,6 +17,7 @@ from nearhit.cache.calls import Call, Function
 from nearhit.cache.local.entry import DEADLINE, Entry
 from nearhit.cache.local.metadata import Form, Metadata, read_metadata
 from nearhit.cache.operator_entries import OperatorEntries
+from nearhit.cache.policy import energy
 from nearhit.cache.policy.contrast import contrast_of_array, share_of_cap
 from nearhit.cache.policy.costs import PROBE_ROUNDS
 from nearhit.cache.policy.gates import CAUTIOUS, Fit, compare_results, fit_blends, inner_products
@@ -57,6 +59,7 @@ class _Location:
     search: LineSearchWatch = field(default_factory=LineSearchWatch)
     seconds: float = 0.0  # of its last computation
     round: int = 0  # the last in which it used the cache
+    symmetric: bool = True  # as far as its results have shown
     bypassed: int = 0
     streak: int = 0  # calls that have used the cache since the last that did not
 
@@ -77,6 +80,11 @@ class _Offer(NamedTuple):
     described: list[Metadata]
     fit: Fit
     identical: bool
+
+
+def _are_alike(x: np.ndarray, y: np.ndarray) -> bool:
+    """Whether a symmetric operator could make `y` from `x`."""
+    return (x.size, x.dtype.kind) == (y.size, y.dtype.kind) and y.dtype.str in _BLENDABLE
 
 
 class Reuser:
@@ -141,7 +149,7 @@ class Reuser:
             place.streak += 1
             counts.near += bool(offer.entries)
             decision = self._decide(place, x, offer)
-        if decision.reuse[0] and (stored := self._read(offer, deadline)) is not None:
+        if decision.reuse[0] and (stored := self._read(call, place, offer, deadline)) is not None:
             result = call.deliver(stored, offer.described[0].form)
             used = zip(offer.entries, offer.fit.used[0], strict=True)
             remote = any(use and entry.node != self._context.store.node for entry, use in used)
@@ -285,15 +293,51 @@ class Reuser:
             self._warn("less is reused, since %s", self._policy.doubt)
         return decision
 
-    def _read(self, offer: _Offer, deadline: float) -> np.ndarray | None:
+    def _read(
+        self, call: Call, place: _Location, offer: _Offer, deadline: float
+    ) -> np.ndarray | None:
         store, usage, used = self._context.store, self._entries.usage, offer.fit.used[0]
         entries = [entry for entry, use in zip(offer.entries, used, strict=True) if use]
         weights, out = offer.fit.weights[0, used], offer.described[0].empty()
+        products = [(each.input_digest, each.products) for each in compress(offer.described, used)]
+        corrected = place.symmetric and not offer.identical and any(each for _, each in products)
+        if corrected:
+            given, blend_energy = values.joined(call.inputs), energy.blend_energy(products, weights)
+            if not (math.isfinite(blend_energy) and _are_alike(given, out)):
+                return None
         if weights.tolist() == [1.0]:
             good = store.read(entries[0], out, deadline, usage=usage)
         else:
             good = store.blend(entries, weights, out, deadline, usage=usage)
+        if good and corrected:
+            energy.correct(out, given, blend_energy)
         return out if good else None
+
+    def _products(
+        self, call: Call, place: _Location, x: _Input, y: np.ndarray, key: np.ndarray, offer: _Offer
+    ) -> energy.Products:
+        """What `energy` needs of a new result `y`, whose key is `key`."""
+        declared, store = self._declared, self._context.store
+        if declared.gates.lag or x.encoded.exact or not (declared.linear and place.symmetric):
+            return ()
+        given = values.joined(call.inputs)
+        if not _are_alike(given, y):
+            return ()
+        own = energy.product(given, y)
+        products, stored = {x.digest(): own}, np.empty(y.shape, y.dtype)
+        for entry, theirs in zip(offer.entries, offer.described, strict=True):
+            if (
+                theirs.products
+                and theirs.result_key
+                and (entry.node, theirs.dtype, theirs.shape) == (store.node, y.dtype.str, y.shape)
+                and store.read(entry, stored, time.monotonic() + DEADLINE)
+            ):
+                across = products[theirs.input_digest] = energy.product(given, stored)
+                change = np.linalg.norm(key - np.frombuffer(theirs.result_key, np.float32))
+                bound = float(np.linalg.norm(x.encoded.key - entry.key) * change)
+                old = theirs.products[0][1]
+                place.symmetric &= energy.may_be_symmetric(own, across, old, bound, y.dtype)
+        return tuple(products.items()) if place.symmetric else ()
 
     def _keep(
         self,
@@ -316,6 +360,7 @@ class Reuser:
             self._learn(call.location, offer, decision, result_key, x.encoded.exact)
         elif not np.isfinite(numbers).all():
             return
+        products = self._products(call, place, x, y, result_key, offer)
         with self._lock:
             full = len(place.entries) >= (_UNPLACED_HISTORY if place.unplaced else self._depth)
             oldest = place.entries.popleft() if full else None
@@ -323,7 +368,7 @@ class Reuser:
             self._context.store.supersede(oldest)
         if offer.identical:  # and audited, so the new result may be a correction
             self._context.store.supersede(offer.entries[0])
-        metadata = Metadata(y.dtype.str, y.shape, result_key.tobytes(), x.digest(), form)
+        metadata = Metadata(y.dtype.str, y.shape, result_key.tobytes(), x.digest(), form, products)
         if entry := self._entries.put(x.scope, x.encoded.key, y, metadata):
             place.entries.append(entry)
 

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 
 from nearhit.cache.local.entry import Entry
+from nearhit.cache.policy.energy import Products
 
 _NUMBERS = {
     np.dtype(order + code).str
@@ -39,6 +40,7 @@ class Metadata(msgspec.Struct, array_like=True, frozen=True):
     result_key: bytes = b""
     input_digest: bytes = b""  # tells an identical input from one that only has the same key
     form: Form = Form()
+    products: Products = ()  # none unless the operator seems symmetric
 
     def empty(self) -> np.ndarray:
         return np.empty(self.shape, self.dtype)

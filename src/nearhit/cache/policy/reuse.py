@@ -179,8 +179,9 @@ class ReusePolicy:
         last, path.step = path.step, np.sqrt(self._pooled(path, travel[0]))
         if not (self._gates_of(path).lag and path.has_reused):
             return
-        # A step of zero is no restart: it is the first after the path was interrupted.
-        restarted = ((path.step > 0) & (path.step < _RESTART * last)).any()
+        # Across calls that weren't seen, a step is only a mean, and may fall by any amount.
+        fell = (path.step > 0) & (path.step < _RESTART * last)
+        restarted = path.seen_steps >= 2 and fell.any()
         if again or (restarted and done >= _OPENING):
             path.cautious = True
             does = "calls it more than once in an iteration" if again else "restarts"

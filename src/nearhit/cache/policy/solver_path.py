@@ -16,6 +16,7 @@ class SolverPath:
         self.last: np.ndarray | None = None  # the keys of the last inputs
         self._change: np.ndarray | None = None
         self._heading: np.ndarray | None = None  # a fading mean of the steps' directions
+        self.seen_steps = 0  # in a row, each of one call
         # The rest is the policy's record of these locations.
         self.step = np.zeros(locations)
         self.bend = np.ones(locations)  # the sharpest of late, fading
@@ -33,6 +34,7 @@ class SolverPath:
         of it that continues the recent heading, and its difference from the step before.
         """
         last, self.last = self.last, keys
+        self.seen_steps = self.seen_steps + 1 if last is not None and calls == 1 else 0
         if last is None:
             return np.zeros((3, len(keys)))
         with np.errstate(all="ignore"):
