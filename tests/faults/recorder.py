@@ -14,6 +14,7 @@ import time
 import zlib
 from collections import deque
 from importlib.machinery import PathFinder
+from importlib.util import find_spec
 from pathlib import Path
 
 from tests.faults import history
@@ -33,8 +34,18 @@ def environment(folder):
     return {history.FOLDER: str(folder), "PYTHONPATH": os.pathsep.join(filter(None, paths))}
 
 
+def existing(name):
+    """The name of a module, checked without importing it. A stale one would hook nothing."""
+    package, *inside = name.split(".")
+    path = Path(find_spec(package).origin).parent.joinpath(*inside)
+    if not (path.with_suffix(".py").exists() or (path / "__init__.py").exists()):
+        raise ModuleNotFoundError(f"the fault rig hooks {name}, which does not exist")
+    return name
+
+
 def on_import(name):
     """Decorates a function that is to be given a module once it has been imported."""
+    existing(name)
     return lambda patch: _after_import.setdefault(name, []).append(patch)
 
 

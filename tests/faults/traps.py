@@ -20,7 +20,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tests.faults import history, plants
-from tests.faults.recorder import around, on_import
+from tests.faults.recorder import around, existing, on_import
 
 STARVED_SECONDS = 12
 """Longer than both a worker and a spare wait for a silent leader."""
@@ -107,19 +107,21 @@ def _keep_other_threads_from_running(seconds):
 
 def _add_steps(rig, reach, note):
     """Steps beyond those that the product announces."""
+    link = existing("nearhit.cache.remote.link")
+    protocol = existing("nearhit.state.disks.protocol")
 
     def caller():
         return sys._getframe(3).f_globals["__name__"]
 
     @around(socket.socket, "recv_into")
     def _(receive, self, buffer, *more):
-        if (count := receive(self, buffer, *more)) and caller() == "nearhit.cache.remote.link":
+        if (count := receive(self, buffer, *more)) and caller() == link:
             reach("wire.cache", memoryview(buffer).cast("B")[:count])
         return count
 
     @around(socket.socket, "recv")
     def _(receive, self, *more):
-        if (data := receive(self, *more)) and caller() == "nearhit.cache.remote.link":
+        if (data := receive(self, *more)) and caller() == link:
             reach("wire.cache", data := bytearray(data))
         return bytes(data)
 
@@ -128,7 +130,7 @@ def _add_steps(rig, reach, note):
         @around(module.Connection, "receive_into")
         def _(receive, self, *buffers):
             receive(self, *buffers)
-            if caller() == "nearhit.state.disks.protocol":
+            if caller() == protocol:
                 message = memoryview(buffers[0])
                 reach("wire.message", message)
                 for field, pattern in _FIELDS.items():

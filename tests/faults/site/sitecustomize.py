@@ -1,5 +1,12 @@
 """Starts the recorder in every Python process that has this folder on its PYTHONPATH."""
 
-from tests.faults import recorder
+import os
+import traceback
 
-recorder.install()
+try:
+    from tests.faults import recorder
+
+    recorder.install()
+except Exception:  # Python would print one line and go on, with nothing recorded
+    traceback.print_exc()
+    os._exit(70)
