@@ -9,6 +9,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from nearhit.cluster import jobs
+from nearhit.cluster.agent.workers import KEPT_LOGS
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership import control, roster
 from nearhit.cluster.status import live_members
@@ -123,3 +124,17 @@ def test_a_forked_worker_is_like_a_spawned_one(tmp_path):
         os.kill(forked["pid"], signal.SIGKILL)
         spawned = eventually(lambda: (now := seen(cluster, "job", "node0")) != forked and now)
         assert spawned | {"pid": 0} == forked | {"pid": 0}
+
+
+def test_only_the_latest_logs_and_those_of_active_jobs_stay(cluster):
+    logs = Path(member(cluster, "node0").data_dir, "logs")
+    for job in ("long", "short"):
+        jobs.activate(cluster, job)
+        eventually(lambda job=job: seen(cluster, job, "node0"))
+    os.utime(logs / "worker-long.log", (0, 0))
+    for age in range(100):
+        (logs / f"worker-{age}.log").touch()
+        os.utime(logs / f"worker-{age}.log", (1000 - age, 1000 - age))
+    jobs.deactivate(cluster, "short")
+    kept = {f"worker-{job}.log" for job in ("long", "short", *range(KEPT_LOGS - 1))}
+    eventually(lambda: {log.name for log in logs.glob("worker-*")} == kept)

@@ -22,6 +22,8 @@ from nearhit.cluster.membership.control import WorkerHealth
 from nearhit.cluster.options import NodeOptions
 
 NICENESS = 10  # below agents and cache processes, whose answers have deadlines
+KEPT_LOGS = 40
+"""How many logs of workers whose jobs are no longer active stay on a node."""
 _PROGRAM = "NEARHIT_WORKER_PROGRAM"
 _log = logging.getLogger(__name__)
 
@@ -63,13 +65,17 @@ class Workers:
 
     def tend(self, active: Set[str]) -> float:
         """Start, reap and end workers. Returns when it next needs to be called."""
-        for name in self._jobs.keys() - active:
+        ended = self._jobs.keys() - active
+        for name in ended:
             if worker := self._jobs.pop(name).worker:
                 worker.child.signal(signal.SIGKILL)
                 self._ending.append(worker.child)
         self._ending = [child for child in self._ending if child.poll() is None]
         for name in sorted(active):
             self._tend_job(name, self._jobs.setdefault(name, _Job()))
+        if ended:
+            logs = Path(self._options.data_dir, "logs")
+            _delete_old_logs(logs, {_log_name(name) for name in active})
         if not active and self._standby is None:
             self.stand_by()
         elif self._standby:
@@ -162,12 +168,25 @@ def _state(thread: Path) -> bytes:
     return b""
 
 
+def _log_name(job: str) -> str:
+    plain = job if re.fullmatch(r"[\w.-]{1,100}", job) else hashlib.sha256(job.encode()).hexdigest()
+    return f"worker-{plain}.log"
+
+
+def _delete_old_logs(folder: Path, in_use: Set[str]) -> None:
+    with suppress(OSError):
+        logs = folder.glob("worker-*.log")
+        old = [log for log in logs if log.name.replace(".previous.log", ".log") not in in_use]
+        for log in sorted(old, key=lambda log: log.stat().st_mtime)[:-KEPT_LOGS]:
+            log.unlink()
+
+
 def _name_log(log: Path, job: str) -> Path:
     """Rename a worker's log after its job, keeping the one before it."""
-    plain = job if re.fullmatch(r"[\w.-]{1,100}", job) else hashlib.sha256(job.encode()).hexdigest()
-    named = log.with_name(f"worker-{plain}.log")
+    named = log.with_name(_log_name(job))
     with suppress(OSError):
         named.replace(named.with_suffix(".previous.log"))
     with suppress(OSError):
         log.replace(named)
+        os.utime(named)  # or a log that stood by for long, and stays empty, would count as old
     return named
