@@ -80,3 +80,15 @@ def test_a_message_that_cannot_be_handled_ends_the_mesh(monkeypatch):
         return "raised"
 
     assert on_each_rank(2, task) == ["raised"] * 2
+
+
+def test_every_peer_hears_why_a_worker_leaves():
+    def task(mesh):
+        mesh.barrier()
+        if mesh.rank == 2:
+            return mesh.leave("its disk has stalled")
+        with pytest.raises(MeshBroken) as broken:
+            mesh.receive(2, ("never", 0, 0))
+        return str(broken.value)
+
+    assert on_each_rank(3, task)[:2] == ["its disk has stalled"] * 2

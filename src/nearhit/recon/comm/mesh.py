@@ -36,6 +36,8 @@ _SECONDS_PER_PEER = 0.1
 
 Tag = tuple[str, int, int]
 _PULSE_TAG: Tag = ("pulse", 0, 0)
+_LEAVING = "leaving: "
+"""Starts the tag of a last message. The rest of the tag is the reason."""
 
 
 class MeshBroken(Exception):
@@ -92,7 +94,7 @@ class Mesh:
         self.bytes_sent = 0
         self.shortcut: Callable[[np.ndarray], np.ndarray | None] | None = None
         """A faster `allreduce`, which declines on every rank or on none."""
-        self._reason = ""
+        self._reason = self._parting = ""
         self._lock = threading.Lock()
         self._links: dict[int, Connection] = {}
         self._outboxes = {peer: ThreadPoolExecutor(1, "outbox") for peer in self.peers}
@@ -144,7 +146,7 @@ class Mesh:
         with self._lock:
             if self.ended.is_set():
                 return
-            self._reason = reason
+            self._reason = reason = self._parting or reason
             self.ended.set()
             for slot in self._slots.values():
                 if not slot.filled.done():
@@ -152,6 +154,14 @@ class Mesh:
             links = list(self._links.values())
         for link in links:
             link.close()
+
+    def leave(self, reason: str) -> None:
+        """Like `end`, but the peers that are listening get the reason too."""
+        self._parting = reason
+        for peer in list(self._links):
+            self.post(peer, (_LEAVING + reason, 0, 0))
+        self.ended.wait(PULSE)  # so that all have the reason before any sees a connection close
+        self.end(reason)
 
     def check(self) -> None:
         if self.ended.is_set():
@@ -268,6 +278,9 @@ class Mesh:
 
     def _deliver(self, peer: int, tag: Tag, size: int, link: Connection) -> None:
         if tag == _PULSE_TAG:
+            return
+        if tag[0].startswith(_LEAVING):
+            self._parting = tag[0].removeprefix(_LEAVING)
             return
         if tag[0] in self._handlers:
             self._handlers[tag[0]](peer, tag)

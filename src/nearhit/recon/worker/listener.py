@@ -49,6 +49,10 @@ class Listener:
         self._server = Server(host, secret, self._admit)
         self.endpoint = Endpoint((advertised, self._server.address[1]), secrets.token_hex(8))
 
+    def close(self) -> None:
+        """From now on the other workers take this one for gone."""
+        self._server.close()
+
     def probe(self, endpoint: Endpoint, epoch: int) -> Answer | None:
         """None if that worker is silent. If it is in an earlier epoch than this, it leaves."""
         try:

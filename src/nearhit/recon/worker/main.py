@@ -6,20 +6,26 @@ import logging
 import os
 import sys
 import threading
-from collections.abc import Iterator
-from contextlib import contextmanager
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from nearhit.clock import awake
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership import control
+from nearhit.cluster.membership.member import Member
+from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.job.admission import Queue
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import read_spec
+from nearhit.recon.worker.disk_wait import STALL_SECONDS, DiskWaits
 from nearhit.recon.worker.elector import Elector
 from nearhit.recon.worker.epoch import RECOVERABLE, Epoch
 from nearhit.recon.worker.listener import Listener
@@ -42,7 +48,8 @@ def serve(assignment: jobs.Assignment) -> None:
         return
     spec = read_spec(ledger.spec())
     listener = Listener(assignment.host, node.agent[0], cluster.secret)
-    JobRecords(cluster.registry, job).endpoint(node.name).post(listener.endpoint)
+    job_records = JobRecords(cluster.registry, job)
+    job_records.endpoint(node.name).post(listener.endpoint)
     elector = Elector(cluster, job, node.name, listener, spec)
     reason, lost = "", None
     while elected := elector.next_epoch(reason):
@@ -50,7 +57,8 @@ def serve(assignment: jobs.Assignment) -> None:
         mesh = _mesh_of(cluster, job, team, team.endpoints.index(listener.endpoint))
         log.info("epoch %d: rank %d of %d", record.epoch, mesh.rank, mesh.size)
         try:
-            with replaced_if_stuck(mesh.ended):
+            step_out = partial(_step_out, node, mesh, listener, job_records)
+            with replaced_if_stuck(mesh.ended, step_out):
                 listener.open_mesh(record.epoch, mesh, team.endpoints)
                 if team.recoveries:
                     gc.collect()  # or cycles would keep the last epoch's planes and threads
@@ -78,16 +86,37 @@ def _mesh_of(cluster: Cluster, job: str, team: Team, rank: int) -> Mesh:
     return Mesh(rank, [member.name for member in team.members], is_starved)
 
 
+def _step_out(node: Member, mesh: Mesh, listener: Listener, job_records: JobRecords) -> None:
+    """Let the others go on without this node. The registry and the log may be on its disk."""
+    reason = f"the disk of node {node.name} ({node.data_dir}) has stalled for {STALL_SECONDS:.0f} s"
+    mesh.leave(reason)
+    listener.close()
+    with suppress(RegistryUnavailable):
+        if progress := job_records.progress.peek():
+            job_records.progress.post(replace(progress, state="waiting", notice=reason))
+    log.error("%s; starting afresh once it answers", reason)
+
+
 @contextmanager
-def replaced_if_stuck(ended: threading.Event) -> Iterator[None]:
+def replaced_if_stuck(
+    ended: threading.Event, on_stalled_disk: Callable[[], None]
+) -> Iterator[None]:
     """End the process if the block goes on for long after `ended`. The agent starts a new one.
 
-    A thread that is stuck in a library or on a disk can't be stopped in any other way.
+    A thread that is stuck in a library or on a disk can't be stopped in any other way. If the
+    node's disk stalls first, the process ends once it answers, or the new one would stall as well.
     """
-    left = threading.Event()
+    left, stepping_out = threading.Event(), threading.Lock()
 
     def watch() -> None:
-        ended.wait()
+        waits = DiskWaits()
+        while not ended.wait(1.0):
+            if waits.stalled(awake()):
+                stepping_out.acquire()
+                on_stalled_disk()
+                while waits.stalled(awake()):
+                    time.sleep(1.0)
+                os._exit(1)
         deadline = awake() + LEAVING
         while not left.wait(0.1):
             if awake() > deadline:
@@ -99,7 +128,8 @@ def replaced_if_stuck(ended: threading.Event) -> Iterator[None]:
     try:
         yield
     finally:
-        left.set()
+        with stepping_out:  # a worker that has closed its port must not join another election
+            left.set()
 
 
 def main() -> None:

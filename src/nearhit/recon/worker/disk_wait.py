@@ -1,0 +1,52 @@
+"""Finding a thread of the solve that the kernel keeps waiting for the node's own disk.
+
+Such a thread raises nothing and can't be interrupted, while the worker's other threads go on
+telling its peers that all is well.
+"""
+
+import sys
+import threading
+import traceback
+from contextlib import suppress
+from pathlib import Path
+
+STALL_SECONDS = 60.0
+_SOLVING = ("MainThread", "solver", "halo", "prefetch", "write-behind")
+"""Not the threads that save: they turn to other disks, and the solve goes on."""
+_SHARED_FILES = ("nearhit.scans.", "nearhit.cluster.registry.")
+"""Every node would wait for the scan, the volume or the registry, so leaving would gain nothing."""
+
+
+class DiskWaits:
+    """Tells one unbroken wait from the many short ones of a disk that is only slow."""
+
+    def __init__(self) -> None:
+        self._since: dict[tuple[int, str], float] = {}
+
+    def stalled(self, now: float) -> bool:
+        """Whether a thread has not run at all since a call `STALL_SECONDS` ago."""
+        waits = [
+            (thread.native_id, switches)
+            for thread in threading.enumerate()
+            if thread.native_id and thread.name.startswith(_SOLVING)
+            if (switches := _switches_if_waiting(thread.native_id))
+            if not _uses_shared_files(thread)
+        ]
+        self._since = {wait: self._since.get(wait, now) for wait in waits}
+        return any(now - since >= STALL_SECONDS for since in self._since.values())
+
+
+def _switches_if_waiting(thread: int) -> str | None:
+    """How often a thread that is in disk wait has given up its core. It rises with each wait."""
+    with suppress(OSError):
+        lines = Path(f"/proc/self/task/{thread}/status").read_text(errors="replace").splitlines()
+        status = dict(line.partition(":\t")[::2] for line in lines)
+        if status["State"].startswith("D"):
+            return status.get("voluntary_ctxt_switches")
+    return None
+
+
+def _uses_shared_files(thread: threading.Thread) -> bool:
+    top = sys._current_frames().get(thread.ident or 0)
+    frames = traceback.walk_stack(top) if top else ()
+    return any(frame.f_globals.get("__name__", "").startswith(_SHARED_FILES) for frame, _ in frames)
