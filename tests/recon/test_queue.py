@@ -2,10 +2,13 @@
 
 import json
 import os
+import shutil
+import signal
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -15,28 +18,38 @@ from nearhit.cluster import jobs
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership import control
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.command import watching
+from nearhit.cluster.options import Programs
 from nearhit.recon.job import capacity, endings
 from nearhit.recon.job.admission import Queue
 from nearhit.recon.job.capacity import Reservation
+from nearhit.state.disks.peers import Peers
 from nearhit.state.disks.protocol import Space
-from nearhit.state.ledger import list_jobs
+from nearhit.state.disks.store import PackStore
+from nearhit.state.ledger import Ledger, list_jobs
+from nearhit.state.saves.copies import Copies
+from nearhit.state.saves.placement import Placement, live_disks
+from nearhit.state.saves.saver import available
 from tests.recon.jobs import TILT, command, distance, read, simulate, start_recon, wait_for
 
 ONE_JOB = 400 << 20
 """A `--memory` that holds one small job at a time."""
 ENDLESS = ("--iterations", 10_000, "--no-cache")
+IMPATIENT = """
+from nearhit.recon.agent import caretaker, stuck_jobs
+stuck_jobs.SILENCE = 8
+start = caretaker.start
+"""
 
 
 @pytest.fixture
 def up(tmp_path):
     """Nodes get one core each, so that their needs are the same on any machine."""
 
-    def up(memory=None):
+    def up(memory=None, nodes=2, **more):
         cores = os.sched_getaffinity(0)
         os.sched_setaffinity(0, sorted(cores)[:2])
         try:
-            return local.up(tmp_path / "cluster", 2, memory=memory)
+            return local.up(tmp_path / "cluster", nodes, memory=memory, **more)
         finally:
             os.sched_setaffinity(0, cores)
 
@@ -143,7 +156,10 @@ def test_queued_jobs_are_listed_and_run_without_their_commands(up, scan, tmp_pat
 def test_a_job_whose_workers_are_stuck_gives_way_and_keeps_its_save(
     up, scan, tmp_path, monkeypatch
 ):
-    cluster = up(ONE_JOB)
+    """With no command waiting. The agents wait 8 s instead of 120."""
+    (tmp_path / "impatient.py").write_text(IMPATIENT)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    cluster = up(ONE_JOB, programs=Programs(caretaker="impatient:start"))
     stuck = submit_and_leave(cluster, scan, tmp_path / "stuck.h5", *ENDLESS)
     saved = wait_for(lambda: list_jobs(cluster.registry)[stuck].saved, "a save").iteration
     for node in cluster.members():
@@ -151,10 +167,8 @@ def test_a_job_whose_workers_are_stuck_gives_way_and_keeps_its_save(
             ["kill", "-STOP", str(control.probe(node, cluster.secret).workers[stuck].pid)]
         )
 
-    def patient_once_started(progress):
-        monkeypatch.setattr(watching, "SILENCE", 120 if jobs.active(cluster) != [stuck] else 4)
-
-    solve(cluster, scan, tmp_path / "v.h5", progress=patient_once_started)
+    submit_and_leave(cluster, scan, tmp_path / "v.h5", "--iterations", 10, "--no-cache")
+    wait_for((tmp_path / "v.h5").exists, "the job behind it")
     wait_for(lambda: list_jobs(cluster.registry)[stuck].epoch > 1, "its next turn")
     assert list_jobs(cluster.registry)[stuck].saved.iteration >= saved
 
@@ -189,3 +203,28 @@ def test_the_registry_does_not_grow_with_finished_jobs(up, scan, tmp_path, monke
 
 def cancelling(cluster):
     return lambda progress: endings.cancel(cluster, progress.id)
+
+
+def test_a_failed_job_keeps_two_copies_as_its_holders_are_lost(up, scan, tmp_path):
+    cluster = up(nodes=4)
+    words = ("--iterations", 10_000, "--no-cache", "--nodes", 2, "--save-every", 50)
+    job = submit_and_leave(cluster, scan, tmp_path / "v.h5", *words)
+    ledger = Ledger(cluster.registry, job)
+    wait_for(lambda: ledger.read().saved, "a save")
+    record = ledger.set_status(None, "failed", "by the test")
+    Queue(cluster).advance()
+    nodes = cluster.members()
+    wait_for(lambda: not any(control.probe(n, cluster.secret).workers for n in nodes), "the end")
+
+    def holders(pack):
+        return [n for n in nodes if pack in PackStore(Path(n.data_dir), record.run).packs()]
+
+    manifest = record.saved.manifest.pack
+    copies = Copies(Peers(cluster.secret, record.run, None), Placement(live_disks(nodes)), None)
+    packs = {manifest, *(tile.pack for tile in copies.manifest(record.saved).tiles)}
+    for lost in holders(manifest)[:2]:
+        os.kill(lost.pids.agent, signal.SIGKILL)
+        shutil.rmtree(Path(lost.data_dir, "state"))
+        nodes.remove(lost)
+        wait_for(lambda: all(len(holders(pack)) >= 2 for pack in packs), "second copies")
+    assert available(cluster, job, record, nodes) == []

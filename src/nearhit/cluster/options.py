@@ -16,6 +16,7 @@ class Programs(msgspec.Struct, frozen=True):
     cache: str = "nearhit.cache.server.service:serve"  # called with a `CacheSetup`
     state: str = "nearhit.state.disks.service:StateService"  # made with cluster, data folder, disk
     worker: str = "nearhit.recon.worker.main:main"  # reads an `Assignment` from stdin
+    caretaker: str = "nearhit.recon.agent.caretaker:start"  # called with cluster and `NodeOptions`
 
 
 class NodeOptions(msgspec.Struct, frozen=True, kw_only=True):

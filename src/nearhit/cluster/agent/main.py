@@ -86,6 +86,8 @@ class Agent:
             join(self._presence)
             for number in stop_signals:
                 signal.signal(number, self._stop)
+            if not self._options.cache_only:
+                pkgutil.resolve_name(self._options.programs.caretaker)(self._cluster, self._options)
             self._loop()
             if self._presence.error:
                 raise self._presence.error

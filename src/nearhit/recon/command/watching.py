@@ -58,7 +58,6 @@ class Watch:
         self._relayed: Progress | None = None
         self._heard_at = self._checked_at = awake()
         self._queued = False
-        self._signs: dict[str, tuple[Progress | None, float]] = {}
         self._trouble = ""
         """Why the registry takes no writes."""
 
@@ -89,7 +88,9 @@ class Watch:
                 self._check()
                 self._checked_at = awake()
             time.sleep(min(_POLL + (time.monotonic() - began) / 1000, _SLOWEST_POLL))
-        cause = self._trouble or f"see the logs in the nodes' data folders{self._a_log_folder()}"
+        awaited = self._posted.notice if self._posted and self._posted.state == "waiting" else ""
+        logs = f"see the logs in the nodes' data folders{self._a_log_folder()}"
+        cause = self._trouble or awaited or logs
         raise NodesFailed(
             f"no worker of job {self._job} has been heard from for {SILENCE:.0f} s; {cause}. "
             "Running the command again resumes the job."
@@ -141,26 +142,16 @@ class Watch:
             self._watcher(replace(last, **changes))
 
     def _wait_in_queue(self) -> None:
-        """Say what the job waits for, and move aside any job that holds room without using it."""
-        tickets = self._queue.tickets()
-        running = [ticket.job for ticket in tickets if ticket.reservation]
-        waiting = [ticket.job for ticket in tickets if ticket.reservation is None]
+        """Say what the job waits for."""
+        waiting = self._queue.waiting()
         if self._job in waiting:
             ahead = waiting.index(self._job)
             reason = self._queue.shortage
             if ahead:
                 reason = f"{ahead} earlier job{'s' * (ahead > 1)} to start"
             self._tell(state="queued", notice=f"queued, waiting for {reason}")
-        if not solving_nodes(self._cluster):
-            return
-        now = self._heard_at = awake()
-        self._signs = {job: self._signs.get(job, (None, now)) for job in running}
-        for job, (last, since) in self._signs.items():
-            progress = JobRecords(self._cluster.registry, job).progress.peek()
-            if progress and progress != last and progress.notice != relay.WAITING:
-                self._signs[job] = progress, now
-            elif now - since > SILENCE:
-                self._queue.send_back(job)
+        if solving_nodes(self._cluster):
+            self._heard_at = awake()
 
     def _check_workers(self) -> None:
         cluster, nodes = self._cluster, solving_nodes(self._cluster)

@@ -1,12 +1,11 @@
 """The queue of a standing cluster: which jobs run, which wait, and what each has reserved.
 
 The queue is one record that every change swaps, so two jobs never get the same memory, disk or
-output. No process owns it. A command that waits, a worker whose job has ended and `jobs cancel` all
-call `advance`, and any of them may die at any point of it.
+output. No process owns it. A waiting command, a worker whose job has ended, `jobs cancel` and the
+first node's agent all call `advance`, and any of them may die at any point of it.
 """
 
 import ctypes
-import zlib
 from collections.abc import Callable
 
 import msgspec
@@ -15,10 +14,9 @@ from msgspec.structs import replace
 
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster, Member
-from nearhit.cluster.registry.rolling import RollingRecord
 from nearhit.errors import NearhitError
 from nearhit.recon.comm.mesh import Mesh
-from nearhit.recon.job import capacity
+from nearhit.recon.job import capacity, queue_record
 from nearhit.recon.job.capacity import Holding, OutputDisk, Reservation
 from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.memory import Budget, size_text
@@ -53,7 +51,7 @@ class Queue:
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
-        self._record = RollingRecord(cluster.registry, "queue")
+        self._record = queue_record.open_record(cluster.registry)
         self.shortage = ""
         """What the first waiting job lacked at the last `advance`, in words for the user."""
 
@@ -152,7 +150,7 @@ class Queue:
         def on_bytes(stored: bytes) -> bytes:
             tickets = update(_decode(stored))
             unchanged = tickets == _decode(stored)
-            return stored if unchanged else zlib.compress(msgspec.json.encode(tickets))
+            return stored if unchanged else queue_record.encode(tickets)
 
         return _decode(self._record.change(on_bytes))
 
@@ -198,4 +196,4 @@ def _holdings(tickets: list[Ticket], but: str) -> list[Holding]:
 
 
 def _decode(stored: bytes) -> list[Ticket]:
-    return msgspec.json.decode(zlib.decompress(stored), type=list[Ticket]) if stored else []
+    return queue_record.decode(stored, list[Ticket])

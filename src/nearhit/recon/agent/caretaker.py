@@ -1,0 +1,61 @@
+"""What a node's agent does for jobs that neither a worker nor a command looks after."""
+
+import logging
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from nearhit.clock import awake
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.options import NodeOptions
+from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.recon.job import queue_record
+from nearhit.state.saves.idle_guard import IdleGuard
+
+_COPIES_SECONDS = 0.5
+_QUEUE_SECONDS = 2.0
+_AFTER_FAILURE_SECONDS = 30.0
+_log = logging.getLogger(__name__)
+
+
+def start(cluster: Cluster, options: NodeOptions) -> None:
+    guard = IdleGuard(cluster, options.name, Path(options.data_dir))
+    _repeat("idle copies", lambda: guard.look(awake()), _COPIES_SECONDS)
+    _repeat("queue", _QueueKeeper(cluster, options.name).look, _QUEUE_SECONDS)
+
+
+class _QueueKeeper:
+    """Keeps the queue moving, if this is the first node with a disk that is up."""
+
+    def __init__(self, cluster: Cluster, name: str) -> None:
+        self._cluster, self._name = cluster, name
+        self._record = queue_record.open_record(cluster.registry)
+        self._send_back: Callable[[], None] | None = None
+
+    def look(self) -> None:
+        nodes = self._cluster.roster.view.in_order
+        first = next((node.name for node in nodes if node.up and not node.cache_only), None)
+        if first != self._name or not queue_record.has_waiting_job(self._record):
+            self._send_back = None
+            return
+        if self._send_back is None:
+            from nearhit.recon.agent.stuck_jobs import StuckJobs  # large, and seldom needed
+
+            self._send_back = StuckJobs(self._cluster).send_back
+        self._send_back()
+
+
+def _repeat(name: str, task: Callable[[], None], seconds: float) -> None:
+    def loop() -> None:
+        while True:
+            time.sleep(seconds)
+            try:
+                task()
+            except RegistryUnavailable:
+                continue
+            except Exception:
+                _log.exception("looking after the %s failed", name)
+                time.sleep(_AFTER_FAILURE_SECONDS)
+
+    threading.Thread(target=loop, name=name, daemon=True).start()

@@ -1,0 +1,70 @@
+"""Keeping on two disks the last save of a job that has no workers: queued, stopped or failed."""
+
+import logging
+from pathlib import Path
+
+from nearhit.cluster.handle import Cluster
+from nearhit.errors import NearhitError
+from nearhit.state.disks.peers import Peers
+from nearhit.state.disks.protocol import Disk
+from nearhit.state.disks.store import PackStore, runs_in
+from nearhit.state.ledger import Ledger, job_of
+from nearhit.state.records import by_pack
+from nearhit.state.saves.copies import Copies
+from nearhit.state.saves.placement import Placement, live_disks
+
+_RETRY_SECONDS = 10.0
+_RECOUNT_SECONDS = 300.0
+"""Files can also vanish from a node that stays up, which only asking the disks shows."""
+_log = logging.getLogger(__name__)
+
+
+class IdleGuard:
+    """One node's share of restoring the second copies of jobs that have no leader to do it.
+
+    A save is looked after by the first disk that holds its manifest. So no election is needed,
+    and a node works only on runs that are on its own disk.
+    """
+
+    def __init__(self, cluster: Cluster, name: str, data_dir: Path) -> None:
+        self._cluster, self._name, self._data_dir = cluster, name, data_dir
+        self._disks: set[tuple[str, str]] = set()
+        self._due: dict[str, float] = {}
+        self._unfinished: set[str] = set()
+        """Runs that stay this node's to restore, though their manifest may have reached others."""
+
+    def look(self, now: float) -> None:
+        """Calls neither the registry nor a peer unless a disk has come or gone, or a run is due."""
+        view = self._cluster.roster.view
+        idle = [run for run in runs_in(self._data_dir) if job_of(run) not in view.jobs]
+        self._due = {run: self._due.get(run, now) for run in idle}
+        self._unfinished.intersection_update(idle)
+        if not idle:
+            return
+        members = [node for node in view.in_order if node.up and not node.cache_only]
+        before, self._disks = self._disks, {(node.life, node.disk) for node in members}
+        for run in idle:
+            if self._disks != before or now >= self._due[run]:
+                try:
+                    self._restore(run, live_disks(members))
+                    self._due[run] = now + _RECOUNT_SECONDS
+                except (OSError, NearhitError) as error:
+                    if self._disks != before:
+                        _log.warning("the last save of %s is not on two disks: %s", run, error)
+                    self._due[run] = now + _RETRY_SECONDS
+
+    def _restore(self, run: str, disks: list[Disk]) -> None:
+        cluster, store = self._cluster, PackStore(self._data_dir, run)
+        record = Ledger(cluster.registry, job_of(run)).read()
+        if not (record and record.run == run and record.needs_state and record.saved):
+            return
+        pack = record.saved.manifest.pack
+        if pack not in store.packs():
+            return
+        peers = Peers(cluster.secret, run, record.epoch)  # a new epoch fences this work
+        copies = Copies(peers, Placement(disks), cluster.folder, store)
+        if run in self._unfinished or [d.node for d in copies.holders(pack)[:1]] == [self._name]:
+            self._unfinished.add(run)
+            tiles = copies.manifest(record.saved).tiles
+            copies.ensure_two(by_pack([*tiles, record.saved.manifest]), verify=False)
+            self._unfinished.remove(run)
