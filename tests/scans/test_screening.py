@@ -299,3 +299,34 @@ def test_the_fingerprint_follows_the_mends_wherever_the_scan_is(tmp_path):
     moved = msgspec.structs.replace(mended.source, path=str(shutil.copy(path, tmp_path / "t.h5")))
     with open_scan(moved) as scan:
         assert scan.fingerprint() == mended.fingerprint()
+
+
+@pytest.mark.parametrize("end", [0.97, 0.8, 0.4])
+def test_a_decay_without_later_flats_is_mended(tmp_path, end):
+    made = scan_with(np.linspace(1, end, COUNT))
+    assert_mended(write_exchange(tmp_path / "s.h5", made), tolerance=0.005)
+
+
+def test_a_decay_of_any_shape_is_read_from_the_air(tmp_path):
+    beam = 1 - 0.3 * np.linspace(0, 1, COUNT) ** 3
+    air_at_the_left = np.exp(TRUTH * (_COLUMNS < 8))
+    made = scan_with(beam[:, None, None] * air_at_the_left)
+    made.degrees = DEGREES / 2
+    found = mends_of(write_exchange(tmp_path / "s.h5", made))
+    np.testing.assert_allclose(found.beam, beam, atol=0.003)
+
+
+@pytest.mark.parametrize("end", [1, 0.8])
+def test_a_decay_behind_a_plate_is_read_where_the_turn_closes(tmp_path, end):
+    beam = np.geomspace(1, end, COUNT)
+    plate = 0.3 + 0.1 * np.cos(np.radians(2 * DEGREES)) + 0.05 * np.sin(np.radians(DEGREES))
+    found = mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam * np.exp(-plate)))).beam
+    assert bool(found) == (end < 1)
+    np.testing.assert_allclose(found or 1, beam, atol=0.007)  # straight or exponential is open
+
+
+def test_a_plate_that_only_darkens_as_it_turns_is_left_alone(tmp_path):
+    degrees = np.linspace(0, 60, COUNT)
+    made = scan_with(np.exp(-0.05 / np.cos(np.radians(degrees))))
+    made.degrees = degrees
+    assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()

@@ -116,11 +116,12 @@ def fit(
     views: np.ndarray,
     iterations: int,
     pool: Executor | None,
+    counted: np.ndarray | bool = True,
 ) -> np.ndarray:
     """The volume that explains `views`, by FISTA with SIRT's scaling, from a fitted disc.
 
     It is kept non-negative unless the views are not. The work is cut in the same places whatever
-    the pool, so the result does not depend on it.
+    the pool, so the result does not depend on it. Only the `counted` `[col, row]` are fitted.
     """
     parts = [slice(a, a + _VIEWS_PER_TASK) for a in range(0, len(angles), _VIEWS_PER_TASK)]
     turns = parallel_map(lambda part: projector.turn(angles[part]), parts, pool)
@@ -128,7 +129,7 @@ def fit(
     lengths = np.concatenate(parallel_map(lambda turn: projector.forward(turn, ones), turns, pool))
     if not lengths.any():
         raise NearhitError("None of the chosen slices is seen by the chosen detector rows.")
-    per_ray = (lengths > 0) / np.maximum(lengths, _SHORTEST_RAY * lengths.max())
+    per_ray = ((lengths > 0) & counted) / np.maximum(lengths, _SHORTEST_RAY * lengths.max())
 
     def gradient(volume: np.ndarray, target: np.ndarray) -> np.ndarray:
         def share(task: int) -> np.ndarray:

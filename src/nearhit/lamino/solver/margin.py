@@ -15,6 +15,8 @@ from nearhit.lamino.geometry import Geometry, field_width
 from nearhit.lamino.solver.coarse import Cells, Projector, fit
 from nearhit.parallel import parallel_map
 
+_MOST_MISSING = 0.3  # of a coarse pixel that still counts
+
 
 class Group(Protocol):
     """The ranks that share the projections."""
@@ -50,6 +52,7 @@ class _Axis:
         self.binning = self.measured.overlap(real, 1).astype(np.float32)
         self.cells = self.measured.extended(real[0] + position[0], real[0] + position[-1])
         self.to_padded = self.cells.interpolation(real[0] + position)
+        self.to_real = self.cells.interpolation(real)
         first, last = np.flatnonzero(beyond <= beyond.min() + fade)[[0, -1]]
         self.near = slice(first, last + 1)
         self.nearest = nearest[self.near]
@@ -65,6 +68,8 @@ class Coarse(NamedTuple):
     projector: Projector
     rows: _Axis
     cols: _Axis
+    fitted: np.ndarray
+    """`whole`, before its outside was smoothed."""
 
 
 def solve_coarse(
@@ -74,8 +79,12 @@ def solve_coarse(
     group: Group | None = None,
     pool: Executor | None = None,
     effort: Effort = Effort(),  # noqa: B008
+    missing: np.ndarray | None = None,
 ) -> Coarse:
-    """Collective: each rank passes its own range of the angles, and all get the same answer."""
+    """Collective: each rank passes its own range of the angles, and all get the same answer.
+
+    `missing` marks the detector's pixels that measured nothing.
+    """
     g = geometry
     sin, cos = abs(math.sin(g.tilt)), math.cos(g.tilt)
     u = np.arange(g.width) - g.axis
@@ -103,16 +112,22 @@ def solve_coarse(
     if group:
         views = group.allreduce(views)
     measuring = Projector(lateral, depth, cols.measured, rows.measured, g.tilt)
-    whole = fit(measuring, every[chosen], views, effort.iterations, pool)
+    counted = True if missing is None else cols.binning @ missing.T @ rows.binning.T < _MOST_MISSING
+    whole = fitted = fit(measuring, every[chosen], views, effort.iterations, pool, counted)
     edge = np.clip((g.n / 2 - 1 - abs(lateral.centres)) / lateral.size - 0.5, 0, 1).astype("f4")
     window = np.outer(edge, edge).reshape(-1, 1)
     inside = whole * window
     # Few rays cross the outside, so the fit uses it to mimic detail that lies inside. Taking that
     # from the data would harm the volume.
     whole = inside + _blurred(whole, lateral.count) * (1 - window)
-    return Coarse(
-        inside, whole, Projector(lateral, depth, cols.cells, rows.cells, g.tilt), rows, cols
-    )
+    projector = Projector(lateral, depth, cols.cells, rows.cells, g.tilt)
+    return Coarse(inside, whole, projector, rows, cols, fitted)
+
+
+def shadow(coarse: Coarse, angle: float) -> np.ndarray:
+    """The fitted volume's view on the real detector."""
+    view = coarse.projector.forward(coarse.projector.turn(np.array([angle])), coarse.fitted)[0]
+    return coarse.rows.to_real @ (view.T @ coarse.cols.to_real.T)
 
 
 def _blurred(volume: np.ndarray, n: int) -> np.ndarray:
@@ -126,7 +141,7 @@ def fill(
     geometry: Geometry, coarse: Coarse, projections: np.ndarray, angles: slice = slice(None)
 ) -> np.ndarray:
     """Padded `[angle, row, col]` projections for a range of the angles. Thread-safe."""
-    inside, whole, projector, rows, cols = coarse
+    inside, whole, projector, rows, cols, _ = coarse
     padded = np.empty((len(projections), geometry.padded_height, geometry.padded_width), np.float32)
     for out, measured, angle in zip(padded, projections, geometry.angles[angles], strict=True):
         turn = projector.turn(np.array([angle]))

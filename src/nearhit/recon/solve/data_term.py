@@ -14,6 +14,7 @@ from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.memory import BATCH_BYTES
 from nearhit.recon.job.relay import FrameSource
 from nearhit.recon.partition import batches, length, shifted
+from nearhit.recon.solve.gaps import Gaps
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.stripes import remove_stripes
@@ -27,6 +28,23 @@ class _Projections:
         self._preparer = Preparer(workspace.spec.source, frames.references())
         self.angles = workspace.partition.angles[workspace.mesh.rank]
         self.repaired: dict[int, int] = {}
+        self._gaps: tuple[Gaps, margin.Coarse] | None = None
+
+    def solve_for_gaps(self) -> None:
+        """Collective. From now on, wide gaps are filled from what other views saw."""
+        w, g = self._workspace, self._workspace.geometry
+        if w.spec.request is None:
+            return  # a job that 0.1.0 began
+        missing = np.zeros((g.height, g.width), np.uint8)
+        if self.angles.start == 0 < self.angles.stop:
+            missing[:] = self._preparer.missing(self._frames.read_raw(0, 1)[0])
+        lines = w.mesh.allreduce(np.r_[missing.mean(axis=1), missing.mean(axis=0)])
+        gaps = Gaps(lines[: g.height], lines[g.height :])
+        if gaps.wide:
+            with w.timer.timed("margin"):
+                self._gaps = gaps, gaps.solve(g, self, self.angles, w.mesh, w.pool)
+            if w.spec.request.checks:
+                gaps.check(g, self._gaps[1], w.spec.source.path)
 
     def __getitem__(self, index: int) -> np.ndarray:
         g = self._workspace.geometry
@@ -39,7 +57,12 @@ class _Projections:
     def _prepare(self, batch: slice) -> tuple[np.ndarray, int]:
         self._workspace.mesh.check()
         span = shifted(batch, self.angles.start)
-        return self._preparer.prepare(self._frames.read_raw(span.start, span.stop), span.start)
+        raw = self._frames.read_raw(span.start, span.stop)
+        prepared, repaired = self._preparer.prepare(raw, span.start)
+        if self._gaps:
+            gaps, coarse = self._gaps
+            gaps.fill(self._workspace.geometry, coarse, prepared, span)
+        return prepared, repaired
 
 
 def compute_data_term(
@@ -61,6 +84,7 @@ def compute_data_term(
 def _spectra(workspace: Workspace, projections: _Projections) -> tuple[Stack, np.ndarray]:
     """This node's spectra, and its share of the samples for the misfit."""
     g, mine = workspace.geometry, projections.angles
+    projections.solve_for_gaps()
     coarse = None
     if g.wide:
         with workspace.timer.timed("margin"):

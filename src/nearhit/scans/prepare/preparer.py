@@ -35,6 +35,7 @@ class Preparer:
                 dead |= np.isclose(response + references.frame(references.dark), value, rtol=1e-6)
             self._dark = np.where(dead, np.float32(0), references.frame(references.dark))
             self._gain = 1 / np.where(dead, np.float32(1), response)
+        self._dead = dead
         gaps = bool(self._mends.gap_values)
         self._repairer = Repairer(dead, references.noise, self._take_log, gaps)
 
@@ -64,6 +65,15 @@ class Preparer:
             if self._take_log:
                 np.negative(np.log(target, out=target), out=target)
         return out, repaired
+
+    def missing(self, raw: np.ndarray) -> np.ndarray:
+        """The prepared pixels that are mostly dead, or marked as gaps in this raw frame."""
+        marked = ~np.isfinite(raw) | np.isin(raw, np.array(self._mends.gap_values, raw.dtype))
+        if self._dead is not None:
+            marked |= self._dead
+        share = np.empty((1, *(size // self._factor for size in raw.shape)), np.float32)
+        bin_frames(marked[None].astype(np.float32), self._factor, share)
+        return share[0] > 0.5
 
     def _correct(self, raw: np.ndarray, out: np.ndarray, first: int) -> None:
         with np.errstate(all="ignore"):

@@ -15,7 +15,7 @@ from nearhit.scans.prepare import pixel_values
 from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.prepare.references import darks_for
 from nearhit.scans.scan import Scan
-from nearhit.scans.screening import beam, lost_frames
+from nearhit.scans.screening import beam, lost_frames, undeclared_beam
 from nearhit.scans.screening.levels import Patches, cheap_band
 
 SMALL_SCAN = 16 << 20
@@ -184,6 +184,26 @@ class _Screening:
         self._beam = declared * verdict.drift / on_flats[kept].mean()
         if (verdict.drift != 1).any():
             self._note_beam("interpolated between flats from different times", verdict.drift)
+        elif declared is exposed:
+            self._follow_projections(mixed and flats.indices[0] > everything.indices[-1])
+
+    def _follow_projections(self, flats_last: bool) -> None:
+        """Allow for a change of beam that only the projections show."""
+        sound = ~np.isin(np.flatnonzero(self._seen), self._doubtful)
+        attenuation = -np.log(np.maximum(self._transmission(self._beam)[sound], _DARKEST))
+        every = self._scan.numbers
+        times, angles = every[self._seen][sound], self._scan.angles[self._seen][sound]
+        if (air := undeclared_beam.from_air(attenuation, times)) is not None:
+            action, added = "followed the air beside the sample", np.interp(every, times, air)
+        elif rate := undeclared_beam.from_repeats(attenuation, times, angles):
+            action = "followed the decay between like views"
+            even = rate * (every - flats_last * len(self._scan.layout.projections))
+            straight = -np.log(np.interp(every, every[[0, -1]], np.exp(-even[[0, -1]])))
+            added = min(even, straight, key=lambda way: self._misfit(self._beam * np.exp(-way))[0])
+        else:
+            return
+        self._beam = self._beam * np.exp(-added)
+        self._note_beam(action, np.exp(-added))
 
     def _note_beam(self, action: str, strengths: np.ndarray) -> None:
         low, high = (f"{value:.1%}" for value in (strengths.min(), strengths.max()))

@@ -1,0 +1,39 @@
+"""Wide detector gaps are filled from other views, or stop the job."""
+
+import h5py
+import numpy as np
+import pytest
+
+from nearhit import NearhitError
+from tests.recon.test_geometry import TURN, balls, error, solve, write
+
+SAMPLE = balls(24, count=16)
+OPTIONS = {"rotation_axis": 32, "slices": 20}
+
+
+def scan_with(path, gap, tilt=25, degrees=TURN):
+    write(path, SAMPLE, tilt, 44 if tilt else 20, 64, 32, degrees=degrees)
+    with h5py.File(path, "a") as file:
+        file["exchange/data"][gap] = np.nan
+    return path
+
+
+def test_gaps_that_other_views_make_up_for_are_filled(tmp_path):
+    clean = solve(scan_with(tmp_path / "clean.h5", np.s_[:0]), name="right.h5", **OPTIONS)
+    scan = scan_with(tmp_path / "gaps.h5", np.s_[:, :, 42:48])
+    with h5py.File(scan, "a") as file:
+        file["exchange/data"][:, 25:27] = np.nan
+    assert error(solve(scan, **OPTIONS), SAMPLE) < 1.3 * error(clean, SAMPLE)
+
+
+@pytest.mark.parametrize(
+    ("gap", "tilt", "degrees", "words"),
+    [
+        (np.s_[:, 9:12], 0, TURN, "rows 9 to 11"),
+        (np.s_[:, 20:27], 25, TURN, "rows 20 to 26"),
+        (np.s_[:, :, 38:46], 0, TURN / 2, "columns 38 to 45"),
+    ],
+)
+def test_gaps_that_hide_the_sample_from_every_view_stop(tmp_path, gap, tilt, degrees, words):
+    with pytest.raises(NearhitError, match=f"{words} .* detector gap"):
+        solve(scan_with(tmp_path / "gaps.h5", gap, tilt, degrees), tilt, **OPTIONS)
