@@ -62,13 +62,19 @@ def checks(seed: int) -> dict[str, bool | float]:
         nz, z_offset = found.slab or (10_000, 0)
         bottom = z_offset - nz // 2 - 0.5
         rolled = verdict(varied_scans.make(seed, roll=3).attenuation(), degrees, Given(tilt))
+        whole, half = (
+            verdict(frames, degrees, right._replace(slab=(count, right.slab[1])))
+            for count in (end - first, (end - first) // 2)
+        )
         result |= {
             "slab holds the sample": bottom <= low and high <= bottom + nz,
             "  to within one slice": bottom <= low + 1 and high - 1 <= bottom + nz,
             "slab, over the sample's thickness": min(nz, frames.shape[1]) / (high - low),
             "slab at most twice as thick": nz <= 2 * (high - low),
             "stops: other sign": cause(tilt=-tilt) == "tilt",
-            "stops: half the slices": cause(slab=((end - first) // 2, right.slab[1])) == "slab",
+            "stops: half the slices": bool(half.finding and half.finding.cause == "slab"),
+            "  or solves the whole sample": bool(half.finding or half.slab),
+            "the right slices are solved as given": not whole.slab,
             "a roll of 3 degrees found to 0.5": abs(rolled.roll - 3) <= 0.5,
         }
     return result

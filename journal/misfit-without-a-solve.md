@@ -39,6 +39,29 @@ until they meet. That gives 295.7 on the measured tooth, whose axis is 295.6 ± 
   photons a pixel, or are under 100 pixels wide at a steep tilt, where 0.2° moves the rim by a tenth of a pixel.
 - Finding a roll in one step. It fell short by up to 8%, so the views are turned and examined again.
 
+## When the views' agreement doesn't show the axis
+
+Seven of the 200 varied scans, all at 25 photons a pixel, showed no clear axis and were solved about
+the middle column, up to 29 columns off. Stopping them all would be safe, but most hold the answer.
+
+| Evidence | Needs | Of the seven |
+|---|---|---|
+| The mean view is its own mirror image | a full turn | 1, to 0.05 columns |
+| The centre of mass swings about the axis | air on both sides | 5, to 1.0 columns at worst and 0.25 otherwise |
+| A weaker peak of agreement, 5 times the noise | | 1 more |
+
+They are tried in that order, because the flats' noise biases the centre of mass. The last scan shows
+nothing that moves, and keeps the middle, 1.4 columns off. Anything else stops. Whether something moves
+was first judged against the noise of single pixels, which took blurred noise for a sample. Now the
+strongest patterns must also change smoothly with the angle. The reverse, strong patterns that come and
+go at random, names shuffled frames: 192 of 200 when first built, with the noise judged from pixels alone.
+
+A lattice half agrees with itself about many axes, across the whole detector, while a true axis near
+the edge has few columns to show. I made 33 such scans (seeds 1000 to 2499). Letting the mean view
+rule out a peak left 4 false axes and 3 stops, since a wide lattice's mean view is flat. Also examining
+the outer 40% on each side by itself left 1 false axis and 1 stop. Alone, that would have left 2 false
+axes that the mean view rules out, so both are kept.
+
 ## The slab
 
 Shared lines say nothing about depth, so the slab comes from focus: filtered views are projected back

@@ -52,10 +52,10 @@ the views absorbs, the slab ends where the structure does. Each spare slice stil
 sheet of 12 slices that got 15 read 0.80. A sheet with no structure has no depth to find, and read
 0.29 of its density over the whole 62 slices.
 
-Such a sheet now stops the job and asks for `--slices`. Stopping whenever no slab is found would stop
-6 of the 200 varied scans. Four of them don't cover the detector, and two are wide but have structure
-that moves (2% and 4% of the absorption). So the job stops only if the sample covers the detector and
-what moves is within the noise plus 1%. Those two scans are still solved over the whole depth.
+A sheet with no slab now stops the job and asks for `--slices`. At first only a sheet in which nothing
+moved did, but the corners of a plain square plate move and still have no depth that comes into focus.
+Varied scan 106 seemed to be of that kind. In fact its depths were never looked for, because its axis
+was unclear. Over its whole 64 slices it read 0.46 of its density.
 
 ## Chosen slices are a window
 
@@ -68,3 +68,15 @@ sheet, the chosen slices are taken as the slab, since the user may know faces th
 Sheets of 12 slices with balls got 14 to 16, since the focus blurs. But of the 32 varied scans that
 count as sheets, 17 already have a slab that ends inside the sample, by up to 4.2 slices. Taking off
 half a slice more would cut those further, so the slab was left as it is.
+
+It does harm. Two sheets of tissue, whose features keep away from the faces, had errors of 0.60 and 0.31
+with the found slab, against 0.11 and 0.19 with the true one. Their structure gives no sign of the
+plain layers outside it, and a margin would dilute every other sheet, so this is unsolved.
+
+## Slices that probably cut the sample
+
+Half the needed slices passed the check on 43 of 179 tilted scans. On three of them the error was 0.93,
+1.06 and 2.30, against 0.37, 0.42 and 1.60 by default. A stricter stop was ruled out: up to 26% of the
+focused energy lay outside a right slab, and as little as 1% outside a halved one. A wrong guess is cheap
+if it only solves more, so the job solves the found slab and writes the chosen slices, when they are under
+60% of it and miss some structure. That leaves 5 of the 179, and needlessly widens 3 right slabs.

@@ -122,9 +122,39 @@ def test_a_better_explanation_is_named(sign, degrees, given, advice):
     assert advice in verdict(sign * sheet(), degrees, given).finding.message()
 
 
-def test_a_square_plate_is_not_taken_for_frames_out_of_order():
-    plate = seen(shapes(Kind.BOX, [0, 0, 0], [70, 70, 9], 0.02), height=56)
-    assert verdict(plate, TURN, Given(25)).finding is None
+@pytest.mark.parametrize("half", [25, 50, 70, 90])
+def test_a_square_plate_is_not_taken_for_frames_out_of_order(half):
+    plate = seen(shapes(Kind.BOX, [0, 0, 0], [half, half, 9], 0.02), height=56)
+    found = verdict(plate, TURN, Given(25))
+    assert found.finding is None
+    assert found.axis == pytest.approx(50.3, abs=0.5)
+
+
+@pytest.mark.parametrize("seed", [2, 106, 126, 155, 174, 1400, 1609])
+def test_the_axis_of_a_very_noisy_or_periodic_scan_is_found(seed):
+    scan = varied_scans.make(seed)
+    found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt))
+    assert found.finding is None
+    assert found.axis == pytest.approx(scan.axis, abs=0.5)
+    assert verdict(scan.attenuation(), scan.degrees, Given(scan.tilt, scan.axis)).finding is None
+
+
+def test_an_axis_that_nothing_shows_is_asked_for():
+    degrees = TURN / 3  # untilted, no two of these views share anything
+    wide = seen(balls(110, -8, 8, 600), degrees, tilt=0, height=16)
+    assert "pass --rotation-axis (48 is" in verdict(wide, degrees, Given(0)).finding.message()
+    assert verdict(wide, degrees, Given(0, 50.3)).finding is None
+    for axis in 48, 53.4:
+        small = seen(balls(35, -8, 8, 200), degrees, tilt=0, height=16, axis=axis)
+        found = verdict(small, degrees, Given(0))
+        assert (found.axis, found.finding) == (pytest.approx(axis, abs=0.1), None)
+
+
+@pytest.mark.parametrize("seed", [4, 11, 22, 42, 63])
+def test_shuffled_frames_are_named_through_noise(seed):
+    scan = varied_scans.make(seed)
+    frames = np.random.default_rng(0).permutation(scan.attenuation())
+    assert verdict(frames, scan.degrees, Given(scan.tilt, scan.axis)).finding.cause == "order"
 
 
 def test_the_right_geometry_goes_on():

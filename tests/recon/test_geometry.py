@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import nearhit
+from benchmarks import varied_scans
 from nearhit import NearhitError
 from nearhit.cli.progress import summary
 from nearhit.lamino.checks.roll import upright
@@ -141,9 +142,9 @@ def test_a_wide_sheet_keeps_its_density_and_has_no_ghost_layers(tmp_path):
     assert not layers[abs(np.arange(62) - 31) > 10].any()
 
 
-@pytest.mark.parametrize("radius", [70, 300])
-def test_a_featureless_sheet_needs_its_thickness(tmp_path, radius):
-    sheet = projector.shapes(projector.Kind.CYLINDER, [0, 0, -0.5], [radius, radius, 9], 0.02)
+@pytest.mark.parametrize(("kind", "radius"), [("CYLINDER", 70), ("CYLINDER", 300)])
+def test_a_featureless_sheet_needs_its_thickness(tmp_path, kind, radius):
+    sheet = projector.shapes(projector.Kind[kind], [0, 0, -0.5], [radius, radius, 9], 0.02)
     scan = write(tmp_path / "scan.h5", sheet)
     with pytest.raises(NearhitError, match=r"no structure.*--slices"):
         solve(scan)
@@ -163,6 +164,16 @@ def test_slices_that_cut_the_sample_are_those_of_the_whole_volume(tmp_path, name
     report = solve(scan, name=name, iterations=8, lamino_start_row=first, lamino_end_row=stop)
     with open_volume(report.volumes[0]) as found:
         np.testing.assert_allclose(found.read(), whole[first:stop], atol=1e-6)
+
+
+def test_slices_that_probably_cut_the_sample_are_those_of_the_whole_volume(tmp_path):
+    scan, path = varied_scans.make(164), tmp_path / "scan.h5"
+    scan.write(path)
+    options = {"tilt": scan.tilt, "normalised": None, "iterations": 8}
+    whole = read(solve(path, name="whole.h5", **options).volumes[0])
+    first = len(whole) // 2 - 2
+    chosen = read(solve(path, slices=5, **options).volumes[0])
+    np.testing.assert_allclose(chosen, whole[first : first + 5], atol=1e-6)
 
 
 def test_an_axis_that_is_found_near_the_edge_widens_the_volume(tmp_path, clean):

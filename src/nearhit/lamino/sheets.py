@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from nearhit.lamino.checks.symptoms import block_means
+from nearhit.lamino.checks.symptoms import block_means, moving_part
 
 _BLOCKS = 8  # across a view
 _EVEN = 0.5  # of the darkest blocks' absorption: the least that the lightest have behind a sheet
@@ -18,8 +18,5 @@ def is_sheet(views: np.ndarray) -> bool:
 
 def is_featureless(views: np.ndarray) -> bool:
     """Whether next to nothing moves in the views as the sample turns."""
-    means, pixels = block_means(views, _BLOCKS)
-    moving = means - means.mean(axis=0)
-    moving -= moving.mean(axis=(1, 2), keepdims=True)
-    noise = np.mean(np.diff(views[::4] - views.mean(axis=0), 2) ** 2) / 6 / pixels
-    return bool(moving.var() < _BY_CHANCE * noise + (_FAINT * means.mean()) ** 2)
+    moving, noise = moving_part(views)
+    return bool(moving.var() < _BY_CHANCE * noise + (_FAINT * views.mean()) ** 2)

@@ -82,6 +82,13 @@ class Fit(NamedTuple):
         """Whether the views agree so well that they show a geometry."""
         return self.agreement > min(4.5 * self.chance, max(2 * self.chance, 6.5 * self.noise))
 
+    @property
+    def peaks(self) -> np.ndarray:
+        """The axes that fit better than their neighbours, and than noise would."""
+        before, middle, after = self.misfits[:-2], self.misfits[1:-1], self.misfits[2:]
+        dips = (middle < before) & (middle <= after) & (middle < 1 - 2 * self.noise)
+        return (np.flatnonzero(dips) + 1) / _AXIS_STEPS
+
     def beats(self, misfit: float) -> bool:
         """Whether this surely explains twice as much as a rival with that misfit."""
         return misfit - self.misfit > max(self.agreement / 2, 6.5 * self.noise, 2.5 * self.chance)

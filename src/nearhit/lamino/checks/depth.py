@@ -18,7 +18,8 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from nearhit.lamino.checks.agreement import taper
-from nearhit.lamino.checks.sampling import around_the_arc, usual_step
+from nearhit.lamino.checks.sampling import around_the_arc, is_arc, usual_step
+from nearhit.lamino.checks.symptoms import block_means
 from nearhit.lamino.native.fft import fast_length
 from nearhit.parallel import parallel_map
 
@@ -32,13 +33,15 @@ _LAYER, _GHOST = 0.4, 2.5  # of that energy: the least of a layer, and the most 
 _CLEAR = 1.0  # the peak of the structure's energy, over that of noise and streaks
 _SURE, _CORE, _NEAR, _FAR = 0.25, 0.1, 0.04, 0.004  # of that peak
 _MARGIN = 0.04  # of the thickness, on each side
-_SHEET = 0.4  # of the mean: in the views of a sheet, nearly every pixel absorbs more than this
+_SHEET = 0.4  # of the mean: in the views of a sheet, nearly every block absorbs more than this
+_BLOCKS = 24  # across a view; noise would make single pixels look like air
 
 
 class Depths(NamedTuple):
-    """Ranges of Z: one that the sample surely fills, and one that holds all of it."""
+    """Ranges of Z: one that the sample surely fills, one that it likely does, and all of it."""
 
     sure: tuple[float, float]
+    likely: tuple[float, float]
     whole: tuple[float, float]
 
 
@@ -54,7 +57,7 @@ def find_depths(
     if len(views) < _FEWEST_VIEWS:
         return None
     # A sheet's even part spreads over every slice that is solved, so spare slices would dilute it.
-    snug = bool(np.quantile(views[::8], 0.05) > _SHEET * views.mean() > 0)
+    snug = bool(np.quantile(block_means(views[::8], _BLOCKS)[0], 0.05) > _SHEET * views.mean() > 0)
     found, scale = None, 1
     while min(views.shape[1:]) >= _FEWEST_PIXELS and scale <= 4:
         level = _Focus(views, angles, tilt, axis, pool).depths(centre_row, snug)
@@ -89,7 +92,7 @@ class _Focus:
         order, weights = _weights(angles)
         still = views.mean(axis=0)
 
-        self._seen_twice = not _is_arc(angles) and abs(axis / self._width - 0.5) < _CENTRAL
+        self._seen_twice = not is_arc(angles) and abs(axis / self._width - 0.5) < _CENTRAL
         rising = (1 + np.sign(np.fft.fftfreq(self._gain.shape[1]), dtype=np.float32)) / 2
 
         def share(task: int) -> np.ndarray:
@@ -138,7 +141,12 @@ class _Focus:
         ]
         # Rays that graze a round feature cross its depth's far side, by up to this much.
         inset = min(0.5 + tan + np.ptp(sure) / 2 * (1 - cos), np.ptp(sure) / 2)
-        return Depths((sure[0] + inset, sure[-1] - inset), (held[0] - margin, held[-1] + margin))
+        likely = z[(energy > _CORE) | (rim & (self.round > _SURE * self.round.max()) & (not snug))]
+        return Depths(
+            (sure[0] + inset, sure[-1] - inset),
+            (likely[0], likely[-1]),
+            (held[0] - margin, held[-1] + margin),
+        )
 
     @cached_property
     def _contrast(self) -> np.ndarray:
@@ -204,18 +212,13 @@ class _Focus:
         return radii @ rings**2 / radii.sum()
 
 
-def _is_arc(angles: np.ndarray) -> bool:
-    """Whether the angles fall short of a full turn."""
-    return 2 * np.pi - around_the_arc(angles)[1][-1] > 4 * usual_step(angles)
-
-
 def _weights(angles: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """The views in order of angle, and weights that sum to 1 and fade at the ends of an arc."""
     order, along = around_the_arc(angles)
     step = usual_step(angles) or 1.0
     gaps = np.minimum(np.diff(along, append=2 * np.pi), 2 * step)
     shares = gaps + np.roll(gaps, 1)
-    if _is_arc(angles):
+    if is_arc(angles):
         shares *= np.sin(np.pi * (along + step / 2) / (along[-1] + step))
     weights = np.empty(len(angles), np.float32)
     weights[order] = shares / shares.sum()

@@ -12,11 +12,13 @@ import msgspec
 import numpy as np
 
 from nearhit.lamino.checks.agreement import Agreement, Fit, Pairs, lowest
+from nearhit.lamino.checks.axis import find_axis
 from nearhit.lamino.checks.depth import Depths, find_depths
 from nearhit.lamino.checks.finding import Cause, Finding
 from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.checks.sampling import Sampling
-from nearhit.lamino.checks.symptoms import is_negative, is_out_of_order
+from nearhit.lamino.checks.symptoms import is_negative, is_out_of_order, is_shuffled
+from nearhit.lamino.sheets import is_featureless, is_sheet
 
 _PAIRS = 40_000
 _FEWEST_ROWS_TO_ROLL = 12
@@ -24,6 +26,7 @@ _ROLLS = np.arange(-12, 12.1, 2)  # degrees
 _ROUGH_CYCLES = 8  # across the detector: frequencies below this tolerate a roll of a degree or two
 _SAME = 0.1  # pixels by which a found axis or roll may move things and still be the default one
 _CLOSE, _CLOSE_SHARE = 0.6, 1 / 400  # pixels, or of the width: a given value this close is kept
+_THIN = 0.6  # of the depths that may hold the sample: a right slab is rarely less
 _SHORT_ARC, _LONG_ARC = math.radians(20), math.radians(1000)  # spans that suggest wrong units
 
 
@@ -44,7 +47,7 @@ class Verdict(msgspec.Struct, frozen=True):
     axis: float
     roll: float
     slab: tuple[int, int] | None = None
-    """`(nz, z_offset)` that holds the sample; None if one was given or every slice is needed."""
+    """`(nz, z_offset)` that holds the sample; None if the given one does, or all are needed."""
     finding: Finding | None = None
 
 
@@ -81,14 +84,19 @@ def examine(
             roll = better
         elif moved > _close(sampling):
             wrong = Finding("roll", better, misfits)
-    axis, wrong_axis = _settle_axis(fit, sampling, given.axis)
+    axis, wrong_axis = _settle_axis(fit, own, sampling, given.axis)
     wrong = wrong or wrong_axis
     depths = None
-    if given.tilt and not wrong and fit.is_clear:
+    if (
+        given.tilt
+        and not wrong
+        and (fit.is_clear or not (is_sheet(views) and is_featureless(views)))
+    ):
         depths = _depths(sampling, unrolled(axis, roll), given.tilt, axis, pool)
     if depths and given.slab:
         wrong = _too_thin(depths, given.slab)
-    slab = _slab(depths, sampling.height, given.tilt) if depths and not given.slab else None
+    needed = depths and (not given.slab or _may_cut(depths, given.slab))
+    slab = _slab(depths, sampling.height, given.tilt) if depths and needed else None
     return Verdict(axis, roll, slab, finding or wrong)
 
 
@@ -154,6 +162,10 @@ def _rival(own: _Explanation, sampling: Sampling, pool: Executor | None) -> Find
         if rival.best.beats(misfit):
             return Finding(cause, tilt, (misfit, rival.best.misfit))
     unexplained = own.best.agreement < max(0.15, 4 * own.best.noise)
+    # Untilted, the round part of a sample agrees with itself in any order.
+    doubtful = unexplained or (not own.tilt and own.best.agreement < 0.5)
+    if doubtful and is_shuffled(views, sampling.angles):
+        return Finding("order")
     return Finding("order") if unexplained and is_out_of_order(views, sampling.angles) else None
 
 
@@ -173,12 +185,20 @@ def _rolled_by(own: _Explanation, sampling: Sampling) -> float:
     return moved if real and moved > 2 * _SAME else 0.0
 
 
-def _settle_axis(fit: Fit, sampling: Sampling, given: float | None) -> tuple[float, Finding | None]:
+def _settle_axis(
+    fit: Fit, own: _Explanation, sampling: Sampling, given: float | None
+) -> tuple[float, Finding | None]:
     assumed = sampling.width / 2 if given is None else given
+    if given is not None and not fit.is_clear:
+        return given, None
+    shown = find_axis(
+        fit, own.views, sampling.angles, math.radians(own.tilt), sampling.binned(assumed)
+    )
+    if shown is None:
+        return assumed, Finding("no axis", assumed) if given is None else None
+    fit = fit._replace(axis=shown.axis)
     found, misfit = sampling.unbinned(fit.axis), fit.at(sampling.binned(assumed))
-    off, error = abs(found - assumed), fit.axis_error * sampling.factor
-    if not fit.is_clear:
-        return assumed, None
+    off, error = abs(found - assumed), shown.error * sampling.factor
     if given is None:
         return (round(found, 3) if off > max(_SAME, 2 * error) else assumed), None
     # Near the best axis its standard error counts. Further off lie other, unrelated minima.
@@ -196,10 +216,19 @@ def _depths(
     return depths and Depths(*((scale * low, scale * high) for low, high in depths))
 
 
-def _too_thin(depths: Depths, slab: tuple[int, int]) -> Finding | None:
+def _holds(slab: tuple[int, int], depths: tuple[float, float]) -> bool:
     nz, z_offset = slab
     low = z_offset - nz // 2 - 0.5
-    if low <= depths.sure[0] and depths.sure[1] <= low + nz:
+    return low <= depths[0] and depths[1] <= low + nz
+
+
+def _may_cut(depths: Depths, slab: tuple[int, int]) -> bool:
+    """Whether the slab probably cuts the sample, though too little shows it to stop the job."""
+    return slab[0] < _THIN * np.ptp(depths.whole) and not _holds(slab, depths.likely)
+
+
+def _too_thin(depths: Depths, slab: tuple[int, int]) -> Finding | None:
+    if _holds(slab, depths.sure):
         return None
     return Finding("slab", 2 * math.ceil(max(-depths.whole[0], depths.whole[1] + 1)))
 

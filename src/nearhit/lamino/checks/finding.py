@@ -5,7 +5,9 @@ from typing import Literal
 
 import msgspec
 
-Cause = Literal["tilt", "axis", "roll", "slab", "sheet", "radians", "degrees", "negative", "order"]
+Cause = Literal[
+    "tilt", "axis", "no axis", "roll", "slab", "sheet", "radians", "degrees", "negative", "order"
+]
 
 
 class Finding(msgspec.Struct, frozen=True):
@@ -19,7 +21,7 @@ class Finding(msgspec.Struct, frozen=True):
 
     def message(self, column: Callable[[float], float] = float) -> str:
         """`column` turns a prepared column into the value of `--rotation-axis`."""
-        value = column(self.value) if self.cause == "axis" else self.value
+        value = column(self.value) if self.cause in ("axis", "no axis") else self.value
         figures = " (misfit {1:.2f} against {0:.2f})".format(*self.misfits) if self.misfits else ""
         return _MESSAGES[self.cause].format(value=value, figures=figures)
 
@@ -29,6 +31,9 @@ _MESSAGES: dict[Cause, str] = {
     "It is measured from plain tomography, and its sign depends on which way the stage turns",
     "axis": "the scan fits another rotation axis much better{figures}; "
     "pass --rotation-axis {value:.2f}, or leave the option out",
+    "no axis": "the scan doesn't show where its rotation axis is, and the volume depends on that; "
+    "pass --rotation-axis ({value:g} is the middle column; --reconstruction-type try shows slices "
+    "for a range of axes). A wrong --lamino-angle can hide the axis too",
     "roll": "the scan fits another lean of the axis much better{figures}; "
     "pass --rotation-axis-roll {value:.2f}, or leave the option out",
     "slab": "the sample is thicker than the slices to be solved, which would give false features; "

@@ -65,6 +65,11 @@ def usual_step(angles: np.ndarray) -> float:
     return float(gaps @ gaps / gaps.sum()) if gaps.any() else 0.0
 
 
+def is_arc(angles: np.ndarray) -> bool:
+    """Whether the angles fall short of a full turn."""
+    return 2 * np.pi - around_the_arc(angles)[1][-1] > 4 * usual_step(angles)
+
+
 def _choose(angles: np.ndarray, count: int) -> np.ndarray:
     """Views spread over the arc, in opposite pairs where there are any, and those at its ends."""
     if len(angles) <= count:

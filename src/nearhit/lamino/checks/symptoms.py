@@ -11,6 +11,10 @@ _NEGATIVE_SHARE = 0.25
 _LEAST_BLOCKS = 128  # in a view that is compared with others; fewer can be alike by chance
 _ALIKE = 0.5  # of the usual squared distance between views
 _BROKEN_SHARE = 0.1
+_COARSE_BLOCKS = 8  # across a view; what moves stays within one from a view to the next
+_FEWEST_VIEWS, _PATTERNS = 48, 4
+_STEADY = 3.5  # standard deviations of the correlation between unrelated views
+_ABOVE_NOISE = 1.15  # of the strongest pattern that noise would make
 
 
 def block_means(views: np.ndarray, blocks: int) -> tuple[np.ndarray, int]:
@@ -38,6 +42,43 @@ def is_negative(views: np.ndarray) -> bool:
     if energy(means - rim) > 10 * energy(rim - means) + _NEGATIVE_SHARE * energy(-means):
         return False
     return energy(-means) > _NEGATIVE_SHARE * energy(abs(means)) > doubt**2 * len(views)
+
+
+def moving_part(views: np.ndarray) -> tuple[np.ndarray, float]:
+    """What changes from view to view, as `[view, block]`, and the variance that noise gives it."""
+    means, pixels = block_means(views, _COARSE_BLOCKS)
+    moving = (means - means.mean(axis=0)).reshape(len(views), -1)
+    noise = np.mean(np.diff(views[::4] - views.mean(axis=0), 2) ** 2) / 6 / pixels
+    return moving - moving.mean(axis=1, keepdims=True), float(noise)
+
+
+def _patterns(views: np.ndarray, angles: np.ndarray) -> tuple[float, bool]:
+    """How smoothly the strongest patterns change with the angle, and whether they exceed the noise.
+
+    The first is the best correlation between neighbouring views. A pattern is summed over a whole
+    view, so it shows through noise that hides any likeness of two views.
+    """
+    moving, noise = moving_part(views)
+    courses, strengths, _ = np.linalg.svd(moving[around_the_arc(angles)[0]], full_matrices=False)
+    courses = courses[:, :_PATTERNS] * (strengths[:_PATTERNS] > 1e-4 * strengths[0])
+    # Noise that neighbouring pixels share shows only in the strength of the lesser patterns.
+    shared = np.median(strengths) ** 2 / (max(moving.shape) - min(moving.shape) / 3)
+    by_chance = math.sqrt(max(noise, shared)) * np.sqrt(moving.shape).sum()
+    strong = len(strengths) >= 2 * _PATTERNS and strengths[1] > _ABOVE_NOISE * by_chance
+    return float(np.sum(courses[1:] * courses[:-1], axis=0).max()), bool(strong)
+
+
+def shows_turning(views: np.ndarray, angles: np.ndarray) -> bool:
+    """Whether something moves through the views as the sample turns."""
+    return _patterns(views, angles)[0] > _STEADY / math.sqrt(len(views))
+
+
+def is_shuffled(views: np.ndarray, angles: np.ndarray) -> bool:
+    """Whether the views' strongest patterns all come and go at random as the angle grows."""
+    if len(views) < _FEWEST_VIEWS:
+        return False
+    steadiness, strong = _patterns(views, angles)
+    return strong and steadiness < _STEADY / math.sqrt(max(len(views), 100))
 
 
 def is_out_of_order(views: np.ndarray, angles: np.ndarray) -> bool:

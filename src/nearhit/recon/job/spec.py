@@ -102,10 +102,10 @@ class JobSpec(msgspec.Struct, frozen=True):
     @property
     def _first_solved(self) -> int:
         """The volume's slice on which the solved slab starts. It may lie outside a window."""
-        if self.request is None or self.request.slab:
+        if self.request is None:
             return 0
-        g = self.problem.geometry
-        depth, z_offset = self.request.window or (self.volumes[0].shape[0], 0)
+        g, asked = self.problem.geometry, self.request
+        depth, z_offset = asked.slab or asked.window or (self.volumes[0].shape[0], 0)
         return depth // 2 - z_offset + g.z_offset - g.nz // 2
 
     @property

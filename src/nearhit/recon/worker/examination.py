@@ -13,7 +13,7 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.checks.examine import Given, examine
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.sampling import Sampling
-from nearhit.lamino.sheets import is_featureless, is_sheet
+from nearhit.lamino.sheets import is_sheet
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.job.admission import Queue
@@ -88,15 +88,20 @@ def _examine(
     verdict = examine(sampling, copy, given, pool)
     if verdict.finding and asked.checks:
         raise NearhitError(verdict.finding.message(asked.column))
-    slab = _within(verdict.slab, g.nz) if verdict.slab else (g.nz, g.z_offset)
+    slab = g.nz, g.z_offset
+    if verdict.slab and not asked.slab:
+        slab = _within(verdict.slab, g.nz)
+    elif verdict.slab and asked.checks:  # the chosen slices may cut the sample, so solve all of it
+        slab = verdict.slab
 
     def cuts_the_sample(slab: tuple[int, int]) -> bool:
-        return bool(examine(sampling, copy, given._replace(slab=slab), pool).finding)
+        again = examine(sampling, copy, given._replace(slab=slab), pool)
+        return bool(again.finding or again.slab)
 
     views = copy.reshape(-1, *sampling.shape)
     if asked.checks and spec.slab_is_open and sampling.is_enough and is_sheet(views):
         # A sample that fills the depth has no slab either, but is known to overflow a single slice.
-        unknown = not verdict.slab and is_featureless(views) and not cuts_the_sample((1, 0))
+        unknown = not verdict.slab and not cuts_the_sample((1, 0))
         # A sheet's faces don't show, so slices that the user chose around it are the best guide.
         if asked.window and (unknown or (verdict.slab and not cuts_the_sample(asked.window))):
             slab = asked.window
@@ -109,7 +114,8 @@ def _check_room(
     cluster: Cluster, job: str, asked: JobSpec, solved: JobSpec, team: list[Member]
 ) -> None:
     """The command could check only the smallest job that this might be."""
-    if asked.slab_is_open or solved.problem.geometry.n > asked.problem.geometry.n:
+    before, after = asked.problem.geometry, solved.problem.geometry
+    if asked.slab_is_open or after.n > before.n or after.nz > before.nz:
         # It has checked its own disk, which the nodes may not see.
         solved = replace(solved, volumes=solved.solved_volumes if solved.out_on_nodes else ())
         check_nodes(cluster, solved, team, Queue(cluster).holdings(but=job), resumes=False)

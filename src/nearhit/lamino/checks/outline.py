@@ -1,0 +1,88 @@
+"""The axis that the sample's outline shows, where its structure is too faint or too regular."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from nearhit.lamino.checks.agreement import lowest
+from nearhit.lamino.checks.sampling import is_arc
+
+_BANDS = 12  # of rows
+_LEAST_OVERLAP = 6  # columns on each side of the axis
+_SYMMETRIC = 0.25  # the most of the mean view's variance that its mirror image may leave
+_RIVAL = 3.0  # how much more every other axis must leave
+_AIR = 0.1  # of the darkest column's absorption: the most by which the two rims may differ
+
+
+class Estimate(NamedTuple):
+    """An axis and its standard error, in columns of the views."""
+
+    axis: float
+    error: float
+
+
+def _mean_view(views: np.ndarray) -> np.ndarray:
+    bands = np.array_split(views.mean(axis=0, dtype=np.float64), min(_BANDS, views.shape[1]))
+    return np.array([band.mean(axis=0) for band in bands])
+
+
+def _around(mean: np.ndarray, axis: float) -> np.ndarray:
+    """The columns whose mirror image about the axis is on the detector too."""
+    return mean[:, max(round(2 * axis) - mean.shape[1] + 1, 0) : round(2 * axis) + 1]
+
+
+def asymmetry(views: np.ndarray, axes: np.ndarray) -> np.ndarray:
+    """For each axis, the power by which the mean view differs from its mirror image.
+
+    It is about 1 where only noise makes them differ.
+    """
+    mean = _mean_view(views)
+    of_pixels = (0.6 * np.median(abs(np.diff(mean, 2)))) ** 2  # with that of the flats
+    of_views = np.var(_mean_view(views[::2]) - mean)  # also noise that neighbouring pixels share
+    noise = 2 * max(of_pixels, of_views) + 1e-4 * np.mean(mean**2) + 1e-30
+    parts = (_around(mean, axis) for axis in axes)
+    return np.array([np.mean((part - part[:, ::-1]) ** 2) for part in parts]) / noise
+
+
+def mirror_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:
+    """The mean view of a full turn is symmetric about the axis, under any tilt."""
+    width = views.shape[2]
+    if is_arc(angles):
+        return None
+    mean = _mean_view(views)
+    axes = np.arange(2 * _LEAST_OVERLAP, 2 * (width - _LEAST_OVERLAP) - 1) / 2
+    misfits = np.ones(len(axes))
+    for index, axis in enumerate(axes):
+        part = _around(mean, axis)
+        part = part - part.mean(axis=1, keepdims=True)
+        misfits[index] -= np.sum(part * part[:, ::-1]) / (np.sum(part**2) + 1e-30)
+    best = int(misfits.argmin())
+    dips = np.flatnonzero((misfits[1:-1] < misfits[:-2]) & (misfits[1:-1] <= misfits[2:])) + 1
+    rival = misfits[dips[abs(dips - best) > 4]].min(initial=1)
+    if best not in dips or misfits[best] > min(_SYMMETRIC, rival / _RIVAL):
+        return None
+    return Estimate(lowest(axes, misfits), 0.2)
+
+
+def balance_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:
+    """The centre of mass of a sample with air on both sides swings about the axis, on any arc."""
+    columns = views.mean(axis=1, dtype=np.float64)
+    rim = max(columns.shape[1] // 32, 1)
+    left, right = columns[:, :rim].mean(axis=1), columns[:, -rim:].mean(axis=1)
+    columns -= (left + right)[:, None] / 2
+    mean = columns.mean(axis=0)
+    shadow = np.flatnonzero(mean > _AIR * mean.max())
+    masses = columns.sum(axis=1)
+    if not masses.min() > masses.mean() / 2 > 0 or abs(np.mean(left - right)) > _AIR * mean.max():
+        return None
+    if max(mean[rim], mean[-rim - 1]) > 3 * _AIR * mean.max():
+        return None
+    columns -= ((masses - masses.mean()) / len(mean))[:, None]  # the noise of the rims
+    centres = columns @ np.arange(len(mean)) / masses.mean()
+    swing = np.c_[np.ones(len(angles)), np.cos(angles), np.sin(angles)]
+    solver = np.linalg.pinv(swing)
+    axis = float(solver[0] @ centres)
+    scatter = np.std(centres - swing @ solver @ centres) * np.linalg.norm(solver[0])
+    error = math.hypot(scatter, 0.2)
+    return Estimate(axis, error) if error < 1 and shadow[0] < axis < shadow[-1] else None
