@@ -11,7 +11,7 @@ import pytest
 
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
-from nearhit.cluster.launch import networks, ranks
+from nearhit.cluster.launch import networks, ranks, tasks
 from nearhit.cluster.status import live_members
 from nearhit.errors import NearhitError
 from tests.cluster.network import machines
