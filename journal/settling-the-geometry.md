@@ -54,6 +54,8 @@ sheet of 12 slices that got 15 read 0.80. A sheet with no structure has no depth
 
 A sheet with no slab now stops the job and asks for `--slices`. At first only a sheet in which nothing
 moved did, but the corners of a plain square plate move and still have no depth that comes into focus.
+They blur into every depth, which once stopped the true `--slices 19` in favour of 78. So depths that
+fill the whole range are dropped if the views agree by less than 0.25.
 Varied scan 106 seemed to be of that kind. In fact its depths were never looked for, because its axis
 was unclear. Over its whole 64 slices it read 0.46 of its density.
 

@@ -128,6 +128,8 @@ def test_a_square_plate_is_not_taken_for_frames_out_of_order(half):
     found = verdict(plate, TURN, Given(25))
     assert found.finding is None
     assert found.axis == pytest.approx(50.3, abs=0.5)
+    chosen = verdict(plate, TURN, Given(25, 50.3, slab=(19, 0)))
+    assert (chosen.finding, chosen.slab) == (None, None)
 
 
 @pytest.mark.parametrize("seed", [2, 106, 126, 155, 174, 1400, 1609])

@@ -142,7 +142,7 @@ def test_a_wide_sheet_keeps_its_density_and_has_no_ghost_layers(tmp_path):
     assert not layers[abs(np.arange(62) - 31) > 10].any()
 
 
-@pytest.mark.parametrize(("kind", "radius"), [("CYLINDER", 70), ("CYLINDER", 300)])
+@pytest.mark.parametrize(("kind", "radius"), [("CYLINDER", 70), ("CYLINDER", 300), ("BOX", 70)])
 def test_a_featureless_sheet_needs_its_thickness(tmp_path, kind, radius):
     sheet = projector.shapes(projector.Kind[kind], [0, 0, -0.5], [radius, radius, 9], 0.02)
     scan = write(tmp_path / "scan.h5", sheet)

@@ -26,6 +26,7 @@ _ROLLS = np.arange(-12, 12.1, 2)  # degrees
 _ROUGH_CYCLES = 8  # across the detector: frequencies below this tolerate a roll of a degree or two
 _SAME = 0.1  # pixels by which a found axis or roll may move things and still be the default one
 _CLOSE, _CLOSE_SHARE = 0.6, 1 / 400  # pixels, or of the width: a given value this close is kept
+_WEAK = 0.25  # agreement: little of what the views show stays in them as the sample turns
 _THIN = 0.6  # of the depths that may hold the sample: a right slab is rarely less
 _SHORT_ARC, _LONG_ARC = math.radians(20), math.radians(1000)  # spans that suggest wrong units
 
@@ -87,12 +88,13 @@ def examine(
     axis, wrong_axis = _settle_axis(fit, own, sampling, given.axis)
     wrong = wrong or wrong_axis
     depths = None
-    if (
-        given.tilt
-        and not wrong
-        and (fit.is_clear or not (is_sheet(views) and is_featureless(views)))
-    ):
+    # Where the views barely agree, their focus is too weak to overrule a slab that was given.
+    trusted = fit.is_clear or not (given.slab or (is_sheet(views) and is_featureless(views)))
+    if given.tilt and not wrong and trusted:
         depths = _depths(sampling, unrolled(axis, roll), given.tilt, axis, pool)
+    seen = sampling.height / math.cos(math.radians(given.tilt))
+    if depths and fit.agreement < _WEAK and np.ptp(depths.whole) > 0.9 * seen:
+        depths = None  # corners that pass through the views from outside blur into every depth
     if depths and given.slab:
         wrong = _too_thin(depths, given.slab)
     needed = depths and (not given.slab or _may_cut(depths, given.slab))
