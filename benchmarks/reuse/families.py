@@ -5,6 +5,7 @@
 Each solver runs on five kinds of problem for each seed, at four tolerances, with and without
 `iterations` and `next_iteration`. The gates were tuned on other seeds. Fails if a solve ends over
 1% from its exact answer, or stops after a number of iterations that differs by over 20%.
+With `--misdeclare`, an error that names the false declaration passes too.
 Hits are those at a tolerance of 0.1.
 """
 
@@ -44,6 +45,7 @@ class Outcome(NamedTuple):
     hits: float
     drift: float
     iterations: float  # the relative change in their number
+    refused: bool = False  # whether closing the cache raised an error about the declaration
 
     @property
     def on_course(self) -> bool:
@@ -66,7 +68,7 @@ def _exact(family: str, kind: str, seed: int) -> tuple[np.ndarray, int]:
 def measure(setting: Setting, misdeclare: bool = False) -> Outcome:
     family = FAMILIES[setting.family]
     solver = "plain-fista" if misdeclare else family.declared
-    with nearhit.connect(
+    client = nearhit.connect(
         None,
         job="families",
         geometry=setting[:3],
@@ -74,7 +76,9 @@ def measure(setting: Setting, misdeclare: bool = False) -> Outcome:
         iterations=family.iterations if setting.gives_iterations else None,
         cost_rule=False,
         memory=1 << 24,
-    ) as client:
+    )
+    refused = False
+    with client:
 
         def wrap(name: str, function: Callable, linear: bool = True) -> Callable:
             return client.operator(name, linear, solver=solver).wrap(function)
@@ -82,9 +86,14 @@ def measure(setting: Setting, misdeclare: bool = False) -> Outcome:
         after = client.next_iteration if setting.marks_iterations else lambda: None
         image, count = _solve(*setting[:3], wrap, after)
         stats = client.stats()
+        try:
+            client.close()
+        except nearhit.NearhitError:
+            refused = True
     exact, exact_count = _exact(*setting[:3])
     drift = problem(setting.kind, setting.seed).drift(image, exact)
-    return Outcome(stats["hits_local"] / stats["lookups"], drift, abs(count / exact_count - 1))
+    hits = stats["hits_local"] / stats["lookups"]
+    return Outcome(hits, drift, abs(count / exact_count - 1), refused)
 
 
 def _measure_each(settings: list[Setting], misdeclare: bool) -> list[Outcome]:
@@ -94,7 +103,7 @@ def _measure_each(settings: list[Setting], misdeclare: bool) -> list[Outcome]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seeds", type=int, nargs="+", default=[5, 6])
+    parser.add_argument("--seeds", type=int, nargs="+", default=[21, 22])
     parser.add_argument("--only", default="", help="families whose name contains this")
     parser.add_argument("--misdeclare", action="store_true", help="declare every solver")
     parser.add_argument("--quick", action="store_true", help="two settings of the sixteen")
@@ -112,10 +121,14 @@ def main() -> None:
     remaining, failures = iter(batches), []
     for name in names:
         runs = [pair for _ in problems for pair in zip(next(remaining), next(results), strict=True)]
-        failures += [(setting, outcome) for setting, outcome in runs if not outcome.on_course]
+        # A refusal is right for a false declaration, and wrong for a true one.
+        declared = FAMILIES[name].declared
+        failures += [(s, o) for s, o in runs if (declared if o.refused else not o.on_course)]
+        if refusals := sum(outcome.refused for _, outcome in runs):
+            print(f"{name}: {refusals} of {len(runs)} ended in an error", file=sys.stderr)
         usual = [(s.gives_iterations, outcome.hits) for s, outcome in runs if s.tolerance == 0.1]
         told, untold = (np.mean([h for gives, h in usual if gives == way]) for way in (True, False))
-        _, drift, iterations = np.max([outcome for _, outcome in runs], axis=0)
+        _, drift, iterations, _ = np.max([outcome for _, outcome in runs], axis=0)
         print(
             f"| {name} | {told:.0%} | {untold:.0%} | {drift:.2%} | {iterations:.0%} |", flush=True
         )

@@ -81,16 +81,16 @@ def sigpy_fista(p: Problem, run: Run) -> np.ndarray:
     return x
 
 
-def restarted_fista(p: Problem, run: Run) -> np.ndarray:
+def restarted_fista(p: Problem, run: Run, restarts: bool = True, limit: float = 2e-4) -> np.ndarray:
     """Drops its momentum when that points uphill, and stops when the image has settled."""
     normal, since = run.wrap("AHA", p.normal), 0
     x = ahead = np.zeros(p.shape[1])
     for _ in range(run.iterations):
         last, x = x, _shrink(p, ahead - normal(ahead) + p.data_term)
-        since = 0 if (ahead - x) @ (x - last) > 0 else since + 1
+        since = 0 if restarts and (ahead - x) @ (x - last) > 0 else since + 1
         ahead = x + since / (since + 3) * (x - last)
         run.tick()
-        if _settled(x, last, 2e-4):
+        if _settled(x, last, limit):
             break
     return x
 
@@ -314,6 +314,8 @@ FAMILIES = {
     "SigPy's FISTA": Family(sigpy_fista, 150),
     "SigPy's FISTA, declared": Family(sigpy_fista, 150, "plain-fista"),
     "FISTA with restarts": Family(restarted_fista, 600),
+    "FISTA with restarts, never stopping": Family(partial(restarted_fista, limit=0), 150),
+    "FISTA with a stopping rule": Family(partial(restarted_fista, restarts=False), 600),
     "FISTA with backtracking": Family(backtracking, 80),
     "ISTA with backtracking": Family(frugal_backtracking, 150),
     "ISTA with backtracking, never needed": Family(partial(frugal_backtracking, step=1.0), 150),

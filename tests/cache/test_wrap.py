@@ -273,3 +273,26 @@ def test_calls_that_bypass_the_cache_are_not_taken_for_a_restart(monkeypatch, ca
             wrapped(start + 1e-2 * 0.95**i * heading, 0)
         assert cache.stats()["hits_local"] > 20
     assert "restarts" not in caplog.text
+
+
+def test_a_declared_solver_that_stops_early_gets_an_error_that_names_the_declaration():
+    cache = connect(iterations=120)
+    fista(cache.operator("n", True, solver="plain-fista").wrap(normal), cache.next_iteration, 2, 60)
+    with pytest.raises(nearhit.NearhitError, match=r"plain-fista.*after 60 of 120 iterations"):
+        cache.close()
+    cache.close()
+
+
+def test_an_error_in_a_declared_solver_is_not_hidden():
+    with pytest.raises(KeyError), connect(iterations=120) as cache:
+        wrapped = cache.operator("n", True, solver="plain-fista").wrap(normal)
+        fista(wrapped, cache.next_iteration, 2, 60)
+        raise KeyError
+
+
+def test_two_declared_solves_may_share_a_client():
+    with connect() as cache:
+        wrapped = cache.operator("n", True, solver="plain-fista").wrap(normal)
+        for chunks in (2, 3):
+            x = fista(wrapped, cache.next_iteration, chunks)
+            assert drift(x, fista(normal, chunks=chunks)) < 0.01

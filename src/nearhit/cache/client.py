@@ -148,10 +148,17 @@ class Cache:
         return totals | {"operators": each, "store": self._context.store.stats()}
 
     def close(self) -> None:
+        """Raises, once closed, if a false `solver=` may have sent the solve off course."""
         self._context.store.close()
+        for operator in list(self._operators.values()):
+            if isinstance(operator, Operator):
+                operator.finish()
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *error: object) -> None:
-        self.close()
+    def __exit__(self, kind: object, *error: object) -> None:
+        if kind is None:
+            self.close()
+        else:  # that error is why the solver stopped
+            self._context.store.close()

@@ -102,6 +102,10 @@ class Operator:
         if self._wrapped:
             self._wrapped.next_iteration()
 
+    def finish(self) -> None:
+        if self._wrapped:
+            self._wrapped.finish()
+
     def stats(self) -> dict[str, Any]:
         """Counts, and for a wrapped function its audited errors and why the cache steps aside."""
         return self._entries.counts.as_dict() | (self._wrapped.report() if self._wrapped else {})

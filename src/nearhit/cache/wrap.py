@@ -20,11 +20,13 @@ from nearhit.cache.operator_entries import OperatorEntries
 from nearhit.cache.policy import energy
 from nearhit.cache.policy.contrast import contrast_of_array, share_of_cap
 from nearhit.cache.policy.costs import PROBE_ROUNDS
+from nearhit.cache.policy.declaration import DeclarationCheck
 from nearhit.cache.policy.gates import CAUTIOUS, Fit, compare_results, fit_blends, inner_products
 from nearhit.cache.policy.key import ROUNDING, Encoded, as_floats, fingerprint
-from nearhit.cache.policy.reuse import Decision, ReusePolicy
+from nearhit.cache.policy.reuse import PLAIN_FISTA, Decision, ReusePolicy
 from nearhit.cache.policy.scope import digest
 from nearhit.cache.policy.solver_path import LineSearchWatch, SolverPath
+from nearhit.errors import NearhitError
 
 log = logging.getLogger("nearhit.cache")
 
@@ -94,13 +96,16 @@ class Reuser:
         self._entries, self._declared, self._counts = entries, entries.declared, entries.counts
         self._context = context = entries.context
         self._lock = entries.lock
-        self._policy = ReusePolicy(self._declared.gates, context.iterations)
+        gates, announced = self._declared.gates, len(context.iterations or ())
+        self._check = DeclarationCheck(announced) if gates.lag else None
+        self._policy = ReusePolicy(gates, context.iterations, check=self._check)
         self._costs = entries.costs
         self._depth = (
             max(self._declared.gates.depth, CAUTIOUS.depth) if self._declared.linear else 1
         )
         self._locations: OrderedDict[Hashable, _Location] = OrderedDict()
         self._told_of_iterations = False
+        self._idle_iterations = 0  # without a call
         self._calls = 0  # in this round
         self._warnings: set[str] = set()
 
@@ -119,6 +124,20 @@ class Reuser:
             self._told_of_iterations = True
             if self._calls:
                 self._next_round()
+            else:
+                self._idle_iterations += 1
+
+    def finish(self) -> None:
+        """Raise if a false declaration may have sent the solve off course."""
+        done = self._costs.rounds + self._idle_iterations + bool(self._calls)
+        counted = self._told_of_iterations or len(self._locations) == 1  # and not just estimated
+        check, self._check = self._check, None
+        if check and (harm := check.harm(done if counted else None)):
+            raise NearhitError(
+                f"the operator {self._declared.name} is declared with solver={PLAIN_FISTA!r}, but "
+                f"the solver {harm}, which plain FISTA never does. Reused results may have caused "
+                "that, so its answer may be far off: solve again without `solver=`"
+            )
 
     def report(self) -> dict[str, Any]:
         with self._lock:

@@ -25,6 +25,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from nearhit.cache.policy.declaration import DeclarationCheck
 from nearhit.cache.policy.gates import CAUTIOUS, Fit, Gates
 from nearhit.cache.policy.key import ROUNDING
 from nearhit.cache.policy.solver_path import SolverPath
@@ -73,9 +74,18 @@ class ReusePolicy:
     and share one allowance. Otherwise each location has its own.
     """
 
-    def __init__(self, gates: Gates, iterations: range | None, norm: float = 0.0) -> None:
-        """`norm` bounds how much the operator amplifies any input. If 0, it is measured."""
-        self.gates = gates
+    def __init__(
+        self,
+        gates: Gates,
+        iterations: range | None,
+        norm: float = 0.0,
+        check: DeclarationCheck | None = None,
+    ) -> None:
+        """`norm` bounds how much the operator amplifies any input. If 0, it is measured.
+
+        With a `check`, the `gates` apply only once it finds the declaration plausible.
+        """
+        self.gates, self._check = gates, check
         self.doubt: str | None = None  # the last reason to think that the declaration is wrong
         self._iterations = iterations or range(0)
         self._norm, self._measures_norm = norm, not norm
@@ -106,7 +116,7 @@ class ReusePolicy:
         `searching` along lines gets no approximate result.
         """
         iteration = self._iterations.start + done
-        self._check_declaration(path, done, travel, again)
+        self._check_declaration(path, done, travel, again, searching)
         gates = self._gates_of(path)
         allowances = self._allowances(path, iteration, travel, size)
         single, blend = allowances[0], allowances[1]
@@ -171,17 +181,19 @@ class ReusePolicy:
         }
 
     def _gates_of(self, path: SolverPath) -> Gates:
-        return CAUTIOUS if path.cautious else self.gates
+        unproven = self._check and not self._check.plausible
+        return CAUTIOUS if path.cautious or unproven else self.gates
 
     def _check_declaration(
-        self, path: SolverPath, done: int, travel: np.ndarray, again: bool
+        self, path: SolverPath, done: int, travel: np.ndarray, again: bool, searching: bool
     ) -> None:
         last, path.step = path.step, np.sqrt(self._pooled(path, travel[0]))
+        if self._check:
+            restarted = self._check.follow(path, self._norm, searching)
+        else:  # a step of zero is the first after the path was interrupted
+            restarted = bool(((path.step > 0) & (path.step < _RESTART * last)).any())
         if not (self._gates_of(path).lag and path.has_reused):
             return
-        # Across calls that weren't seen, a step is only a mean, and may fall by any amount.
-        fell = (path.step > 0) & (path.step < _RESTART * last)
-        restarted = path.seen_steps >= 2 and fell.any()
         if again or (restarted and done >= _OPENING):
             path.cautious = True
             does = "calls it more than once in an iteration" if again else "restarts"

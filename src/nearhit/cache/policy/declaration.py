@@ -1,0 +1,82 @@
+"""Checks that the solver behind a wrapped function is the plain FISTA that it is declared to be.
+
+Some solvers stop at their first stale result, before anything else gives them away. So the wider
+gates wait for evidence. Others behave as FISTA does until a stale result makes them shorten their
+step or stop. That can't be undone, so it is reported when the solve ends.
+"""
+
+from itertools import pairwise
+
+from nearhit.cache.policy.gates import CAUTIOUS
+from nearhit.cache.policy.solver_path import SolverPath
+
+_WEAK = 0.5  # of the operator's norm
+_EXPANDING = 1.5  # a denoiser that lengthened steps this much would diverge
+_BEFORE, _AFTER = 5, 3  # steps that are compared, on each side of a fall
+_SUDDEN = 0.5  # of the last step
+_LASTING = 0.35  # of the shortest step before
+_FINAL = 0.6  # the same, for a solver that stops before its step has finished falling
+_CONVERGED = 1e-3  # of the step at a restart: the solve has made up for it
+_SLOWING = 0.6  # of the last step; FISTA slows down before it turns back, and a search does not
+
+
+def _has_restarted(recent: list[tuple[float, bool]], after: int, share: float) -> bool:
+    """Whether the steps fell at once, and the last `after` are far below all before the fall.
+
+    One fall is no proof: the step that makes up for a run of stale results is long in any FISTA.
+    """
+    steps = [step for step, _ in recent]
+    if len(steps) <= _BEFORE + _AFTER:
+        return False
+    sudden = any(b < _SUDDEN * a for a, b in pairwise(steps[_BEFORE - 1 :]))
+    return sudden and max(steps[-after:]) < share * min(steps[:_BEFORE])
+
+
+class DeclarationCheck:
+    """What one operator's calls have shown for and against `solver="plain-fista"`."""
+
+    def __init__(self, iterations: int) -> None:
+        """`iterations` is how many were announced, or 0."""
+        self.plausible = False
+        self._iterations = iterations
+        self._reused = self._searching = self._searched = False
+        self._step = self._step_at_restart = 0.0
+        self._latest: list[tuple[float, bool]] = []
+
+    def follow(self, path: SolverPath, norm: float, searching: bool) -> bool:
+        """Take in a call at one location. True if the solver has restarted.
+
+        FISTA soon moves smoothly, along directions that its gradient hardly feels. A denoiser's
+        result follows its input, and quasi-Newton steps are each unlike the last.
+        """
+        smooth = path.seen_steps == 0 or (path.bend <= CAUTIOUS.bend).all()
+        no_denoiser = (path.slope < _WEAK * norm) | (path.slope > _EXPANDING)
+        self.plausible |= bool(smooth and no_denoiser.all())
+        self._reused |= path.has_reused
+        if searching and not self._searching and path.has_reused:
+            steps = [step for step, _ in path.recent[-2:]]
+            self._searched = len(steps) == 2 and steps[1] > _SLOWING * steps[0]
+        self._searching |= searching
+        # Across calls that weren't seen, a step is only a mean, and may fall by any amount.
+        self._step = float(path.step[0])
+        latest = (self._step, bool(path.reused[0]))
+        path.recent = [*path.recent[-_BEFORE - _AFTER :], latest] if path.seen_steps else []
+        self._latest = path.recent
+        restarted = _has_restarted(path.recent, _AFTER, _LASTING)
+        if restarted and not self._step_at_restart and any(hit for _, hit in path.recent):
+            self._step_at_restart = self._step
+        return restarted
+
+    def harm(self, done: int | None) -> str | None:
+        """What stale results may have made the solver do, now that it has `done` iterations."""
+        if self._searched:
+            return "shortened its step in a line search"
+        if 0 < _CONVERGED * self._step_at_restart < self._step:
+            return "restarted"
+        if self._reused and done is not None and done + 1 < self._iterations:
+            return f"stopped after {done} of {self._iterations} iterations"
+        may_be_early = done is None or not self._iterations
+        after_hit = any(hit for _, hit in self._latest)
+        if may_be_early and after_hit and _has_restarted(self._latest, 1, _FINAL):
+            return "restarted and stopped"
+        return None
