@@ -56,9 +56,33 @@ never grows again. It ended up to 33% off in 16 of 20 solves. Its test compares 
 square of the step, and a hit's error in them is of first order, so no gate on the residual can help.
 `LineSearchWatch` now ends approximate reuse at the first step that is partly taken back: 0 of 20.
 
-A search whose trials have all succeeded looks like gradient descent, and still stalls. A remedy that we
-did not build: for a symmetric operator, scale the blend so that `xᵀy` is right to second order. That
-needs the products of each stored input with each stored result.
+A search whose trials have all succeeded looks like gradient descent, and still stalled: 18 of 20 solves,
+by up to 29%. For a symmetric operator we now make `xᵀy` right to second order (`cache/policy/energy.py`):
+0 of 20, with 19% hits. We add a multiple of `x` rather than scale the blend, since that is a projection and
+can only shrink the error. It needs the products of stored inputs with stored results. Keeping the inputs
+would double the memory, so each miss reads up to three local results instead, and the products travel
+in the metadata. The same products test the symmetry. We did not measure the time that this adds.
+
+## Checking the declaration
+
+With every solver falsely declared, 38 of 220 solves ended off course in silence.
+
+- **Prevention.** The wide gates now wait for a smooth path, and for a result that does not just follow
+  its input. The denoiser went from 49% off to exact. A function that lengthens steps can't be a
+  denoiser, so it is let through.
+- **An error, where prevention fails.** It is raised on closing, so that a false alarm loses no work.
+- **Raising only if the solver stops right after a restart** was too little: restarted FISTA with a fixed
+  number of iterations ended up to 6% off.
+- **Raising at any step under 0.4 of the last** gave false alarms in 16 of 160 true FISTA solves. The step
+  that makes up for a run of hits is two or three times too long, and the next one falls. The same rule had
+  been costing these solves their gates. A real restart falls to about a tenth of the *shortest* recent step,
+  and a false one to 0.46 or more. Comparing with that gave 0 of 160, and hits rose from 48% to 50%
+  (PyProximal) and from 49% to 53% (SigPy). Steps across bypassed calls are left out. The split operator
+  keeps the simple rule, with which its drift was measured.
+- **Blends of four** for declared FISTA: 46% hits instead of 48%, and 43% instead of 41% without `iterations`.
+
+Without `iterations`, a stop that no restart precedes looks like the end of a fixed run. And true FISTA on
+three unknowns can swing as a restart does: 2 of 12 such solves got the error, and 0 of 12 on 2,048.
 
 ## What else failed
 
