@@ -28,6 +28,8 @@ _MOST_TILT = 85
 _MOST_SLICES = 1 << 16
 _NEAR_EDGE = 0.3  # of the detector's width: with the axis this near an edge, the output widens
 _OFF_CENTRE, _OFF_CENTRE_PIXELS = 0.03, 2  # nearer the middle, a coarse fill is as sharp and faster
+_OFF_CENTRE_TILTED = 0.08  # up to here, filling again from a rough solve is sharp and faster
+_REFILLED = 0.015  # nearer the middle, the coarse fill alone does
 _WIDEST_GAP = math.radians(10)  # in a full turn, or three even steps if that is more
 
 
@@ -73,6 +75,12 @@ class Geometry(msgspec.Struct, frozen=True):
         return slice((self.n - size) // 2, (self.n + size) // 2)
 
     @property
+    def refilled(self) -> bool:
+        """Whether the columns beside the detector are filled again from a rough solve."""
+        off_centre = _turns_off_centre(self.angles, self.width, self.axis, _REFILLED)
+        return self.wide and not self.offset_scan and off_centre
+
+    @property
     def centre_row(self) -> float:
         """The detector row on which the slab's centre falls."""
         return self.height // 2 + self.z_offset * math.cos(self.tilt)
@@ -100,12 +108,16 @@ def field_width(width: int, axis: float, offset_scan: bool) -> int:
     return 2 * round(max(axis, width - 1 - axis)) if offset_scan else width - width % 2
 
 
-def suits_offset_scan(angles: ArrayLike, width: int, axis: float) -> bool:
+def suits_offset_scan(angles: ArrayLike, tilt: float, width: int, axis: float) -> bool:
     """Whether the axis is well off the detector's middle, and the angles make a full turn."""
+    return _turns_off_centre(angles, width, axis, _OFF_CENTRE_TILTED if tilt else _OFF_CENTRE)
+
+
+def _turns_off_centre(angles: ArrayLike, width: int, axis: float, share: float) -> bool:
     turn = np.sort(np.mod(angles, 2 * np.pi))
     gap = np.diff(turn, append=turn[0] + 2 * np.pi).max()
     full = gap <= min(max(_WIDEST_GAP, 3 * 2 * np.pi / len(turn)), np.pi / 2)
-    return bool(full and abs(axis - (width - 1) / 2) > max(_OFF_CENTRE * width, _OFF_CENTRE_PIXELS))
+    return bool(full and abs(axis - (width - 1) / 2) > max(share * width, _OFF_CENTRE_PIXELS))
 
 
 def make_geometry(

@@ -61,6 +61,17 @@ def column_phases(geometry: Geometry) -> np.ndarray:
     return np.exp(1j * column * column_frequencies(geometry)).astype(np.complex64)
 
 
+def beside_detector(geometry: Geometry, spectrum: np.ndarray) -> np.ndarray:
+    """A plane's `[angle, column]` spectrum, with only the columns that the detector lacks."""
+    from scipy import fft  # slow to import
+
+    column = np.arange(geometry.padded_width, dtype=np.float32) - geometry.column_offset
+    phases = column_phases(geometry)
+    lines = fft.ifft(spectrum * phases.conj(), overwrite_x=True)
+    lines *= np.clip(np.maximum(-column, column - geometry.width + 1) / 2, 0, 1)
+    return fft.fft(lines, overwrite_x=True) * phases
+
+
 def overlap(geometry: Geometry) -> tuple[tuple[slice, slice], tuple[slice, slice]]:
     """The (rows, columns) that both detectors have: on the real one, and on the padded one."""
 

@@ -62,7 +62,7 @@ def choose_grid(
 ) -> tuple[int | None, bool]:
     """`make_geometry`'s `grid` and `offset_scan`, for a scan with this axis."""
     near = "left" if 2 * axis < width else "right"
-    if near not in found.cut_at or not suits_offset_scan(angles, width, axis):
+    if near not in found.cut_at or not suits_offset_scan(angles, tilt, width, axis):
         return found.grid, False
     fits = found.cut_at == (near,)
     return None if fits else wide_grid(field_width(width, axis, True), tilt), True

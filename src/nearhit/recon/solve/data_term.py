@@ -15,6 +15,7 @@ from nearhit.recon.job.memory import BATCH_BYTES
 from nearhit.recon.job.relay import FrameSource
 from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.solve.gaps import Gaps
+from nearhit.recon.solve.refill import Refill
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.stripes import remove_stripes
@@ -67,8 +68,11 @@ class _Projections:
 
 def compute_data_term(
     workspace: Workspace, frames: FrameSource, findings: Findings, data_term: np.ndarray
-) -> int:
-    """Collective. Fills this node's rows, and returns how many of its pixels were repaired."""
+) -> tuple[int, Refill | None]:
+    """Collective. Fills this node's rows.
+
+    Returns how many of its pixels were repaired, and the refill if one is still to be made.
+    """
     projections = _Projections(workspace, frames)
     with workspace.timer.timed("read"):
         detector, samples = _spectra(workspace, projections)
@@ -78,7 +82,9 @@ def compute_data_term(
     with workspace.timer.timed("backproject"):
         workspace.stacks.each_plane(detector, workspace.operator.backproject, workspace.planes)
         workspace.local.each_tile(workspace.z.adjoint, workspace.planes, [data_term], write=False)
-    return sum(projections.repaired.values())
+        wanted = workspace.geometry.refilled and workspace.spec.request is not None
+        refill = Refill(workspace, detector) if wanted else None
+    return sum(projections.repaired.values()), refill
 
 
 def _spectra(workspace: Workspace, projections: _Projections) -> tuple[Stack, np.ndarray]:

@@ -27,6 +27,7 @@ from nearhit.recon.solve.data_term import compute_data_term
 from nearhit.recon.solve.misfit import measure_misfit
 from nearhit.recon.solve.normal import Normal
 from nearhit.recon.solve.output import write_volumes
+from nearhit.recon.solve.refill import Refill
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.worker.examination import settle
@@ -120,8 +121,12 @@ class Epoch:
                 sum(tile.nbytes for tile in self._tiles(Order.EVERYTHING).values()),
             )
             self._started = True
-            self._start(saver)
-            if self._solve(Normal(workspace, cache)):
+            refill = self._start(saver)
+            normal = Normal(workspace, cache)
+            if refill:
+                refill.sharpen(self._solver, normal)
+                del refill  # it holds a volume
+            if self._solve(normal):
                 self._finish()
             else:
                 self._suspend()
@@ -146,8 +151,8 @@ class Epoch:
             for number, rows in self._workspace.partition.tiles.items()
         }
 
-    def _start(self, saver: Saver) -> None:
-        workspace = self._workspace
+    def _start(self, saver: Saver) -> Refill | None:
+        workspace, refill = self._workspace, None
         if self._record.saved:
             self._progress.state = "loading"
             with workspace.timer.timed("load"):
@@ -160,10 +165,11 @@ class Epoch:
         else:
             self._progress.state = "reading"
             with self._files.frames() as frames:
-                repaired = compute_data_term(
+                repaired, refill = compute_data_term(
                     workspace, frames, self._findings, self._solver.data_term
                 )
             self._tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
+        return refill
 
     def _solve(self, normal: Normal) -> bool:
         """True after the last iteration, and False if the job was told to stop before it."""
