@@ -3,10 +3,12 @@
 import numpy as np
 import pytest
 
+from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.solver.survey import Survey, choose_grid
+from nearhit.recon.job.memory import MemoryNeeds
 from tests.recon.jobs import distance, read
-from tests.recon.test_geometry import balls, solve, write
+from tests.recon.test_geometry import TURN, balls, solve, write
 
 
 @pytest.mark.parametrize(("offset", "slow"), [(0.04, False), (-0.07, False), (0.1, True)])
@@ -27,3 +29,13 @@ def test_the_rim_is_sharp_on_any_number_of_nodes(tmp_path):
     centred, off = (distance(volume[:, rim], truth[:, rim]) for volume in volumes[:2])
     assert off < 1.2 * centred
     assert distance(volumes[2], volumes[1]) < 1e-4
+
+
+def test_the_volume_is_the_same_with_the_least_memory(tmp_path):
+    scan = write(tmp_path / "scan.h5", balls(60), width=64, axis=27.4)
+    geometry = make_geometry(np.radians(TURN), 25, 56, 64, 27.4, 20, grid=80)
+    assert geometry.refilled
+    options = {"rotation_axis": 27.4, "slices": 20, "iterations": 10}
+    least = MemoryNeeds.of(geometry, 2, 1, cached=False).least_memory
+    limited = solve(scan, name="limited.h5", memory=least, **options)
+    assert distance(read(limited.volumes[0]), read(solve(scan, **options).volumes[0])) < 1e-4

@@ -72,6 +72,8 @@ class MemoryNeeds:
     plane: int
     """The largest thing that one thread of an exchange works on."""
     row: int
+    fill: int = 0
+    """One more volume, if the columns beside the detector are filled again."""
 
     @classmethod
     def of(
@@ -112,6 +114,7 @@ class MemoryNeeds:
             per_core=per_core,
             plane=max(plane, spectrum, frame),
             row=row_bytes(g),
+            fill=g.refilled * rows * row,
         )
 
     @property
@@ -127,7 +130,8 @@ class MemoryNeeds:
     def state(self) -> int:
         """The arrays that iterations pass over."""
         planes = self.planes * (self.solves if self.cached else 1)
-        return self.volume + self.solves * state_bytes(self.volume) + planes + self.kernels
+        volumes = self.volume + self.fill + self.solves * state_bytes(self.volume)
+        return volumes + planes + self.kernels
 
     @property
     def saved(self) -> int:
@@ -137,7 +141,9 @@ class MemoryNeeds:
     @property
     def arrays(self) -> int:
         """The most that is held at once, during set-up or while iterating."""
-        return max(self.state, self.spectra + max(self.frames, self.planes + self.volume))
+        return max(
+            self.state, self.spectra + max(self.frames, self.planes + self.volume + self.fill)
+        )
 
     @property
     def memory(self) -> int:
