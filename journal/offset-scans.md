@@ -52,5 +52,25 @@ the outer 28% of the radius, for balls wider than the field, 96 columns, 180 vie
 | 9.6% | 0.103 | 0.069 | 0.063 |
 | 15.8% | 0.129 | 0.071 | 0.067 |
 
-Unequal shares waste dose, so the ramps are an eighth of the detector wide. Shares are used from 3%
-on. Below that the fill is nearly as sharp, and it was three to seven times as fast in these runs.
+Unequal shares waste dose, so the ramps are an eighth of the detector wide. The fill was three to seven
+times as fast in these runs.
+
+## A few percent off the middle
+
+Most real scans are here, so they must keep the convolution. At 96 columns the coarse fill stays within
+1.3 times the centred error up to 8%, and we nearly just moved the limit. But the coarse solve doesn't
+grow with the scan, so larger scans are blurred sooner. Error in the written circle at 25°
+(`python -m experiments.off_centre_axes`; seconds on busy shared cores):
+
+| Columns | Offset | Centred | Coarse fill | Refill | Shares |
+|---|---|---|---|---|---|
+| 96 | 10% | 0.063 | 0.083 | 0.067 | 0.063 |
+| 192 | 6% | 0.060 | 0.094, 6.2 s | 0.064, 9.8 s | 0.057, 59 s |
+| 384 | 3% | 0.058 | 0.079, 33 s | | |
+| 384 | 5% | 0.058 | 0.100, 33 s | | |
+| 384 | 8% | 0.058 | | 0.071, 55 s | |
+
+The refill solves for 20 iterations, and exchanges the coarse fill beside the detector for that volume's
+shadow. It happens before the first save, so the data term is still saved once. It is used from 1.5%,
+and shares from 8% under a tilt. Two ways that need no extra volume did worse at 192 columns and 6%:
+doubling the detail that only one side sees (0.083), and adding only the rough shadow's fine detail (0.073).

@@ -63,5 +63,27 @@ coordinate system, which tells them apart.
 On a scan of 96 columns whose clean volume has an error of 0.093, interpolated gaps gave 0.102 (two
 columns), 0.116 (three), 0.169 (six) and 0.132 (three rows). Interpolating a gap's rim linearly, rather
 than by the neighbours' median, helped a little on smooth frames and not at all there (0.115 before).
-The detail is simply missing. The remedy is to leave those pixels out of the misfit, which the
-solver's precomputed data term doesn't allow.
+The detail is missing from that view, but other views saw it. Three remedies were weighed. The opposite
+view is no mirror image under a tilt. A mask in the misfit loses the convolution, and a mask on rows
+also couples the planes. So only the third was built: the margin's small solve, at up to 96 columns,
+leaves the gap out, and its shadow fills it.
+
+| Gap | Clean | Filled |
+|---|---|---|
+| 25°, full turn: 6 columns, 6 on the axis, 12 | 0.093 | 0.097, 0.103, 0.101 |
+| 25°, full turn: 3, 6, 10 rows | 0.093 | 0.098, 0.115, 0.175 |
+| 25°, half turn: 6 columns | 0.100 | 0.109 |
+| Untilted: 6 columns over a full turn, and over a half | 0.082 (full turn) | 0.086, 0.098 |
+| Untilted: 3 rows | 0.082 | 0.508 |
+
+Ten rows, and untilted rows, hide voxels from every view, so those stop. The limits lie between the
+cases above, and come from this one sample.
+
+## A decay that nothing recorded
+
+Air gives each frame's beam, whatever the decay's shape. A featureless plate also changes all patches
+alike, so the air must match the flats at one end of the scan. Without air, a full turn closes on
+itself, and the jump there gives the whole decay if three quarters of the patches agree. Whether it
+was straight or exponential is chosen by the unevenness left; always taking an exponential was 0.10
+off in attenuation for a straight fall to 40%. A 20% decay now scores 0.093, as the clean scan does,
+and none of the 200 varied scans is changed.
