@@ -51,7 +51,9 @@ the middle column, up to 29 columns off. Stopping them all would be safe, but mo
 | A weaker peak of agreement, 5 times the noise | | 1 more |
 
 They are tried in that order, because the flats' noise biases the centre of mass. The last scan shows
-nothing that moves, and keeps the middle, 1.4 columns off. Anything else stops. Whether something moves
+nothing that moves, and keeps the middle, 1.4 columns off. So does the measured `k11-18014`,
+which at first stopped: it shows no axis, but the middle fits as well as any. Anything else stops.
+Whether something moves
 was first judged against the noise of single pixels, which took blurred noise for a sample. Now the
 strongest patterns must also change smoothly with the angle. The reverse, strong patterns that come and
 go at random, names shuffled frames: 192 of 200 when first built, with the noise judged from pixels alone.

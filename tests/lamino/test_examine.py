@@ -182,5 +182,5 @@ def test_measured_scans_go_on(outside_data, name, axis):
         raw, degrees = scan.read_raw(0, len(scan.angles)), np.degrees(scan.angles)
         frames = Preparer(scan.source, scan.references()).prepare(raw, 0)[0]
     assert verdict(frames, degrees, Given(0)).axis == pytest.approx(axis, abs=0.5)
-    for given in (axis - 1, axis + 1):
+    for given in (None, axis - 1, axis + 1):
         assert verdict(frames, degrees, Given(0, given)).finding is None

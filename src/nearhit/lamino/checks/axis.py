@@ -11,6 +11,7 @@ from nearhit.lamino.sheets import is_featureless
 _LOPSIDED, _AS_SYMMETRIC = 4.0, 1.5  # times the asymmetry of noise, or of a better axis
 _BEYOND_DOUBT = 6.0  # times the agreement that wrong axes have by chance
 _EDGE = 0.4  # of the width: the part in which an axis near the detector's edge is looked for
+_AS_GOOD = 0.9  # of the best agreement
 _RIM = 0.08  # of the width
 _FEWEST_COLUMNS, _PAIRS = 20, 20_000
 
@@ -38,7 +39,8 @@ def find_axis(
         return Estimate(fit.axis, fit.axis_error) if is_arc(angles) else _symmetric_peak(fit, views)
     lopsided = asymmetry(views, np.array([assumed]))[0] > _LOPSIDED
     moves = not is_featureless(views) and shows_turning(views, angles)
-    return None if lopsided or moves else Estimate(assumed, 0.0)
+    as_good_as_any = 1 - fit.at(assumed) > _AS_GOOD * fit.agreement > 0
+    return None if lopsided or (moves and not as_good_as_any) else Estimate(assumed, 0.0)
 
 
 def _symmetric_peak(fit: Fit, views: np.ndarray) -> Estimate:

@@ -16,7 +16,7 @@ from nearhit.lamino.checks.axis import find_axis
 from nearhit.lamino.checks.depth import Depths, find_depths
 from nearhit.lamino.checks.finding import Cause, Finding
 from nearhit.lamino.checks.roll import upright
-from nearhit.lamino.checks.sampling import Sampling
+from nearhit.lamino.checks.sampling import Sampling, usual_step
 from nearhit.lamino.checks.symptoms import is_negative, is_out_of_order, is_shuffled
 from nearhit.lamino.sheets import is_featureless, is_sheet
 
@@ -27,6 +27,7 @@ _ROUGH_CYCLES = 8  # across the detector: frequencies below this tolerate a roll
 _SAME = 0.1  # pixels by which a found axis or roll may move things and still be the default one
 _CLOSE, _CLOSE_SHARE = 0.6, 1 / 400  # pixels, or of the width: a given value this close is kept
 _WEAK = 0.25  # agreement: little of what the views show stays in them as the sample turns
+_WIDEST_STEP = math.radians(7.5)  # between views: with fewer, streaks look like more of the sample
 _THIN = 0.6  # of the depths that may hold the sample: a right slab is rarely less
 _SHORT_ARC, _LONG_ARC = math.radians(20), math.radians(1000)  # spans that suggest wrong units
 
@@ -97,7 +98,8 @@ def examine(
         depths = None  # corners that pass through the views from outside blur into every depth
     if depths and given.slab:
         wrong = _too_thin(depths, given.slab)
-    needed = depths and (not given.slab or _may_cut(depths, given.slab))
+    dense = usual_step(sampling.angles) < _WIDEST_STEP
+    needed = depths and (not given.slab or (dense and _may_cut(depths, given.slab)))
     slab = _slab(depths, sampling.height, given.tilt) if depths and needed else None
     return Verdict(axis, roll, slab, finding or wrong)
 
