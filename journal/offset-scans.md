@@ -37,6 +37,9 @@ We use shares, except untilted with every view's opposite present, where weights
 - At 45° the error was 0.100 against 0.072 (other balls, same sizes). Some frequencies of the outer
   voxels are in no measured view, and the share of those grows with the tilt.
   Flat shares (below) do not help: 0.169 against 0.171, where the centred scan had 0.122.
+  Part of it was noise: the TV weight ignored that a column which counts twice brings twice its noise.
+  Allowing for that took a third sample from 0.104 to 0.100 (centred: 0.078). Twice the iterations gave
+  as much, at twice the time. The two samples above were not measured again.
 
 ## An axis nearer the middle
 

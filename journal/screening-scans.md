@@ -77,7 +77,8 @@ leaves the gap out, and its shadow fills it.
 | Untilted: 3 rows | 0.082 | 0.508 |
 
 Ten rows, and untilted rows, hide voxels from every view, so those stop. The limits lie between the
-cases above, and come from this one sample.
+cases above, and come from this one sample. The fill helps less as scans outgrow the small solve: 12 of
+192 columns gave 0.069 against 0.054.
 
 ## A decay that nothing recorded
 

@@ -5,7 +5,7 @@ import pytest
 
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
-from nearhit.lamino.solver.survey import Survey, choose_grid
+from nearhit.lamino.solver.survey import Survey, choose_grid, tv_threshold
 from nearhit.recon.job.memory import MemoryNeeds
 from tests.recon.jobs import distance, read
 from tests.recon.test_geometry import TURN, balls, solve, write
@@ -39,3 +39,11 @@ def test_the_volume_is_the_same_with_the_least_memory(tmp_path):
     least = MemoryNeeds.of(geometry, 2, 1, cached=False).least_memory
     limited = solve(scan, name="limited.h5", memory=least, **options)
     assert distance(read(limited.volumes[0]), read(solve(scan, **options).volumes[0])) < 1e-4
+
+
+def test_an_offset_scan_is_smoothed_for_the_noise_of_half_the_views():
+    found = Survey(None, 0.01, 1)
+    offset = make_geometry(np.radians(TURN), 45, 80, 100, 0, 20, offset_scan=True)
+    centred = make_geometry(np.radians(TURN), 45, 80, offset.n, None, 20)
+    ratio = tv_threshold(offset, found, 1, 1) / tv_threshold(centred, found, 1, 1)
+    assert ratio == pytest.approx(2**0.5, rel=0.02)

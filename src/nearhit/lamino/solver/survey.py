@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from nearhit.lamino.geometry import Geometry, fast_length, field_width, suits_offset_scan
-from nearhit.lamino.operators.spectra import misfit_weights
+from nearhit.lamino.operators.spectra import column_shares, misfit_weights
 
 DEFAULT_WEIGHTING = 0.5
 DEFAULT_TV_WEIGHT = 1.0
@@ -78,4 +78,6 @@ def tv_threshold(geometry: Geometry, survey: Survey, lipschitz: float, tv_weight
     """The weight of the TV proximal step, in proportion to the noise in the data term."""
     noise = math.hypot(survey.noise, _LEAST_NOISE * survey.peak)
     gain = math.sqrt(len(geometry.angles) * np.mean(misfit_weights(geometry) ** 2))
+    if geometry.offset_scan:  # a column that counts twice brings twice its noise
+        gain *= math.sqrt(np.mean(column_shares(geometry) ** 2))
     return tv_weight * _TV_PER_NOISE * noise * gain / lipschitz
