@@ -123,3 +123,9 @@ with these gaps:
 - It doesn't mention some guarantees that only other tests check: one disk saves nothing, a run has at
   least two saves, non-finite inputs never hit, the secret, later formats are refused, and `jobs cancel`.
 - `pause_at_the_end` and `stop_at_the_end` are in the short set only, and not in the campaign.
+
+## The seeds with hardships
+
+Seeds 239 and 243 to 318 ran once on `ac2899b`, seven at a time on seven cores of a busy machine. All 77
+passed, in 656 s, with 231 faults, 4,661 commits and 181 resumes. The 53 `--no-cache` volumes equalled the
+uninterrupted one, and the 24 cached ones were at most 0.00059 from it.

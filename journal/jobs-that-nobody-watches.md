@@ -33,3 +33,7 @@ that is in disk wait, and whose count of context switches stands still, has had 
 - Ending the worker at once would have its agent start another, which would join and stall again. So it
   tells its peers why, closes its port, and ends when the disk answers.
 - Waits for the scan, the volume and the registry are left alone. Another node would wait as long.
+
+One check on a real file system, at `612e2f0`: three nodes with `--memory 330M` solved 384×384×192, and
+`fsfreeze` stopped one node's data folder after the first save. The epoch ended 62 s later, the next
+began 2 s after that, and the job finished on two nodes with the disk still frozen.
