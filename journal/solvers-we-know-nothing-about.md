@@ -81,7 +81,9 @@ With every solver falsely declared, 38 of 220 solves ended off course in silence
   keeps the simple rule, with which its drift was measured.
 - **Blends of four** for declared FISTA: 46% hits instead of 48%, and 43% instead of 41% without `iterations`.
 
-Without `iterations`, a stop that no restart precedes looks like the end of a fixed run. And true FISTA on
+On unseen seeds (`--quick --misdeclare`), 1 of 480 solves ended off course in silence: an ADMM that did not
+mark its iterations, by 2.3%. Without `iterations`, a stop that no restart precedes looks like
+the end of a fixed run. And true FISTA on
 three unknowns can swing as a restart does: 2 of 12 such solves got the error, and 0 of 12 on 2,048.
 
 ## What else failed
