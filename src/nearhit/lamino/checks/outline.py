@@ -35,14 +35,18 @@ def _around(mean: np.ndarray, axis: float) -> np.ndarray:
 def asymmetry(views: np.ndarray, axes: np.ndarray) -> np.ndarray:
     """For each axis, the power by which the mean view differs from its mirror image.
 
-    It is about 1 where only noise makes them differ.
+    It is about 1 where only noise makes them differ, and infinite at the detector's very edge.
     """
     mean = _mean_view(views)
     of_pixels = (0.6 * np.median(abs(np.diff(mean, 2)))) ** 2  # with that of the flats
     of_views = np.var(_mean_view(views[::2]) - mean)  # also noise that neighbouring pixels share
     noise = 2 * max(of_pixels, of_views) + 1e-4 * np.mean(mean**2) + 1e-30
     parts = (_around(mean, axis) for axis in axes)
-    return np.array([np.mean((part - part[:, ::-1]) ** 2) for part in parts]) / noise
+    powers = [
+        np.mean((part - part[:, ::-1]) ** 2) if part.shape[1] >= _LEAST_OVERLAP else np.inf
+        for part in parts
+    ]
+    return np.array(powers) / noise
 
 
 def mirror_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:
