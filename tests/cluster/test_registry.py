@@ -190,6 +190,31 @@ def test_the_roster_stays_small_and_nobody_misses_a_row(tmp_path):
     assert registry.changes(0)[1]["first"] == b"1"
 
 
+def test_a_summary_would_survive_a_power_loss_before_its_batches_go(tmp_path, monkeypatch):
+    registry, roster = FolderRegistry(tmp_path), tmp_path / "roster"
+    synced_files, lasting, removed, unlink = set(), set(), [], os.unlink
+
+    def sync(descriptor):
+        if not os.path.isdir(descriptor):
+            synced_files.add(os.fstat(descriptor).st_ino)
+        elif os.path.samefile(descriptor, roster):
+            summaries = [s for s in roster.glob("summary-*") if s.stat().st_ino in synced_files]
+            lasting.update(int(summary.name.partition("-")[2]) for summary in summaries)
+            synced_files.clear()  # a later file may get the same inode
+
+    def remove(path):
+        if (name := os.path.basename(path)).isdigit():
+            assert int(name) <= max(lasting, default=0)
+            removed.append(name)
+        unlink(path)
+
+    monkeypatch.setattr(os, "fsync", sync)
+    monkeypatch.setattr(os, "unlink", remove)
+    for number in range(200):
+        registry.publish({"row": b"%d" % number})
+    assert removed
+
+
 def test_a_row_is_not_lost_to_a_number_that_was_freed_meanwhile(tmp_path, monkeypatch):
     registry, claim = FolderRegistry(tmp_path), folder.claim
 

@@ -181,6 +181,7 @@ def test_a_peak_outside_the_range_or_no_peak_is_doubted(tmp_path):
         ({"center_search_width": 1e9}, "the limit is 2001"),
         ({"nsino": 3}, "--nsino"),
         ({"slices": 900, "nsino": 0}, "can see"),
+        ({"slices": 250, "nsino": 0}, "doesn't see the trial slice"),
         ({"rotation_axis_roll": 50}, "between -45 and 45"),
         ({"rotation_axis": 500}, "outside the detector"),
     ],
