@@ -1,0 +1,140 @@
+"""A user of the cache, who prints every call and its own measure of the time as lines of JSON.
+
+It takes turns at puts, lookups and solves with a wrapped function, and ends on SIGTERM.
+"""
+
+import inspect
+import json
+import signal
+import sys
+import time
+import zlib
+from contextlib import suppress
+from itertools import count
+from pathlib import Path
+
+import numpy as np
+
+import nearhit
+
+TOLERANCE = 0.1
+SCOPES = [("a", 20, "f"), ("a", 20, "g"), ("a", 21, "f"), ("b", 20, "f")]
+"""Job, geometry and operator. All are given the same inputs."""
+TURNS = [0, 0.02, 0.06, 0.101, 0.125, 0.165, 0.4]
+"""Inputs are points on a unit circle, so the checker knows the distance between any two."""
+WORDS = [1 << 9, 1 << 13, 1 << 15, 1 << 17, 1 << 19]
+"""The results' lengths, by location: from 4 KB to 4 MB."""
+LENGTH = 4096
+
+
+def say(kind, **fields):
+    print(json.dumps({"kind": kind, "time": time.monotonic(), **fields}), flush=True)
+
+
+def waits_for_a_core():
+    waits = {}
+    for thread in Path("/proc/self/task").iterdir():
+        with suppress(OSError):
+            waits[thread.name] = int((thread / "schedstat").read_text().split()[1]) / 1e9
+    return waits
+
+
+def timed(call, *arguments, **options):
+    before, began = waits_for_a_core(), time.monotonic()
+    result = call(*arguments, **options)
+    seconds = time.monotonic() - began
+    waited = sum(wait - before.get(thread, 0) for thread, wait in waits_for_a_core().items())
+    return result, {"seconds": seconds, "waited": waited}
+
+
+def point(turn):
+    """It differs from the others mostly by two spikes, which keys find hardest to see."""
+    spread, spikes = np.random.default_rng(0).random(LENGTH), np.zeros(LENGTH)
+    spread[[5, 900]], spikes[[5, 900]] = 0, 0.5**0.5
+    return (np.cos(turn) * spread / np.linalg.norm(spread) + np.sin(turn) * spikes).astype("f4")
+
+
+def puts_and_lookups(caches, me, clients, chance):
+    """Each client puts only at its own locations, so hits at the others come from other nodes."""
+    points = {turn: point(turn) for turn in TURNS}
+    for serial in count():
+        scope, turn = int(chance.integers(len(SCOPES))), float(chance.choice(TURNS))
+        job, geometry, name = SCOPES[scope]
+        operator = caches[job, geometry].operator(name)
+        size, putting = int(chance.integers(len(WORDS))), chance.random() < 0.3
+        location = size * clients + (me if putting else int(chance.integers(clients)))
+        asked = {"scope": scope, "location": location, "turn": turn}
+        if putting:
+            y = chance.integers(1 << 52, size=WORDS[size]).astype("f8")
+            y[0] = label = serial * clients + me
+            say("put", **asked, label=label, checksum=zlib.crc32(y))
+            say("call", **timed(operator.put, points[turn], y, location=location)[1])
+        else:
+            y, times = timed(operator.lookup, points[turn], location=location)
+            found = {} if y is None else {"label": y.flat[0].item(), "checksum": zlib.crc32(y)}
+            say("lookup", **asked, **times, **found, own=location % clients == me)
+        if y is not None:
+            y[...] = -1  # both arrays are the caller's to change
+        if serial % 200 == 199:
+            for cache in caches.values():
+                cache.next_iteration()
+        yield
+
+
+def fista(data, apply):
+    x = v = np.zeros_like(data)
+    for i in range(80):
+        new = np.maximum(v - [apply(row, place) for place, row in enumerate(v)] + data, 0)
+        x, v = new, new + i / (i + 3) * (new - x)
+        yield x
+
+
+def solves(cache, me, chance):
+    gains = 1 / (1 + np.arange(LENGTH) / 4)
+    may_declare = "solver" in inspect.signature(cache.operator).parameters  # 0.1.0 can't
+
+    def costly(x):
+        time.sleep(0.001)
+        return gains * x
+
+    def apply(x, place):
+        y, times = timed(wrapped, x, location=place)
+        say("call", **times)
+        return y
+
+    for number in count():
+        name, data = f"normal {me} {number}", gains**1.75 * chance.random((2, LENGTH))
+        declared = {"solver": "plain-fista"} if may_declare and (number + me) % 2 else {}
+        wrapped = cache.operator(name, linear=True, **declared).wrap(costly)
+        for x in fista(data, apply):
+            cache.next_iteration()
+            yield x
+        *_, exact = fista(data, lambda x, _: gains * x)
+        drift = np.linalg.norm(x - exact) / np.linalg.norm(exact)
+        say("solve", drift=drift, hits=cache.stats()["operators"][name]["hits_local"])
+
+
+def main():
+    cluster, node, *numbers = sys.argv[1:]
+    me, clients, seed = map(int, numbers)
+    chance, ending = np.random.default_rng([seed, me]), []
+    signal.signal(signal.SIGTERM, lambda *_: ending.append(True))
+    options = {"tolerance": TOLERANCE, "node": node, "memory": 24 << 20}
+    caches = {
+        (job, tilt): nearhit.connect(cluster, job=job, geometry={"tilt": tilt}, **options)
+        for job, tilt in dict.fromkeys(scope[:2] for scope in SCOPES)
+    }
+    # On a busy machine the cost rule would step aside, and no hit would be tested.
+    for_solves = nearhit.connect(cluster, job="solves", geometry={}, cost_rule=False, **options)
+    solving, plain = solves(for_solves, me, chance), puts_and_lookups(caches, me, clients, chance)
+    say("connected")
+    while not ending:
+        for work in (plain, plain, solving):
+            next(work)
+            time.sleep(0.01)
+    for cache in (*caches.values(), for_solves):
+        cache.close()
+
+
+if __name__ == "__main__":
+    main()
