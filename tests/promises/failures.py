@@ -72,29 +72,45 @@ class Failures:
         time.sleep(seconds)
         self.users.go_on()
 
-    def kill_node(self, wipe=False):
-        name = self._victim()
+    @contextmanager
+    def _survivors_go_on(self, name):
+        """All of them: a job that leaves a stuck worker out, or has it replaced, hides a hang."""
         survivors = [other for other in self.nodes.full if other != name]
         restarts = self.nodes.worker_restarts(survivors)
         self._moment()
-        self.nodes.kill(name)
-        if wipe:
-            shutil.rmtree(self.nodes.disk(name))
+        epochs = [(job, job.highest("epoch")) for job in self.users.running()]
+        yield
         self.users.go_on()
         if self.nodes.worker_restarts(survivors) > restarts:
-            raise Broken("no hang", f"after {name} died, another node's worker had to be replaced")
+            raise Broken("no hang", f"after {name} failed, another node's worker was replaced")
+        for job, epoch in epochs:
+            later = [e for e in job.told if e["epoch"] > epoch and e["state"] == "solving"]
+            if later and later[-1]["nodes"] < len(survivors):
+                raise Broken("no hang", f"{survivors} live, but {job.name} has {later[-1]}")
+
+    def kill_node(self, wipe=False):
+        with self._survivors_go_on(name := self._victim()):
+            self.nodes.kill(name)
+            if wipe:
+                shutil.rmtree(self.nodes.disk(name))
         self.nodes.start(name)
 
     def wipe_node(self):
         self.kill_node(wipe=True)
 
     def kill_worker(self):
-        private = not self.nodes.names
-        user = self._moment(any_phase=not private)
-        if not private:
-            send(self.nodes.processes([self._victim()], "worker"), SIGKILL)
-        elif workers := family(user.command, "worker"):
+        if self.nodes.names:
+            with self._survivors_go_on(name := self._victim()):
+                send(self.nodes.processes([name], "worker"), SIGKILL)
+        elif workers := family(self._moment(any_phase=False).command, "worker"):
             send([self._victim(workers)], SIGKILL)
+
+    def kill_workers_in_turn(self):
+        """Many kills, so that some fall in the short time when planes are under way."""
+        first = self.fault
+        for turn in range(10):
+            self.fault = first._replace(choice=first.choice + turn, delay=turn / 40)
+            self.kill_worker()
 
     def blackout(self):
         """Every node dies, and one disk with them: what was called saved must be on another."""

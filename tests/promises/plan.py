@@ -100,4 +100,6 @@ def draw(seed):
         )
         for pool in pools
     )
+    if settings["scan"] == LARGE:
+        faults += (Fault("kill_workers_in_turn", "any", chance.randrange(60), 0),)
     return Plan(seed, faults=faults, **settings)

@@ -18,7 +18,7 @@ def test_the_promises_are_kept(tmp_path, seed):
 
 def test_a_campaign_has_every_fault_and_its_seeds_repeat():
     plans = [draw(seed) for seed in range(60)]
-    assert len(Counter(fault.name for plan in plans for fault in plan.faults)) == 18
+    assert len(Counter(fault.name for plan in plans for fault in plan.faults)) == 19
     assert plans == [draw(plan.seed) for plan in plans]
 
 
