@@ -8,9 +8,14 @@ from tests.promises.plan import draw
 from tests.promises.play import play
 
 
+@pytest.fixture(scope="module")
+def root(tmp_path_factory):
+    return tmp_path_factory.mktemp("promises")
+
+
 @pytest.mark.parametrize("seed", [120, 181])
-def test_the_promises_are_kept(tmp_path, seed):
-    broken, figures = play(draw(seed), tmp_path)
+def test_the_promises_are_kept(root, seed):
+    broken, figures = play(draw(seed), root)
     assert not broken
     assert figures["faults"] == 3
     assert figures["volumes"] and figures["recoveries"]
