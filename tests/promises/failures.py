@@ -82,7 +82,7 @@ class Failures:
         yield
         self.users.go_on()
         if self.nodes.worker_restarts(survivors) > restarts:
-            raise Broken("no hang", f"after {name} failed, another node's worker was replaced")
+            raise Broken("no hang", f"after {name} failed, another node counts a dead worker")
         for job, epoch in epochs:
             later = [e for e in job.told if e["epoch"] > epoch and e["state"] == "solving"]
             if later and later[-1]["nodes"] < len(survivors):

@@ -45,8 +45,8 @@ class Plan:
 
 SMALL = [Scan("chip", 96, 32, 20, 80), Scan("tissue", 96, 24, 30, 80)]
 MEDIUM = Scan("particles", 160, 40, 20, 80)
-LARGE = Scan("chip", 256, 64, 20, 40)
-"""Its planes are too many to cross the network in one group."""
+LARGE = Scan("chip", 384, 32, 35, 24)
+"""Each of three nodes has about 48 MB of its planes, which travel in several groups."""
 
 OF_NODES = ["kill_node", "kill_worker", "wipe_node", "pause_node", "pause_worker", "blackout"]
 OF_NETWORK = ["cut_node", "cut_one_way", "cut_link"]
@@ -67,7 +67,7 @@ THEMES = [
     {"layout": "apart", "one_core": True},
     {"layout": "apart", "etcd": True, "cache_clients": True, "cache_nodes": 1},
     {"layout": "together", "tight_memory": True, "scan": MEDIUM, "cached": (False, True)},
-    {"layout": "apart", "scan": LARGE, "cache_nodes": 1},
+    {"layout": "apart", "scan": LARGE, "nodes": 3, "cache_nodes": 1},
 ]
 """Seeds take these in turn, so any twelve in a row cover them."""
 
