@@ -40,6 +40,11 @@ def test_matches_the_formulas(shape, nonnegative):
         np.testing.assert_allclose(sums, [((x - x_old) ** 2).sum(), (x**2).sum()], rtol=1e-4)
 
 
+def trial(state, row):
+    before = state[2][row - 1 : row] if row else None
+    return tv.trial_row(*(part[row:] for part in state), before, 0.2, 0.7, True)
+
+
 @pytest.mark.parametrize("cuts", [(0, 70), (0, 35, 70), (0, 1, 2, 4, 4, 7, 40, 68, 69, 70)])
 @pytest.mark.parametrize("threads", [1, 3, 16])
 def test_result_does_not_depend_on_blocks_or_threads(cuts, threads):
@@ -49,8 +54,8 @@ def test_result_does_not_depend_on_blocks_or_threads(cuts, threads):
             tv.prox_step(*whole, None, None, 0.2, 0.7, True)
             old = [part.copy() for part in split]
             for y0, y1 in pairwise(cuts):
-                before = tv.halo_before(*(part[:y0] for part in old))
-                halos = before, tv.halo_after(*(part[y1:] for part in old))
+                before = tv.Before(trial(old, y0 - 1), old[2][y0 - 1 : y0]) if y0 else None
+                halos = before, trial(old, y1) if y1 < 70 else None
                 tv.prox_step(*(part[y0:y1] for part in split), *halos, 0.2, 0.7, True, pool)
     for expected, found in zip(whole, split, strict=True):
         np.testing.assert_array_equal(found, expected)

@@ -2,7 +2,8 @@
  *
  * A line is the n values at one (y, z). The stages run as a wavefront along y, so every line of the
  * state is read from memory once and written once. A tile needs the old state of a rim of lines
- * around it, which its neighbours overwrite: `tv_save_rim` copies that first.
+ * around it, which its neighbours overwrite: `tv_save_rim` copies that first. Of the rows beside
+ * the whole block it is given the trial volume u, and the dual of the one before.
  */
 #define UNIT 32767.0f /* the stored length of a dual vector of length 1 */
 #define DUAL_STEP (1.0f / 12)
@@ -19,7 +20,8 @@ typedef struct {
 } Block;
 
 typedef struct {
-    Block own, before, after;
+    Block own;
+    Py_buffer *u_before, *dual_before, *new_dual_before, *u_after; /* one row each, or none */
     char *rim;
     idx rows, nz, n, y0, y1, z0, z1;
 } Tile;
@@ -46,10 +48,7 @@ INLINE Line block_line(Block b, idx y, idx z) {
 /* Where the state of a line before this step is. */
 static Line old_line(const Tile *t, idx y, idx z) {
     if (in_tile(t, y, z)) return block_line(t->own, y, z);
-    if (y < 0) /* v and x have only row -1, the only one of theirs that is read */
-        return (Line){at(t->before.v, 0, z), at(t->before.x, 0, z),
-                      at(t->before.dual, y + t->before.dual->shape[0], z)};
-    if (y >= t->rows) return block_line(t->after, y - t->rows, z);
+    if (y < 0) return (Line){NULL, NULL, at(t->dual_before, 0, z)};
     idx height = t->y1 - t->y0, depth = t->z1 - t->z0, j = y - t->y0, k = z - t->z0, slot;
     if (j >= 0 && j < height) slot = j * SIDES + (k < 0 ? k : k - depth) + BEFORE;
     else slot = height * SIDES + ((j < 0 ? j : j - height) + BEFORE) * (depth + SIDES) + k + BEFORE;
@@ -117,11 +116,11 @@ NOT_INLINED void trial(Step s, idx n, Line old, const int16_t *py_before, const 
     u[n] = u[n - 1];
 }
 
-/* p = shorten(p + gain grad u), and in the tile the new x and v. `py` and `pz` hold those
- * components of the lines before this one, and are given this line's. `lines` is u on this line,
- * then the next in y, z. */
+/* p = shorten(p + gain grad u), stored in `new_dual` if given, and in the tile the new x and v. `py`
+ * and `pz` hold those components of the lines before this one, and are given this line's. `lines`
+ * is u on this line, then the next in y, z. */
 NOT_INLINED void update(Step s, idx n, Line line, Line ahead, const float *const lines[3],
-                        float *py, float *pz, double sums[2], int inside) {
+                        float *py, float *pz, int16_t *new_dual, double sums[2], int inside) {
     const float *u[3] = {lines[0], lines[1], lines[2]};
     vec px_before = {0}, change = {0}, size = {0};
     EACH_VECTOR(n,
@@ -138,13 +137,14 @@ NOT_INLINED void update(Step s, idx n, Line line, Line ahead, const float *const
         vec divergence = p[X] - shifted(&px_before, p[X]);
         divergence += (p[Y] - load(py + i)) + (p[Z] - load(pz + i));
         store(py + i, p[Y]), store(pz + i, p[Z]);
+        if (!new_dual) continue;
+        UNROLLED for (int c = 0; c < 3; c++) store_dual(new_dual + c * n + i, count, p[c]);
         if (!inside) continue;
         vec value = at_least(load_clipped(line.v + i, 0, count) + s.weight * divergence, s.floor);
         for (idx lane = count; lane < LANES; lane++) value[lane] = 0;
         vec step = value - load_clipped(line.x + i, 0, count);
         store_clipped(line.x + i, 0, count, value);
         store_clipped(line.v + i, 0, count, value + s.momentum * step);
-        UNROLLED for (int c = 0; c < 3; c++) store_dual(line.dual + c * n + i, count, p[c]);
         change += step * step, size += value * value;
     )
     sums[0] += total(change), sums[1] += total(size);
@@ -152,7 +152,8 @@ NOT_INLINED void update(Step s, idx n, Line line, Line ahead, const float *const
 
 static void step_tile(const Tile *t, Step s, float *work, double sums[2]) {
     idx n = t->n, pitch = line_floats(n);
-    idx y_first = MAX(t->y0 - 1, -t->before.dual->shape[0]), y_end = t->rows + t->after.v->shape[0];
+    idx y_start = -t->u_before->shape[0], y_end = t->rows + t->u_after->shape[0];
+    idx y_first = MAX(t->y0 - 1, y_start), y_last = MIN(t->y1, t->rows - 1);
     idx z_first = MAX(t->z0 - 1, 0), depth = MIN(t->z1 + 1, t->nz) - z_first;
     memset(work, 0, work_floats(t->z1 - t->z0, n) * sizeof(float));
     /* u is a ring of one line more than a row has: the new line takes the place of a used one. */
@@ -161,45 +162,62 @@ static void step_tile(const Tile *t, Step s, float *work, double sums[2]) {
     for (idx y = y_first, turn = 0; y <= t->y1; y++) {
         memset(pz, 0, pitch * sizeof(float));
         for (idx k = 0, z = z_first; k < depth; k++, z++, turn++) {
-            if (y < y_end)
+            if (y < 0 || (y == t->rows && y < y_end)) {
+                float *u = RING_LINE(0);
+                memcpy(u, at(y < 0 ? t->u_before : t->u_after, 0, z), n * sizeof(float));
+                u[n] = u[n - 1];
+            } else if (y < y_end)
                 trial(s, n, old_line(t, y, z),
-                      y > -t->before.dual->shape[0] ? old_line(t, y - 1, z).dual + Y * n
-                                                    : (int16_t *)zero,
+                      y > y_start ? old_line(t, y - 1, z).dual + Y * n : (int16_t *)zero,
                       z > 0 ? old_line(t, y, z - 1).dual + Z * n : (int16_t *)zero, RING_LINE(0));
             if (y == y_first || z == t->z1) continue;
             const float *u[3] = {RING_LINE(depth), RING_LINE(y < y_end ? 0 : depth),
                                  RING_LINE(z + 1 < t->nz ? depth - 1 : depth)};
-            idx y_ahead = MIN(y + (k + 2) / depth, MIN(t->y1, y_end - 1));
+            idx y_ahead = MIN(y + (k + 2) / depth, y_last);
             Line line = old_line(t, y - 1, z),
                  ahead = old_line(t, y_ahead, z_first + (k + 2) % depth);
-            update(s, n, line, ahead, u, py + k * pitch, pz, sums, in_tile(t, y - 1, z));
+            int inside = in_tile(t, y - 1, z);
+            int16_t *new_dual = inside ? line.dual : NULL;
+            if (!y && z >= t->z0 && t->new_dual_before->len) new_dual = at(t->new_dual_before, 0, z);
+            update(s, n, line, ahead, u, py + k * pitch, pz, new_dual, sums, inside);
         }
     }
 }
 
-/* Reads (v, x, dual): the block itself, or with `own` a halo, which has at most one row of v. */
-static Block take_block(Arrays *a, PyObject *arrays, const Block *own, int before) {
+/* Reads (v, x, dual). */
+static Block take_block(Arrays *a, PyObject *arrays) {
     PyObject *v = NULL, *x = NULL, *dual = NULL;
     a->failed = a->failed || !PyArg_ParseTuple(arrays, "OOO", &v, &x, &dual);
-    int access = own ? READ : WRITE;
-    Block b = {TAKE(a, v, access, "f", 1, ANY, own ? own->v->shape[1] : ANY,
-                    own ? own->v->shape[2] : ANY)};
+    Block b = {TAKE(a, v, WRITE, "f", 1, ANY, ANY, ANY)};
     idx *shape = b.v->shape;
-    b.x = TAKE(a, x, access, "f", 1, shape[0], shape[1], shape[2]);
-    b.dual = TAKE(a, dual, access, "h", 2, before ? ANY : shape[0], shape[1], 3, shape[2]);
-    require(a, !own || shape[0] == MIN(1, b.dual->shape[0]), "halo");
+    b.x = TAKE(a, x, WRITE, "f", 1, shape[0], shape[1], shape[2]);
+    b.dual = TAKE(a, dual, WRITE, "h", 2, shape[0], shape[1], 3, shape[2]);
     return b;
 }
 
-/* Reads ((block, before, after), (y0, y1, z0, z1), rim). */
+/* Reads (weight, momentum, nonnegative), as a converter of `PyArg_ParseTuple`. */
+static int take_step(PyObject *settings, Step *s) {
+    double weight, momentum;
+    int nonnegative;
+    if (!PyArg_ParseTuple(settings, "ddp", &weight, &momentum, &nonnegative)) return 0;
+    *s = (Step){weight / UNIT, weight > 1e-25 ? DUAL_STEP * UNIT / weight : 0,
+                nonnegative ? 0 : -INFINITY, momentum};
+    return 1;
+}
+
+/* Reads ((block, u_before, dual_before, new_dual_before, u_after), (y0, y1, z0, z1), rim). */
 static Tile take_tile(Arrays *a, PyObject *description) {
-    PyObject *own = NULL, *before = NULL, *after = NULL, *rim = NULL;
+    PyObject *own = NULL, *before = NULL, *dual = NULL, *new_dual = NULL, *after = NULL, *rim = NULL;
     Tile t = {0};
-    a->failed = !PyArg_ParseTuple(description, "(OOO)(nnnn)O", &own, &before, &after, &t.y0, &t.y1,
-                                  &t.z0, &t.z1, &rim);
-    t.own = take_block(a, own, NULL, 0);
-    t.before = take_block(a, before, &t.own, 1), t.after = take_block(a, after, &t.own, 0);
+    a->failed = !PyArg_ParseTuple(description, "(OOOOO)(nnnn)O", &own, &before, &dual, &new_dual,
+                                  &after, &t.y0, &t.y1, &t.z0, &t.z1, &rim);
+    t.own = take_block(a, own);
     t.rows = t.own.v->shape[0], t.nz = t.own.v->shape[1], t.n = t.own.v->shape[2];
+    t.u_before = TAKE(a, before, READ, "f", 1, ANY, t.nz, t.n);
+    t.dual_before = TAKE(a, dual, READ, "h", 2, t.u_before->shape[0], t.nz, 3, t.n);
+    t.new_dual_before = TAKE(a, new_dual, WRITE, "h", 2, ANY, t.nz, 3, t.n);
+    t.u_after = TAKE(a, after, READ, "f", 1, ANY, t.nz, t.n);
+    require(a, t.u_before->shape[0] <= 1 && t.u_after->shape[0] <= 1, "halo");
     Py_buffer *space = TAKE(a, rim, WRITE, "B", 1, ANY);
     t.rim = space->buf;
     require(a, t.n > 0 && 0 <= t.y0 && t.y0 < t.y1 && t.y1 <= t.rows, "tile");
@@ -224,18 +242,39 @@ static PyObject *py_tv_save_rim(PyObject *self, PyObject *args) {
     return finish(&a);
 }
 
+/* Writes u for the first row of a block, given the dual of the row before it, if there is one. */
+static PyObject *py_tv_trial(PyObject *self, PyObject *args) {
+    PyObject *block, *dual, *out, *work;
+    Step s;
+    if (!PyArg_ParseTuple(args, "OOOOO&", &block, &dual, &out, &work, take_step, &s)) return NULL;
+    Arrays a = {0};
+    Block b = take_block(&a, block);
+    idx nz = b.v->shape[1], n = b.v->shape[2];
+    Py_buffer *before = TAKE(&a, dual, READ, "h", 2, ANY, nz, 3, n);
+    Py_buffer *row = TAKE(&a, out, WRITE, "f", 1, 1, nz, n);
+    float *u = take_work(&a, work, 2 * line_floats(n));
+    require(&a, b.v->len > 0, "block");
+    if (a.failed) return finish(&a);
+    PyThreadState *thread = PyEval_SaveThread();
+    int16_t *zero = memset(u + line_floats(n), 0, n * sizeof(int16_t));
+    for (idx z = 0; z < nz; z++) {
+        trial(s, n, block_line(b, 0, z), before->len ? (int16_t *)at(before, 0, z) + Y * n : zero,
+              z ? block_line(b, 0, z - 1).dual + Z * n : zero, u);
+        memcpy(at(row, 0, z), u, n * sizeof(float));
+    }
+    PyEval_RestoreThread(thread);
+    return finish(&a);
+}
+
 static PyObject *py_tv_step(PyObject *self, PyObject *args) {
     PyObject *tile, *work;
-    double weight, momentum, sums[2] = {0, 0};
-    int nonnegative;
-    if (!PyArg_ParseTuple(args, "OOddp", &tile, &work, &weight, &momentum, &nonnegative))
-        return NULL;
+    double sums[2] = {0, 0};
+    Step s;
+    if (!PyArg_ParseTuple(args, "OOO&", &tile, &work, take_step, &s)) return NULL;
     Arrays a = {0};
     Tile t = take_tile(&a, tile);
     float *space = take_work(&a, work, work_floats(t.z1 - t.z0, t.n));
     if (a.failed) return finish(&a);
-    Step s = {weight / UNIT, weight > 1e-25 ? DUAL_STEP * UNIT / weight : 0,
-              nonnegative ? 0 : -INFINITY, momentum};
     PyThreadState *thread = PyEval_SaveThread();
     step_tile(&t, s, space, sums);
     PyEval_RestoreThread(thread);

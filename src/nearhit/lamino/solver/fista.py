@@ -4,6 +4,9 @@
     x = prox(v)                       TV and non-negativity, in `tv`
     v = x + momentum (x - x_old)
 
+A step passes over the state once, a band of rows at a time. TV follows one row behind the gradient
+step, since it needs the next row's.
+
 A `Domain` says where the rows live. `serial` has one for a single process, and `recon` one for a
 node of a job.
 """
@@ -12,6 +15,8 @@ import math
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor
 from contextlib import AbstractContextManager
+from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
@@ -20,8 +25,14 @@ from numpy.typing import DTypeLike
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.solver import tv
+from nearhit.parallel import parallel_map
+
+BEFORE, AFTER = -1, 1
+"""The two sides of a domain."""
 
 _GOLDEN = 0.6180339887498949
+_TASKS_PER_THREAD = 8
+_LEAST_VOXELS = 1 << 17  # in a task, so that handing it to a thread is a small part of its time
 
 
 def momentum(iteration: int) -> float:
@@ -48,8 +59,16 @@ class Domain(Protocol):
     def each_tile(self, task: Callable[..., Any], planes: Any, volumes: list[np.ndarray]) -> list:
         """The results of `task` on each few rows of `planes`, unless None, and of the volumes."""
 
-    def each_window(self, arrays: list[np.ndarray]) -> Iterator[slice]:
-        """Consecutive ranges of rows, each of which is in memory during its turn."""
+    def each_band(
+        self, planes: Any, arrays: list[np.ndarray]
+    ) -> Iterator[tuple[slice, np.ndarray]]:
+        """Consecutive ranges of rows, each with those rows of `planes`.
+
+        During a range's turn, its rows of the arrays are in memory, and so is the row before them.
+        """
+
+    def holding(self, views: list[np.ndarray]) -> AbstractContextManager[None]:
+        """Keeps a few rows of the arrays in memory."""
 
     def allreduce(self, values: np.ndarray, /) -> np.ndarray:
         """The sum over all domains of the volume."""
@@ -70,8 +89,34 @@ class Sums(NamedTuple):
     """On the same sample: the squared norm of the last step."""
 
 
-Halos = Callable[[], tuple[tv.Halo | None, tv.Halo | None]]
-"""Gives the neighbouring rows before and after a domain's, once its gradient step is taken."""
+class Halos(Protocol):
+    """One step's swap of boundary rows of TV's trial volume with the neighbouring domains."""
+
+    sides: list[int]
+    """Those that have a neighbour."""
+
+    def send(self, side: int, row: np.ndarray) -> None:
+        """Returns at once. Any thread may call it."""
+
+    def is_late(self, side: int) -> bool:
+        """Whether `receive` would have to wait."""
+
+    def receive(self, side: int) -> np.ndarray: ...
+
+
+@dataclass
+class _Block:
+    """Rows that await their TV step, and what is known of the rows beside them."""
+
+    start: int
+    stop: int
+    dual_before: np.ndarray | None
+    trial_before: np.ndarray | None = None
+    trial_after: np.ndarray | None = None
+
+
+_Settings = tuple[float, float, bool]
+"""TV's weight, the momentum, and whether values are kept from being negative."""
 
 
 class Fista:
@@ -97,6 +142,10 @@ class Fista:
         """The extrapolated volume, at which the gradient is taken."""
         self.volume = domain.array(f"volume{name}", shape, np.float32)
         self.dual = domain.array(f"dual{name}", tv.dual_shape(rows, nz, n), tv.DUAL_DTYPE)
+        self.dual_before: np.ndarray | None = None
+        """A copy of the dual's row before this domain. Once it is set, steps keep it up to date."""
+        self.has_stepped = False
+        """Since it was made or reset."""
         # The sample is one line of each row, at heights that are spread evenly.
         heights = np.arange(domain.rows.start, domain.rows.stop) * _GOLDEN % 1 * nz
         self._heights = heights.astype(int)
@@ -116,6 +165,7 @@ class Fista:
 
         self.domain.each_tile(clear, None, list(self.arrays().values()))
         self._last_step[...] = 0
+        self.dual_before, self.has_stepped = None, False
 
     def step(
         self,
@@ -124,50 +174,97 @@ class Fista:
         data_term: np.ndarray,
         shortening: float = 1.0,
         halos: Halos | None = None,
+        finished: Callable[[slice], None] | None = None,
     ) -> Sums:
-        """Take step `iteration`, counted from 0, given the planes of `AᴴA ahead`."""
-        domain, size = self.domain, shortening * self._size
-        with domain.timed("descend"):
-            domain.each_tile(
-                lambda part, data, rows: domain.z.descend(part, data, rows, size),
-                planes,
-                [data_term, self.ahead],
-            )
-        with domain.timed("halo"):
-            before, beyond = halos() if halos else (None, None)
-        sums = np.zeros(4)
+        """Take step `iteration`, counted from 0, given the planes of `AᴴA ahead`.
+
+        `finished` is called once for each row, in ranges, while its new state is in memory.
+        """
+        domain, count, size = self.domain, len(self.ahead), shortening * self._size
+        settings = shortening * self._threshold, momentum(iteration), self._nonnegative
+        rest, sums = _Block(0, count, self.dual_before), np.zeros(4)
+        late = []  # boundary rows, which wait for the neighbours' until the others are done
+
+        def finish(block: _Block) -> None:
+            sums[:] += self._prox(block, settings, halos)
+            if finished:
+                finished(slice(block.start, block.stop))
+
         with domain.timed("tv"):
-            for rows in domain.each_window(list(self.arrays().values())):
-                last = rows.stop == len(self.ahead)
-                # The next window needs these rows as they were before this one's step.
-                following = None if last else tuple(map(np.copy, self.halo_before(rows.stop)))
-                after = beyond if last else self.halo_after(rows.stop)
-                sums += self._prox(rows, before, after, shortening, momentum(iteration))
-                before = following
+            for rows, band in domain.each_band(planes, [data_term, *self.arrays().values()]):
+                with domain.timed("descend"):
+                    self._descend(rows, band, data_term, size, settings, halos)
+                if halos and rest.start == 0 and rows.stop > 1 and halos.is_late(BEFORE):
+                    late.append(self._cut_off(rest, 1, settings))
+                if rows.stop == count and not (halos and halos.is_late(AFTER)):
+                    finish(rest)
+                    continue
+                if rest.start < rows.stop - 1:
+                    finish(self._cut_off(rest, rows.stop - 1, settings))
+                if rows.stop == count:
+                    late.append(rest)
+            for block in late:
+                with domain.holding(self._rows(slice(block.start, block.stop))):
+                    finish(block)
+        self.has_stepped = True
         return Sums(*sums.tolist())
 
-    def halo_before(self, row: int) -> tv.Halo:
-        """What the rows from `row` on need of those before."""
-        return tv.halo_before(*self._rows(slice(row)))
-
-    def halo_after(self, row: int) -> tv.Halo:
-        """What the rows before `row` need of the others."""
-        return tv.halo_after(*self._rows(slice(row, None)))
-
-    def _prox(
+    def _descend(
         self,
         rows: slice,
-        before: tv.Halo | None,
-        after: tv.Halo | None,
-        shortening: float,
-        push: float,
-    ) -> Sums:
+        planes: np.ndarray,
+        data_term: np.ndarray,
+        size: float,
+        settings: _Settings,
+        halos: Halos | None,
+    ) -> None:
+        """The gradient step. Boundary rows go first, so that they travel during the others'."""
+        domain, whole = self.domain, _Block(0, len(self.ahead), self.dual_before)
+        ends = {BEFORE: 0, AFTER: whole.stop - 1}
+        sides = [s for s in (halos.sides if halos else []) if rows.start <= ends[s] < rows.stop]
+
+        def descend(start: int, stop: int) -> None:
+            part = planes[:, start - rows.start : stop - rows.start]
+            domain.z.descend(part, data_term[start:stop], self.ahead[start:stop], size)
+            for side in sides:
+                if halos and ends[side] == start:
+                    halos.send(side, self._trial(whole, start, settings))
+
+        first, stop = rows.start + (BEFORE in sides), rows.stop - (AFTER in sides)
+        tasks = _TASKS_PER_THREAD * getattr(domain.pool, "_max_workers", 1)
+        each = max((stop - first) // tasks, _LEAST_VOXELS // self.ahead[0].size, 1)
+        spans = [(row, row + 1) for row in {ends[side] for side in sides}]
+        spans += [(row, min(row + each, stop)) for row in range(first, stop, each)]
+        parallel_map(lambda span: descend(*span), spans, domain.pool)
+
+    def _trial(self, block: _Block, row: int, settings: _Settings) -> np.ndarray:
+        ahead, volume, dual = self._rows(slice(row, row + 1))
+        before = block.dual_before if row == block.start else self.dual[row - 1 : row]
+        return tv.trial_row(ahead, volume, dual, before, *settings)
+
+    def _cut_off(self, block: _Block, row: int, settings: _Settings) -> _Block:
+        """Take the rows before `row` out of a block. The two parts can then step in any order."""
+        trial = partial(self._trial, block, settings=settings)
+        before, after = parallel_map(trial, [row - 1, row], self.domain.pool)
+        first = replace(block, stop=row, trial_after=after)
+        block.start, block.trial_before = row, before
+        block.dual_before = self.dual[row - 1 : row].copy()
+        return first
+
+    def _prox(self, block: _Block, settings: _Settings, halos: Halos | None) -> Sums:
+        before, after, rows = None, block.trial_after, slice(block.start, block.stop)
+        with self.domain.timed("halo"):
+            if halos and AFTER in halos.sides and after is None:
+                after = halos.receive(AFTER)
+            if block.dual_before is not None and block.trial_before is not None:
+                before = tv.Before(block.trial_before, block.dual_before)
+            elif block.dual_before is not None and halos:
+                self.dual_before = np.empty_like(block.dual_before)
+                before = tv.Before(halos.receive(BEFORE), block.dual_before, self.dual_before)
         ahead, volume, dual = self._rows(rows)
         sample = np.arange(len(volume)), self._heights[rows]
-        old, threshold = volume[sample], shortening * self._threshold
-        change, size = tv.prox_step(
-            ahead, volume, dual, before, after, threshold, push, self._nonnegative, self.domain.pool
-        )
+        old = volume[sample]
+        change, size = tv.prox_step(ahead, volume, dual, before, after, *settings, self.domain.pool)
         step, last = volume[sample] - old, self._last_step[rows].astype(np.float64)
         self._last_step[rows] = step
         return Sums(change, size, float((step * last).sum()), float((last * last).sum()))

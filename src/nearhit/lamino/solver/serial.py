@@ -82,8 +82,13 @@ class Operator:
 
         return self._each(run, self._blocks)
 
-    def each_window(self, arrays: list[np.ndarray]) -> Iterator[slice]:
-        yield self.rows
+    def each_band(
+        self, planes: np.ndarray, arrays: list[np.ndarray]
+    ) -> Iterator[tuple[slice, np.ndarray]]:
+        yield self.rows, planes
+
+    def holding(self, views: list[np.ndarray]) -> AbstractContextManager[None]:
+        return nullcontext()
 
     def allreduce(self, values: np.ndarray) -> np.ndarray:
         return values

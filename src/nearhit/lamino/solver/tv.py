@@ -9,11 +9,16 @@ iteration to the next:
 
 Differences are forward, and zero at the volume's far faces. Subtracting `momentum x_old` leaves the
 solution as it is. Without it, momentum and the kept dual make flat regions oscillate.
+
+`u - momentum x_old` is the *trial volume*. Its nearest row is all that a block of rows needs from
+the block after it. From the block before, it also needs the last row of the dual, but it works out
+that row's next value itself, so it can keep a copy up to date.
 """
 
 import math
 from concurrent.futures import Executor
 from itertools import pairwise, product
+from typing import NamedTuple
 
 import numpy as np
 
@@ -22,11 +27,8 @@ from nearhit.lamino.scratch import scratch
 from nearhit.parallel import parallel_map
 
 HALO = 2
-"""The most rows that a block needs from a neighbour."""
+"""How many rows before it the step of a row depends on."""
 DUAL_DTYPE = np.dtype(np.int16)
-
-Halo = tuple[np.ndarray, ...]
-"""A neighbour's nearest rows of `v`, `x` and the dual, from `halo_before` or `halo_after`."""
 
 _TILE_AREA = 16384  # z by x; what the wavefront carries for this many voxels fits a core's cache
 _LEAST_SIDE = 16
@@ -37,22 +39,38 @@ def dual_shape(rows: int, nz: int, n: int) -> tuple[int, ...]:
     return rows, nz, 3, n
 
 
-def halo_before(v: np.ndarray, x: np.ndarray, dual: np.ndarray) -> Halo:
-    """What a block needs of the rows before it. A single row is taken to be the volume's first."""
-    return v[-1:], x[-1:], dual[-HALO:]
+class Before(NamedTuple):
+    """The row before a block, as it was before this step. Each array has that one row."""
+
+    trial: np.ndarray
+    dual: np.ndarray
+    new_dual: np.ndarray | None = None
+    """Is given the row's dual after the step."""
 
 
-def halo_after(v: np.ndarray, x: np.ndarray, dual: np.ndarray) -> Halo:
-    """What a block needs of the rows after it."""
-    return v[:1], x[:1], dual[:1]
+def trial_row(
+    v: np.ndarray,
+    x: np.ndarray,
+    dual: np.ndarray,
+    dual_before: np.ndarray | None,
+    weight: float,
+    momentum: float,
+    nonnegative: bool,
+) -> np.ndarray:
+    """The trial volume's first row in a block, given the dual's row before it, if there is one."""
+    operators, out = builds.operators(), np.empty_like(v[:1])
+    work = scratch("work", operators.tv_sizes(1, 1, v.shape[2])[1:])
+    before = dual[:0] if dual_before is None else dual_before
+    operators.tv_trial((v, x, dual), before, out, work, (weight, momentum, nonnegative))
+    return out
 
 
 def prox_step(
     v: np.ndarray,
     x: np.ndarray,
     dual: np.ndarray,
-    before: Halo | None,
-    after: Halo | None,
+    before: Before | None,
+    after: np.ndarray | None,
     weight: float,
     momentum: float,
     nonnegative: bool,
@@ -60,13 +78,14 @@ def prox_step(
 ) -> tuple[float, float]:
     """Set `x = prox(v)` and `v = x + momentum * (x - x_old)` on a block of `[y, z, x]` rows.
 
-    The halos hold the neighbours' state before this step. The result is the same, bit for bit,
+    `after` is the trial volume's row after the block. The result is the same, bit for bit,
     however the volume is split into blocks. Returns the squared norms of `x - x_old` and of `x`.
     """
     if not v.size:
         return 0.0, 0.0
-    operators, nothing = builds.operators(), (v[:0], x[:0], dual[:0])
-    state = (v, x, dual), before or nothing, after or nothing
+    operators = builds.operators()
+    beside = zip((*(before or [None] * 3), after), (v, dual, dual, v), strict=True)
+    state = (v, x, dual), *(like[:0] if row is None else row for row, like in beside)
     boxes = _boxes(v.shape, getattr(pool, "_max_workers", 1))
     rim_size, work_size = operators.tv_sizes(
         max(y1 - y0 for y0, y1, _, _ in boxes), max(z1 - z0 for _, _, z0, z1 in boxes), v.shape[2]
@@ -75,7 +94,8 @@ def prox_step(
     tiles = [(state, box, rim) for box, rim in zip(boxes, rims, strict=True)]
 
     def step(tile: tuple) -> tuple[float, float]:
-        return operators.tv_step(tile, scratch("work", (work_size,)), weight, momentum, nonnegative)
+        work = scratch("work", (work_size,))
+        return operators.tv_step(tile, work, (weight, momentum, nonnegative))
 
     pool = pool if len(tiles) > 1 else None
     parallel_map(lambda tile: operators.tv_save_rim(*tile), tiles, pool)

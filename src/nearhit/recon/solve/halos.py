@@ -1,52 +1,61 @@
 """Swapping boundary rows with the two neighbouring nodes, for TV."""
 
-from concurrent.futures import Future
+import numpy as np
 
-from nearhit.lamino.solver import tv
-from nearhit.lamino.solver.fista import Fista
+from nearhit.lamino.solver.fista import AFTER, BEFORE, Fista
 from nearhit.recon.solve.workspace import Workspace
-
-_AHEAD, _VOLUME, _DUAL = _PARTS = range(3)
 
 
 class HaloSwap:
-    """One iteration's swap. Collective.
+    """One iteration's `fista.Halos`. Collective.
 
-    The rows that the gradient step won't change are sent at once, and travel while planes are made.
+    The first one of an epoch, or after a reset, also gives the solve its copy of the dual's row.
     """
 
     def __init__(self, workspace: Workspace, solve: Fista) -> None:
-        self._workspace, self._solve = workspace, solve
-        self._call = workspace.mesh.next_call()
-        self._sending = self._send(_VOLUME, _DUAL)
+        self._mesh = mesh = workspace.mesh
+        self.sides = [side for side in (BEFORE, AFTER) if mesh.rank + side in mesh.peers]
+        self._tag = ("halo", mesh.next_call(), 0)
+        if not solve.has_stepped:
+            if AFTER in self.sides:
+                with workspace.pager.using([solve.dual[-1:]]):
+                    self.send(AFTER, solve.dual[-1:].copy())
+            if BEFORE in self.sides:
+                solve.dual_before = self._take(BEFORE, solve.dual[:1])
+            self._tag = ("halo", mesh.next_call(), 0)
+        self._rows = {
+            side: workspace.couriers.submit(self._take, side, solve.ahead[:1])
+            for side in self.sides
+        }
 
-    def __call__(self) -> tuple[tv.Halo | None, tv.Halo | None]:
-        sending = self._sending + self._send(_AHEAD)
-        before, after = (self._receive(self._workspace.mesh.rank + side) for side in (-1, 1))
-        for send in sending:
-            send.result()
-        return before, after
+    def send(self, side: int, row: np.ndarray) -> None:
+        self._mesh.post(self._mesh.rank + side, self._tag, *pack(row))
 
-    def _send(self, *parts: int) -> list[Future[None]]:
-        workspace, solve, rank = self._workspace, self._solve, self._workspace.mesh.rank
+    def is_late(self, side: int) -> bool:
+        return side in self._rows and not self._rows[side].done()
 
-        def send(peer: int, edge: tv.Halo) -> None:
-            with workspace.pager.using([edge[part] for part in parts]):
-                for part in parts:
-                    workspace.mesh.trickle(peer, ("halo", self._call, part), edge[part])
+    def receive(self, side: int) -> np.ndarray:
+        return self._rows[side].result()
 
-        edges = {rank - 1: solve.halo_after(0), rank + 1: solve.halo_before(len(solve.ahead))}
-        return [
-            workspace.couriers.submit(send, p, edges[p]) for p in edges if p in workspace.mesh.peers
-        ]
+    def _take(self, side: int, like: np.ndarray) -> np.ndarray:
+        return unpack(self._mesh.receive(self._mesh.rank + side, self._tag), like)
 
-    def _receive(self, peer: int) -> tv.Halo | None:
-        mesh = self._workspace.mesh
-        if peer not in mesh.peers:
-            return None
-        return tuple(
-            mesh.receive_trickle(peer, ("halo", self._call, part))
-            .view(like.dtype)
-            .reshape(-1, *like.shape[1:])
-            for part, like in zip(_PARTS, self._solve.arrays().values(), strict=True)
-        )
+
+def pack(row: np.ndarray) -> list[np.ndarray]:
+    """The values that aren't zero and a bit for each place, or the row if that is shorter."""
+    values = row.reshape(-1).view(f"u{row.itemsize}")
+    present = values != 0
+    bits = np.packbits(present)
+    if np.count_nonzero(present) * row.itemsize + bits.nbytes >= row.nbytes:
+        return [values]
+    return [values[np.flatnonzero(present)], bits]
+
+
+def unpack(message: np.ndarray, like: np.ndarray) -> np.ndarray:
+    """The row of this shape and type, from the bytes of `pack`'s parts."""
+    if len(message) == like.nbytes:
+        return message.view(like.dtype).reshape(like.shape)
+    values, bits = np.split(message, [len(message) - -(-like.size // 8)])
+    row = np.zeros(like.size, like.dtype)
+    row[np.flatnonzero(np.unpackbits(bits).view(bool))] = values.view(like.dtype)
+    return row.reshape(like.shape)

@@ -53,6 +53,19 @@ class NodeRows:
     def each_window(self, arrays: list[np.ndarray]) -> Iterator[slice]:
         return self._pager.stream(self.cuts, lambda cut: [array[cut] for array in arrays])
 
+    def each_band(
+        self, planes: Stack, arrays: list[np.ndarray]
+    ) -> Iterator[tuple[slice, np.ndarray]]:
+        cuts = self._pager.stream(
+            self.cuts, lambda cut: [array[max(cut.start - 1, 0) : cut.stop] for array in arrays]
+        )
+        for cut, band in zip(cuts, planes.bands(read=True, write=False), strict=True):
+            self._mesh.check()
+            yield cut, band
+
+    def holding(self, views: list[np.ndarray]) -> AbstractContextManager[None]:
+        return self._pager.using(views)
+
     def allreduce(self, values: np.ndarray) -> np.ndarray:
         return self._mesh.allreduce(values)
 
