@@ -32,12 +32,14 @@ def test_a_sum_passes_through_every_level_of_the_tree():
 
 
 @pytest.mark.parametrize("size", [0, 5, 2 << 20, (4 << 20) + 1])
-def test_a_trickled_array_arrives_whole(size):
+def test_a_posted_array_arrives_whole(size):
     array = np.random.default_rng(size).integers(0, 256, size, np.uint8)
 
     def task(mesh):
-        mesh.trickle(1 - mesh.rank, ("test", 0, 2), array)
-        return mesh.receive_trickle(1 - mesh.rank, ("test", 0, 2))
+        sending = mesh.post(1 - mesh.rank, ("test", 0, 2), array)
+        received = mesh.receive(1 - mesh.rank, ("test", 0, 2))
+        sending.result()
+        return received
 
     assert all(np.array_equal(received, array) for received in on_each_rank(2, task))
 

@@ -179,18 +179,6 @@ class Mesh:
         """Send in the background. One connection alone rarely fills a node's link."""
         return self._outboxes[peer].submit(self.send, peer, tag, *payload)
 
-    def trickle(self, peer: int, tag: Tag, array: np.ndarray) -> None:
-        """Send a long array in parts, between which other messages to that peer can pass."""
-        data = array.reshape(-1).view(np.uint8)
-        for start in range(0, len(data) + 1, _PART_BYTES):
-            self.post(peer, (*tag[:2], tag[2] + start), data[start : start + _PART_BYTES]).result()
-
-    def receive_trickle(self, peer: int, tag: Tag) -> np.ndarray:
-        parts = [self.receive(peer, tag)]
-        while len(parts[-1]) == _PART_BYTES:
-            parts.append(self.receive(peer, (*tag[:2], tag[2] + len(parts) * _PART_BYTES)))
-        return np.concatenate(parts) if len(parts) > 1 else parts[0]
-
     def expect(self, peer: int, tag: Tag, into: Sequence[np.ndarray]) -> None:
         """Have a message land in `into`. Call this before the peer can send it."""
         with self._lock:
