@@ -74,7 +74,7 @@ class User(threading.Thread):
         code = command.wait()
         if job.interrupted:
             job.error = ""
-        elif code:
+        elif code != 0:  # None if the end of the run has killed and reaped it
             job.error = job.error or f"exit status {code}; see {job.name}.log"
 
 
