@@ -5,6 +5,7 @@ another explanation fits decisively better than the user's.
 """
 
 import math
+from collections.abc import Callable
 from concurrent.futures import Executor
 from typing import NamedTuple
 
@@ -54,9 +55,16 @@ class Verdict(msgspec.Struct, frozen=True):
 
 
 def examine(
-    sampling: Sampling, copy: np.ndarray, given: Given, pool: Executor | None = None
+    sampling: Sampling,
+    copy: np.ndarray,
+    given: Given,
+    pool: Executor | None = None,
+    on_axis: Callable[[float, float], None] = lambda *_: None,
 ) -> Verdict:
-    """`copy` holds `sampling.shrink` of each frame in `sampling.views`."""
+    """`copy` holds `sampling.shrink` of each frame in `sampling.views`.
+
+    `on_axis` gets the verdict's axis and roll early, unless a finding cuts the examination short.
+    """
     views = np.asarray(copy, np.float32).reshape(-1, *sampling.shape)
     axis = sampling.width / 2 if given.axis is None else given.axis
     roll = given.roll or 0.0
@@ -88,6 +96,8 @@ def examine(
             wrong = Finding("roll", better, misfits)
     axis, wrong_axis = _settle_axis(fit, own, sampling, given.axis)
     wrong = wrong or wrong_axis
+    if not (wrong or finding):
+        on_axis(float(axis), float(roll))
     depths = None
     # Where the views barely agree, their focus is too weak to overrule a slab that was given.
     trusted = fit.is_clear or not (given.slab or (is_sheet(views) and is_featureless(views)))

@@ -19,6 +19,7 @@ from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.job.synthetic import open_any
+from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.references import References
 from nearhit.scans.scan import Scan
 from nearhit.scans.volumes import writing
@@ -141,6 +142,13 @@ class Files:
     def __init__(self, spec: JobSpec, job_records: JobRecords, secret: bytes, mesh: Mesh) -> None:
         self._spec, self._job_records, self._secret, self._mesh = spec, job_records, secret, mesh
         self.notice = ""
+        self._preparer: Preparer | None = None
+
+    def preparer(self, frames: FrameSource, last_use: bool = False) -> Preparer:
+        """It is kept until its last use, so that the flats and darks are read only once."""
+        preparer = self._preparer or Preparer(self._spec.source, frames.references())
+        self._preparer = None if last_use else preparer
+        return preparer
 
     @contextmanager
     def frames(self) -> Iterator[FrameSource]:

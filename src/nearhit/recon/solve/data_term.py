@@ -12,9 +12,10 @@ from nearhit.parallel import parallel_map
 from nearhit.recon.comm.stacks import Stack
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.memory import BATCH_BYTES
-from nearhit.recon.job.relay import FrameSource
+from nearhit.recon.job.relay import Files, FrameSource
 from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.solve.gaps import Gaps
+from nearhit.recon.solve.guess import Guess, Known
 from nearhit.recon.solve.refill import Refill
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.scans.prepare.preparer import Preparer
@@ -24,14 +25,13 @@ from nearhit.scans.prepare.stripes import remove_stripes
 class _Projections:
     """This node's prepared projections, numbered from its first."""
 
-    def __init__(self, workspace: Workspace, frames: FrameSource) -> None:
-        self._workspace, self._frames = workspace, frames
-        self._preparer = Preparer(workspace.spec.source, frames.references())
+    def __init__(self, workspace: Workspace, frames: FrameSource, preparer: Preparer) -> None:
+        self._workspace, self._frames, self._preparer = workspace, frames, preparer
         self.angles = workspace.partition.angles[workspace.mesh.rank]
         self.repaired: dict[int, int] = {}
         self._gaps: tuple[Gaps, margin.Coarse] | None = None
 
-    def solve_for_gaps(self) -> None:
+    def solve_for_gaps(self, guess: Guess) -> None:
         """Collective. From now on, wide gaps are filled from what other views saw."""
         w, g = self._workspace, self._workspace.geometry
         if w.spec.request is None:
@@ -42,6 +42,7 @@ class _Projections:
         lines = w.mesh.allreduce(np.r_[missing.mean(axis=1), missing.mean(axis=0)])
         gaps = Gaps(lines[: g.height], lines[g.height :])
         if gaps.wide:
+            guess.check(Known.EVERYTHING)  # a wrong guess could fail the gaps' check
             with w.timer.timed("margin"):
                 self._gaps = gaps, gaps.solve(g, self, self.angles, w.mesh, w.pool)
             if w.spec.request.checks:
@@ -67,36 +68,43 @@ class _Projections:
 
 
 def compute_data_term(
-    workspace: Workspace, frames: FrameSource, findings: Findings, data_term: np.ndarray
+    workspace: Workspace, files: Files, findings: Findings, guess: Guess, data_term: np.ndarray
 ) -> tuple[int, Refill | None]:
     """Collective. Fills this node's rows.
 
     Returns how many of its pixels were repaired, and the refill if one is still to be made.
     """
-    projections = _Projections(workspace, frames)
     with workspace.timer.timed("read"):
-        detector, samples = _spectra(workspace, projections)
+        with files.frames() as frames:
+            projections = _Projections(workspace, frames, files.preparer(frames, last_use=True))
+            detector, samples = _spectra(workspace, projections, guess)
         samples = workspace.mesh.allreduce(samples)
+        guess.check(Known.NOTHING)
         if workspace.mesh.rank == 0:
-            findings.samples.keep(samples.tobytes())
+            guess.once_confirmed(lambda: findings.samples.keep(samples.tobytes()))
     with workspace.timer.timed("backproject"):
         workspace.stacks.each_plane(detector, workspace.operator.backproject, workspace.planes)
         workspace.local.each_tile(workspace.z.adjoint, workspace.planes, [data_term], write=False)
+        guess.check(Known.NOTHING)
         wanted = workspace.geometry.refilled and workspace.spec.request is not None
         refill = Refill(workspace, detector) if wanted else None
     return sum(projections.repaired.values()), refill
 
 
-def _spectra(workspace: Workspace, projections: _Projections) -> tuple[Stack, np.ndarray]:
+def _spectra(
+    workspace: Workspace, projections: _Projections, guess: Guess
+) -> tuple[Stack, np.ndarray]:
     """This node's spectra, and its share of the samples for the misfit."""
     g, mine = workspace.geometry, projections.angles
-    projections.solve_for_gaps()
-    coarse = None
+    projections.solve_for_gaps(guess)
+    coarse, stripes = None, workspace.spec.source.remove_stripe_method != "none"
+    if g.wide or stripes:  # long steps, which can't be cut short
+        with workspace.timer.timed("examine"):
+            guess.check(Known.AXIS)
     if g.wide:
         with workspace.timer.timed("margin"):
             coarse = margin.solve_coarse(g, projections, mine, workspace.mesh, workspace.pool)
 
-    stripes = workspace.spec.source.remove_stripe_method != "none"
     each = 8 * g.planes * g.padded_width + stripes * 4 * g.height * g.width
     cuts = workspace.local.windows(length(mine), each)
     cleaned = (
@@ -110,6 +118,8 @@ def _spectra(workspace: Workspace, projections: _Projections) -> tuple[Stack, np
     samples = np.zeros((len(probe.views), 2, *probe.shape[1:]), np.float32)
 
     def transform(batch: slice, out: np.ndarray, held: np.ndarray | None = None) -> None:
+        if guess.is_wrong:
+            return
         frames = projections.read(batch) if held is None else held.swapaxes(0, 1)
         frames, span = upright(frames, g.axis, g.roll), shifted(batch, mine.start)
         padded = spectra.pad(g, frames) if coarse is None else margin.fill(g, coarse, frames, span)

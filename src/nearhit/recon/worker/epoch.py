@@ -1,5 +1,6 @@
 """What one worker does in one epoch: load or set up, iterate and save, write the volume."""
 
+import gc
 import math
 import resource
 import threading
@@ -24,13 +25,14 @@ from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import RunReport, Tally
 from nearhit.recon.job.spec import JobSpec, read_spec
 from nearhit.recon.solve.data_term import compute_data_term
+from nearhit.recon.solve.guess import Known, WrongGuess
 from nearhit.recon.solve.misfit import measure_misfit
 from nearhit.recon.solve.normal import Normal
 from nearhit.recon.solve.output import write_volumes
 from nearhit.recon.solve.refill import Refill
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
-from nearhit.recon.worker.examination import settle
+from nearhit.recon.worker.examination import Examination
 from nearhit.recon.worker.saving import CONSTANT, Order, Saving
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import Fenced, StateLost
@@ -39,6 +41,8 @@ from nearhit.state.records import JobRecord
 from nearhit.state.saves.saver import Saver
 
 _BEAT = 0.2
+_ON_A_GUESS = 1 / 6
+"""The share of the iterations that may run before the geometry is confirmed, and so unsaved."""
 _Usage = tuple[int, int, list[str]]
 """A worker's peak memory, the bytes that it sent, and the files that it keeps."""
 
@@ -61,6 +65,7 @@ class Epoch:
         self._ledger = Ledger(cluster.registry, job)
         self._files = Files(spec, self._job_records, cluster.secret, mesh)
         self._findings = Findings(cluster.registry, record.run)
+        self._examination = Examination(cluster, job, spec, self._findings, team.members, mesh)
         self._first = record.saved.iteration + 1 if record.saved else 1
         self._tally = Tally()
         self._progress = Progress(job, spec.problem.iterations, nodes=mesh.size, epoch=record.epoch)
@@ -68,22 +73,23 @@ class Epoch:
 
     def run(self) -> None:
         """Returns once the job is done or suspended. Raises if the epoch ends first."""
-        mesh = self._mesh
+        began = time.perf_counter()
+        if self._leads:
+            threading.Thread(target=self._beat, daemon=True).start()
         with ExitStack() as stack:
             stack.push(self._end_on_failure)
-            if self._leads:
-                threading.Thread(target=self._beat, daemon=True).start()
-            began = time.perf_counter()
-            self._spec = settle(
-                self._cluster,
-                self._job,
-                self._spec,
-                self._findings,
-                self._files,
-                self._team.members,
-                mesh,
-            )
-            problem, examining = self._spec.problem, time.perf_counter() - began
+            self._examination.begin(self._files, self._fail)
+        while True:
+            with suppress(WrongGuess):
+                return self._work(time.perf_counter() - began)
+            del self._workspace, self._solver
+            gc.collect()  # or cycles would keep the wrong guess's arrays
+
+    def _work(self, examining: float) -> None:
+        mesh, self._spec = self._mesh, self._examination.spec
+        problem, self._tally, self._progress.iteration = self._spec.problem, Tally(), 0
+        with ExitStack() as stack:
+            stack.push(self._end_on_failure)
             scratch = Path(self._node.data_dir) / "scratch" / self._job
             budget = agree_on_budget(self._cluster, self._job, self._spec, self._team.members, mesh)
             self._workspace = workspace = Workspace(
@@ -123,6 +129,8 @@ class Epoch:
             self._started = True
             refill = self._start(saver)
             normal = Normal(workspace, cache)
+            with workspace.timer.timed("examine"):
+                self._examination.check(Known.EVERYTHING if refill else Known.NOTHING)
             if refill:
                 refill.sharpen(self._solver, normal)
                 del refill  # it holds a volume
@@ -132,8 +140,10 @@ class Epoch:
                 self._suspend()
 
     def _end_on_failure(self, _: object, error: BaseException | None, __: object) -> None:
-        if error is None:
-            return
+        if error is not None and not isinstance(error, WrongGuess):
+            self._fail(error)
+
+    def _fail(self, error: BaseException) -> None:
         if not isinstance(error, RECOVERABLE):
             # Before the peers notice, so that they don't start another epoch.
             cause = str(error) if isinstance(error, NearhitError) else repr(error)
@@ -164,10 +174,9 @@ class Epoch:
             self._saving.resume(manifest)
         else:
             self._progress.state = "reading"
-            with self._files.frames() as frames:
-                repaired, refill = compute_data_term(
-                    workspace, frames, self._findings, self._solver.data_term
-                )
+            repaired, refill = compute_data_term(
+                workspace, self._files, self._findings, self._examination, self._solver.data_term
+            )
             self._tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
         return refill
 
@@ -179,11 +188,13 @@ class Epoch:
             iteration, began = iteration + 1, time.perf_counter()
             self._progress.iterations = self._saving.iterations = last
             mine = self._solver.step(normal, iteration, tally)
+            stop = self._leads and self._orders.suspend and iteration < last
+            decides = self._is_confirmed(iteration, stop) and self._leads
             with workspace.timer.timed("agree"):
-                stop = self._leads and self._orders.suspend and iteration < last
-                order = self._saving.decide(iteration, stop) if self._leads else Order.NONE
+                order = self._saving.decide(iteration, stop) if decides else Order.NONE
                 agreed = self._mesh.allreduce(np.array([order, stop, *mine.ravel()]))
             if not np.isfinite(agreed).all():
+                self._examination.check(Known.EVERYTHING)  # the guess may be to blame
                 raise NearhitError(f"the volume stopped being finite in iteration {iteration}")
             sums = [Sums(*each) for each in agreed[2:].reshape(mine.shape).tolist()]
             tally.change.append(math.sqrt(sums[0].change / sums[0].size) if sums[0].size else 0.0)
@@ -201,6 +212,14 @@ class Epoch:
                 return False
         self._tally = normal.added_to(tally)
         return True
+
+    def _is_confirmed(self, iteration: int, stop: bool) -> bool:
+        """Collective. A save fits one geometry only, so wait for that if a save is due."""
+        every, most = self._orders.settings.save_every, _ON_A_GUESS * self._spec.problem.iterations
+        due = stop or iteration >= min(every or most, most)
+        with self._workspace.timer.timed("examine"):
+            self._examination.check(Known.EVERYTHING if due else Known.NOTHING)
+        return not self._examination.pending
 
     def _suspend(self) -> None:
         if self._leads:

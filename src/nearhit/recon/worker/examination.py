@@ -1,131 +1,170 @@
-"""The stage before the solve: the nodes make a small copy of the scan, and the leader examines it.
+"""A job's first stage: the nodes make a small copy of the scan, and the leader examines it.
 
 The job either stops with what is wrong, or goes on with the axis, roll and slab that were settled.
+If the slab was given, the nodes meanwhile set up and solve on a guess, and begin again if it proves
+wrong. Nothing is stored from a guess.
 """
 
+import threading
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
+import msgspec
 import numpy as np
-from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster, Member
-from nearhit.errors import NearhitError
-from nearhit.lamino.checks.examine import Given, examine
-from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.sampling import Sampling
-from nearhit.lamino.sheets import is_sheet
 from nearhit.parallel import parallel_map
-from nearhit.recon.comm.mesh import Mesh
-from nearhit.recon.job.admission import Queue
-from nearhit.recon.job.capacity import check_nodes
+from nearhit.recon.comm.mesh import Mesh, Tag
 from nearhit.recon.job.findings import Findings
-from nearhit.recon.job.relay import Files, FrameSource
+from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec, Settled
-from nearhit.scans.prepare.preparer import Preparer
+from nearhit.recon.solve.guess import Known, WrongGuess
+from nearhit.recon.worker import settling
+
+_COPY: Tag = ("small copy", 0, 0)
+_REVISED = "revised"
+_LOOK = 0.1
 
 
-def settle(
-    cluster: Cluster,
-    job: str,
-    spec: JobSpec,
-    findings: Findings,
-    files: Files,
-    team: list[Member],
-    mesh: Mesh,
-) -> JobSpec:
-    """Collective. The job as it is to be solved. Only one epoch of a run examines the scan."""
-    if spec.request is None:
-        return spec
-    leads = mesh.rank == 0
-    settled = mesh.share(findings.settled.get() if leads else None, Settled | None)
-    if settled is None:
-        g = spec.problem.geometry
+class _Answer(msgspec.Struct, frozen=True):
+    """The leader's best geometry so far. `revision` counts its changes."""
+
+    settled: Settled
+    known: Known
+    revision: int = 0
+
+
+class Examination:
+    """One worker's side of the examination, and its `Guess`. Only one epoch of a run examines.
+
+    `spec` is the job as it is to be solved now, and `pending` says that this may still change.
+    """
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        job: str,
+        spec: JobSpec,
+        findings: Findings,
+        team: list[Member],
+        mesh: Mesh,
+    ) -> None:
+        self._cluster, self._job, self._asked = cluster, job, spec
+        self._findings, self._team, self._mesh = findings, team, mesh
+        self.spec, self.pending = spec, False
+        g, given = spec.problem.geometry, spec.request
+        self._answer = _Answer(
+            Settled(g.axis, (given and given.roll) or 0.0, (g.nz, g.z_offset)),
+            Known.AXIS if given and given.axis is not None else Known.NOTHING,
+        )
+        self._answered = threading.Condition()
+        self._revision = self._latest_revision = 0
+        self._actions: list[Callable[[], object]] = []
+
+    def begin(self, files: Files, fail: Callable[[BaseException], None]) -> None:
+        """Collective. Returns once there is a geometry to work with. `fail` must end the mesh."""
+        asked, mesh = self._asked, self._mesh
+        if asked.request is None:
+            return
+        stored = self._findings.settled.get() if mesh.rank == 0 else None
+        if settled := mesh.share(stored, Settled | None):
+            self.spec = asked.settle(settled)
+            return
+        self.spec, self.pending = asked.settle(self._answer.settled), True
+        mesh.on(_REVISED, self._hear)
+        g = asked.problem.geometry
         sampling = Sampling(np.array(g.angles), g.height, g.width)
-        with ThreadPoolExecutor(team[mesh.rank].cores, "examine") as pool:
-            with files.frames() as frames:
-                copy = _small_copy(spec, sampling, frames, mesh, pool)
-            if leads:
-                settled = _examine(spec, sampling, copy, pool)
-                _check_room(cluster, job, spec, spec.settle(settled), team)
-                settled = findings.settled.keep(settled)
-        settled = mesh.share(settled, Settled)
-    return spec.settle(settled)
+        mine = self._shrink(sampling, files)
 
+        def examine() -> None:
+            try:
+                self._examine(sampling, mine)
+            except BaseException as error:
+                fail(error)
 
-def _small_copy(
-    spec: JobSpec, sampling: Sampling, frames: FrameSource, mesh: Mesh, pool: ThreadPoolExecutor
-) -> np.ndarray:
-    """Collective. The views are dealt out in turn, and only the leader gets them all."""
-    views = [int(view) for view in sampling.views]
-    mine = views[mesh.rank :: mesh.size]
-    preparer = Preparer(spec.source, frames.references()) if mine else None
+        if mesh.rank:
+            mesh.post(0, _COPY, mine.reshape(-1))
+        else:
+            threading.Thread(target=examine, name="examine", daemon=True).start()
+        # A limit on memory leaves no room for the examination beside the solve.
+        if asked.slab_is_open or any(member.memory for member in self._team):
+            with suppress(WrongGuess):
+                self.check(Known.EVERYTHING)
 
-    def shrink(view: int) -> bytes:
-        assert preparer
-        mesh.check()
-        frame = preparer.prepare(frames.read_raw(view, view + 1), view)[0][0]
-        return np.asarray(sampling.shrink(frame), np.float32).tobytes()
+    @property
+    def is_wrong(self) -> bool:
+        return self._latest_revision > self._revision
 
-    parts = mesh.gather(b"".join(parallel_map(shrink, mine, pool)), bytes)
-    copy = np.zeros((len(views) if parts else 0, sampling.size), np.float32)
-    for rank, part in enumerate(parts):
-        copy[rank :: mesh.size] = np.frombuffer(part, np.float32).reshape(-1, sampling.size)
-    return copy
+    def check(self, wait_for: Known) -> None:
+        """Only the leader's `wait_for` counts."""
+        if not self.pending:
+            return
+        with self._answered:
+            while self._mesh.rank == 0 and self._answer.known < wait_for:
+                self._mesh.check()
+                self._answered.wait(_LOOK)
+        answer = self._mesh.share(self._answer, _Answer)
+        self.pending = answer.known < Known.EVERYTHING
+        if answer.revision > self._revision:
+            self.spec, self._revision = self._asked.settle(answer.settled), answer.revision
+            self._actions.clear()
+            raise WrongGuess
+        while self._actions and not self.pending:
+            self._actions.pop()()
 
+    def once_confirmed(self, action: Callable[[], object]) -> None:
+        if self.pending:
+            self._actions.append(action)
+        else:
+            action()
 
-def _examine(
-    spec: JobSpec, sampling: Sampling, copy: np.ndarray, pool: ThreadPoolExecutor
-) -> Settled:
-    asked, g = spec.request, spec.problem.geometry
-    assert asked
-    given = Given(
-        tilt=asked.tilt,
-        axis=asked.axis,
-        roll=asked.roll,
-        slab=asked.slab,
-        nonnegative=spec.problem.nonnegative,
-    )
-    verdict = examine(sampling, copy, given, pool)
-    if verdict.finding and asked.checks:
-        raise NearhitError(verdict.finding.message(asked.column))
-    slab = g.nz, g.z_offset
-    if verdict.slab and not asked.slab:
-        slab = _within(verdict.slab, g.nz)
-    elif verdict.slab and asked.checks:  # the chosen slices may cut the sample, so solve all of it
-        slab = verdict.slab
+    def _hear(self, _: int, tag: Tag) -> None:
+        self._latest_revision = tag[1]
 
-    def cuts_the_sample(slab: tuple[int, int]) -> bool:
-        again = examine(sampling, copy, given._replace(slab=slab), pool)
-        return bool(again.finding or again.slab)
+    def _shrink(self, sampling: Sampling, files: Files) -> np.ndarray:
+        """This node's rows of the small copy. The views are dealt out in turn."""
+        mesh = self._mesh
+        views = sampling.views[mesh.rank :: mesh.size].tolist()
+        rows = np.empty((len(views), sampling.size), np.float32)
+        if not views:
+            return rows
+        with files.frames() as frames:
+            preparer = files.preparer(frames)
 
-    views = copy.reshape(-1, *sampling.shape)
-    if asked.checks and spec.slab_is_open and sampling.is_enough and is_sheet(views):
-        # A sample that fills the depth has no slab either, but is known to overflow a single slice.
-        unknown = not verdict.slab and not cuts_the_sample((1, 0))
-        # A sheet's faces don't show, so slices that the user chose around it are the best guide.
-        if asked.window and (unknown or (verdict.slab and not cuts_the_sample(asked.window))):
-            slab = asked.window
-        elif unknown:
-            raise NearhitError(Finding("sheet").message())
-    return Settled(float(verdict.axis), float(verdict.roll), slab)
+            def shrink(row: int) -> None:
+                mesh.check()
+                raw = frames.read_raw(views[row], views[row] + 1)
+                rows[row] = sampling.shrink(preparer.prepare(raw, views[row])[0][0])
 
+            parallel_map(shrink, range(len(views)), self._team[mesh.rank].cores)
+        return rows
 
-def _check_room(
-    cluster: Cluster, job: str, asked: JobSpec, solved: JobSpec, team: list[Member]
-) -> None:
-    """The command could check only the smallest job that this might be."""
-    before, after = asked.problem.geometry, solved.problem.geometry
-    if asked.slab_is_open or after.n > before.n or after.nz > before.nz:
-        # It has checked its own disk, which the nodes may not see.
-        solved = replace(solved, volumes=solved.solved_volumes if solved.out_on_nodes else ())
-        check_nodes(cluster, solved, team, Queue(cluster).holdings(but=job), resumes=False)
+    def _examine(self, sampling: Sampling, own: np.ndarray) -> None:
+        """The leader's, beside its other work."""
+        asked, mesh = self._asked, self._mesh
+        copy = np.empty((len(sampling.views), sampling.size), np.float32)
+        for rank in range(mesh.size):
+            rows = mesh.receive(rank, _COPY).view(np.float32) if rank else own
+            copy[rank :: mesh.size] = rows.reshape(-1, sampling.size)
 
+        def on_axis(axis: float, roll: float) -> None:
+            better = Settled(axis, roll, self._answer.settled.slab)
+            if asked.settle(better).problem.geometry.n <= asked.problem.geometry.n:  # it has room
+                self._tell(better, Known.AXIS)
 
-def _within(slab: tuple[int, int], depth: int) -> tuple[int, int]:
-    """The part of a slab that lies in a centred volume of `depth` slices."""
-    nz, z_offset = slab
-    start = depth // 2 + z_offset - nz // 2
-    first, stop = max(start, 0), min(start + nz, depth)
-    if stop <= first:
-        return depth, 0
-    return int(stop - first), int(first + (stop - first) // 2 - depth // 2)
+        with ThreadPoolExecutor(self._team[0].cores, "examine") as pool:
+            settled = settling.settle(asked, sampling, copy, pool, on_axis)
+        settling.check_room(self._cluster, self._job, asked, asked.settle(settled), self._team)
+        self._tell(self._findings.settled.keep(settled), Known.EVERYTHING)
+
+    def _tell(self, settled: Settled, known: Known) -> None:
+        changed = settled != self._answer.settled
+        with self._answered:
+            self._answer = _Answer(settled, known, self._answer.revision + changed)
+            self._answered.notify_all()
+        if changed:  # only now, so that the next `check` of a node that has heard is sure to raise
+            self._latest_revision = self._answer.revision
+            for peer in self._mesh.peers:
+                self._mesh.post(peer, (_REVISED, self._answer.revision, 0))

@@ -14,6 +14,7 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
+import nearhit.scans.opening  # noqa: F401  (loaded while standing by, and not when a job waits)
 from nearhit.clock import awake
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
