@@ -12,7 +12,6 @@ import os
 import sys
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -53,12 +52,16 @@ def mapped(folder):
 
 def banded(folder):
     room = np.empty((len(GROUPS[0]), *SHAPE[1:]), np.float32)
-    with Pager(folder, 0) as pager, ThreadPoolExecutor(1) as pool:
+    with Pager(folder, 0) as pager:
         array = pager.banded("planes", SHAPE, np.float32, BANDS)
         for view in array.bands(read=False, write=True):
             view.fill(1)
-        for view in array.layers(GROUPS, room, pool, read=True, write=True):
-            view += 1
+        for layers in array.layers(GROUPS, read=True, write=True):
+            for pieces, plane in zip(layers, room, strict=False):
+                np.concatenate(pieces, out=plane)
+                plane += 1
+                for piece, band in zip(pieces, BANDS, strict=True):
+                    piece[...] = plane[band]
         return [view.min() for view in array.bands(read=True, write=False)]
 
 

@@ -2,6 +2,7 @@ import ctypes
 import errno
 import mmap
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -44,6 +45,16 @@ def test_passes_over_an_array_keep_its_values_and_little_of_it_in_memory(folder,
     assert budget - 2 * MB <= in_memory(array) <= budget + 4 * MB
     np.testing.assert_array_equal(array.min(1), 2 * np.arange(40))
     np.testing.assert_array_equal(array.max(1), 2 * np.arange(40))
+
+
+def test_a_slow_read_ahead_does_not_bring_back_rows_that_are_done(folder, monkeypatch):
+    read = Mapping.read
+    monkeypatch.setattr(Mapping, "read", lambda *task: time.sleep(0.03) or read(*task))
+    with Pager(folder, 0) as pager:
+        array = pager.array("a", (12, ROW), np.float32)
+        for y in pager.stream(range(12), lambda y: [array[y]]):
+            array[y] = y
+    assert in_memory(array) <= 4 * MB
 
 
 def test_threads_may_page_rows_that_share_pages(folder):

@@ -2,31 +2,24 @@
 
 Paging such an array by mapping it would move it in small pages, at five times the CPU time. So it
 is stored as *bands*, ranges of the second axis, each holding its part of every *layer*, an index of
-the first axis. A band is one long read. A group of layers is one shorter read from each band.
+the first axis. A band is one long read. A group of layers is a few short reads from each band.
 """
 
-import errno
 import math
 import os
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future
-from functools import partial
 from itertools import accumulate
 
 import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.errors import NearhitError
-from nearhit.parallel import parallel_map
+from nearhit.state.offload.transfers import MOST_AT_ONCE, Transfer, transfer
 from nearhit.state.packs import aligned_buffer, whole_pages
 
-BUFFERS = 3  # one being read, one in use, one being written
-_TRANSFER = 8 << 20
-
-_Extents = list[tuple[int, int]]
-"""Offsets and sizes in the file, which lie one after another in a buffer."""
-_Task = list[tuple[int, memoryview]]
+_TASK_BYTES = 4 << 20
 
 
 class Banded:
@@ -35,7 +28,8 @@ class Banded:
     `Pager.banded` makes it. It is for one thread, and one pass at a time.
 
     A pass reads only if `read`, and keeps changes only if `write`. Without `read`, the caller must
-    fill what it is given. A pass must be run to its end.
+    fill what it is given. It holds two steps in memory, or three if it both reads and writes.
+    A pass that writes must be run to its end.
     """
 
     def __init__(
@@ -58,99 +52,111 @@ class Banded:
         self._file = open_file(self._starts[-1] - self.resident)
         weakref.finalize(self, os.close, self._file)
 
-    def bands(self, *, read: bool, write: bool) -> Iterator[np.ndarray]:
-        """`array[:, band]` for each band in turn, valid until the next."""
-        every = range(self.shape[0])
-        steps = [self._extents([band], every) for band in range(len(self.cuts))]
-        for band, buffer in enumerate(self._pass(steps, read, write)):
-            yield from self._views([band], every, buffer)
+    def bands(
+        self, *, read: bool, write: bool, only: Sequence[int] | None = None, first: int = 0
+    ) -> Iterator[np.ndarray]:
+        """`array[:, band]` for each band from the `first` on, valid until the next.
+
+        With `only`, a rising list, no other layers are moved, and the caller must leave them alone.
+        """
+        count, chosen = self.shape[0], range(first, len(self.cuts))
+        runs = [(0, 0, count)] if only is None else [(p, p, n) for p, _, n in _runs(only)]
+        steps = [self._transfers(band, runs, 0) for band in chosen]
+        size = count * max(self._pitches[self._kept :], default=0)
+        for buffer, band in zip(self._pass(steps, size, read, write), chosen, strict=True):
+            yield self._view(band, count, buffer)
 
     def layers(
-        self, groups: Sequence[range], room: np.ndarray, pool: Executor, *, read: bool, write: bool
-    ) -> Iterator[np.ndarray]:
-        """A copy of `array[group]` at the start of `room`, for each group in turn."""
+        self, groups: Sequence[Sequence[int]], *, read: bool, write: bool
+    ) -> Iterator[list[list[np.ndarray]]]:
+        """For each group, a rising list of layers: each layer's piece of each band."""
+        on_disk = range(self._kept, len(self.cuts))
+        before = [0, *accumulate(self._pitches[self._kept :])]
+        steps = [
+            [
+                part
+                for band, pitches in zip(on_disk, before, strict=False)
+                for part in self._transfers(band, _runs(group), len(group) * pitches)
+            ]
+            for group in groups
+        ]
+        size = before[-1] * max(map(len, groups), default=0)
+        kept = [self._view(band, self.shape[0], self._memory) for band in range(self._kept)]
+        for buffer, group in zip(self._pass(steps, size, read, write), groups, strict=True):
+            moved = [
+                self._view(band, len(group), buffer[len(group) * pitches :])
+                for band, pitches in zip(on_disk, before, strict=False)
+            ]
+            yield [
+                [band[layer] for band in kept] + [band[index] for band in moved]
+                for index, layer in enumerate(group)
+            ]
 
-        def copy(parts: list[np.ndarray], into_room: bool, index: int) -> None:
-            pair = room[: len(parts[index]), self.cuts[index]], parts[index]
-            np.copyto(*pair if into_room else pair[::-1])
+    def _transfers(self, band: int, runs: list[tuple[int, int, int]], at: int) -> list[Transfer]:
+        if band < self._kept:
+            return []
+        start, pitch = self._starts[band] - self.resident, self._pitches[band]
+        return [(start + layer * pitch, at + place * pitch, n * pitch) for layer, place, n in runs]
 
-        every = range(len(self.cuts))
-        steps = [self._extents(every, group) for group in groups]
-        for buffer, group in zip(self._pass(steps, read, write), groups, strict=True):
-            parts = list(self._views(every, group, buffer))
-            if read:
-                parallel_map(partial(copy, parts, True), every, pool)
-            yield room[: len(group)]
-            if write:
-                parallel_map(partial(copy, parts, False), every, pool)
+    def _view(self, band: int, layers: int, buffer: memoryview) -> np.ndarray:
+        """A band that stays in memory ignores the buffer."""
+        memory = self._memory[self._starts[band] :] if band < self._kept else buffer
+        shape = (self.cuts[band].stop - self.cuts[band].start, *self.shape[2:])
+        padded = np.frombuffer(memory[: layers * self._pitches[band]], self.dtype)
+        return padded.reshape(layers, -1)[:, : math.prod(shape)].reshape(layers, *shape)
 
-    def _place(self, band: int, layers: range) -> tuple[int, int]:
-        pitch = self._pitches[band]
-        return self._starts[band] + layers.start * pitch, len(layers) * pitch
-
-    def _extents(self, bands: Sequence[int], layers: range) -> _Extents:
-        places = (self._place(band, layers) for band in bands if band >= self._kept)
-        return [(start - self.resident, size) for start, size in places]
-
-    def _views(
-        self, bands: Sequence[int], layers: range, buffer: memoryview
-    ) -> Iterator[np.ndarray]:
-        for band in bands:
-            start, size = self._place(band, layers)
-            if band < self._kept:
-                memory = self._memory[start : start + size]
-            else:
-                memory, buffer = buffer[:size], buffer[size:]
-            shape = (self.cuts[band].stop - self.cuts[band].start, *self.shape[2:])
-            padded = np.frombuffer(memory, self.dtype).reshape(len(layers), -1)
-            yield padded[:, : math.prod(shape)].reshape(len(layers), *shape)
-
-    def _pass(self, steps: list[_Extents], read: bool, write: bool) -> Iterator[memoryview]:
-        largest = max((sum(size for _, size in step) for step in steps), default=0)
-        buffers = [aligned_buffer(max(largest, 1)) for _ in range(BUFFERS)]
+    def _pass(
+        self, steps: list[list[Transfer]], size: int, read: bool, write: bool
+    ) -> Iterator[memoryview]:
+        buffers = [aligned_buffer(max(size, 1)) for _ in range(1 + read + write)]
         busy: list[list[Future[None]]] = [[] for _ in buffers]
 
         def settle(slot: int) -> None:
             while busy[slot]:
                 busy[slot].pop().result()
 
-        def start(move: Callable[..., int], step: int) -> None:
-            slot = step % BUFFERS
+        def start(step: int, writing: bool) -> None:
+            slot = step % len(buffers)
             settle(slot)
-            for task in _tasks(steps[step], buffers[slot]):
-                busy[slot].append(self._disk.submit(self._move, move, task))
+            for task in _tasks(steps[step]):
+                busy[slot].append(self._disk.submit(self._move, buffers[slot], task, writing))
 
         for step in range(len(steps)):
             for ahead in (0, 1) if step == 0 else (step + 1,):
                 if read and ahead < len(steps):
-                    start(os.preadv, ahead)
-            settle(step % BUFFERS)
-            yield buffers[step % BUFFERS]
+                    start(ahead, writing=False)
+            settle(step % len(buffers))
+            yield buffers[step % len(buffers)]
             if write:
-                start(os.pwritev, step)
-        for slot in range(BUFFERS):
+                start(step, writing=True)
+        for slot in range(len(buffers)):
             settle(slot)
 
-    def _move(self, move: Callable[..., int], task: _Task) -> None:
+    def _move(self, buffer: memoryview, task: list[Transfer], write: bool) -> None:
         try:
-            for offset, part in task:
-                if move(self._file, [part], offset) != len(part):
-                    raise OSError(errno.EIO, "a transfer was cut short")
+            transfer(self._file, buffer, task, write)
         except OSError as error:
             raise NearhitError(f"the disk of offloaded state failed: {error.strerror}") from None
 
 
-def _tasks(extents: _Extents, buffer: memoryview) -> Iterator[_Task]:
-    """Transfers of `_TRANSFER` bytes each: long extents are cut, and short ones share a task."""
-    task: _Task = []
-    room = _TRANSFER
-    for offset, size in extents:
+def _runs(layers: Sequence[int]) -> list[tuple[int, int, int]]:
+    """Each run of consecutive layers: its first, that one's place in the list, and its length."""
+    starts = [i for i, layer in enumerate(layers) if i == 0 or layer != layers[i - 1] + 1]
+    ends = [*starts[1:], len(layers)]
+    return [(layers[i], i, end - i) for i, end in zip(starts, ends, strict=False)]
+
+
+def _tasks(transfers: list[Transfer]) -> Iterator[list[Transfer]]:
+    """Work for one thread at a time: long transfers are cut, and short ones share a task."""
+    task: list[Transfer] = []
+    room = _TASK_BYTES
+    for offset, at, size in transfers:
         while size:
             part = min(size, room)
-            task.append((offset, buffer[:part]))
-            buffer, offset, size, room = buffer[part:], offset + part, size - part, room - part
-            if not room:
+            task.append((offset, at, part))
+            offset, at, size, room = offset + part, at + part, size - part, room - part
+            if not room or len(task) == MOST_AT_ONCE:
                 yield task
-                task, room = [], _TRANSFER
+                task, room = [], _TASK_BYTES
     if task:
         yield task

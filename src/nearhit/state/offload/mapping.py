@@ -5,6 +5,7 @@ import mmap
 import os
 import weakref
 from collections.abc import Callable
+from concurrent.futures import Future
 
 import numpy as np
 
@@ -37,6 +38,7 @@ class Mapping:
 
     Offsets count from the start of the file. It is paged in huge pages, which takes a fifth of the
     CPU time. For each, `pins` counts its present users and `wanted` says that one is coming.
+    `reads` has the transfers that were started for those who are coming.
     """
 
     def __init__(self, file: int, size: int, resident: int) -> None:
@@ -45,6 +47,7 @@ class Mapping:
         self.size = size - resident
         self.pins = np.zeros(-(-self.size // HUGE_PAGE), np.int32)
         self.wanted = np.zeros(len(self.pins), bool)
+        self.reads: dict[int, Future[None]] = {}
         self._memory = mmap.mmap(-1, size + HUGE_PAGE, mmap.MAP_PRIVATE | _MAP_NORESERVE)
         base = np.frombuffer(self._memory, np.uint8).ctypes.data
         self._lead = -base % HUGE_PAGE
@@ -63,10 +66,7 @@ class Mapping:
         return np.frombuffer(self._memory, np.uint8, self._length, self._lead)
 
     def read(self, start: int, stop: int) -> None:
-        """Bring pages in, unless their use is already over."""
-        pages = slice(start // HUGE_PAGE, stop // HUGE_PAGE)
-        if not (self.wanted[pages].any() or self.pins[pages].any()):
-            return
+        """Bring pages in."""
         if _madvise(self.address + start, min(stop, self.size) - start, _MADV_POPULATE_READ):
             for offset in range(start, stop, _READ_AHEAD):  # before Linux 5.14
                 os.posix_fadvise(self._file, offset, _READ_AHEAD, os.POSIX_FADV_WILLNEED)

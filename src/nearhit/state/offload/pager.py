@@ -84,12 +84,20 @@ class Pager:
         return whole.view(dtype).reshape(shape)
 
     def banded(
-        self, name: str, shape: tuple[int, ...], dtype: DTypeLike, bands: Sequence[slice]
+        self,
+        name: str,
+        shape: tuple[int, ...],
+        dtype: DTypeLike,
+        bands: Sequence[slice],
+        busy: bool = True,
     ) -> Banded:
-        """An array for use in `bands` of its second axis, and in groups along its first."""
+        """An array for use in `bands` of its second axis, and in groups along its first.
+
+        Unless it is `busy`, it leaves the budget to other arrays.
+        """
         with self._lock:
             open_file = partial(self._open, name, open_direct)
-            array = Banded(shape, dtype, bands, self._left, open_file, self._reads)
+            array = Banded(shape, dtype, bands, self._left * busy, open_file, self._reads)
             self._charge(array, array.resident)
         return array
 
@@ -103,8 +111,12 @@ class Pager:
             return
         used, ahead = self._spans(views), self._spans(upcoming)
         with self._lock:
-            reading = self._claim(used)
+            self._claim(used)
+            reading: set[Future[None]] = set()
             for mapping, pages in used:
+                # A read that ended after its pages were dropped would bring them back for good.
+                started = (mapping.reads.pop(page, None) for page in range(pages.start, pages.stop))
+                reading.update(filter(None, started))
                 mapping.pins[pages] += 1
                 mapping.wanted[pages] = False
             self._claim(ahead)
@@ -169,15 +181,15 @@ class Pager:
                     spans.append(_Span(mapping, slice(low // HUGE_PAGE, -(-high // HUGE_PAGE))))
         return spans
 
-    def _claim(self, spans: list[_Span]) -> list[Future[None]]:
+    def _claim(self, spans: list[_Span]) -> None:
         """Start reading whatever nobody has asked for yet."""
-        reading = []
         for span in spans:
             mapping, pages = span
             unread = span.ranges(~mapping.wanted[pages] & (mapping.pins[pages] == 0))
             mapping.wanted[pages] = True
-            reading += [self._reads.submit(mapping.read, *part) for part in unread]
-        return reading
+            for start, stop in unread:
+                read = self._reads.submit(mapping.read, start, stop)
+                mapping.reads |= dict.fromkeys(range(start // HUGE_PAGE, stop // HUGE_PAGE), read)
 
     def _release(self, used: list[_Span]) -> None:
         """Start writing these out, and wait for the writes that this thread started last."""
