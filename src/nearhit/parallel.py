@@ -13,6 +13,32 @@ Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 
+class PhasedPool(Executor):
+    """A pool whose threads can be ended between phases, which frees the scratch that they keep."""
+
+    def __init__(self, threads: int, name: str) -> None:
+        self._max_workers, self._name, self._closed = threads, name, False
+        self._threads = ThreadPoolExecutor(threads, name)
+
+    def renew(self, threads: int | None = None) -> None:
+        """Go on with new threads, by default as many. Nobody may be using the pool."""
+        self._threads.shutdown()
+        if not self._closed:
+            self._max_workers = threads or self._max_workers
+            self._threads = ThreadPoolExecutor(self._max_workers, self._name)
+
+    def resize(self, threads: int) -> None:
+        if threads != self._max_workers:
+            self.renew(threads)
+
+    def submit(self, call: Callable[..., Result], /, *args: Any, **kwargs: Any) -> Future[Result]:
+        return self._threads.submit(call, *args, **kwargs)
+
+    def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
+        self._closed = True
+        self._threads.shutdown(wait, cancel_futures=cancel_futures)
+
+
 def parallel_map(
     call: Callable[[Item], Result], items: Iterable[Item], threads: Executor | int | None
 ) -> list[Result]:

@@ -214,7 +214,8 @@ def _act_large(groups, offload, queued):
             if not offload:
                 return budget(self, *arguments)
             window, fit = self.least_window, offload != "planes"
-            return module.Budget(self.cores, 0, window, planes_fit=fit, cached=False)
+            threads = module.Threads(*[self.cores] * 4)
+            return module.Budget(threads, 0, window, planes_fit=fit, cached=False)
 
 
 def _insist_on_reuse(blend):

@@ -60,7 +60,7 @@ def test_the_least_memory_gives_the_same_volumes(
 
 def test_the_cache_stays_on_while_its_planes_fit(tmp_path, one_core_a_node):
     needs = needs_of(simulate(tmp_path / "scan.h5", size=160, slices=SLICES))
-    limit = needs.working + needs.state - 1
+    limit = needs.working + needs.setting_up + needs.state - 1
     assert needs.budget(limit, "").cached and needs.budget(limit, "").window
     solve(tmp_path, "exact.h5", no_cache=True, iterations=40)
     assert solve(tmp_path, "limited.h5", memory=limit, iterations=40).hits_local
@@ -83,15 +83,34 @@ def test_no_budget_promises_more_than_its_limit(solves):
     needs = MemoryNeeds.of(geometry, 4, 16, solves)
     for limit in np.linspace(needs.least_memory, 1.2 * needs.memory, 200).astype(int):
         budget = needs.budget(limit, "")
+        setup, planes, rows, misfit = budget.threads
+        assert min(budget.threads) >= 1
+        held = needs.fixed + rows * needs.row_thread + planes * 2 * needs.plane
         if budget.window:
             assert budget.arrays >= 0
-            held = budget.arrays + 4 * budget.window + budget.planes_fit * needs.planes
+            held += budget.arrays + budget.planes_fit * needs.planes
             held += budget.cached * (solves * (needs.planes + needs.volume) - needs.planes)
+            paging = needs.convolving + 4.5 * needs.plane
+            gridding = max(setup, misfit) * (paging + needs.setting_up)
+            held += max(5 * budget.window, planes * paging, gridding)
         else:
-            held = max(needs.arrays, needs.state + budget.snapshot + budget.spare)
-        assert needs.fixed + budget.cores * needs.per_core + held <= limit
-    assert needs.budget(needs.memory, "").cores == 16
-    assert needs.budget(needs.least_memory, "").cores == 1
+            solving = needs.state + budget.snapshot
+            held += planes * needs.convolving + max(
+                needs.arrays + setup * needs.setting_up,
+                solving + max(budget.spare, misfit * needs.setting_up),
+            )
+        assert held <= limit
+    assert needs.budget(needs.memory, "").threads[:3] == (16, 16, 16)
+    assert needs.budget(needs.memory, "").snapshot
+    assert needs.budget(needs.useful_memory, "").threads == (16, 16, 16, 16)
+    assert needs.budget(needs.least_memory, "").threads == (1, 1, 1, 1)
+
+
+def test_state_of_four_times_the_limit_leaves_work_for_the_cores():
+    geometry = make_geometry(np.linspace(0, 2 * np.pi, 768, False), 20, 444, 768, slices=192)
+    needs = MemoryNeeds.of(geometry, 2, 4)
+    threads = needs.budget(needs.state // 4, "").threads
+    assert threads.rows == 4 and threads.planes >= 2
 
 
 def test_plan_divides_the_state_among_the_nodes():

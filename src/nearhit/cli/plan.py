@@ -62,15 +62,17 @@ def plan(
     output = tv_weights * 4 * side**2 * geometry.nz
     if as_json:
         facts: dict[str, object] = {"grid": [geometry.nz, geometry.n, geometry.n], "output": output}
-        facts |= {"cores": budget.cores, "cache": budget.cached}
+        facts |= {"cores": budget.threads.rows, "cache": budget.cached}
         print(json.dumps(facts | {key: size for key, size, _ in rows}))
         return
     print(f"Solved grid {geometry.n}×{geometry.n}×{geometry.nz}, output {size_text(output)}.")
     print(f"On each of {nodes} nodes with {cores} cores:")
     for _, size, label in rows:
         print(f"  {label:26}{size_text(size):>10}")
-    if budget.cores < cores:
-        print(f"Within this limit the job uses {budget.cores} of each node's cores.")
+    if min(threads := budget.threads[:3]) < cores:
+        print(
+            "Within this limit, the set-up uses {} cores, planes {} and rows {}.".format(*threads)
+        )
     if needs.cached and not budget.cached:
         print("With so little memory the cache is off.")
     if not needs.saves:

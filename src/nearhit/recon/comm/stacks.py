@@ -4,43 +4,77 @@ A stack is worked on in two ways: by each node alone, a *band* of its rows at a 
 exchange, a *group* of planes at a time. In memory these are just views.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
 
 import numpy as np
 
+from nearhit.parallel import parallel_map
 from nearhit.recon.comm.exchange import Spread
+from nearhit.recon.partition import shifted
 from nearhit.state.offload.banded import Banded
+
+Group = dict[int, int]
+"""Planes in rising order, each with its place in the room that the exchange works on."""
 
 
 class InMemory:
-    """A stack whose bands and groups are views of one array."""
+    """A stack whose bands are views of one array."""
 
     def __init__(self, spread: Spread, cuts: Sequence[slice]) -> None:
         self.spread, self.cuts = spread, cuts
         self.count = self.most = len(spread.local)
 
-    def bands(self, *, read: bool, write: bool) -> Iterator[np.ndarray]:
+    def bands(
+        self, *, read: bool, write: bool, only: Sequence[int] | None = None
+    ) -> Iterator[np.ndarray]:
         return (self.spread.local[:, band] for band in self.cuts)
 
-    def groups(self, groups: Sequence[range], *, read: bool, write: bool) -> Iterator[Spread]:
-        return (_part(self.spread, slice(group.start, group.stop)) for group in groups)
+    def groups(self, groups: Sequence[Group], *, read: bool, write: bool) -> Iterator[Spread]:
+        """Each group must be of consecutive planes."""
+        return (_part(self.spread, slice(min(group), max(group) + 1)) for group in groups)
 
 
 class OnDisk:
-    """Groups are copied to and from `room`, so none may have more planes than it."""
+    """Groups are copied to and from `room`. Each band on disk is one or more whole `cuts`."""
 
-    def __init__(self, array: Banded, room: Spread, pool: Executor) -> None:
-        self._array, self._room, self._pool, self.cuts = array, room, pool, array.cuts
+    def __init__(self, array: Banded, cuts: Sequence[slice], room: Spread, pool: Executor) -> None:
+        self._array, self._room, self._pool, self.cuts = array, room, pool, cuts
         self.count, self.most = array.shape[0], len(room.local)
 
-    def bands(self, *, read: bool, write: bool) -> Iterator[np.ndarray]:
-        yield from self._array.bands(read=read, write=write)
+    def bands(
+        self, *, read: bool, write: bool, only: Sequence[int] | None = None
+    ) -> Iterator[np.ndarray]:
+        """With `only`, the caller uses no other planes."""
+        for number, band in enumerate(self._array.bands(read=read, write=write, only=only)):
+            yield from self._cut(number, band)
 
-    def groups(self, groups: Sequence[range], *, read: bool, write: bool) -> Iterator[Spread]:
-        room = self._room.local
-        for copy in self._array.layers(groups, room, self._pool, read=read, write=write):
-            yield _part(self._room, slice(len(copy)))
+    def groups(self, groups: Sequence[Group], *, read: bool, write: bool) -> Iterator[Spread]:
+        def each(copy: Callable[..., None]) -> None:
+            rooms = [self._room.local[place] for place in group.values()]
+            planes = zip(group, pieces, rooms, strict=True)
+            parallel_map(lambda plane: copy(*plane), planes, self._pool)
+
+        layers = self._array.layers([list(group) for group in groups], read=read, write=write)
+        for pieces, group in zip(layers, groups, strict=True):  # noqa: B007
+            if read:
+                each(self._load)
+            yield self._room
+            if write:
+                each(self._store)
+
+    def _cut(self, number: int, band: np.ndarray) -> list[np.ndarray]:
+        rows = self._array.cuts[number]
+        inside = (cut for cut in self.cuts if rows.start <= cut.start < rows.stop)
+        return [band[:, shifted(cut, -rows.start)] for cut in inside]
+
+    def _load(self, plane: int, pieces: list[np.ndarray], room: np.ndarray) -> None:
+        for rows, piece in zip(self._array.cuts, pieces, strict=True):
+            room[rows] = piece
+
+    def _store(self, plane: int, pieces: list[np.ndarray], room: np.ndarray) -> None:
+        for rows, piece in zip(self._array.cuts, pieces, strict=True):
+            piece[...] = room[rows]
 
 
 Stack = InMemory | OnDisk

@@ -21,8 +21,6 @@ _OF_THE_MACHINE = 0.9
 """The share of a machine's memory that the jobs on its nodes may have between them."""
 _SPARE_WORKER = 64 << 20
 """A job also has a waiting worker on each node that is not in its team."""
-_STORED_RESULTS = 2.5
-"""Room for the cache's two results of each plane, with their keys."""
 _MOST_UNSEEN = 4
 """A slab may be this many times as thick as all that the detector can see."""
 
@@ -116,8 +114,7 @@ def budget_within(needs: MemoryNeeds, limit: int, node: Member) -> Budget:
 
 def reserve(spec: JobSpec, needs: MemoryNeeds, team: list[Member], limit: int) -> Reservation:
     """As much of `limit` as the job has a use for, and the disk that it then needs."""
-    useful = needs.memory + int(needs.cached * _STORED_RESULTS * needs.solves * needs.planes)
-    memory = max(min(useful, limit), needs.least_memory)
+    memory = max(min(needs.useful_memory, limit), needs.least_memory)
     disk = needs.saves_disk + needs.scratch_disk(budget_within(needs, memory, team[0]))
     disk += spec.out_on_nodes * _output_bytes(spec) // len(team)
     return Reservation(tuple(node.name for node in team), memory, disk)

@@ -1,7 +1,8 @@
 """How much memory and disk a job needs on each node, and how it lives within less."""
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
+from typing import NamedTuple
 
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
@@ -16,31 +17,49 @@ _PROCESSES = 180 << 20
 """The agent, the cache process, and a worker with its exchange's buffers but no arrays."""
 _STRIPE_LIBRARIES = 250 << 20
 _MARGIN_LIBRARIES = 40 << 20
-_SAVE_BUFFERS = 16 << 20
-"""For each core: blocks of a save on their way to or from the disk."""
-_PLANES_PER_CORE = 12
-"""The scratch of the 2-D transforms during set-up, and the planes being exchanged."""
-_FRAMES_PER_CORE = 6
-_ROWS_OF_HALOS = 6 * tv.HALO
-_WINDOWS = 4
-"""One being read, one in use, one being written, and one for their ragged ends."""
-_WINDOW_SHARE = 0.1
-_MOST_OVERHEAD = 0.6
-"""Of a limit. An offloaded job waits for the disk, so more threads would only take its memory."""
+_ROW_THREAD = 6 << 20
+"""A block of a save on its way to or from the disk, and the scratch of TV and the z transform."""
+_FRAMES_PER_THREAD = 6
+_ROWS_OF_HALOS = 6
+
+# In planes, for each thread.
+_CONVOLVING = 2.5
+_GRIDDING = 7
+"""What the set-up's transforms need on top of that."""
+_EXCHANGED = 2
+_FROM_DISK = 4.5
+"""A plane and its kernel in use, another two being read, and two being written."""
+
+_WINDOWS = 5
+"""Of rows: one being read, one in use and one being written. Two more hold the planes' rows."""
+_PHASE_SHARE = 0.4
+"""Of an offloaded job's room, for windows and threads. The rest holds state, to spare the disk."""
+_ROW_THREAD_SHARE = 0.15
 _PADDING = 1.1
 """Thin bands on disk are rounded up to whole pages."""
 _LARGEST_WINDOW = 512 << 20
+_CACHE_EXTRA = 2.1
+"""The most that the cache adds when it has room, as a multiple of the planes."""
 
 
 def size_text(size: float) -> str:
     return f"{size / 2**30:.1f} GiB" if size >= 2**30 else f"{math.ceil(size / 2**20)} MiB"
 
 
+class Threads(NamedTuple):
+    """How many each phase may use. Their scratch differs tenfold, and they never run together."""
+
+    setup: int
+    planes: int
+    rows: int
+    misfit: int
+
+
 @dataclass(frozen=True)
 class Budget:
     """How a worker spends its memory. Every worker of a team has the same."""
 
-    cores: int
+    threads: Threads
     arrays: int | None = None
     """For the arrays that may be offloaded. None if they all fit."""
     window: int | None = None
@@ -68,7 +87,11 @@ class MemoryNeeds:
     cached: bool
     cores: int
     fixed: int
-    per_core: int
+    row_thread: int
+    convolving: int
+    """A thread's scratch for a plane of an iteration."""
+    setting_up: int
+    """What a thread needs on top of that during the set-up, and to measure the misfit."""
     plane: int
     """The largest thing that one thread of an exchange works on."""
     row: int
@@ -94,11 +117,11 @@ class MemoryNeeds:
         spectrum = 8 * len(g.angles) * g.padded_width
         frame = 4 * max(g.height, g.padded_height) * max(g.width, g.padded_width)
         filtering = 48 * g.width * (len(g.angles) + g.width)
-        per_core = _SAVE_BUFFERS + max(
-            stripes * filtering,
-            _PLANES_PER_CORE * plane + 2 * spectrum,
-            _FRAMES_PER_CORE * max(frame, BATCH_BYTES),
-        )
+        convolving, gridding = int(_CONVOLVING * plane), _GRIDDING * plane + 2 * spectrum
+        reading = _FRAMES_PER_THREAD * max(frame, BATCH_BYTES)
+        setup = max(stripes * filtering, convolving + gridding, reading)
+        if g.offset_scan:  # its iterations use the set-up's transforms
+            convolving += gridding
         libraries = stripes * _STRIPE_LIBRARIES + g.wide * _MARGIN_LIBRARIES
         return cls(
             volume=rows * row,
@@ -111,7 +134,9 @@ class MemoryNeeds:
             cached=cached,
             cores=cores,
             fixed=_PROCESSES + libraries + _ROWS_OF_HALOS * state_bytes(row),
-            per_core=per_core,
+            row_thread=_ROW_THREAD + 8 * g.planes * g.n,
+            convolving=convolving,
+            setting_up=setup - convolving,
             plane=max(plane, spectrum, frame),
             row=row_bytes(g),
             fill=g.refilled * rows * row,
@@ -119,12 +144,16 @@ class MemoryNeeds:
 
     @property
     def working(self) -> int:
-        """What can't be offloaded: the processes, and each thread's scratch."""
-        return self.fixed + self.cores * self.per_core
+        """The processes, and the scratch of every core while it iterates."""
+        return self.fixed + self.cores * self._per_core
+
+    @property
+    def _per_core(self) -> int:
+        return self.row_thread + self.convolving + _EXCHANGED * self.plane
 
     @property
     def least_window(self) -> int:
-        return 2 * max(self.cores * self.plane, tv.HALO * self.row)
+        return 2 * max(self.plane, self.row)
 
     @property
     def state(self) -> int:
@@ -147,13 +176,34 @@ class MemoryNeeds:
 
     @property
     def memory(self) -> int:
-        """With this much, nothing is offloaded and saves are staged in memory."""
-        return self.working + max(self.arrays, self.state + self.saved)
+        """With this much, nothing is offloaded, every core works, and saves stay in memory."""
+        setup = self.arrays + self.cores * self.setting_up
+        return self.working + max(setup, self.state + self.saved + self.setting_up)
+
+    @property
+    def useful_memory(self) -> int:
+        """With this much, the cache has its extra room, and the misfit has every core."""
+        held = self.state + self.saved + self._cache_extra + self.cores * self.setting_up
+        return max(self.memory, self.working + held)
 
     @property
     def least_memory(self) -> int:
-        one = replace(self, cores=1)
-        return one.working + min(one.arrays, _WINDOWS * one.least_window)
+        in_memory = self._per_core + self.setting_up + self.arrays
+        offloaded = self.row_thread + _EXCHANGED * self.plane + self._least_phase
+        return self.fixed + min(in_memory, offloaded)
+
+    @property
+    def _cache_extra(self) -> int:
+        return int(self.cached * _CACHE_EXTRA * self.solves * self.planes)
+
+    @property
+    def _paged_plane(self) -> int:
+        """What a thread needs for an iteration's planes while they are on disk."""
+        return self.convolving + int(_FROM_DISK * self.plane)
+
+    @property
+    def _least_phase(self) -> int:
+        return max(_WINDOWS * self.least_window, self._paged_plane + self.setting_up)
 
     @property
     def saves_disk(self) -> int:
@@ -172,32 +222,56 @@ class MemoryNeeds:
                 f"this job needs at least {size_text(self.least_memory)} on each node, and {whose} "
                 f"is {size_text(limit)}. Allow more memory, or bin the scan."
             )
-        for cores in range(self.cores, 0, -1):
-            needs = replace(self, cores=cores)
-            overhead = needs.working + _WINDOWS * needs.least_window
-            if needs.working + needs.arrays <= limit or overhead <= _MOST_OVERHEAD * limit:
-                break
-        return needs._spend(limit - needs.working)
+        room = limit - self.fixed
+        # The disk is so slow that half of the cores are worth more than all of them with it.
+        cores = min((room - self.arrays - self.setting_up) // self._per_core, self.cores)
+        offloaded = self._offloaded(room)
+        if offloaded and 2 * cores < offloaded.threads.planes:
+            return offloaded
+        return self._in_memory(room - cores * self._per_core, cores)
 
-    def _spend(self, room: int) -> Budget:
-        if room >= self.arrays:
-            snapshot = self.saved if room >= self.state + self.saved else 0
-            spare = room - self.state - snapshot
-            return Budget(self.cores, cached=self.cached, snapshot=snapshot, spare=spare)
-        window = max(min(int(_WINDOW_SHARE * room), _LARGEST_WINDOW), self.least_window)
-        left = room - _WINDOWS * window
+    def _in_memory(self, room: int, cores: int) -> Budget:
+        def threads(free: int) -> int:
+            return min(free // self.setting_up, cores) if self.setting_up else cores
+
+        spare = room - self.state - self.setting_up
+        snapshot = self.saved if spare >= self.saved else 0
+        spare -= snapshot
+        unused = spare - self._cache_extra if spare >= self._cache_extra else spare
+        counts = Threads(
+            threads(room - self.arrays), cores, cores, threads(unused + self.setting_up)
+        )
+        return Budget(counts, cached=self.cached, snapshot=snapshot, spare=spare)
+
+    def _offloaded(self, room: int) -> Budget | None:
+        """The phases take turns with one share of the memory."""
+        setup = self._paged_plane + self.setting_up
+        wanted = max(_WINDOWS * _LARGEST_WINDOW, self.cores * self._paged_plane)
+        phase = max(min(int(_PHASE_SHARE * room), wanted), self._least_phase)
+        for_rows = int(_ROW_THREAD_SHARE * room)
+        rows = max(min(for_rows // self.row_thread, self.cores), 1)
+        planes = min(phase // self._paged_plane, self.cores)
+        left = room - phase - rows * self.row_thread - planes * _EXCHANGED * self.plane
+        if left < 0:
+            rows, planes = 1, 1
+            left = room - phase - self.row_thread - _EXCHANGED * self.plane
+        if left < 0:
+            return None
+        others = min(phase // setup, planes)
+        threads = Threads(others, planes, rows, others)
+        window = max(min(phase // _WINDOWS, _LARGEST_WINDOW), self.least_window)
         for_reuse = self.solves * (self.planes + self.volume)
         if self.cached and left >= for_reuse:
-            return Budget(self.cores, left - for_reuse, window)
+            return Budget(threads, left - for_reuse, window)
         if left >= self.planes:
-            return Budget(self.cores, left - self.planes, window, cached=False)
-        return Budget(self.cores, left, window, planes_fit=False, cached=False)
+            return Budget(threads, left - self.planes, window, cached=False)
+        return Budget(threads, left, window, planes_fit=False, cached=False)
 
 
 def row_bytes(geometry: Geometry) -> int:
-    """What one row takes of the arrays that the larger of an iteration's passes uses."""
+    """What one row takes of the volumes that a step passes over, or of the planes if more."""
     row = 4 * geometry.nz * geometry.n
-    return max(state_bytes(row), 2 * row + 8 * geometry.planes * geometry.n)
+    return max(row + state_bytes(row), 8 * geometry.planes * geometry.n)
 
 
 def state_bytes(volume: int) -> int:

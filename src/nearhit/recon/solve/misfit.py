@@ -28,7 +28,9 @@ def measure_misfit(workspace: Workspace, findings: Findings, rows: np.ndarray) -
             [rows],
             write=True,
         )
-        workspace.stacks.each_plane(workspace.planes, project, workspace.planes)
+        workspace.stacks.each_plane(
+            workspace.planes, project, workspace.planes, threads=workspace.budget.threads.misfit
+        )
         columns = workspace.mesh.allreduce(columns.view(np.float32)).view(np.complex64)
         if workspace.mesh.rank or not (kept := findings.samples.get()):
             return None

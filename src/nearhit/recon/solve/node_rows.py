@@ -1,7 +1,7 @@
 """Passes over one node's rows."""
 
 from collections.abc import Callable, Iterator
-from concurrent.futures import Executor
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
 from typing import Any
 
@@ -10,7 +10,7 @@ from numpy.typing import DTypeLike
 
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.ztransform import ZTransform
-from nearhit.parallel import parallel_map
+from nearhit.parallel import PhasedPool, parallel_map
 from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.comm.stacks import Stack
 from nearhit.recon.job.memory import Budget, row_bytes
@@ -28,13 +28,15 @@ class NodeRows:
         partition: Partition,
         budget: Budget,
         mesh: Mesh,
-        pool: Executor,
+        plane_pool: PhasedPool,
         cores: int,
         pager: Pager,
         timer: PhaseTimer,
     ) -> None:
         self.geometry, self.z, self.rows = geometry, ZTransform(geometry), partition.rows[mesh.rank]
-        self.pool, self._timer, self._cores = pool, timer, cores
+        self._plane_pool, self._timer = plane_pool, timer
+        self._cores = min(cores, budget.threads.rows)
+        self.pool = ThreadPoolExecutor(self._cores, "rows")
         self._partition, self._budget, self._mesh, self._pager = partition, budget, mesh, pager
         self.cuts = self.windows(length(self.rows), row_bytes(geometry))
         """The ranges of its rows that this node has in memory at a time."""
@@ -50,14 +52,11 @@ class NodeRows:
             return in_memory(shape, dtype)
         return self._pager.array(name, shape, dtype)
 
-    def each_window(self, arrays: list[np.ndarray]) -> Iterator[slice]:
-        return self._pager.stream(self.cuts, lambda cut: [array[cut] for array in arrays])
-
     def each_band(
         self, planes: Stack, arrays: list[np.ndarray]
     ) -> Iterator[tuple[slice, np.ndarray]]:
-        cuts = self._pager.stream(
-            self.cuts, lambda cut: [array[max(cut.start - 1, 0) : cut.stop] for array in arrays]
+        cuts = self._stream(
+            lambda cut: [array[max(cut.start - 1, 0) : cut.stop] for array in arrays]
         )
         for cut, band in zip(cuts, planes.bands(read=True, write=False), strict=True):
             self._mesh.check()
@@ -76,10 +75,12 @@ class NodeRows:
         volumes: list[np.ndarray],
         *,
         write: bool = False,
+        only: list[int] | None = None,
     ) -> list:
         """The results of `task` on each few rows of the planes, if any, and of the volumes.
 
         It either reads the planes, or with `write` fills those that the exchange is to work on.
+        With `only`, it uses no other planes.
         """
 
         def run(parts: list[np.ndarray]) -> Any:
@@ -87,8 +88,9 @@ class NodeRows:
             return task(*parts)
 
         results = []
-        bands = [planes.bands(read=not write, write=write)] if planes else []
-        for cut, *band in zip(self.each_window(volumes), *bands, strict=True):
+        bands = [planes.bands(read=not write, write=write, only=only)] if planes else []
+        cuts = self._stream(lambda cut: [volume[cut] for volume in volumes])
+        for cut, *band in zip(cuts, *bands, strict=True):
             count = length(cut)
             tiles = (
                 split(count, min(count, self._cores))
@@ -101,3 +103,8 @@ class NodeRows:
 
     def timed(self, phase: str) -> AbstractContextManager[None]:
         return self._timer.timed(phase)
+
+    def _stream(self, views_of: Callable[[slice], list[np.ndarray]]) -> Iterator[slice]:
+        if self._budget.window:
+            self._plane_pool.renew()  # windows take the memory that its scratch had
+        return self._pager.stream(self.cuts, views_of)

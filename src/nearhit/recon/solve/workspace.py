@@ -5,16 +5,16 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
-from msgspec.structs import replace
 
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.membership.member import Member
 from nearhit.lamino.operators.planes import Planes
+from nearhit.parallel import PhasedPool
 from nearhit.recon.comm.exchange import Exchange
 from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.comm.shared_exchange import SharedExchange
 from nearhit.recon.comm.socket_exchange import SocketExchange
-from nearhit.recon.comm.stacks import Stack
+from nearhit.recon.comm.stacks import InMemory, OnDisk, Stack
 from nearhit.recon.job.memory import Budget
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.partition import Partition
@@ -31,13 +31,13 @@ class Workspace:
         self, spec: JobSpec, budget: Budget, mesh: Mesh, team: list[Member], scratch: Path
     ) -> None:
         self.budget = budget
-        team = [replace(member, cores=min(member.cores, self.budget.cores)) for member in team]
         node = team[mesh.rank]
         self.spec, self.mesh, self.node = spec, mesh, node
         self.geometry = geometry = spec.problem.geometry
         self.partition = Partition.of(geometry, spec.tiles, mesh.rank, mesh.size)
         self.rows = self.partition.rows[mesh.rank]
-        self.pool = ThreadPoolExecutor(node.cores, "solver")
+        self.pool = PhasedPool(min(node.cores, budget.threads.setup), "solver")
+        """For frames and whole planes, whose scratch is large. `local.pool` is for rows."""
         self.couriers = ThreadPoolExecutor(2, "halo")
         self.pager = Pager(scratch, self.budget.arrays)
         self.timer = PhaseTimer()
@@ -47,21 +47,24 @@ class Workspace:
         self.exchange = self._choose_exchange(team)
         self.operator = Planes(geometry)
         self.z = self.local.z
-        self.stacks = PlaneStacks(self.exchange, budget, mesh, self.pool, self.pager)
+        self.stacks = PlaneStacks(self.exchange, budget, node.cores, mesh, self.pool, self.pager)
         self.planes = self.new_planes()
 
     def close(self) -> None:
         self.pool.shutdown(cancel_futures=True)
+        self.local.pool.shutdown(cancel_futures=True)
         self.couriers.shutdown(cancel_futures=True)
         self.exchange.close()
         self.pager.close()
 
     def new_planes(self) -> Stack:
         """Collective."""
-        g, rows, offload = self.geometry, self.partition.rows, not self.budget.planes_fit
-        return self.stacks.new(
-            "planes", g.planes, rows, self.local.cuts, (2, g.n), np.float32, offload
-        )
+        g, rows, cuts = self.geometry, self.partition.rows, self.local.cuts
+        if self.budget.planes_fit:
+            return InMemory(self.exchange.spread(g.planes, rows, (2, g.n), np.float32), cuts)
+        array = self.stacks.banded("planes", g.planes, cuts, (2, g.n), np.float32)
+        room = self.stacks.room(self.budget.threads.planes, rows, (2, g.n), np.float32)
+        return OnDisk(array, cuts, room, self.pool)
 
     def _choose_exchange(self, team: list[Member]) -> Exchange:
         """Shared pages belong to no one node, so under a limit only a few planes are shared."""
@@ -72,5 +75,5 @@ class Workspace:
         shared = SharedExchange(mesh, self.pool, self.pager.array if few else None)
         if mesh.allreduce(np.array([int(together)]))[0] == mesh.size and shared.start():
             return shared
-        threads = min(member.cores for member in team)
+        threads = min(self.budget.threads.planes, *(member.cores for member in team))
         return SocketExchange(mesh, self.pool, threads, self.pager.array)

@@ -167,7 +167,7 @@ class Epoch:
             self._progress.state = "loading"
             with workspace.timer.timed("load"):
                 manifest = saver.open_saved(self._record)
-                saver.load(manifest, self._tiles(Order.EVERYTHING), workspace.pool)
+                saver.load(manifest, self._tiles(Order.EVERYTHING), workspace.local.pool)
                 self._mesh.barrier()
             self._tally = msgspec.msgpack.decode(manifest.meta, type=Tally)
             self._progress.iteration = manifest.iteration
@@ -206,7 +206,7 @@ class Epoch:
                     tiles = self._tiles(Order(int(agreed[0])))
                     figures = normal.added_to(tally) if self._leads else None
                     self._saving.start(
-                        iteration, tiles, msgspec.msgpack.encode(figures), workspace.pool
+                        iteration, tiles, msgspec.msgpack.encode(figures), workspace.local.pool
                     )
             if agreed[1]:
                 return False
