@@ -6,6 +6,7 @@ import pytest
 
 from nearhit.recon.comm import mesh as meshes
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
+from nearhit.recon.comm.scatter import share_long
 from nearhit.recon.worker.listener import Listener
 
 
@@ -42,6 +43,18 @@ def test_a_posted_array_arrives_whole(size):
         return received
 
     assert all(np.array_equal(received, array) for received in on_each_rank(2, task))
+
+
+@pytest.mark.parametrize("size", [0, 3, 1 << 20])
+def test_a_long_message_reaches_every_rank_and_costs_the_leader_no_more_than_twice(size):
+    message = np.random.default_rng(size).bytes(size)
+
+    def task(mesh):
+        received = share_long(mesh, b"" if mesh.rank else message).tobytes()
+        mesh.barrier()
+        return received == message and mesh.bytes_sent < 2 * size + 100
+
+    assert on_each_rank(7, task) == [True] * 7
 
 
 def test_a_lost_peer_ends_the_wait_and_is_named():

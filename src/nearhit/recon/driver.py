@@ -18,6 +18,7 @@ from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.released import released_job
+from nearhit.recon.command.same_scan import job_for_content
 from nearhit.recon.command.watching import Watch, Watcher
 from nearhit.recon.job import endings, relay
 from nearhit.recon.job.admission import OutputTaken, Queue, Ticket
@@ -56,7 +57,10 @@ def drive(
         if options.slices:
             check_thickness(spec.problem.geometry)
         cluster = ready()
-        if released := released_job(cluster.registry, scan, options, spec):
+        with stamp.unchanged():
+            job, spec = job_for_content(cluster, scan, job, spec)
+            released = released_job(cluster.registry, scan, options, spec)
+        if released:
             record = Ledger(cluster.registry, released[0]).read()
             if record and record.saved and not options.restart:
                 job, spec = released  # it goes on as it began, with the scan unmended

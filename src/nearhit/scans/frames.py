@@ -17,6 +17,7 @@ BATCH_BYTES = 4 << 20
 MOST_FRAMES = 1_000_000
 MOST_PIXELS = 1 << 28
 _MOST_THREADS = 16
+_SPARSE = 24  # rows from one that is wanted to the next
 
 T = TypeVar("T")
 
@@ -35,6 +36,17 @@ class Stack(ABC):
     @abstractmethod
     def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
         """Fill the contiguous `out` with consecutive frames, from `first_row` on."""
+
+    def read_rows(self, out: np.ndarray, index: int, rows: range) -> None:
+        """Fill the contiguous `out` with evenly spaced rows of one frame."""
+        band = np.empty((1, rows[-1] + 1 - rows.start, self.shape[2]), self.dtype)
+        self.read_into(band, index, rows.start)
+        out[:] = band[0, :: rows.step]
+
+    @property
+    def has_stored_digest(self) -> bool:
+        """If so, its frames may be dear to read one by one."""
+        return False
 
     def stored_digest(self) -> bytes | None:
         """A digest of all content, if the stack can make one faster than by reading frames."""
@@ -90,6 +102,16 @@ class Frames:
             edges = [0, *(np.flatnonzero(np.diff(indices) != 1) + 1).tolist(), len(indices)]
             for begin, end in pairwise(edges):
                 self.stack.read_into(out[begin:end], int(indices[begin]), self.rows.start)
+        return out
+
+    def read_every(self, step: int, start: int, stop: int) -> np.ndarray:
+        """`read(start, stop)[:, ::step]`, without reading the other rows where that is quicker."""
+        if step < _SPARSE or self.stack.decoded_together or self.stack.has_stored_digest:
+            return self.read(start, stop)[:, ::step]
+        indices, rows = self.indices[start:stop].tolist(), self.rows[::step]
+        out = np.empty((len(indices), len(rows), self.stack.shape[2]), self.stack.dtype)
+        for frame, index in zip(out, indices, strict=True):
+            self.stack.read_rows(frame, index, rows)
         return out
 
     def batches(self) -> list[tuple[int, int]]:

@@ -21,6 +21,9 @@ from nearhit.scans.read.angles import projection_angles
 from nearhit.scans.read.layout import Layout
 from nearhit.scans.source import ScanSource, selected_range
 
+LARGE_SCAN = 1 << 30
+"""Bytes of projections from which on one process should not read them all before a job starts."""
+
 
 class Scan:
     """Threads may share one. `height` and `width` are those of prepared frames.
@@ -48,6 +51,7 @@ class Scan:
         self._view = down, across
         self._mends = source.mends or Mends()
         self._content: bytes | None = None
+        self._references: References | None = None
         chosen = selected_range(
             source.start_proj, source.end_proj, len(layout.projections), "--{}-proj", "projections"
         )
@@ -60,6 +64,10 @@ class Scan:
         angles = projection_angles(layout, chosen, source)
         self._chosen_angles, self.angles_origin = angles.values, angles.origin
         self.angles = angles.values[self.numbers - chosen.start]
+        size = (
+            len(chosen) * len(self._rows) * self.raw_width * self.projections.stack.dtype.itemsize
+        )
+        self.is_large = size >= LARGE_SCAN and layout.format != "recipe"
         raw_pixel_size = source.pixel_size or layout.pixel_size
         self.pixel_size = raw_pixel_size * factor if raw_pixel_size else None
         stripes.check_usable(source.remove_stripe_method, len(self.angles), self.width)
@@ -131,21 +139,32 @@ class Scan:
         return self.projections.read(start, stop)[:, *self._view]
 
     def references(self) -> References:
-        return measure_references(self.projections, self.flats, self.darks, self._view)
+        if self._references is None:
+            frames = self.projections, self.flats, self.darks
+            self._references = measure_references(*frames, self._view)
+        return self._references
 
     def fingerprint(self, visit: Callable[[int, np.ndarray], None] | None = None) -> str:
         """A digest of all that decides the prepared projections, but not of paths or dates.
 
         The first call may read every chosen projection, and shows them to `visit` as stored.
         """
-        source, mends = self.source, self._mends
         if self._content is None:
-            whole = Scan(msgspec.structs.replace(source, mends=None), self.layout)
+            whole = Scan(msgspec.structs.replace(self.source, mends=None), self.layout)
             references = [f.digest() if f else b"none" for f in (whole.flats, whole.darks)]
             self._content = b"".join([whole.projections.digest(visit), *references])
+        return self._digest(self._content)
+
+    def outline(self) -> str:
+        """A digest like `fingerprint`, but without the projections' values."""
+        references = msgspec.msgpack.encode(self.references())
+        return self._digest(self.projections.stack.dtype.str.encode() + references)
+
+    def _digest(self, content: bytes) -> str:
+        source, mends = self.source, self._mends
         options = (source.normalised, source.binning, source.remove_stripe_method)
         digest = xxhash.xxh3_128(repr(options).encode() + self._chosen_angles.tobytes())
-        digest.update(self._content)
+        digest.update(content)
         changes = (mends.left_out, mends.beam, mends.gap_values, *self.layout.flips)
         if any(changes):
             digest.update(msgspec.msgpack.encode(changes))

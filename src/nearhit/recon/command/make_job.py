@@ -63,7 +63,10 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         )
     # The survey's figures are left out: their last digits may differ between machines.
     outputs = list(map(str, options.outputs))
-    job = digest(outputs, formats, scan.fingerprint(), problem, given, found.cut_at, written)
+    content = scan.outline() if scan.is_large else scan.fingerprint()
+    job, outline = digest(outputs, formats, content, problem, given, found.cut_at, written), ""
+    if scan.is_large:
+        job, outline = digest(job, scan_stamp), job
     parameters = {
         "job": job,
         "lamino_angle": options.lamino_angle,
@@ -99,7 +102,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     )
     # Labelled so, the volumes need no remaking if the nodes settle on these defaults.
     expected = spec.settle(Settled(axis, roll or 0.0, (nz, z_offset)))
-    return job, msgspec.structs.replace(spec, volumes=expected.solved_volumes)
+    return job, msgspec.structs.replace(spec, volumes=expected.solved_volumes, outline=outline)
 
 
 def _spread_over(total: int, count: int) -> list[int]:

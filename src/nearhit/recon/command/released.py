@@ -44,7 +44,7 @@ def released_job(
             )
             return job, replace(
                 spec, problem=old.problem, survey=old.survey, volumes=volumes, tiles=old.tiles,
-                request=None, format=old.format,
+                request=None, format=old.format, outline="",
             )  # fmt: skip
     return None
 

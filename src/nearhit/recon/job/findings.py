@@ -35,6 +35,8 @@ class Findings:
         self.settled = _Finding(registry, f"findings/{run}/settled", Settled)
         self.samples = _Finding(registry, f"findings/{run}/samples", bytes)
         """The pixels for the misfit, so that the end of the job need not read the scan."""
+        self.content = _Finding(registry, f"findings/{run}/content", bytes)
+        """Of a large scan, the digest of the projections that the nodes read."""
 
 
 def as_solved(registry: Registry, spec: JobSpec, record: JobRecord) -> JobSpec:

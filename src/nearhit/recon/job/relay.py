@@ -14,6 +14,7 @@ import numpy as np
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.recon.comm.mesh import PATIENCE, Mesh
+from nearhit.recon.comm.scatter import share_long
 from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
@@ -28,6 +29,7 @@ from nearhit.wire.connection import Connection
 
 _ANSWER_SECONDS = 120.0
 _ANNOUNCE_SECONDS = 5.0
+_PROMPT_SECONDS = 1.0
 _RETRY_SECONDS = 0.5
 WAITING = "waiting for the recon command: the nodes cannot see its files as they were submitted"
 
@@ -144,11 +146,22 @@ class Files:
         self.notice = ""
         self._preparer: Preparer | None = None
 
-    def preparer(self, frames: FrameSource, last_use: bool = False) -> Preparer:
-        """It is kept until its last use, so that the flats and darks are read only once."""
-        preparer = self._preparer or Preparer(self._spec.source, frames.references())
+    def preparer(self, last_use: bool = False) -> Preparer:
+        """Collective. It is kept until its last use."""
+        preparer = self._preparer or Preparer(self._spec.source, self._shared_references())
         self._preparer = None if last_use else preparer
         return preparer
+
+    def _shared_references(self) -> References:
+        """The command has measured them. On 64 nodes, reading them everywhere doubles the I/O."""
+        stored = b""
+        if self._mesh.rank == 0:
+            if (answer := self._try(_References(), (), _PROMPT_SECONDS)) is not None:
+                stored = answer.tobytes()
+            else:
+                with self.frames() as frames:
+                    stored = msgspec.msgpack.encode(frames.references())
+        return msgspec.msgpack.decode(share_long(self._mesh, stored).data, type=References)
 
     @contextmanager
     def frames(self) -> Iterator[FrameSource]:

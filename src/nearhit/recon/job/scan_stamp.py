@@ -37,10 +37,10 @@ class ScanStamp:
         """Accept files that were touched or copied again, if they still hold `scan`.
 
         Returns the text that now stands. Only for use before a read: during one, a file that ends
-        up the same may have been half written.
+        up the same may have been half written. A large scan's earlier content is not known.
         """
         with self._renewing:
-            if path := self._changed():
+            if (path := self._changed()) and not scan.is_large:
                 with suppress(NearhitError), open_any(scan.source) as reopened:
                     stamp = ScanStamp(reopened)
                     still_open = Scan(scan.source, scan.layout)

@@ -69,6 +69,8 @@ class JobSpec(msgspec.Struct, frozen=True):
     format: int = FORMAT
     request: Request | None = None
     settled: Settled | None = None
+    outline: str = ""
+    """For a large scan, a digest of all that decides the job but the projections' values."""
 
     def settle(self, settled: Settled | None) -> "JobSpec":
         """The same job with this geometry. `volumes` stay as the command staged them."""

@@ -18,6 +18,7 @@ from nearhit.recon.solve.gaps import Gaps
 from nearhit.recon.solve.guess import Guess, Known
 from nearhit.recon.solve.refill import Refill
 from nearhit.recon.solve.workspace import Workspace
+from nearhit.scans.content import added, content_part
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.stripes import remove_stripes
 
@@ -29,6 +30,7 @@ class _Projections:
         self._workspace, self._frames, self._preparer = workspace, frames, preparer
         self.angles = workspace.partition.angles[workspace.mesh.rank]
         self.repaired: dict[int, int] = {}
+        self.content: list[np.ndarray] = []
         self._gaps: tuple[Gaps, margin.Coarse] | None = None
 
     def solve_for_gaps(self, guess: Guess) -> None:
@@ -53,13 +55,17 @@ class _Projections:
         return upright(self._prepare(slice(index, index + 1))[0], g.axis, g.roll)[0]
 
     def read(self, batch: slice) -> np.ndarray:
-        prepared, self.repaired[batch.start] = self._prepare(batch)
+        prepared, self.repaired[batch.start] = self._prepare(
+            batch, bool(self._workspace.spec.outline)
+        )
         return prepared
 
-    def _prepare(self, batch: slice) -> tuple[np.ndarray, int]:
+    def _prepare(self, batch: slice, digest: bool = False) -> tuple[np.ndarray, int]:
         self._workspace.mesh.check()
         span = shifted(batch, self.angles.start)
         raw = self._frames.read_raw(span.start, span.stop)
+        if digest:
+            self.content.append(content_part(raw, span.start))
         prepared, repaired = self._preparer.prepare(raw, span.start)
         if self._gaps:
             gaps, coarse = self._gaps
@@ -75,11 +81,16 @@ def compute_data_term(
     Returns how many of its pixels were repaired, and the refill if one is still to be made.
     """
     with workspace.timer.timed("read"):
+        preparer = files.preparer(last_use=True)
         with files.frames() as frames:
-            projections = _Projections(workspace, frames, files.preparer(frames, last_use=True))
+            projections = _Projections(workspace, frames, preparer)
             detector, samples = _spectra(workspace, projections, guess)
         samples = workspace.mesh.allreduce(samples)
         guess.check(Known.NOTHING)
+        if workspace.spec.outline:
+            content = workspace.mesh.allreduce(added(projections.content))
+            if workspace.mesh.rank == 0:
+                findings.content.keep(content.tobytes())
         if workspace.mesh.rank == 0:
             guess.once_confirmed(lambda: findings.samples.keep(samples.tobytes()))
     with workspace.timer.timed("backproject"):

@@ -128,10 +128,8 @@ class Examination:
         mesh = self._mesh
         views = sampling.views[mesh.rank :: mesh.size].tolist()
         rows = np.empty((len(views), sampling.size), np.float32)
-        if not views:
-            return rows
+        preparer = files.preparer()
         with files.frames() as frames:
-            preparer = files.preparer(frames)
 
             def shrink(row: int) -> None:
                 mesh.check()

@@ -109,18 +109,21 @@ class Hdf5Stack(Stack):
         sizes = np.array([chunk.size for chunk in self._chunks], float)
         return self._sum_over_chunks(sizes) / self._dataset.chunks[self._order[0]]
 
-    def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
+    def _check_frames(self, first: int, count: int) -> None:
         if not self._dataset.id.valid:  # its descriptor may by now be another file's
             raise ValueError(f"{self.name} has been closed")
-        if not (written := self._written[first : first + len(out)]).all():
+        if not (written := self._written[first : first + count]).all():
             virtual = self._dataset.is_virtual
             fault = "is not wholly mapped to a source" if virtual else "was never written"
             raise NearhitError(
                 f"frame {first + int(written.argmin())} of {self.name} {fault}; "
                 "if it is a projection, leave it out with --start-proj or --end-proj"
             )
+
+    def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
+        self._check_frames(first, len(out))
         if self._frame_offsets is None:
-            self._read_through_library(out, first, first_row)
+            self._read_through_library(out, first, slice(first_row, first_row + out.shape[1]))
             return
         offsets = self._frame_offsets[first : first + len(out)]
         skipped = first_row * self.shape[2] * self.dtype.itemsize
@@ -130,8 +133,16 @@ class Hdf5Stack(Stack):
         for frame, offset in zip(out, offsets.tolist(), strict=True):
             read_at(self._descriptor, frame, offset + skipped, self.name)
 
-    def _read_through_library(self, out: np.ndarray, first: int, first_row: int) -> None:
-        rows = slice(first_row, first_row + out.shape[1])
+    def read_rows(self, out: np.ndarray, index: int, rows: range) -> None:
+        self._check_frames(index, 1)
+        if self._frame_offsets is None:
+            self._read_through_library(out[None], index, slice(rows.start, rows.stop, rows.step))
+            return
+        start = int(self._frame_offsets[index])
+        for line, row in zip(out, rows, strict=True):
+            read_at(self._descriptor, line, start + row * line.nbytes, self.name)
+
+    def _read_through_library(self, out: np.ndarray, first: int, rows: slice) -> None:
         try:
             if self._dataset.ndim == 2:
                 self._dataset.read_direct(out[0], np.s_[rows])
@@ -146,14 +157,19 @@ class Hdf5Stack(Stack):
                 f"cannot read frames {first} to {first + len(out) - 1} of {self.name}: {error}"
             ) from None
 
+    @property
+    def has_stored_digest(self) -> bool:
+        return self._by_offset and self._frame_offsets is None and bool(self._chunks)
+
     def stored_digest(self) -> bytes | None:
         return self._stored_digest
 
     @cached_property
     def _stored_digest(self) -> bytes | None:
         """Hashes chunks as they are stored, which spares decompressing the whole scan."""
-        if not self._by_offset or self._frame_offsets is not None or not (chunks := self._chunks):
+        if not self.has_stored_digest:
             return None
+        chunks = self._chunks
 
         def digest(group: list[h5py.h5d.StoreInfo]) -> bytes:
             hasher = xxhash.xxh3_128()

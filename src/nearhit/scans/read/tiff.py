@@ -8,7 +8,7 @@ import numpy as np
 import tifffile
 
 from nearhit.errors import NearhitError
-from nearhit.scans.frames import Frames, Stack, check_shape
+from nearhit.scans.frames import Frames, Stack, check_shape, read_at
 from nearhit.scans.read.layout import Layout
 from nearhit.scans.read.tiff_order import first_missing, in_order_taken
 
@@ -40,9 +40,12 @@ class TiffStack(Stack):
 
     def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
         for frame, (file, page, count) in zip(out, self._pages[first:], strict=False):
-            frame[:] = self._read(file, page, count)[first_row : first_row + len(frame)]
+            self._read(frame, file, page, count, range(first_row, first_row + len(frame)))
 
-    def _read(self, file: Path, page: int, count: int) -> np.ndarray:
+    def read_rows(self, out: np.ndarray, index: int, rows: range) -> None:
+        self._read(out, *self._pages[index], rows)
+
+    def _read(self, out: np.ndarray, file: Path, page: int, count: int, rows: range) -> None:
         try:
             with tifffile.TiffFile(file) as tiff:
                 if count == 1 and len(tiff.pages) > 1:
@@ -53,7 +56,13 @@ class TiffStack(Stack):
                         f"{file} holds a {stored.shape} frame of {stored.dtype}, "
                         f"but the frames before it are {self.shape[1:]} of {self.dtype}"
                     )
-                return stored.asarray(maxworkers=1)
+                if rows.step > 1 and isinstance(stored, tifffile.TiffPage) and stored.is_final:
+                    descriptor, start = tiff.filehandle.fileno(), stored.dataoffsets[0]
+                    for line, row in zip(out, rows, strict=True):
+                        read_at(descriptor, line, start + row * line.nbytes, str(file))
+                    out[:] = out.view(self.dtype.newbyteorder(tiff.byteorder))
+                else:
+                    out[:] = stored.asarray(maxworkers=1)[rows.start : rows.stop : rows.step]
         except NearhitError:
             raise
         except Exception as error:  # each codec has errors of its own

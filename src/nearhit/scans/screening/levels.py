@@ -3,6 +3,7 @@
 A frame's levels depend on that frame alone, so any process may measure any frames.
 """
 
+from functools import partial
 from itertools import pairwise
 
 import numpy as np
@@ -27,7 +28,9 @@ class Patches:
 
     def levels(self, frames: np.ndarray) -> np.ndarray:
         """`[frame, patch]`. A patch with no finite pixel is NaN."""
-        sampled = frames[:, self._rows]
+        return self._levels(frames[:, self._rows])
+
+    def _levels(self, sampled: np.ndarray) -> np.ndarray:
         counted = self._usable & np.isfinite(sampled)
         with np.errstate(all="ignore"):
             return self._sums(np.where(counted, sampled, 0)) / self._sums(counted)
@@ -43,7 +46,8 @@ class Patches:
         if depth > 1:
             edges = np.flatnonzero(np.diff(frames.indices // depth, prepend=-1, append=-2)).tolist()
             batches = list(pairwise(edges))
-        return np.concatenate(in_threads(lambda at: self.levels(frames.read(*at)), batches))
+        read = partial(frames.read_every, self._rows.step)
+        return np.concatenate(in_threads(lambda at: self._levels(read(*at)), batches))
 
 
 def cheap_band(frames: Frames) -> range | None:

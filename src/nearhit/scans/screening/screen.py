@@ -1,7 +1,7 @@
 """Looking a scan over before it is solved: mend what the data settles, and stop where it can't.
 
-Screening makes no pass of its own over a large scan. It sees every projection if the fingerprint
-reads them all. Otherwise it reads a few, and then more around each one that may be bad.
+For a job, screening sees some rows of every projection, in the fingerprint's pass if there is one.
+Where frames are dear to read, it reads a few, and then more around each one that may be bad.
 """
 
 from dataclasses import replace
@@ -32,8 +32,8 @@ _FRINGE_ROWS = 8  # so few may lie wholly in a bright phase fringe
 def screen(scan: Scan, checks: bool = True, fingerprint: bool = True) -> Scan:
     """The scan with its mends, which `source.mends` lists. It is open for as long as `scan`.
 
-    Without `checks`, faults that can't be mended raise no error. With `fingerprint`, that is
-    computed in the same pass and kept.
+    Without `checks`, faults that can't be mended raise no error. With `fingerprint`, every frame
+    that is cheap to read is seen, and unless the scan is large its fingerprint is taken and kept.
     """
     if scan.layout.format == "recipe":
         return scan
@@ -69,7 +69,9 @@ class _Screening:
 
     def run(self, fingerprint: bool) -> Mends:
         scan = self._scan
-        if fingerprint:
+        if fingerprint and scan.is_large:
+            self._see(np.full(len(self._seen), not scan.projections.stack.has_stored_digest))
+        elif fingerprint:
             scan.fingerprint(None if self._band else self._visit)
         self._see(self._first_look())
         if scan.flats:

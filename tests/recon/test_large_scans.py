@@ -1,0 +1,103 @@
+"""The command doesn't read a large scan through. Here every scan counts as large."""
+
+import os
+import shutil
+
+import h5py
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit import NearhitError
+from nearhit.recon import driver
+from nearhit.recon.command import same_scan
+from nearhit.scans import frames, open_scan
+from nearhit.scans import scan as scans
+from nearhit.scans.screening import screen as screening
+from nearhit.scans.source import ScanSource
+from tests.recon.jobs import TILT, distance, read
+from tests.scans.making import write_tiffs
+
+
+@pytest.fixture(autouse=True)
+def all_are_large(monkeypatch):
+    monkeypatch.setattr(scans, "LARGE_SCAN", 0)
+    monkeypatch.setattr(scans.Scan, "fingerprint", None)
+
+
+def solve(scan, nodes=2, **options):
+    options |= {"slices": 16, "iterations": 400, "save_every": 20, "no_cache": True}
+    out = scan.with_name("v.h5")
+    return nearhit.reconstruct(scan, lamino_angle=TILT, out=out, nodes=nodes, **options)
+
+
+@pytest.fixture
+def interrupted(scan, tmp_path):
+    def interrupt(progress):
+        if progress.saved_iteration:
+            raise KeyboardInterrupt
+
+    path = shutil.copy(scan, tmp_path / "scan.h5")
+    with pytest.raises(KeyboardInterrupt):
+        solve(path, nodes=3, progress=interrupt)
+    return path
+
+
+def test_an_untouched_scan_resumes_without_being_read(interrupted, monkeypatch):
+    monkeypatch.setattr(same_scan, "content", None)
+    assert solve(interrupted).resumed_from
+
+
+def test_a_copy_resumes_the_job(interrupted, tmp_path):
+    copy = shutil.copy(interrupted, tmp_path / "copy.h5")
+    interrupted.unlink()
+    assert solve(copy).resumed_from
+    assert {path.name for path in tmp_path.iterdir()} == {"copy.h5", "v.h5"}
+
+
+def test_one_changed_pixel_makes_another_job_and_keeps_the_first(interrupted, tmp_path):
+    original = shutil.copy(interrupted, tmp_path / "original.h5")
+    with h5py.File(interrupted, "a") as file:
+        file["exchange/data"][37, 11, 30] += 1
+    changed = solve(interrupted)
+    assert not changed.resumed_from
+    volume = read(tmp_path / "v.h5")
+    assert solve(original, overwrite=True).resumed_from
+    assert distance(read(tmp_path / "v.h5"), volume) < 1e-3
+
+
+def test_a_change_before_the_nodes_read_is_refused(scan, tmp_path, monkeypatch):
+    path = shutil.copy(scan, tmp_path / "scan.h5")
+    monkeypatch.setattr(driver, "check_nodes", lambda *_: os.utime(path, (1, 1)))
+    with pytest.raises(NearhitError, match=r"scan\.h5 has changed"):
+        solve(path)
+
+
+@pytest.mark.parametrize("kind", ["plain", "virtual", "tiff", "big-endian tiff", "packed tiff"])
+def test_screening_finds_a_lone_bad_frame_from_a_few_rows(tmp_path, monkeypatch, kind):
+    data = np.random.default_rng(0).normal(0.7, 0.01, (100, 800, 16)).astype(np.float32)
+    data[41] *= 0.001
+    path = tmp_path / "plain.h5"
+    with h5py.File(path, "w") as file:
+        file["exchange/data"] = data
+    if kind == "virtual":
+        layout = h5py.VirtualLayout(data.shape, "f4")
+        layout[:] = h5py.VirtualSource(str(path), "exchange/data", data.shape)
+        with h5py.File(path := tmp_path / "virtual.h5", "w") as file:
+            file.create_virtual_dataset("exchange/data", layout)
+    elif kind != "plain":
+        how = {"big-endian tiff": {"byteorder": ">"}, "packed tiff": {"compression": "zlib"}}
+        path = write_tiffs(tmp_path / "frames", data, "p_{}.tif", **how.get(kind, {}))
+    whole_frames, read_whole = [], frames.Frames.read
+
+    def counted(self, start, stop):
+        whole_frames.extend(range(start, stop))
+        return read_whole(self, start, stop)
+
+    monkeypatch.setattr(frames.Frames, "read", counted)
+    monkeypatch.setattr(screening, "SMALL_SCAN", 0)
+    source = ScanSource(str(path), angle_step=3.6, normalised="transmission", start_row=7)
+    with open_scan(source) as scan:
+        assert screening.screen(scan).source.mends.dropped("projection") == [41]
+        np.testing.assert_array_equal(scan.projections.read_every(25, 3, 6), data[3:6, 7::25])
+    assert len(whole_frames) < 10
