@@ -113,10 +113,11 @@ class Workers:
 
     def _tend_job(self, name: str, job: _Job) -> None:
         if job.worker and (code := job.worker.child.poll()) is not None:
-            _log.warning("the worker of job %s ended with code %d; see %s", name, code, job.log)
+            if code:  # or it has finished the job, which this agent has yet to hear
+                _log.warning("the worker of job %s ended with code %d; see %s", name, code, job.log)
+                self.restarts += 1
             job.worker, job.last_exit = None, code
             job.backoff.died(job.since)
-            self.restarts += 1
         if job.worker is None and time.monotonic() >= job.backoff.due:
             worker, self._standby = self._standby, None
             if worker is None or worker.child.poll() is not None:
