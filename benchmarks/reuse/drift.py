@@ -2,7 +2,8 @@
 
     python -m benchmarks.reuse.drift [--scale 2] [--seed 11] [--hard]
 
-Each scan is solved exactly, with results reused in place, and with blending. Fails if any of the
+Each scan is solved exactly, with hits alone, and with hits and near misses, for which the plane
+exchange's bytes are counted as a share of the exact solve's. Fails if any of the
 three drift limits is broken. Flags plain least squares under 60% hits on a tilted scan.
 The head scans need NEARHIT_TEST_DATA.
 """
@@ -10,6 +11,8 @@ The head scans need NEARHIT_TEST_DATA.
 import argparse
 import sys
 from dataclasses import replace
+
+import numpy as np
 
 from benchmarks.reuse.trials import Case, Outcome, Trial, head_file, on_each_core
 
@@ -36,6 +39,8 @@ CASES = [
     Case("chip", tv=0.1),
     Case("tissue", tv=0, dose=1000),
     Case("chip", angles=32),
+    Case("tissue", tv=0, nonnegative=False, tilt=30),
+    Case("chip", tv=0.3, nonnegative=False, dose=1e7, tilt=30),
     Case("tissue", nonnegative=False),
     Case("chip", iterations=15),
     Case("tissue", iterations=40),
@@ -65,9 +70,13 @@ HARD_CASES = [
 PLAIN_HITS = 0.6
 
 
-def measure(case: Case) -> list[Outcome]:
+def measure(case: Case) -> tuple[list[Outcome], float]:
     trial = Trial(case)
-    return [trial.cached(blend=blend)[0] for blend in (False, True)]
+    near, stats = trial.cached(near=True)
+    hits, bits = (stats["streams"][0][name] for name in ("hits", "bits"))
+    missed = 1 - np.mean(hits, axis=1)[len(hits) - len(bits) :]
+    share = missed @ np.minimum(np.add(bits, 0.5), 32) / 32 / len(hits)
+    return [trial.cached()[0], near], float(share)
 
 
 def main() -> None:
@@ -86,8 +95,10 @@ def main() -> None:
     ]
     cases += HARD_CASES
     failures, everything = 0, []
-    for case, outcomes in zip(cases, on_each_core(measure, scaled), strict=True):
-        for way, outcome in zip(("in place", "blending"), outcomes, strict=True):
+    for case, (outcomes, share) in zip(cases, on_each_core(measure, scaled), strict=True):
+        for way, outcome in zip(
+            ("hits alone      ", f"near, {share:4.1%} sent"), outcomes, strict=True
+        ):
             few = case.weighting == 0 and case.tilt != 0 and outcome.hits < PLAIN_HITS
             verdict = "OFF COURSE" if not outcome.on_course else "FEW HITS" if few else ""
             failures += not outcome.on_course

@@ -13,11 +13,14 @@ from threadpoolctl import threadpool_limits
 
 import nearhit
 from benchmarks.truth import Case as PreparedScan
+from nearhit.cache.near_misses import Stages, Take, Work
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.cache.split import Alone
 from nearhit.lamino.simulation import phantoms, projector
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.solver import serial, survey
+from nearhit.parallel import parallel_map
+from nearhit.recon.solve.normal import DAMPING_TV_WEIGHT
 from nearhit.scans.volumes.drift import (
     CONTRAST_LIMIT,
     DRIFT_LIMIT,
@@ -159,20 +162,43 @@ class Trial:
         )
         return cache, split
 
-    def stage(self, cache: Any, split: Any, stream: int = 0) -> serial.PlaneStage:
+    def stage(
+        self, cache: Any, split: Any, stream: int = 0, near: bool = False
+    ) -> serial.PlaneStage:
+        """With `near`, misses are rounded as between machines."""
+
         def through_cache(v: np.ndarray, out: np.ndarray, compute: serial.Compute) -> None:
             keys = split.keys(v, self.operator.z.matrix, self.pool)
-            split.apply(keys, out, compute, self.pool, stream)
+            split.apply(keys, out, compute, self.pool, stream, self._stages(v) if near else None)
             if stream == 0:
                 cache.next_iteration()
 
         return through_cache
 
-    def cached(self, **options: Any) -> tuple[Outcome, dict[str, Any]]:
+    def _stages(self, v: np.ndarray) -> Stages:
+        operator = self.operator
+
+        def make(planes: np.ndarray, take: Take) -> None:
+            def rows(y: int) -> None:
+                block = np.empty_like(operator.work[:, y : y + 8])
+                operator.z.forward(v[y : y + 8], planes, block)
+                take(slice(y, y + 8), block)
+
+            parallel_map(rows, range(0, len(v), 8), self.pool)
+
+        def exchange(planes: list[int], source: np.ndarray, work: Work, target: np.ndarray) -> None:
+            parallel_map(lambda p: work(p, source[p], target[p]), planes, self.pool)
+
+        def convolve(p: int, plane: np.ndarray) -> None:
+            operator.planes.apply(operator.kernels[p], plane)
+
+        return Stages(make, exchange, convolve, self.case.tv >= DAMPING_TV_WEIGHT)
+
+    def cached(self, near: bool = False, **options: Any) -> tuple[Outcome, dict[str, Any]]:
         """Solve through the cache, with these options of `connect`."""
         cache, split = self.connect(**options)
         with cache:
-            volume, seconds = self.solve(self.stage(cache, split))
+            volume, seconds = self.solve(self.stage(cache, split, near=near))
             stats = split.stats()
         hits = float(np.mean(stats["streams"][0]["hits"]))
         return self.judge(volume, hits, seconds), stats

@@ -24,3 +24,16 @@ def test_half_the_planes_hit_within_the_drift_limits_at_any_tolerance(trial, tol
 def test_without_the_closed_loop_the_same_gates_leave_the_course(trial):
     outcome, _ = trial.cached(tolerance=1000, gates=Gates(wobble=0, bend=np.inf, stride=np.inf))
     assert outcome.drift > 0.01
+
+
+def test_near_misses_keep_the_course_and_the_hits(trial):
+    outcome, stats = trial.cached(near=True)
+    assert outcome.on_course, outcome
+    assert outcome.hits > 0.5
+    assert np.median(stats["streams"][0]["bits"]) == 4
+
+
+def test_without_tv_rounding_does_not_pile_up_in_the_missing_cone():
+    outcome, stats = Trial(Case("chip", 64, tv=0, nonnegative=False, iterations=250)).cached(True)
+    assert outcome.on_course, outcome
+    assert stats["near_misses"] > 0

@@ -140,14 +140,6 @@ def test_a_late_piece_is_a_miss(blend, monkeypatch):
     assert drift(x) < 1e-5
 
 
-@pytest.mark.parametrize(("threshold", "blending"), [(0, True), (1e9, False)])
-def test_blending_starts_on_all_nodes_if_computing_is_dear(monkeypatch, threshold, blending):
-    monkeypatch.setattr("nearhit.cache.policy.costs._WORTH_BLENDING", threshold)
-    x, stats = solve((0, 9, NY), blend=None)
-    assert stats["blending"] == blending
-    assert drift(x) < 0.01
-
-
 def test_if_one_node_is_short_of_memory_all_reuse_in_place():
     x, stats = solve((0, 9, NY), lambda rank: {"memory": 1 << (24 if rank else 16)}, blend=True)
     assert not stats["blending"]

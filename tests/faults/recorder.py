@@ -220,21 +220,25 @@ def _(module):
 @on_import("nearhit.cache.split")
 def _(module):
     @around(module.SplitOperator, "apply")
-    def _(apply, self, keys, out, compute, *more):
+    def _(apply, self, keys, out, compute, pool, stream, stages):
         """A hit must be an earlier result of its plane, or a blend of the last few."""
         if RIG not in os.environ:  # the copies suit only small jobs
-            return apply(self, keys, out, compute, *more)
+            return apply(self, keys, out, compute, pool, stream, stages)
         results = vars(self).setdefault("recorded", [deque(maxlen=6) for _ in out])
         missed = set()
 
         def computing(planes):
             compute(planes)
             missed.update(planes.tolist())
-            for plane in missed:
-                results[plane].append(out[plane].astype(float).ravel())
+
+        def making(planes, take):
+            stages.make(planes, take)
+            missed.update(planes.tolist())
 
         reach("reuse", out)
-        apply(self, keys, out, computing, *more)
+        apply(self, keys, out, computing, pool, stream, stages and stages._replace(make=making))
+        for plane in missed:
+            results[plane].append(out[plane].astype(float).ravel())
         hits = [plane for plane in range(len(out)) if plane not in missed]
         note("reuse", misfits=[_misfit(out[plane].ravel(), results[plane]) for plane in hits])
 

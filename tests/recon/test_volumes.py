@@ -5,6 +5,7 @@ import pytest
 
 import nearhit
 from nearhit import NearhitError
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from tests.recon.jobs import TILT, distance, read, simulate
 
 
@@ -96,3 +97,16 @@ def test_an_existing_volume_is_kept_unless_asked(scan, tmp_path):
         solve(scan, tmp_path / "v.h5", nodes=2)
     assert (tmp_path / "v.h5").read_text() == "precious"
     assert solve(scan, tmp_path / "v.h5", nodes=2, iterations=2, overwrite=True)[0].any()
+
+
+def test_between_machines_misses_travel_as_differences(tmp_path, monkeypatch):
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
+    simulate(tmp_path / "scan.h5", size=128, slices=32)
+    options = {"slices": 32, "nodes": 3}
+    exact, exact_run = solve(tmp_path / "scan.h5", tmp_path / "e.h5", no_cache=True, **options)
+    cached, run = solve(tmp_path / "scan.h5", tmp_path / "c.h5", **options)
+    assert exact_run.near_misses == 0
+    assert run.hit_rate > 0.45
+    assert run.near_misses == run.lookups - run.hits_local
+    assert run.bytes_sent < 0.2 * exact_run.bytes_sent
+    assert distance(cached, exact) <= 0.003

@@ -117,14 +117,15 @@ class Cache:
 
         `norm` bounds how much it amplifies any input. `streams` solves run in lockstep through it.
         With `blend`, results are stored, blended and shared among the streams; without, each is
-        reused where it lies. By default the measured costs decide. `solver` is as for `operator`.
+        reused where it lies. By default only an undeclared `solver` (see `operator`) blends.
         """
         if name in self._operators:
             raise NearhitError(f"the operator {name!r} has already been declared")
         scope = digest(self._context.identity, name, shape, rows)
-        piece = 4 * (rows[1] - rows[0]) * math.prod(shape[1:])
-        gates, images = gates_for(solver, self._context.gates), math.prod(shape[1:-1])
-        layout = SplitLayout(scope, locations, streams, rows[0], piece, images, gates.depth)
+        gates = gates_for(solver, self._context.gates)
+        layout = SplitLayout(
+            scope, locations, streams, rows[0], rows[1] - rows[0], shape, gates.depth
+        )
         operator = SplitOperator(self._context, group, layout, gates, norm, blend)
         with self._lock:
             self._operators[name] = operator

@@ -6,6 +6,7 @@ location. Each node keeps its own rows of every result, so a hit moves no data b
 
 Each node plans and verifies by itself, then votes. A location hits only if all nodes vote for the
 same entries, so a lost piece, a late piece or different rounding on another CPU is just a miss.
+Where misses cross a slow link, they travel as differences: see `near_misses`.
 """
 
 import math
@@ -18,6 +19,8 @@ from typing import Any, NamedTuple, Protocol
 import numpy as np
 
 from nearhit.cache.context import Context
+from nearhit.cache.near_misses import NearMisses, Stages, time_link
+from nearhit.cache.policy import rounding
 from nearhit.cache.policy.contrast import contrast_of_rows, share_of_cap
 from nearhit.cache.policy.costs import CostModel
 from nearhit.cache.policy.counts import Counts
@@ -29,7 +32,6 @@ from nearhit.cache.split_results import InPlace, SplitLayout, SplitResults, Stor
 
 _GRACE = 0.05
 _WARM_UP = 0.15  # a solve's first steps are too long for hits, so they say nothing of the rest
-_ROUNDS_TO_CHOOSE = 3
 
 
 class Group(Protocol):
@@ -62,6 +64,8 @@ class _Stream:
     path: SolverPath
     results: SplitResults
     hits: list[np.ndarray] = field(default_factory=list)
+    near: NearMisses | None = None
+    bits: list[int] = field(default_factory=list)  # of each call's near misses
 
 
 class _Measurements(NamedTuple):
@@ -71,7 +75,16 @@ class _Measurements(NamedTuple):
     decision: Decision
     missed: np.ndarray
     squares: np.ndarray  # `compare_results` of the missed locations
-    seconds: np.ndarray  # computing, in the cache, and of those, keeping results
+    seconds: np.ndarray  # computing, and in the cache
+
+
+class _Outcome(NamedTuple):
+    """What one call did."""
+
+    hit: np.ndarray
+    measured: np.ndarray  # the misses whose stored results could be compared with the new ones
+    squares: np.ndarray  # `compare_results` of those
+    computing: float  # seconds
 
 
 class SplitOperator:
@@ -104,8 +117,9 @@ class SplitOperator:
         self._unsummed: _Measurements | None = None
         self._key_seconds = 0.0
         self._contrast = np.zeros(2)  # of the rows whose keys were made last
+        # The seconds that a whole location takes to travel, or 0 if they aren't worth saving.
+        self._travelling: float | None = None
         # A result left in place always lags, so a solver that can't bear that needs blends.
-        self._undecided = blend is None and gates.lag
         if blend or (blend is None and not gates.lag):
             self._start_blending()
 
@@ -116,7 +130,9 @@ class SplitOperator:
 
         None, on every node alike, while the cost rule has stepped aside.
         """
-        if self._context.tolerance < RESOLUTION or not self._costs.allows(0.0):
+        if self._context.tolerance < RESOLUTION or not (
+            self._travelling or self._costs.allows(0.0)
+        ):
             return None
         started = time.perf_counter()
         keys = self._context.sketch.of_rows(rows, self._layout.first_row, pool)
@@ -133,40 +149,37 @@ class SplitOperator:
         compute: Callable[[np.ndarray], None],
         pool: Executor | None = None,
         stream: int = 0,
+        stages: Stages | None = None,
     ) -> None:
         """Fill `out[locations, r, ...]` with this node's rows of every result. Collective.
 
         `compute(missed)` must fill `out[missed]` exactly; it is not called if everything hits.
         Pass a stream the same `out` each time: a result that is no longer there is a miss.
+        With `stages`, which every node must give alike, misses go through those instead if their
+        exchange proves slow. Results that are blended can't use them.
         """
         started = time.perf_counter()
         solve, count = self._streams[stream], len(out)
+        if keys is not None and stages and not solve.near:
+            self._start_near_misses(solve, out, stages)
         decision = None if keys is None else self._decide(solve, keys)
         if keys is None or decision is None:
             self._bypass(solve, count)
             compute(np.arange(count))
             return
 
-        fit, wanted = decision.fit, np.flatnonzero(decision.reuse)
-        verified = np.zeros(count, bool)
-        verified[wanted] = solve.results.fetch(wanted, fit, out, pool)
-        hit = self._agree(verified, fit.used)
-        missed = np.flatnonzero(~hit)
+        if solve.near and stages:
+            done = self._by_differences(solve, solve.near, decision, keys, out, stages, pool)
+        else:
+            done = self._by_computing(solve, decision, keys, out, compute, pool)
+        hit, measured, squares, computing = done
         solve.hits.append(hit)
         self.counts.lookups += count
-        self.counts.near += int(fit.used.any(1).sum())
-        self.counts.hits_local += count - len(missed)
-
-        before = time.perf_counter()
-        if len(missed):
-            compute(missed)
-        after = time.perf_counter()
-        squares = solve.results.keep(missed, keys, fit, out, pool)
-        keeping = time.perf_counter() - after
-        seconds = np.array(
-            [after - before, self._key_seconds + before - started + keeping, keeping]
-        )
-        self._unsummed = _Measurements(solve, decision, missed, squares, seconds)
+        self.counts.near += int(decision.fit.used.any(1).sum())
+        self.counts.hits_local += int(hit.sum())
+        spent = self._key_seconds + time.perf_counter() - started - computing
+        seconds = np.array([computing, spent])
+        self._unsummed = _Measurements(solve, decision, measured, squares, seconds)
 
     def next_iteration(self) -> None:
         self._costs.next_round()
@@ -179,23 +192,91 @@ class SplitOperator:
         return totals | {
             "blending": self._streams[0].results.blends,
             "streams": [
-                solve.policy.report() | {"hits": np.array(solve.hits, np.uint8).tolist()}
+                solve.policy.report()
+                | {"hits": np.array(solve.hits, np.uint8).tolist(), "bits": solve.bits}
                 for solve in self._streams
             ],
         }
+
+    def _by_computing(
+        self,
+        solve: _Stream,
+        decision: Decision,
+        keys: np.ndarray,
+        out: np.ndarray,
+        compute: Callable[[np.ndarray], None],
+        pool: Executor | None,
+    ) -> _Outcome:
+        fit, wanted = decision.fit, np.flatnonzero(decision.reuse)
+        verified = np.zeros(len(out), bool)
+        verified[wanted] = solve.results.fetch(wanted, fit, out, pool)
+        votes = self._group.allreduce(np.column_stack([verified, fit.used]).astype(np.float32))
+        hit = (votes[:, 0] > 0) & (votes % self._group.size == 0).all(1)
+        missed, began = np.flatnonzero(~hit), time.perf_counter()
+        if len(missed):
+            compute(missed)
+        computing = time.perf_counter() - began
+        return _Outcome(hit, missed, solve.results.keep(missed, keys, fit, out, pool), computing)
+
+    def _by_differences(
+        self,
+        solve: _Stream,
+        near: NearMisses,
+        decision: Decision,
+        keys: np.ndarray,
+        out: np.ndarray,
+        stages: Stages,
+        pool: Executor | None,
+    ) -> _Outcome:
+        """The nodes vote on what to send, and afterwards on whether all they used was sound."""
+        fit, wanted = decision.fit, np.flatnonzero(decision.reuse)
+        missing = np.ones(len(out), bool)
+        missing[wanted] = ~solve.results.fetch(wanted, fit, out, pool)
+        # Without an entry, the difference is from zero.
+        distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * missing
+        undamped = decision.pooled and not stages.damped
+        allowed = decision.allowed_rounding * (rounding.UNDAMPED if undamped else 1)
+        bits = rounding.bits_for(distance, allowed, decision.pooled)
+        shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
+        missing, shrunk, widths = self._any(missing, shrunk, np.equal(rounding.WIDTHS, bits))
+        bits = rounding.WIDTHS[np.flatnonzero(widths)[-1]]
+        whole = missing & (shrunk | (bits == rounding.WHOLE))
+
+        began = time.perf_counter()
+        sent, squares = np.flatnonzero(missing & ~whole), np.zeros((3, 0))
+        if len(sent):
+            damaged, squares = near.send(sent, bits, out, stages, pool)
+            whole |= self._any(damaged)[0]
+            sent, squares = sent[~whole[sent]], squares[:, ~whole[sent]]
+        if whole.any():
+            near.send_whole(np.flatnonzero(whole), out, stages)
+        near.largest = np.where(whole, fit.norm, np.maximum(near.largest, fit.norm))
+        solve.results.keys[missing, 0] = keys[missing]
+        solve.bits.append(bits)
+        self.counts.near_misses += len(sent)
+        return _Outcome(~missing, sent, squares, time.perf_counter() - began)
+
+    def _start_near_misses(self, solve: _Stream, out: np.ndarray, stages: Stages) -> None:
+        """Unless the link is so fast that rounding would cost more than it saves."""
+        if not isinstance(solve.results, InPlace):
+            return
+        if self._travelling is None:
+            size = self._group.size
+            seconds = self._group.allreduce(time_link(self._layout, size, out, stages)) / size
+            pays = not self._context.cost_rule or rounding.differences_pay(*seconds)
+            self._travelling = float(seconds[0]) if pays else 0.0
+        if self._travelling:
+            solve.near = NearMisses(self._layout, solve.results, out)
 
     def _bypass(self, solve: _Stream, count: int) -> None:
         self.counts.bypassed += count
         solve.hits.append(np.zeros(count, bool))
         solve.path.interrupt()
+        solve.near = None  # its results are about to be overwritten
         self._costs.record(self._costs.recompute, None)
 
     def _decide(self, solve: _Stream, keys: np.ndarray) -> Decision | None:
         """Sum what the nodes know, and ask the policy. None if the keys are out of range."""
-        if self._undecided and self._costs.rounds >= _ROUNDS_TO_CHOOSE:
-            self._undecided = False
-            if self._costs.blending_pays:
-                self._start_blending()
         last, self._unsummed = self._unsummed, None
         gram, travel, contrast, *measured = self._sum(
             inner_products(keys, solve.results.keys),
@@ -206,8 +287,7 @@ class SplitOperator:
         if last:
             # The sums are the same bits on every node, so the nodes' policies stay alike.
             last.stream.policy.learn(last.decision, last.missed, measured[0])
-            seconds = (measured[1] / self._group.size).tolist()
-            self._costs.record_batch(len(last.missed) / self._layout.locations, *seconds)
+            self._account(last, *(measured[1] / self._group.size).tolist())
         squares = gram[:, 0, 0]
         if not 1e-12 < math.sqrt(squares.max()) < 1e17 or not np.isfinite(gram).all():
             return None
@@ -217,15 +297,25 @@ class SplitOperator:
         size = fit.norm * share_of_cap(contrast)
         return solve.policy.decide(solve.path, len(solve.hits), travel, size, fit)
 
+    def _account(self, last: _Measurements, computing: float, spent: float) -> None:
+        """Tell the cost model of one call's seconds, which are means over the nodes."""
+        missed, costs = 1 - float(last.stream.hits[-1].mean()), self._costs
+        if missed >= 0.5:
+            # What differences have saved of the journey is added back.
+            saved = 1 - last.stream.bits[-1] / rounding.WHOLE if last.stream.near else 0.0
+            whole = computing / missed + saved * (self._travelling or 0) * self._layout.locations
+            costs.recompute = min(costs.recompute or math.inf, whole)
+        gain = costs.recompute - computing if last.stream.near else costs.recompute * (1 - missed)
+        costs.record(costs.recompute, spent, gain)
+
     def _sum(self, *arrays: np.ndarray) -> list[np.ndarray]:
         total = self._group.allreduce(np.concatenate([array.ravel() for array in arrays]))
         parts = np.split(total, np.cumsum([array.size for array in arrays[:-1]]))
         return [part.reshape(array.shape) for part, array in zip(parts, arrays, strict=True)]
 
-    def _agree(self, verified: np.ndarray, used: np.ndarray) -> np.ndarray:
-        """The locations at which every node has verified the same entries."""
-        votes = self._group.allreduce(np.column_stack([verified, used]).astype(np.float32))
-        return (votes[:, 0] > 0) & (votes % self._group.size == 0).all(1)
+    def _any(self, *flags: np.ndarray) -> list[np.ndarray]:
+        """Where any node has set each of these flags."""
+        return [votes > 0 for votes in self._sum(*(each.astype(np.float32) for each in flags))]
 
     def _start_blending(self) -> None:
         """Move to the store, if every node has room."""

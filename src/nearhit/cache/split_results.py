@@ -4,6 +4,8 @@
 `Stored` stores copies, and blends them: more hits, for about three times the memory traffic.
 """
 
+import math
+from collections.abc import Callable
 from concurrent.futures import Executor
 from typing import NamedTuple
 
@@ -11,7 +13,7 @@ import numpy as np
 
 from nearhit.cache.context import Context
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
-from nearhit.cache.local.seal import seal
+from nearhit.cache.local.rows import SealedRows
 from nearhit.cache.policy.gates import Fit, compare_results
 from nearhit.cache.policy.scope import digest
 from nearhit.parallel import in_runs
@@ -27,17 +29,23 @@ class SplitLayout(NamedTuple):
     locations: int
     streams: int
     first_row: int
-    piece_bytes: int
-    images: int  # in each input; each has a key
+    rows: int
+    shape: tuple[int, ...]  # of a whole input
     depth: int  # entries in a blend
 
+    @property
+    def width(self) -> int:
+        """The values in one row."""
+        return math.prod(self.shape[1:])
 
-class _NewEntries(NamedTuple):
-    """Results that have just been computed: their locations, and the slots that they take."""
+    @property
+    def piece_bytes(self) -> int:
+        return 4 * self.rows * self.width
 
-    places: np.ndarray
-    slots: np.ndarray
-    checksums: np.ndarray
+    @property
+    def images(self) -> int:
+        """How many there are in each input. Each has a key."""
+        return math.prod(self.shape[1:-1])
 
 
 class SplitResults:
@@ -47,7 +55,8 @@ class SplitResults:
 
     def __init__(self, context: Context, layout: SplitLayout, slots: int) -> None:
         self.late = 0
-        self._context = context
+        self.sums = SealedRows(layout.locations, layout.rows, layout.width)
+        self._context, self._layout = context, layout
         shape = (layout.locations, slots)
         self.keys = np.zeros((*shape, layout.images * context.sketch.size), np.float32)
         self._result_keys = np.zeros((*shape, context.gauge.size), np.float32)
@@ -66,7 +75,13 @@ class SplitResults:
 
         Returns this node's share of `compare_results`.
         """
-        sums, _, result_keys = self._seal(places, out, pool, self._context.gauge.size)
+        gauge = self._context.gauge
+        result_keys = np.empty((len(places), gauge.size), np.float32)
+
+        def seal(part: slice) -> None:
+            result_keys[part] = self.sums.seal(out, places[part], gauge=gauge)
+
+        self._in_runs(seal, len(places), pool)
         squares = compare_results(
             result_keys, self._result_keys[places], fit.weights[places], fit.nearest[places]
         )
@@ -74,28 +89,16 @@ class SplitResults:
         self._next_slot[places] = (slots + 1) % self.keys.shape[1]
         self.keys[places, slots] = keys[places]
         self._result_keys[places, slots] = result_keys
-        self._hold(_NewEntries(places, slots, sums), out, pool)
+        self._hold(places, slots, out, pool)
         return squares
 
-    def _hold(self, new: _NewEntries, out: np.ndarray, pool: Executor | None) -> None:
-        raise NotImplementedError
+    def _hold(
+        self, places: np.ndarray, slots: np.ndarray, out: np.ndarray, pool: Executor | None
+    ) -> None:
+        """Store the payloads of new entries, unless they stay where they are."""
 
-    def _seal(
-        self, places: np.ndarray, out: np.ndarray, pool: Executor | None, key_size: int = 0
-    ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-        """The checksums of `out[places]`, the seconds that they took, and their keys."""
-        gauge, rows = self._context.gauge, out.reshape(len(out), -1)
-        sums, seconds = np.empty(len(places), np.uint64), np.empty(len(places))
-        keys = np.zeros((len(places), key_size), np.float32)
-
-        def seal_part(part: slice) -> None:
-            outputs = sums[part], seconds[part], keys[part]
-            seal(rows, places[part], gauge.signs, gauge.seed, *outputs)
-
-        in_runs(
-            seal_part, len(places), pool if len(places) * rows[0].nbytes > _WORTH_THREADS else None
-        )
-        return sums, seconds, keys
+    def _in_runs(self, work: Callable[[slice], None], count: int, pool: Executor | None) -> None:
+        in_runs(work, count, pool if count * self._layout.piece_bytes > _WORTH_THREADS else None)
 
 
 class InPlace(SplitResults):
@@ -105,17 +108,19 @@ class InPlace(SplitResults):
 
     def __init__(self, context: Context, layout: SplitLayout) -> None:
         super().__init__(context, layout, 1)
-        self._sums = np.zeros(layout.locations, np.uint64)
 
     def fetch(
         self, places: np.ndarray, fit: Fit, out: np.ndarray, pool: Executor | None
     ) -> np.ndarray:
-        sums, seconds, _ = self._seal(places, out, pool)
-        self.late += int(np.count_nonzero(seconds > DEADLINE))
-        return (sums == self._sums[places]) & (seconds <= DEADLINE)
+        intact, late = np.zeros((2, len(places)), bool)
 
-    def _hold(self, new: _NewEntries, out: np.ndarray, pool: Executor | None) -> None:
-        self._sums[new.places] = new.checksums
+        def check(part: slice) -> None:
+            found = self.sums.check(out, places[part])
+            intact[part], late[part] = found.damaged == 0, found.seconds > DEADLINE
+
+        self._in_runs(check, len(places), pool)
+        self.late += int(late.sum())
+        return intact & ~late
 
 
 class Stored(SplitResults):
@@ -155,15 +160,17 @@ class Stored(SplitResults):
         )
         return verified
 
-    def _hold(self, new: _NewEntries, out: np.ndarray, pool: Executor | None) -> None:
+    def _hold(
+        self, places: np.ndarray, slots: np.ndarray, out: np.ndarray, pool: Executor | None
+    ) -> None:
         store = self._context.store
-        pairs = list(zip(new.places.tolist(), new.slots.tolist(), strict=True))
+        pairs = list(zip(places.tolist(), slots.tolist(), strict=True))
         for p, slot in pairs:
             if oldest := self._entries[p][slot]:
                 store.supersede(oldest)
         entries = store.put_many(
             [self._scopes[p] for p, _ in pairs],
-            self.keys[new.places, new.slots],
+            self.keys[places, slots],
             [out[p] for p, _ in pairs],
             usage=self._usage,
             pool=pool,

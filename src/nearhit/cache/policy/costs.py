@@ -1,7 +1,7 @@
 """The cost model: every decision on whether some use of the cache pays. It reads no clock.
 
 Each operator has one `CostModel`. It knows what a result costs to recompute, and weighs against
-that using the cache at all, asking other nodes, fetching from them, and storing results to blend.
+that using the cache at all, asking other nodes, and fetching from them.
 
 Time is counted in rounds, one for each iteration of the solver. While reuse pays, every call uses
 the cache. Otherwise only a share of the locations does, small enough that keys, lookups and stores
@@ -20,8 +20,6 @@ _FADE = 0.9
 PROBE_ROUNDS = 6
 _CONVINCING_CALLS, _CONVINCING_RATIO = 6, 2.0  # enough to act on before the round ends
 _GROWTH = 3  # of the share, after a round that paid on thinner evidence
-# Blending pays once computing every result takes this many times as long as reading them all.
-_WORTH_BLENDING = 100
 _SEARCH_BUDGET = 0.01  # the share of the recompute time that may go on searches that find nothing
 _OVERDRAFT, _MOST_CREDIT = 4, 20  # recomputes
 _ONE_SEARCH = 0.0025  # seconds; the account's limits count a recompute as at least this
@@ -90,7 +88,6 @@ class CostModel:
         self.saved = 0.0
         self.spent = 0.0
         self.recompute = 0.0  # seconds for one call's results; 0 if unknown
-        self._keeping = math.inf  # the least that keeping a whole batch has been seen to take
         self._remote_credit = 0.0  # what other nodes' entries have saved, less what they cost
         self._grace = grace
         self._work = 0.0  # what every call so far would have cost without the cache
@@ -129,16 +126,6 @@ class CostModel:
 
     def record_recompute(self, seconds: float) -> None:
         self.recompute += (seconds - self.recompute) * (0.1 if self.recompute else 1.0)
-
-    def record_batch(self, missed: float, computing: float, spent: float, keeping: float) -> None:
-        """Count a call for all locations at once, of which the share `missed` were computed.
-
-        `keeping` is the part of `spent` that went on their results.
-        """
-        if missed >= 0.5:
-            self.recompute = min(self.recompute or math.inf, computing / missed)
-            self._keeping = min(self._keeping, keeping / missed)
-        self.record(self.recompute, spent, self.recompute * (1 - missed))
 
     def record_lookups(self, count: int) -> None:
         """Every lookup that this client can't answer adds a little to the budget for searches."""
@@ -217,10 +204,6 @@ class CostModel:
 
     def fetching_pays(self, times: FetchTimes, node: str, size: int, deadline: float) -> bool:
         return times.within(node, size, min(self.recompute, deadline))
-
-    @property
-    def blending_pays(self) -> bool:
-        return self.recompute > _WORTH_BLENDING * self._keeping
 
     def report(self, counts: Counts) -> dict[str, Any]:
         """`seconds_saved` is net of `seconds_spent`, so it is negative where the cache has lost."""

@@ -43,6 +43,7 @@ _SWERVE = 2.0  # times the bend that shuts the gates
 _SWERVE_PENALTY = 4.0
 _RESTART = 0.4  # a step this much shorter than the last means that the momentum was dropped
 _OPENING = 10  # iterations in which steps shrink that fast by themselves
+_ROUNDING = {True: 0.5, False: 1e-4}  # of the step and the cap, where lag is borne and where not
 _DOUBTFUL = 0.1  # of full trust
 
 
@@ -65,6 +66,8 @@ class Decision(NamedTuple):
     reuse: np.ndarray  # use the blend
     audited: np.ndarray  # it passed the gates, but is to be computed and compared
     allowed_error: np.ndarray  # in the result
+    allowed_rounding: np.ndarray  # in the input of a near miss
+    pooled: bool  # whether the locations share their allowances
 
 
 class ReusePolicy:
@@ -133,7 +136,7 @@ class ReusePolicy:
         path.reused = reuse & (not identical)
         path.has_reused |= bool(path.reused.any())
         allowed = np.zeros_like(single) if identical else gates.gain * single * unit
-        return Decision(path, iteration, fit, reuse, audited, allowed)
+        return Decision(path, iteration, fit, reuse, audited, allowed, allowances[2], gates.lag)
 
     def learn(
         self,
@@ -208,7 +211,7 @@ class ReusePolicy:
     def _allowances(
         self, path: SolverPath, iteration: int, travel: np.ndarray, size: np.ndarray
     ) -> np.ndarray:
-        """A row for one entry, and a row for a blend."""
+        """Rows for one entry, for a blend, and for the rounding of a near miss."""
         gates = self._gates_of(path)
         step, progress, turn = np.sqrt(self._pooled(path, travel))
         moving = (step > 0) & (step < np.inf)
@@ -228,7 +231,10 @@ class ReusePolicy:
         with np.errstate(all="ignore"):
             # A solve with such long steps will end unsettled, before its errors have faded.
             capped = np.fmin(step, caps * np.fmin(1, caps / step))
-        return np.where(steady, capped * share, 0.0)
+        # Rounding is noise, not lag, and the next message makes up for it: no path is too bent.
+        rounding = _ROUNDING[gates.lag] * (caps[0] if gates.lag else size / fading)
+        rounding = np.where(moving, np.fmin(rounding, _ROUNDING[gates.lag] * step), rounding)
+        return np.array([*np.where(steady, capped * share, 0.0), rounding])
 
     def _choose_audits(self, passed: np.ndarray, load: np.ndarray) -> np.ndarray:
         audited = np.zeros_like(passed)

@@ -11,6 +11,8 @@ class Tally(msgspec.Struct):
     lookups: int = 0
     hits_local: int = 0
     hits_remote: int = 0
+    near_misses: int = 0
+    """Misses that travelled as a difference from a stored entry. They are not hits."""
     late: int = 0
     bypassed: int = 0
     change: list[float] = []

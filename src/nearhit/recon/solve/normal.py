@@ -1,18 +1,38 @@
 """The plane stage of an iteration: the z transform and each plane's normal operator.
 
 The cache decides from sketches of each node's own rows, before any plane exists. So a hit skips the
-forward z transform, both exchanges and the convolution.
+forward z transform, both exchanges and the convolution. Between machines, a miss travels as a
+difference from its entry if there is memory for that.
 """
+
+from functools import partial
 
 import msgspec
 import numpy as np
 
 from nearhit.cache.client import Cache
+from nearhit.cache.near_misses import Stages, Take, memory_needed
+from nearhit.lamino.scratch import scratch
+from nearhit.parallel import parallel_map
+from nearhit.recon.comm.exchange import Spread, Work
+from nearhit.recon.comm.socket_exchange import SocketExchange
 from nearhit.recon.comm.stacks import InMemory, Stack
 from nearhit.recon.job.run_report import Tally
+from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.solve.workspace import Workspace
 
-_COUNTS = ("lookups", "hits_local", "hits_remote", "late", "bypassed", "seconds_saved")
+_COUNTS = (
+    "lookups",
+    "hits_local",
+    "hits_remote",
+    "near_misses",
+    "late",
+    "bypassed",
+    "seconds_saved",
+)
+DAMPING_TV_WEIGHT = 0.3
+"""The least that keeps the noise of coarse rounding out of the missing cone."""
+_BLOCK_BYTES = 512 << 10  # of new planes' rows, so that they are rounded while in a core's cache
 
 
 class Normal:
@@ -39,19 +59,38 @@ class Normal:
                 streams=solves,
                 solver="plain-fista",
             )
+        most_rows = max(map(length, workspace.partition.rows))
+        needed = solves * memory_needed(geometry.planes, most_rows, 2 * geometry.n)
+        apart = isinstance(workspace.exchange, SocketExchange) and workspace.mesh.size > 1
+        self._differences = apart and needed <= workspace.budget.spare
 
-    def apply(self, rows: np.ndarray, solve: int) -> Stack:
-        """Collective. The normal operator of `rows`, short of its adjoint z transform."""
+    def apply(self, rows: np.ndarray, solve: int, zero: bool = False) -> Stack:
+        """Collective. The normal operator of `rows`, short of its adjoint z transform.
+
+        `zero` says that the rows are all zero, as before a solve's first step.
+        """
         workspace, planes = self._workspace, self._planes[solve]
 
         def compute(missed: np.ndarray) -> None:
-            self._compute(rows, missed, planes)
+            if zero:
+                workspace.local.each_tile(lambda part: part.fill(0), planes, [], write=True)
+            else:
+                self._compute(rows, missed, planes)
 
         if self._cache:
             assert isinstance(planes, InMemory)
             with workspace.timer.timed("cache"):
-                keys = self._split.keys(rows, workspace.z.matrix, workspace.pool)
-                self._split.apply(keys, planes.spread.local, compute, workspace.pool, solve)
+                keys = None if zero else self._split.keys(rows, workspace.z.matrix, workspace.pool)
+                damped = workspace.spec.problem.tv_weights[solve] >= DAMPING_TV_WEIGHT
+                stages = Stages(partial(self._make, rows), self._exchange, self._convolve, damped)
+                self._split.apply(
+                    keys,
+                    planes.spread.local,
+                    compute,
+                    workspace.pool,
+                    solve,
+                    stages if self._differences else None,
+                )
         else:
             compute(np.arange(workspace.geometry.planes))
         return planes
@@ -98,7 +137,30 @@ class Normal:
                 planes, self._convolve, planes, chosen.tolist(), self._kernels
             )
 
-    def _convolve(self, plane: int, content: np.ndarray, _: np.ndarray) -> None:
+    def _make(self, rows: np.ndarray, chosen: np.ndarray, take: Take) -> None:
+        workspace, g = self._workspace, self._workspace.geometry
+        at_once = _BLOCK_BYTES // (8 * g.n * len(chosen))
+
+        def make(tile: slice) -> None:
+            workspace.mesh.check()
+            for part in batches(length(tile), at_once):
+                block = scratch("new planes", (length(part), g.planes, 2, g.n)).swapaxes(0, 1)
+                workspace.z.forward(rows[tile][part], chosen, block)
+                take(shifted(part, tile.start), block)
+
+        with workspace.timer.timed("forward"):
+            parallel_map(make, workspace.partition.tiles.values(), workspace.pool)
+
+    def _exchange(
+        self, chosen: list[int], source: np.ndarray, work: Work, target: np.ndarray
+    ) -> None:
+        workspace = self._workspace
+        spread = Spread(source, workspace.partition.rows)
+        into = spread if target is source else Spread(target, spread.spans)
+        with workspace.timer.timed("planes"):
+            workspace.exchange.run(chosen, spread, work, into)
+
+    def _convolve(self, plane: int, content: np.ndarray, *_: np.ndarray) -> None:
         with self._workspace.pager.using([self._kernels[plane]]):
             self._workspace.operator.apply(self._kernels[plane], content)
 

@@ -42,8 +42,8 @@ class Solver:
         sums = []
         for number, solve in enumerate(self.solves):
             halos = HaloSwap(self._workspace, solve)
-            planes = normal.apply(solve.ahead, number)
             done = iteration - tally.discarded - 1
+            planes = normal.apply(solve.ahead, number, zero=done == 0)
             sums.append(solve.step(done, planes, self.data_term, tally.shortening or 1.0, halos))
         normal.next_iteration()
         return np.array(sums)

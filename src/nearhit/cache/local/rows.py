@@ -1,0 +1,119 @@
+"""Arrays `[locations, rows, ...]` that stay where they are, with a checksum for each row.
+
+Every call verifies a row just before it builds on it, and seals it again while it is still in the
+processor's cache. Differences are rounded to `bits` bits, with one 16-bit unit for 32 values.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from nearhit.cache.native import _rows
+from nearhit.cache.policy.key import Sketch
+
+_SEAL, _CHECK, _SEND, _OPEN, _ANSWER, _TAKE = range(6)
+_BLOCK = 32
+OWED_BITS = 16
+_NOTHING = np.empty(0, np.float32)
+_FIRST = np.zeros(1, np.int64)
+
+
+class Found(NamedTuple):
+    """What a call found at each of its locations."""
+
+    damaged: np.ndarray  # how many rows did not match their checksums
+    seconds: np.ndarray  # the longest taken over 4 MB
+    added: np.ndarray  # the squared norm of the difference that was added
+    size: np.ndarray  # the squared norm of the sum
+
+
+def code_bytes(width: int, bits: int) -> int:
+    """Of one rounded row of `width` values."""
+    return math.ceil(width / _BLOCK) * (2 + _BLOCK * bits // 8)
+
+
+def flat_rows(array: np.ndarray) -> np.ndarray:
+    """A view `[locations, rows, width]`. Each row must be contiguous."""
+    view = array.view()
+    view.shape = (*array.shape[:2], math.prod(array.shape[2:]))
+    return view
+
+
+class SealedRows:
+    """The checksums of an array's rows. Threads may work on different rows at once."""
+
+    def __init__(self, locations: int, rows: int, width: int) -> None:
+        self._sums = np.zeros((locations, rows, 1), np.uint64)
+        self._width = width
+
+    def seal(
+        self,
+        kept: np.ndarray,
+        places: np.ndarray,
+        rows: slice = slice(None),
+        gauge: Sketch | None = None,
+    ) -> np.ndarray:
+        """Accept `kept[places]`, which are these `rows`. With a `gauge`, returns their keys."""
+        keys = np.zeros((len(places), gauge.size), np.float32) if gauge else _NOTHING
+        _run(_SEAL, 0, self._width, kept, self._sums[:, rows], None, None, places, gauge, keys)
+        return keys
+
+    def check(self, kept: np.ndarray, places: np.ndarray, rows: slice = slice(None)) -> Found:
+        return _run(_CHECK, 0, self._width, kept, self._sums[:, rows], None, None, places)
+
+    def send(
+        self,
+        held: np.ndarray,
+        inputs: np.ndarray,
+        codes: np.ndarray,
+        bits: int,
+        places: np.ndarray,
+        rows: slice,
+    ) -> Found:
+        """`codes = round(inputs - held)`, and `held += codes`."""
+        return _run(_SEND, bits, self._width, held, self._sums[:, rows], inputs, codes, places)
+
+    def take(self, results: np.ndarray, codes: np.ndarray, bits: int, places: np.ndarray) -> Found:
+        """`results += codes`."""
+        return _run(_TAKE, bits, self._width, results, self._sums, None, codes, places)
+
+
+class Owed:
+    """What rounding has left out of the answers for one location, itself rounded to 16 bits."""
+
+    def __init__(self, rows: int, width: int) -> None:
+        self._width, words = width, math.ceil(code_bytes(width, OWED_BITS) / 4)
+        self._codes = np.zeros((1, rows, words), np.float32)
+        self._sums = np.zeros((1, rows, 1), np.uint64)
+        _run(_SEAL, 0, words, self._codes, self._sums, None, None, _FIRST)
+
+    def answer(self, result: np.ndarray, codes: np.ndarray, bits: int) -> Found:
+        """`codes = round(result + owed)`, and `owed` becomes what that lost."""
+        arrays = self._codes, self._sums, result[None], codes[None]
+        return _run(_ANSWER, bits, self._width, *arrays, _FIRST)
+
+
+def unpack(codes: np.ndarray, bits: int, out: np.ndarray) -> None:
+    """Write the values of one location's `codes` to `out[rows, ...]`."""
+    _run(_OPEN, bits, math.prod(out.shape[1:]), out[None], None, None, codes[None], _FIRST)
+
+
+def _run(
+    action: int,
+    bits: int,
+    width: int,
+    kept: np.ndarray,
+    sums: np.ndarray | None,
+    given: np.ndarray | None,
+    codes: np.ndarray | None,
+    places: np.ndarray,
+    gauge: Sketch | None = None,
+    keys: np.ndarray = _NOTHING,
+) -> Found:
+    found = np.zeros((len(places), len(Found._fields)))
+    signs, seed = (gauge.signs, gauge.seed) if gauge else (_NOTHING, 0)
+    arrays = flat_rows(kept), sums, None if given is None else flat_rows(given), codes
+    chosen = np.ascontiguousarray(places, np.int64)
+    _rows.run(action, bits, width, *arrays, chosen, found, signs, seed, keys)
+    return Found(*found.T)

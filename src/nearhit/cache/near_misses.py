@@ -1,0 +1,136 @@
+"""Near misses: a location that misses travels as a few bits of difference from its entry.
+
+The operator is linear, and both ends already hold the last input and result:
+
+1. Each node sends `d = round(x - held)` for its rows, and adds `d` to `held`.
+2. The owner computes `r = N d + owed`, answers `a = round(r)`, and keeps `owed = r - a`.
+3. Each node adds `a` to its rows of the result.
+
+So the result is always `N held - owed`. Rounding errors don't add up, since each end carries its
+own into the next message. If a stored row fails its checksum, the location travels whole instead.
+"""
+
+import math
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Executor
+from typing import NamedTuple
+
+import numpy as np
+
+from nearhit.cache.local.rows import OWED_BITS, Owed, SealedRows, code_bytes, unpack
+from nearhit.cache.split_results import InPlace, SplitLayout
+from nearhit.parallel import in_runs
+
+Take = Callable[[slice, np.ndarray], None]
+Work = Callable[[int, np.ndarray, np.ndarray], None]
+_WIDEST = 16  # bits
+
+
+class Stages(NamedTuple):
+    """How a split operator's results are computed, in steps between which the cache can round."""
+
+    make: Callable[[np.ndarray, Take], None]
+    """`make(locations, take)` makes this node's rows of those inputs. It calls `take(rows, block)`
+    once for each range of them, from any thread, with the inputs in `block[locations]`."""
+    exchange: Callable[[list[int], np.ndarray, Work, np.ndarray], None]
+    """`exchange(locations, source, work, target)` is collective. It joins all nodes' rows of each
+    `source[location]` on one node, always the same, calls `work(location, joined, result)` there,
+    and deals the rows of `result` out to `target[location]`. The two may be the same array."""
+    operate: Callable[[int, np.ndarray], None]
+    """`operate(location, whole)` replaces a whole input by its result."""
+    damped: bool = False
+    """Whether a regulariser removes noise from whatever the operator doesn't see. Otherwise
+    momentum piles the answers' rounding errors up there, so they are rounded more finely."""
+
+
+def memory_needed(locations: int, rows: int, width: int) -> int:
+    """The most bytes that one solve's near misses take on a node with these rows."""
+    return (
+        locations * rows * (4 * width + code_bytes(width, OWED_BITS) + code_bytes(width, _WIDEST))
+    )
+
+
+class NearMisses:
+    """One solve's held inputs and owed remainders, beside the results that it keeps in place."""
+
+    def __init__(self, layout: SplitLayout, results: InPlace, out: np.ndarray) -> None:
+        """Starts from the zero input, whose result it writes to `out`."""
+        self._shape, self._results = layout.shape, results
+        count, rows, self._width = layout.locations, layout.rows, layout.width
+        self._held = np.zeros(out.shape, np.float32)
+        self._held_sums = SealedRows(count, rows, self._width)
+        self._held_sums.seal(self._held, np.arange(count))
+        self._owed: dict[int, Owed] = {}
+        self._codes = np.empty(count * rows * code_bytes(self._width, _WIDEST), np.uint8)
+        self._scratch = threading.local()
+        self.largest = np.zeros(count)
+        """The largest norm of each location's input since it last travelled whole."""
+        out[...] = 0
+        results.keys[...] = 0
+        results.sums.seal(out, np.arange(count))
+
+    def send(
+        self, places: np.ndarray, bits: int, out: np.ndarray, stages: Stages, pool: Executor | None
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """Collective. Bring `out[places]` up to date by differences.
+
+        Returns where this node found damage, and its share of `compare_results` for `places`.
+        """
+        shape = (*out.shape[:2], code_bytes(self._width, bits))
+        codes = self._codes[: math.prod(shape)].reshape(shape)
+        damaged, squares = np.zeros(len(out), bool), np.zeros((3, len(places)))
+
+        def encode(rows: slice, block: np.ndarray) -> None:
+            held = self._held[:, rows]
+            found = self._held_sums.send(held, block, codes[:, rows], bits, places, rows)
+            damaged[places[found.damaged > 0]] = True
+
+        def answer(location: int, difference: np.ndarray, reply: np.ndarray) -> None:
+            if (whole := getattr(self._scratch, "whole", None)) is None:
+                whole = self._scratch.whole = np.empty(self._shape, np.float32)
+            unpack(difference, bits, whole)
+            stages.operate(location, whole)
+            if location not in self._owed:
+                self._owed[location] = Owed(len(whole), self._width)
+            if self._owed[location].answer(whole, reply, bits).damaged.any():
+                damaged[location] = True
+
+        def add(part: slice) -> None:
+            found = self._results.sums.take(out, codes, bits, places[part])
+            damaged[places[part][found.damaged > 0]] = True
+            squares[:, part] = found.added, found.added, found.size
+
+        stages.make(places, encode)
+        stages.exchange(places.tolist(), codes, answer, codes)
+        in_runs(add, len(places), pool)
+        return damaged, squares
+
+    def send_whole(self, places: np.ndarray, out: np.ndarray, stages: Stages) -> None:
+        """Collective. Compute `out[places]` exactly, relying on nothing that is stored."""
+
+        def hold(rows: slice, block: np.ndarray) -> None:
+            self._held[places, rows] = block[places]
+            self._held_sums.seal(self._held[:, rows], places, rows)
+
+        def operate(location: int, whole: np.ndarray, result: np.ndarray) -> None:
+            self._owed.pop(location, None)
+            result[...] = whole
+            stages.operate(location, result)
+
+        stages.make(places, hold)
+        stages.exchange(places.tolist(), self._held, operate, out)
+        self._results.sums.seal(out, places)
+
+
+def time_link(layout: SplitLayout, nodes: int, out: np.ndarray, stages: Stages) -> np.ndarray:
+    """Collective. Seconds for one location to travel whole, and to be read once on this node."""
+    sample = np.arange(min(nodes, layout.locations))
+    out[sample] = 0
+    sums = SealedRows(layout.locations, layout.rows, layout.width)
+    began = time.perf_counter()
+    stages.exchange(sample.tolist(), out, lambda *_: None, out)
+    travelled = time.perf_counter()
+    sums.seal(out, sample)
+    return np.diff([began, travelled, time.perf_counter()]) / len(sample)

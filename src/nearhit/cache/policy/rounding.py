@@ -1,0 +1,36 @@
+"""How finely a near miss must be rounded, and when it is better sent whole."""
+
+import numpy as np
+
+WHOLE = 32
+WIDTHS = (4, 8, 16, WHOLE)
+_LOST = 1.4  # rounding to b bits loses about this over 2**b of a difference's norm
+UNDAMPED = 0.1  # of the allowance
+_SHRINKING = 16.0
+# Rounding, checking and adding up a difference takes about as long as this many reads of it.
+_READS = 8.0
+
+
+def bits_for(distance: np.ndarray, allowed: np.ndarray, pooled: bool) -> int:
+    """The fewest bits that round differences of these norms to within the `allowed` errors.
+
+    `pooled` locations are parts of one unknown, so only their total error matters.
+    """
+    if pooled:
+        distance, allowed = np.array([np.linalg.norm(distance), np.linalg.norm(allowed)])
+    return next((b for b in WIDTHS[:-1] if np.all(_LOST / 2**b * distance <= allowed)), WHOLE)
+
+
+def has_shrunk(norm: np.ndarray, largest: np.ndarray, pooled: bool) -> np.ndarray:
+    """Where inputs are so much smaller than earlier ones that single precision's errors show.
+
+    A result that is a sum of differences keeps the rounding errors of its largest terms.
+    """
+    if pooled:
+        return np.full(len(norm), _SHRINKING * np.linalg.norm(norm) < np.linalg.norm(largest))
+    return _SHRINKING * norm < largest
+
+
+def differences_pay(travelling: float, reading: float) -> bool:
+    """Given the seconds for one location to travel whole, and for one read of a node's piece."""
+    return travelling > _READS * reading

@@ -1,0 +1,198 @@
+"""Misses that travel as rounded differences, with threads as the nodes."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit.cache.local.rows import SealedRows, code_bytes, unpack
+from nearhit.cache.near_misses import Stages
+from tests.cache.test_split import Threads
+
+PLANES, NY, NX = 9, 20, 70
+CUTS = (0, 7, 7, 8, NY)
+RNG = np.random.default_rng(0)
+MATRIX = np.linalg.qr(RNG.standard_normal((PLANES, PLANES)))[0].astype("f4")
+MIXING = np.linalg.qr(RNG.standard_normal((NY, NY)))[0]
+# Each location's operator mixes all rows, so its result needs every node's piece.
+OPERATORS = [
+    (MIXING * np.geomspace(1, 0.01, NY) @ MIXING.T / (1 + p / 3)).astype("f4")
+    for p in range(PLANES)
+]
+TRUTH = RNG.random((NY, PLANES, NX), np.float32)
+
+
+def planes_of(rows):
+    return (MATRIX @ rows).swapaxes(0, 1)[:, :, None]
+
+
+def exact(volume):
+    return MATRIX.T @ (np.array(OPERATORS) @ planes_of(volume)[:, :, 0]).swapaxes(0, 1)
+
+
+DATA = exact(TRUTH)
+
+
+class Node(Threads):
+    """A member of a group, with the exchange. It counts the bytes that it hands in."""
+
+    sent = 0
+
+    def exchange(self, locations, source, work, target):
+        self._board[self.rank] = source, target
+        self._barrier.wait()
+        for p in locations:
+            self.sent += source[p].nbytes
+            if p % self.size == self.rank:
+                joined = np.concatenate([theirs[p] for theirs, _ in self._board])
+                result = joined if target is source else np.empty_like(joined)
+                work(p, joined, result)
+                for (_, theirs), part in zip(
+                    self._board, np.split(result, CUTS[1:-1]), strict=True
+                ):
+                    theirs[p] = part
+        self._barrier.wait()
+
+
+def fista(normal, data, _):
+    x = v = np.zeros_like(data)
+    for i in range(80):
+        new = np.maximum(v - normal(v) + data, 0)
+        x, v = new, new + i / (i + 3) * (new - x)
+    return x
+
+
+def conjugate_gradient(normal, data, total):
+    x, residual, direction = np.zeros_like(data), data, data
+    square = total(residual * residual)
+    for _ in range(150):
+        image = normal(direction)
+        length = square / total(direction * image)
+        x, residual = x + length * direction, residual - length * image
+        square, last = total(residual * residual), square
+        direction = residual + square / last * direction
+    return x
+
+
+def solve(method=fista, solver="plain-fista", meddle=lambda *_: None, **options):
+    """The volume, the last node's figures, and its bytes as a share of whole locations'."""
+    board, barrier = [None] * (len(CUTS) - 1), threading.Barrier(len(CUTS) - 1, timeout=30)
+
+    def node(rank):
+        group, rows = Node(rank, board, barrier), slice(*CUTS[rank : rank + 2])
+        out = np.full((PLANES, len(DATA[rows]), 1, NX), np.nan, np.float32)
+        settings = {"tolerance": 0.1, "iterations": 80, "cost_rule": False} | options
+        calls = []
+
+        def operate(p, whole, *_):
+            whole[:, 0] = OPERATORS[p] @ whole[:, 0]
+
+        def normal(v):
+            def compute(missed):
+                out[missed] = planes_of(v)[missed]
+                group.exchange(missed.tolist(), out, operate, out)
+
+            def make(_, take):
+                take(slice(None), np.ascontiguousarray(planes_of(v)))
+
+            meddle(rank, len(calls), op._streams[0].near, out)
+            calls.append(None)
+            stages = Stages(make, group.exchange, operate)
+            op.apply(op.keys(v, MATRIX[:, None]), out, compute, stages=stages)
+            cache.next_iteration()
+            return MATRIX.T @ out[:, :, 0].swapaxes(0, 1)
+
+        with nearhit.connect(None, job="j", geometry={}, **settings) as cache:
+            op = cache.split_operator(
+                "planes",
+                group,
+                locations=PLANES,
+                rows=(rows.start, rows.stop),
+                shape=(NY, 1, NX),
+                norm=1.0,
+                blend=False,
+                solver=solver,
+            )
+            x = method(normal, DATA[rows], lambda a: float(group.allreduce(a.sum(dtype=float))))
+            return x, op.stats(), group.sent / max(len(calls) * out.nbytes, 1)
+
+    with ThreadPoolExecutor(len(board)) as pool:
+        volumes, stats, shares = zip(*pool.map(node, range(len(board))), strict=True)
+    return np.concatenate(volumes), stats[-1], shares[-1]
+
+
+def distance(a, b):
+    return np.linalg.norm(a - b) / np.linalg.norm(b)
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    monkeypatch.setattr("nearhit.cache.split_results.DEADLINE", 10.0)
+
+
+@pytest.mark.parametrize("bits", [4, 8, 16])
+@pytest.mark.parametrize("width", [1, 32, 70])
+@pytest.mark.parametrize("scale", [0, 1e-20, 1, 1e20])
+def test_what_is_held_is_what_was_sent_and_closes_in_on_the_input(bits, width, scale):
+    x = (scale * np.random.default_rng(1).standard_normal((2, 3, width))).astype(np.float32)
+    held, received, part = np.zeros_like(x), np.zeros_like(x[1]), np.empty_like(x[1])
+    codes, place = np.zeros((2, 3, code_bytes(width, bits)), np.uint8), np.array([1])
+    sums = SealedRows(2, 3, width)
+    sums.seal(held, place)
+    for turn in (1, 2):
+        assert not sums.send(held, x, codes, bits, place, slice(None)).damaged.any()
+        unpack(codes[1], bits, part)
+        received += part
+        assert np.abs(held[1] - x[1]).max() <= max((1.02 / 2**bits) ** turn, 2e-7) * np.abs(x).max()
+        np.testing.assert_allclose(received, held[1], atol=1e-6 * scale)
+    assert not held[0].any()
+
+
+def test_arrays_that_do_not_match_are_refused():
+    x, sums = np.zeros((2, 3, 40), np.float32), SealedRows(2, 3, 40)
+    with pytest.raises(ValueError, match="do not match"):
+        sums.take(x, np.zeros((2, 3, code_bytes(40, 4)), np.uint8), 8, np.array([0]))
+    with pytest.raises(ValueError, match="do not match"):
+        sums.check(x, np.array([2]))
+
+
+def test_fista_stays_on_course_with_a_fraction_of_the_bytes():
+    x, stats, share = solve()
+    assert distance(x, fista(exact, DATA, None)) < 0.01
+    assert stats["near_misses"] + stats["hits_local"] == stats["lookups"] == 79 * PLANES
+    assert stats["hits_local"] > 0.15 * stats["lookups"]
+    assert share < 0.25
+
+
+def test_an_unknown_solver_converges():
+    x, stats, share = solve(conjugate_gradient, solver=None)
+    assert distance(x, TRUTH) < 1e-3
+    assert stats["near_misses"] > 0.5 * stats["lookups"]
+    assert share < 0.9
+
+
+@pytest.mark.parametrize("what", ["held", "owed", "result"])
+def test_a_location_with_a_damaged_piece_travels_whole(what):
+    def meddle(rank, call, near, out):
+        if (rank, call) == (3, 30):
+            stored = {"held": near._held[3], "owed": near._owed[3]._codes, "result": out[3]}[what]
+            stored.view(np.uint32)[0, 0] ^= 1 << 30
+
+    x, stats, _ = solve(meddle=meddle)
+    assert stats["lookups"] - stats["hits_local"] - stats["near_misses"] == 1
+    assert distance(x, fista(exact, DATA, None)) < 0.01
+
+
+def test_on_a_link_as_fast_as_memory_misses_travel_whole(monkeypatch):
+    monkeypatch.setattr("nearhit.cache.policy.rounding._READS", 1e9)
+    x, stats, _ = solve(cost_rule=True)
+    assert stats["near_misses"] == 0
+    assert distance(x, fista(exact, DATA, None)) < 0.01
+
+
+def test_a_tolerance_of_zero_is_exact():
+    x, stats, share = solve(tolerance=0)
+    assert (stats["near_misses"], share) == (0, 1)
+    assert distance(x, fista(exact, DATA, None)) < 1e-5
