@@ -7,6 +7,7 @@ from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.ztransform import ZTransform
+from nearhit.lamino.scratch import scratch
 
 pytestmark = pytest.mark.usefixtures("each_width")
 
@@ -54,6 +55,37 @@ def test_planes(n, angles, tilt):
     assert_close(np.fft.ifft2(spectrum, norm="forward")[:n, :n], normal, 5e-5)
     planes.apply(kernel, plane)
     assert_close(plane, expected, 5e-5)
+
+
+@pytest.mark.parametrize("n", [384, 392, 410])
+@pytest.mark.parametrize("shift", [0, 1])
+def test_large_planes_at_any_alignment(n, shift):
+    planes = Planes(make_geometry(np.arange(6) * np.pi / 3, 30, 20, n, slices=8))
+    kernel = np.empty(planes.kernel_shape, np.float32)
+    planes.kernel(1, kernel)
+    plane = scratch("test", (2 * n * n + shift,))[shift:].reshape(n, 2, n)
+    plane[...] = np.random.default_rng(n).standard_normal(plane.shape)
+    gains, by_lines = kernel.take(planes.kernel_layout()), np.empty_like(plane)
+    spectrum = gains * np.fft.fft2(plane[:, 0] + 1j * plane[:, 1], gains.shape)
+    planes.backproject(1, planes.project(1, plane), by_lines)
+    planes.apply(kernel, plane)
+    assert_close(
+        plane[:, 0] + 1j * plane[:, 1], np.fft.ifft2(spectrum, norm="forward")[:n, :n], 1e-5
+    )
+    assert_close(plane, by_lines, 1e-4)
+
+
+@pytest.mark.parametrize(("n", "shift"), [(160, 0), (160, 1), (48, 0), (50, 0)])
+def test_z_transform_into_a_large_stack(n, shift):
+    geometry = make_geometry([0.0], 20, 20, n, slices=16)
+    z, every = ZTransform(geometry), np.arange(geometry.planes)
+    rows = np.random.default_rng(n).standard_normal((2, 16, n), np.float32)
+    stack = np.zeros((geometry.planes, 16 * (600_000 // geometry.planes)), np.float32)
+    start = -stack.ctypes.data % 64 // 4 + shift
+    planes = stack[:, start : start + 4 * n].reshape(-1, 2, 2, n)
+    z.forward(rows, every, planes)
+    assert_close(planes, np.einsum("pcz,yzx->pycx", z.matrix, rows), 2e-6)
+    assert not stack[:, start + 4 * n : start + 5 * n].any()
 
 
 def test_only_symmetric_angles_get_the_small_kernel():

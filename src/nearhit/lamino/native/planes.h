@@ -4,8 +4,12 @@
  * Padded with zeros to 2m, a transform is two of length m: the even and the odd frequencies. The
  * work array holds one panel of 2m frequencies in y for each strip of LANES columns. The x
  * transform takes a block of LANES such frequencies at a time, transposed into one more panel.
+ *
+ * A large work array doesn't stay in the caches. Its strips are then transformed in a few *near*
+ * panels that do, so that it is written once and read once by each of the two transforms.
  */
 enum { STRIP_GROUP = 64 / LANES, PANEL_GAP = 3, ROWS_AHEAD = 8 };
+enum { LARGE = 384 }; /* the least width of planes that are streamed past the caches */
 
 typedef struct {
     Fft fft;
@@ -13,7 +17,7 @@ typedef struct {
     const float *factors; /* of each sample: real for even frequencies, complex for odd */
     idx n, m, origin, strips, pitch;
     Py_buffer *plane;
-    cvec *work, *panel;
+    cvec *work, *panel, *near; /* `near` is NULL for a small plane */
     Upcoming *upcoming;
 } Plane;
 
@@ -42,36 +46,48 @@ static void transform_panel(const Plane *p, Task task, cvec *panel) {
     }
 }
 
+INLINE cvec *strip_panel(const Plane *p, idx strip) {
+    return p->near ? p->near + strip % STRIP_GROUP * p->pitch : p->work + strip * p->pitch;
+}
+
 static void transform_strip(const Plane *p, idx strip, Mode mode) {
+    cvec *panel = strip_panel(p, strip), *far = p->work + strip * p->pitch;
     /* Meanwhile fetch the panel that is filled or transformed next. */
     idx next = MIN(strip + (mode == FORWARD ? STRIP_GROUP : 1), p->strips);
     p->upcoming->count = 0;
-    expect(p->upcoming, (float *)(p->work + next * p->pitch), 4 * p->m * LANES);
+    if (!p->near || mode == INVERSE)
+        expect(p->upcoming, (float *)(p->work + next * p->pitch), 4 * p->m * LANES);
     pace(p->upcoming, 2 * p->m * p->fft.levels);
-    transform_panel(p, (Task){mode}, p->work + strip * p->pitch);
+    for (idx j = 0; p->near && mode == INVERSE && j < 2 * p->m; j++) panel[j] = far[j];
+    transform_panel(p, (Task){mode}, panel);
+    for (idx j = 0; p->near && mode == FORWARD && j < 4 * p->m; j++)
+        stream((float *)far + j * LANES, ((vec *)panel)[j]);
 }
 
 static void along_y(const Plane *plane, const Mode mode) {
     const Plane copy = *plane, *p = &copy; /* which the stores below cannot alias */
+    const int streaming = p->near && is_aligned(p->plane, 16);
     for (idx first = 0; first < p->strips; first += STRIP_GROUP) {
         idx last = MIN(first + STRIP_GROUP, p->strips);
         for (idx s = first; s < last && mode == INVERSE; s++) transform_strip(p, s, INVERSE);
         for (idx y = 0; y < p->n; y++) {
             float *re = at(p->plane, y, 0), *im = at(p->plane, y, 1);
-            for (int part = 0; part < 2; part++)
+            for (int part = 0; part < 2 && (mode == FORWARD || !streaming); part++)
                 prefetch((float *)at(p->plane, MIN(y + ROWS_AHEAD, p->n - 1), part) + first * LANES,
                          STRIP_GROUP * LANES);
             for (idx s = first, x = s * LANES; s < last; s++, x += LANES)
                 if (mode == FORWARD) {
                     cvec value = {load_clipped(re, x, p->n), load_clipped(im, x, p->n)};
-                    put_sample(p, p->work + s * p->pitch, y, value);
+                    put_sample(p, strip_panel(p, s), y, value);
                 } else {
-                    cvec value = get_sample(p, p->work + s * p->pitch, y);
-                    store_clipped(re, x, p->n, value.re), store_clipped(im, x, p->n, value.im);
+                    cvec value = get_sample(p, strip_panel(p, s), y);
+                    if (streaming) stream(re + x, value.re), stream(im + x, value.im);
+                    else store_clipped(re, x, p->n, value.re), store_clipped(im, x, p->n, value.im);
                 }
         }
         for (idx s = first; s < last && mode == FORWARD; s++) transform_strip(p, s, FORWARD);
     }
+    finish_streams();
 }
 
 /* The y frequency in one lane of a block. Block -b holds the negatives of block b's. */
@@ -136,10 +152,11 @@ static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *
     p.factors = view->buf, p.n = view->shape[0], p.strips = (p.n + LANES - 1) / LANES;
     require(a, p.n <= p.m && 0 <= p.origin && p.origin <= p.n, "tables");
     p.plane = TAKE(a, plane, WRITE, "f", 1, p.n, 2, p.n);
-    p.work = take_work(a, work, (p.strips + 1) * p.pitch * 2 * LANES + 32 * p.pitch);
+    p.work = take_work(a, work, (p.strips + 1 + STRIP_GROUP) * p.pitch * 2 * LANES + 32 * p.pitch);
     if (a->failed) return p;
     p.panel = p.work + p.strips * p.pitch;
-    p.upcoming = (Upcoming *)(p.panel + p.pitch);
+    p.near = p.n >= LARGE ? p.panel + p.pitch : NULL;
+    p.upcoming = (Upcoming *)(p.panel + (1 + STRIP_GROUP) * p.pitch);
     *p.upcoming = (Upcoming){(const float **)(p.upcoming + 1)};
     return p;
 }

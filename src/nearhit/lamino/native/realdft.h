@@ -4,6 +4,7 @@
  * Two real columns travel as one complex column, whose frequencies -p and p give plane p of both.
  */
 enum { PAIR = 2 * LANES, GROUP = 128, PAIR_GROUP = GROUP / PAIR };
+enum { FAR = 32 << 20 }; /* bytes: planes that span this much are streamed past the caches */
 
 typedef struct {
     Fft fft;
@@ -81,25 +82,30 @@ static void transform_panels(const Dft *z, idx first, Mode mode, Upcoming *upcom
     }
 }
 
-static void forward_group(const Dft z, idx y, idx first, const int32_t *wanted, idx count) {
+static void forward_group(const Dft z, idx y, idx first, const int32_t *wanted, idx count,
+                          int streaming) {
     for (idx k = 0; k < z.nz; k++) {
         const float *line = at(z.rows, y, k);
         EACH_PANEL (z, first) panel[k] = times(load_pair(line, x, z.n), z.before + 2 * k);
     }
     Upcoming upcoming = {z.chunks};
-    for (idx i = 0; i < MIN(count, z.count); i++)
+    for (idx i = 0; i < MIN(count, z.count) && !streaming; i++)
         for (int part = 0; part < 2; part++)
             expect(&upcoming, (float *)at(z.planes, wanted[i], y) + part * z.n + first, GROUP);
     expect_next(&upcoming, &z, z.rows, 0, y, first);
     transform_panels(&z, first, FORWARD, &upcoming);
     for (idx i = 0; i < count; i++) {
         idx up = z.count - 1 + wanted[i], down = z.count - 1 - wanted[i];
-        float *re = at(z.planes, wanted[i], y), *im = re + z.n;
+        float *start = at(z.planes, wanted[i], y);
         EACH_PANEL (z, first) {
             cvec a = times(panel[z.positions[up]], z.after + 2 * up);
             cvec b = times(panel[z.positions[down]], z.after + 2 * down);
-            store_pair(re, x, z.n, add(a, b));
-            store_pair(im, x, z.n, (cvec){a.im - b.im, b.re - a.re});
+            cvec parts[2] = {add(a, b), {a.im - b.im, b.re - a.re}};
+            UNROLLED for (int part = 0; part < 2; part++) {
+                float *line = start + part * z.n;
+                if (!streaming) store_pair(line, x, z.n, parts[part]);
+                else stream(line + x, parts[part].re), stream(line + x + LANES, parts[part].im);
+            }
         }
     }
 }
@@ -144,10 +150,12 @@ static PyObject *py_dft_forward(PyObject *self, PyObject *args) {
     Dft z = take_dft(&a, tables, work, rows, planes, FORWARD);
     Py_buffer *list = take_indices(&a, wanted, ANY, z.count);
     if (a.failed || !list->len) return finish(&a);
+    int streaming = z.count * z.planes->strides[0] >= FAR && is_aligned(z.planes, MAX(PAIR, 16));
     PyThreadState *thread = PyEval_SaveThread();
     for (idx y = 0; y < z.rows->shape[0]; y++)
         for (idx first = 0; first < z.n; first += GROUP)
-            forward_group(z, y, first, list->buf, list->shape[0]);
+            forward_group(z, y, first, list->buf, list->shape[0], streaming);
+    finish_streams();
     PyEval_RestoreThread(thread);
     return finish(&a);
 }

@@ -99,6 +99,27 @@ INLINE vec over_root(float top, vec v) {
 }
 #endif
 
+/* Stores past the caches, which spares reading what is overwritten. `to` must be aligned. Other
+ * threads see the values only after `finish_streams`. */
+#if defined(__x86_64__) && LANES > 4
+#if LANES == 16
+INLINE void stream(float *to, vec value) { _mm512_stream_ps(to, value); }
+#else
+INLINE void stream(float *to, vec value) { _mm256_stream_ps(to, value); }
+#endif
+INLINE void finish_streams(void) { _mm_sfence(); }
+#else
+INLINE void stream(float *to, vec value) { store(to, value); }
+INLINE void finish_streams(void) {}
+#endif
+
+/* Whether every line of an array consists of whole, aligned runs of `floats` values. */
+static int is_aligned(const Py_buffer *array, idx floats) {
+    uintptr_t bits = (uintptr_t)array->buf;
+    for (int axis = 0; axis < array->ndim - 1; axis++) bits |= array->strides[axis];
+    return bits % 64 == 0 && array->shape[array->ndim - 1] % floats == 0;
+}
+
 INLINE float total(vec value) {
     float sum = 0;
 #pragma omp simd reduction(+ : sum)

@@ -77,7 +77,7 @@ def plane_tables(fft: Fft, scales: np.ndarray, origin: int) -> tuple:
 
 def plane_work(n: int, fft: Fft) -> np.ndarray:
     """This thread's working memory for that transform."""
-    return scratch("work", (2 * (n + 48) * (2 * fft.length + builds.PANEL_GAP),))
+    return scratch("work", (2 * (n + 112) * (2 * fft.length + builds.PANEL_GAP),))
 
 
 def _window(cells: np.ndarray) -> np.ndarray:
