@@ -7,6 +7,8 @@ from queue import SimpleQueue
 import numpy as np
 import pytest
 
+from nearhit.cache.policy.key import Sketch
+from nearhit.cache.policy.row_sketch import RowSketch
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver.fista import AFTER, BEFORE, Fista
 from nearhit.lamino.solver.serial import Operator
@@ -14,6 +16,7 @@ from nearhit.recon.solve.halos import pack, unpack
 
 GEOMETRY = make_geometry(np.linspace(0, 2 * np.pi, 8, endpoint=False), 20, 40, 40, slices=36)
 STEPS = 4
+SKETCH = Sketch(5)
 
 
 class Rows(Operator):
@@ -55,11 +58,16 @@ def solved(cuts, band, late=()):
 
     def node(rank):
         rows, halos = spans[rank], Queues(queues, rank, late)
-        with ThreadPoolExecutor(1 + rank % 3) as pool:
+        with ThreadPoolExecutor(3 - rank % 3) as pool:
             solve = Fista(Rows(rows, band, pool), 0.5, 0.1, True)
             solve.dual_before = np.zeros_like(solve.dual[:1]) if rank else None
             for step in range(STEPS):
-                sums = solve.step(step, planes[step][:, rows], data_term[rows], halos=halos)
+                watcher = RowSketch(SKETCH, rows.start, GEOMETRY.nz)
+                sums = solve.step(step, planes[step][:, rows], data_term[rows], 1, halos, watcher)
+        again = RowSketch(SKETCH, rows.start, GEOMETRY.nz)
+        again.add(solve.ahead, 0)
+        np.testing.assert_allclose(watcher.keys, again.keys, atol=1e-5 * abs(again.keys).max())
+        np.testing.assert_allclose(watcher.contrast, again.contrast)
         return *solve.arrays().values(), [sums]
 
     with ThreadPoolExecutor(len(spans)) as nodes:
@@ -70,7 +78,7 @@ def solved(cuts, band, late=()):
 @pytest.mark.parametrize("cuts", [(), (20,), (1, 2, 4, 7, 39)])
 @pytest.mark.parametrize("band", [1, 2, 7, 1000])
 @pytest.mark.parametrize("late", [(), (BEFORE,), (AFTER,), (BEFORE, AFTER)])
-def test_the_state_is_the_same_however_the_rows_are_split(cuts, band, late):
+def test_the_state_and_its_keys_are_the_same_however_the_rows_are_split(cuts, band, late):
     (expected, sums), (found, split_sums) = solved((), 1000), solved(cuts, band, late)
     assert all(part.any() for part in expected)
     for whole, joined in zip(expected, found, strict=True):

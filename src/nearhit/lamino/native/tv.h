@@ -30,6 +30,11 @@ typedef struct {
     float weight, gain, floor, momentum;
 } Step;
 
+/* What a "nearhit.line_reader" capsule points at. It is shown each new line of v. */
+typedef struct Reader {
+    void (*read)(const struct Reader *, idx y, idx z, const float *line, idx n);
+} Reader;
+
 static idx line_floats(idx n) { return (n + 15) / 16 * 16 + 16; }
 static idx line_bytes(idx n) { return (14 * n + 63) / 64 * 64; }
 static idx rim_bytes(idx rows, idx depth, idx n) {
@@ -150,7 +155,7 @@ NOT_INLINED void update(Step s, idx n, Line line, Line ahead, const float *const
     sums[0] += total(change), sums[1] += total(size);
 }
 
-static void step_tile(const Tile *t, Step s, float *work, double sums[2]) {
+static void step_tile(const Tile *t, Step s, float *work, const Reader *reader, double sums[2]) {
     idx n = t->n, pitch = line_floats(n);
     idx y_start = -t->u_before->shape[0], y_end = t->rows + t->u_after->shape[0];
     idx y_first = MAX(t->y0 - 1, y_start), y_last = MIN(t->y1, t->rows - 1);
@@ -180,6 +185,7 @@ static void step_tile(const Tile *t, Step s, float *work, double sums[2]) {
             int16_t *new_dual = inside ? line.dual : NULL;
             if (!y && z >= t->z0 && t->new_dual_before->len) new_dual = at(t->new_dual_before, 0, z);
             update(s, n, line, ahead, u, py + k * pitch, pz, new_dual, sums, inside);
+            if (inside && reader) reader->read(reader, y - 1, z, line.v, n);
         }
     }
 }
@@ -267,16 +273,19 @@ static PyObject *py_tv_trial(PyObject *self, PyObject *args) {
 }
 
 static PyObject *py_tv_step(PyObject *self, PyObject *args) {
-    PyObject *tile, *work;
+    PyObject *tile, *work, *capsule;
     double sums[2] = {0, 0};
     Step s;
-    if (!PyArg_ParseTuple(args, "OOO&", &tile, &work, take_step, &s)) return NULL;
+    if (!PyArg_ParseTuple(args, "OOO&O", &tile, &work, take_step, &s, &capsule)) return NULL;
+    Reader *reader = NULL;
+    if (capsule != Py_None && !(reader = PyCapsule_GetPointer(capsule, "nearhit.line_reader")))
+        return NULL;
     Arrays a = {0};
     Tile t = take_tile(&a, tile);
     float *space = take_work(&a, work, work_floats(t.z1 - t.z0, t.n));
     if (a.failed) return finish(&a);
     PyThreadState *thread = PyEval_SaveThread();
-    step_tile(&t, s, space, sums);
+    step_tile(&t, s, space, reader, sums);
     PyEval_RestoreThread(thread);
     Py_DECREF(finish(&a));
     return Py_BuildValue("dd", sums[0], sums[1]);

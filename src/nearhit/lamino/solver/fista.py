@@ -104,6 +104,16 @@ class Halos(Protocol):
     def receive(self, side: int) -> np.ndarray: ...
 
 
+class Watcher(Protocol):
+    """Is shown each new row of `ahead` once, in blocks. `start` is a block's first row."""
+
+    def reader(self, start: int) -> object:
+        """A native reader for a block's lines, as `tv.prox_step` takes."""
+
+    def finished(self, rows: np.ndarray, start: int) -> None:
+        """Ends a block, while it is still in memory."""
+
+
 @dataclass
 class _Block:
     """Rows that await their TV step, and what is known of the rows beside them."""
@@ -174,21 +184,16 @@ class Fista:
         data_term: np.ndarray,
         shortening: float = 1.0,
         halos: Halos | None = None,
-        finished: Callable[[slice], None] | None = None,
+        watcher: Watcher | None = None,
     ) -> Sums:
-        """Take step `iteration`, counted from 0, given the planes of `AᴴA ahead`.
-
-        `finished` is called once for each row, in ranges, while its new state is in memory.
-        """
+        """Take step `iteration`, counted from 0, given the planes of `AᴴA ahead`."""
         domain, count, size = self.domain, len(self.ahead), shortening * self._size
         settings = shortening * self._threshold, momentum(iteration), self._nonnegative
         rest, sums = _Block(0, count, self.dual_before), np.zeros(4)
         late = []  # boundary rows, which wait for the neighbours' until the others are done
 
         def finish(block: _Block) -> None:
-            sums[:] += self._prox(block, settings, halos)
-            if finished:
-                finished(slice(block.start, block.stop))
+            sums[:] += self._prox(block, settings, halos, watcher)
 
         with domain.timed("tv"):
             for rows, band in domain.each_band(planes, [data_term, *self.arrays().values()]):
@@ -251,7 +256,9 @@ class Fista:
         block.dual_before = self.dual[row - 1 : row].copy()
         return first
 
-    def _prox(self, block: _Block, settings: _Settings, halos: Halos | None) -> Sums:
+    def _prox(
+        self, block: _Block, settings: _Settings, halos: Halos | None, watcher: Watcher | None
+    ) -> Sums:
         before, after, rows = None, block.trial_after, slice(block.start, block.stop)
         with self.domain.timed("halo"):
             if halos and AFTER in halos.sides and after is None:
@@ -263,8 +270,12 @@ class Fista:
                 before = tv.Before(halos.receive(BEFORE), block.dual_before, self.dual_before)
         ahead, volume, dual = self._rows(rows)
         sample = np.arange(len(volume)), self._heights[rows]
-        old = volume[sample]
-        change, size = tv.prox_step(ahead, volume, dual, before, after, *settings, self.domain.pool)
+        old, readers = volume[sample], partial(watcher.reader, block.start) if watcher else None
+        change, size = tv.prox_step(
+            ahead, volume, dual, before, after, *settings, self.domain.pool, readers
+        )
+        if watcher:
+            watcher.finished(ahead, block.start)
         step, last = volume[sample] - old, self._last_step[rows].astype(np.float64)
         self._last_step[rows] = step
         return Sums(change, size, float((step * last).sum()), float((last * last).sum()))

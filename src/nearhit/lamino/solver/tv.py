@@ -16,6 +16,7 @@ that row's next value itself, so it can keep a copy up to date.
 """
 
 import math
+from collections.abc import Callable
 from concurrent.futures import Executor
 from itertools import pairwise, product
 from typing import NamedTuple
@@ -75,11 +76,15 @@ def prox_step(
     momentum: float,
     nonnegative: bool,
     pool: Executor | None = None,
+    new_reader: Callable[[], object] | None = None,
 ) -> tuple[float, float]:
     """Set `x = prox(v)` and `v = x + momentum * (x - x_old)` on a block of `[y, z, x]` rows.
 
     `after` is the trial volume's row after the block. The result is the same, bit for bit,
     however the volume is split into blocks. Returns the squared norms of `x - x_old` and of `x`.
+
+    `new_reader` makes a native reader (see `tv.h`), which is shown new lines of `v` while they are
+    in the CPU's cache. Threads share one only for lines that differ in z.
     """
     if not v.size:
         return 0.0, 0.0
@@ -92,10 +97,11 @@ def prox_step(
     )
     rims = scratch("tv_rims", (len(boxes), rim_size), np.uint8)
     tiles = [(state, box, rim) for box, rim in zip(boxes, rims, strict=True)]
+    readers = {y0: new_reader() for y0 in sorted({box[0] for box in boxes}) if new_reader}
 
     def step(tile: tuple) -> tuple[float, float]:
-        work = scratch("work", (work_size,))
-        return operators.tv_step(tile, work, (weight, momentum, nonnegative))
+        work, reader = scratch("work", (work_size,)), readers.get(tile[1][0])
+        return operators.tv_step(tile, work, (weight, momentum, nonnegative), reader)
 
     pool = pool if len(tiles) > 1 else None
     parallel_map(lambda tile: operators.tv_save_rim(*tile), tiles, pool)
