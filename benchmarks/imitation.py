@@ -5,11 +5,14 @@ They share this machine's memory bandwidth, disk and file system. Needs `ip`, `t
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+
+import psutil
 
 from tests.cluster.network import Network
 from tests.cluster.network import machines as built
@@ -24,6 +27,10 @@ def add_arguments(parser):
     group.add_argument("--round-trip-ms", type=float, default=0)
     group.add_argument("--slow-links", type=int, default=0, help="at a quarter of the rate")
     group.add_argument("--slow-nodes", type=int, default=0, help="with half of the cores")
+    group.add_argument(
+        "--lose-at", type=float, help="also time runs that lose a machine at this share of the run"
+    )
+    group.add_argument("--silently", action="store_true", help="its connections just go quiet")
 
 
 class Machines(Network):
@@ -32,6 +39,39 @@ class Machines(Network):
     def __init__(self, count, arguments, stack):
         super().__init__()
         self._count, self._arguments, self._stack = count, arguments, stack
+        self._nodes = {}
+
+    def start(self, machine, line, disk, log):
+        """Run a node with this command line, and keep its data in the folder `disk`."""
+        self.run(None, f"ip link set port{machine} master switch")
+        pinned = ["taskset", "-c", ",".join(map(str, self.cores(machine)))]
+        words = [*self.on(machine), *pinned, *line, "--data-dir", disk]
+        node = self._stack.enter_context(subprocess.Popen(words, stdout=log, stderr=log))
+        self._stack.callback(node.terminate)
+        self._nodes[machine] = node, (line, disk, log)
+
+    def destroy(self, machine):
+        """It loses its processes and its disk, and with `--silently` its link before them."""
+        node, (_, disk, _) = self._nodes[machine]
+        processes = [root := psutil.Process(node.pid), *root.children(recursive=True)]
+        if self._arguments.silently:
+            self.run(None, f"ip link set port{machine} nomaster")
+        for process in processes:
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
+        node.wait()
+        shutil.rmtree(disk, ignore_errors=True)
+
+    def replace(self, machine):
+        self.start(machine, *self._nodes[machine][1])
+
+    def wait_for_nodes(self):
+        line, _, log = self._nodes[0][1]
+        where = line[line.index("--cluster") + 1]
+        status = [*self.on(0), *line[: line.index("node")], "cluster", "status", where, "--json"]
+        deadline = time.monotonic() + 120
+        while subprocess.run(status, capture_output=True).stdout.count(b'"metrics"') < self._count:
+            assert time.monotonic() < deadline, Path(log.name).read_text()
 
     def cores(self, machine):
         cores, count = sorted(os.sched_getaffinity(0)), self._count
@@ -76,16 +116,12 @@ def cluster(count, arguments, folder, python=sys.executable, node_options=()):
     with ExitStack() as stack:
         machines = stack.enter_context(built(count, folder, Machines(count, arguments, stack)))
         machines.shape()
-        nearhit, where = [python, "-m", "nearhit"], str(folder / "cluster")
         log = stack.enter_context(open(folder / "nodes.log", "w"))
         for machine in range(count):
-            pinned = ["taskset", "-c", ",".join(map(str, machines.cores(machine)))]
-            line = [*machines.on(machine), *pinned, *nearhit, "node", "--cluster", where]
-            line += ["--name", f"n{machine:03d}", "--listen", "0.0.0.0", *node_options]
-            node = stack.enter_context(subprocess.Popen(line, stdout=log, stderr=log))
-            stack.callback(node.terminate)
-        status = [*machines.on(0), *nearhit, "cluster", "status", where, "--json"]
-        deadline = time.monotonic() + 120
-        while subprocess.run(status, capture_output=True).stdout.count(b'"metrics"') < count:
-            assert time.monotonic() < deadline, (folder / "nodes.log").read_text()
+            name = f"n{machine:03d}"
+            line = [python, "-m", "nearhit", "node", "--cluster", folder / "cluster"]
+            line += ["--name", name, "--listen", "0.0.0.0", *node_options]
+            # Outside the cluster's folder, or other machines would read saves without a link.
+            machines.start(machine, line, folder / "disks" / name, log)
+        machines.wait_for_nodes()
         yield machines

@@ -2,6 +2,7 @@
 
     python -m benchmarks.main_job --size 512 --slices 128 --nodes 8
     python -m benchmarks.main_job --gbit 2 --quick         each node on an imitation machine
+    python -m benchmarks.main_job --gbit 2 --quick --lose-at 0.75      and one of them is lost
 
 The cached and the exact command take turns. Every cached volume is checked against the drift
 limits, and the exit status is 1 if one breaks them.
@@ -13,6 +14,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -64,6 +66,18 @@ class Job:
         if machines:
             measured["wire_bytes"] = machines.bytes_sent() - before
         return json.loads(report.read_text()) | measured
+
+    def recon_losing(self, machine, after):
+        """A cached run, `after` seconds into which a machine is destroyed."""
+        fault = threading.Timer(after, self.machines.destroy, [machine])
+        fault.start()
+        report = self.recon("disturbed")
+        fault.join()
+        if not report["resumed_from"]:
+            sys.exit("the job was over before the machine was lost")
+        self.machines.replace(machine)
+        self.machines.wait_for_nodes()
+        return report
 
     def drift(self, name):
         """From the exact volume: over all of it, over the sample, and in faint features."""
@@ -155,6 +169,13 @@ def main():
         print(f"1. against --no-cache: {exact / cached:.2f}x")
         if machines:
             print(f"   bytes sent: {sent(cached_runs) / sent(exact_runs):.1%} of --no-cache's")
+        if machines and arguments.lose_at:
+            runs = []
+            for _ in range(arguments.repeats):
+                runs.append(job.recon_losing(arguments.nodes // 2, arguments.lose_at * cached))
+                drifts.append(job.drift("disturbed"))
+            ratio, resumed = describe("lost", runs) / cached, [one["resumed_from"] for one in runs]
+            print(f"a machine lost: {ratio:.2f}x the time, resumed from iterations {resumed}")
         if arguments.sweep:
             sweep = describe("sweep", [job.recon("sweep", "--tv-weight", SWEEP, "--overwrite")])
             drifts.append(job.drift("sweep_tv1.0"))
