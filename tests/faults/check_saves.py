@@ -127,15 +127,16 @@ def _two_disks(history, record, disks, staged, skew):
 
 
 def _whole_generations(record, staged):
-    """A tile is this iteration's, or is one that every save has had with the same content."""
+    """A tile is this iteration's, or is the data term's. Before iteration 1 the rest is zero."""
     contents = defaultdict(set)
     for save in record.saves:
         for name, pack in save.tiles.items():
             if pack in staged:
                 contents[name].add(staged[pack].tiles.get(name))
     for save in record.saves:
-        if save.tiles and save.tiles.keys() != contents.keys():
-            yield Violation("whole save", f"{save} lacks {contents.keys() - save.tiles.keys()}")
+        needed = {name for name in contents if save.iteration or name.startswith("data")}
+        if save.tiles and save.tiles.keys() != needed:
+            yield Violation("whole save", f"{save} lacks {needed - save.tiles.keys()}")
         for name, pack in save.tiles.items():
             stage = staged.get(pack)
             carried = stage and (stage.epoch, stage.iteration) != (save.epoch, save.iteration)

@@ -1,18 +1,43 @@
-from types import SimpleNamespace
-
 import pytest
 
-from nearhit.recon.worker import saving
-from nearhit.recon.worker.saving import Order, Saving
+from nearhit.recon.worker.save_schedule import Schedule
 
 
-@pytest.mark.parametrize(("cost", "gap"), [(2.0, 40.0), (500.0, 600.0)])
-def test_saves_take_a_twentieth_of_the_time_but_start_every_ten_minutes(monkeypatch, cost, gap):
-    clock = SimpleNamespace(monotonic=lambda: 0.0)
-    monkeypatch.setattr(saving, "awake", lambda: clock.monotonic())
-    schedule = Saving(SimpleNamespace(can_save=True), None, [1, 27], 80, None, 0)
-    schedule.seconds.append(cost)
-    clock.monotonic = lambda: gap - 1
-    assert schedule.decide(40, urgent=False) == Order.NONE
-    clock.monotonic = lambda: gap + 1
-    assert schedule.decide(41, urgent=False) != Order.NONE
+def saves(cost, pace, iterations=80, resumed=0):
+    """The iterations at which saves start, if each takes `cost` seconds."""
+    schedule, started = Schedule(0, resumed * pace), [resumed]
+    schedule.cost = cost
+    for iteration in range(resumed + 1, iterations):
+        schedule.note_iteration(iteration * pace)
+        gap = (iteration - started[-1]) * pace
+        idle = gap >= cost or len(started) == 1
+        if idle and schedule.is_due(iteration, iterations, started[-1], gap):
+            started.append(iteration)
+    return started[1:]
+
+
+@pytest.mark.parametrize(("cost", "gap"), [(2.0, 40), (500.0, 600)])
+def test_saves_take_a_twentieth_of_the_time_but_start_every_ten_minutes(cost, gap):
+    assert saves(cost, 1.0, 10_000)[:3] == [gap, 2 * gap, 3 * gap]
+
+
+@pytest.mark.parametrize("cost", [4, 8, 13])
+def test_a_short_job_has_a_save_committed_by_each_third(cost):
+    assert [start + cost for start in saves(cost, 1.0)] == [27, 54]
+
+
+def test_slow_saves_start_at_most_a_sixth_early():
+    assert saves(25, 1.0) == [14, 40]
+
+
+def test_a_resumed_job_keeps_to_the_thirds():
+    assert saves(8, 1.0, resumed=19) == [46]
+    assert saves(8, 1.0, resumed=46) == []
+
+
+def test_no_save_starts_that_the_job_would_outrun():
+    schedule = Schedule(0, 0.0)
+    schedule.cost = 5.0
+    schedule.note_iteration(1.0)
+    assert schedule.is_due(990, 1000, 800, gap=190.0)
+    assert not schedule.is_due(997, 1000, 800, gap=197.0)

@@ -118,7 +118,7 @@ class Rig(Cluster):
         if len(manifest.tiles) > len(expected):
             expected |= rows_at(0, "data")
         loaded = {name: np.zeros_like(row) for name, row in expected.items()}
-        savers[-1].load(manifest, loaded, None)
+        savers[-1].load(manifest, loaded)
         assert manifest.meta == f"meta {manifest.iteration}".encode()
         for name, row in expected.items():
             np.testing.assert_array_equal(loaded[name], row)

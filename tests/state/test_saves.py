@@ -1,4 +1,5 @@
 import shutil
+import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -8,12 +9,15 @@ import numpy as np
 import pytest
 
 from nearhit.errors import NearhitError
+from nearhit.state.disks import peers
 from nearhit.state.disks.peers import FAN_OUT, Peers
 from nearhit.state.disks.service import StateService
 from nearhit.state.disks.store import runs_in
 from nearhit.state.errors import SaveDelayed
 from nearhit.state.offload.pager import Pager
-from nearhit.state.saves.saver import available, discard
+from nearhit.state.saves import saver as saver_module
+from nearhit.state.saves.saver import Saver, available, discard
+from nearhit.state.saves.staging import Snapshots
 from tests.state.rig import JOB, rows_at
 
 
@@ -43,7 +47,7 @@ def test_tiles_of_any_layout_come_back_on_a_node_without_a_copy(rig, tmp_path, l
 
         into = {name: pager.array("a", (*t.shape, 2), t.dtype)[..., 0] for name, t in tiles.items()}
         text = bytearray(3)
-        third.load(third.open_saved(rig.ledger.read()), {**into, "bytes": text}, pool)
+        third.load(third.open_saved(rig.ledger.read()), {**into, "bytes": text}, 3)
         assert text == b"abc"
         for name, expected in awkward_tiles().items():
             np.testing.assert_array_equal(into[name], expected)
@@ -53,7 +57,7 @@ def test_loading_a_tile_that_was_not_saved_is_refused(rig):
     savers = rig.new_epoch()
     manifest = rig.save(savers, 1)
     with pytest.raises(NearhitError, match="no tile x/0 of 4 bytes"):
-        savers[0].load(manifest, {"x/0": bytearray(4)}, None)
+        savers[0].load(manifest, {"x/0": bytearray(4)})
 
 
 def test_a_commit_deletes_what_it_replaces_and_keeps_the_rest(rig):
@@ -197,3 +201,84 @@ def test_state_that_the_registry_does_not_know_is_left_alone(rig):
     service.sweep(store.folder.name)
     service.close()
     assert len(store.packs()) == 1
+
+
+@pytest.fixture
+def spread(monkeypatch):
+    """Even the rig's small saves are dealt out to several partners."""
+    monkeypatch.setattr(saver_module, "LEAST_SPREAD_PACK", 1)
+
+
+def save_spread(savers, iteration):
+    rows = list(rows_at(iteration, rows=4 * len(savers)).items())
+    shares = [dict(rows[rank :: len(savers)]) for rank in range(len(savers))]
+    tiles = [
+        tile
+        for saver, share in zip(savers, shares, strict=True)
+        for tile in saver.secure_all(saver.stage_all(iteration, share, None))
+    ]
+    return savers[0].commit(iteration, tiles, b""), dict(rows)
+
+
+@pytest.mark.parametrize(("hosts", "partners"), [("ab", 1), ("abc", 2), ("abcdefghijkl", 4)])
+def test_a_large_save_is_spread_evenly_over_few_pairs_of_disks(make_rig, spread, hosts, partners):
+    manifest, _ = save_spread(make_rig(hosts).new_epoch(), 1)
+    holders = {tile.pack: tile.holders for tile in manifest.tiles}.values()
+    assert set(Counter(second for _, second in holders).values()) == {partners}
+    assert len(set(holders)) == partners * len(hosts)
+    assert len(set(map(frozenset, holders))) == partners * len(hosts) // 2
+
+
+@pytest.mark.parametrize("memory", [0, 1 << 20])
+@pytest.mark.parametrize("lost", ["before", "after"])
+def test_a_spread_save_survives_the_loss_of_a_disk(make_rig, spread, lost, memory):
+    rig = make_rig("abcdefg")
+    savers = rig.new_epoch(memory=memory)
+    save_spread(savers, 1)
+    if lost == "before":
+        rig.stop("n3", noticed=False)
+        del savers[3]
+    manifest, rows = save_spread(savers, 2)
+    rig.wipe("n3" if lost == "after" else "n4")
+    loaded = {name: np.zeros_like(row) for name, row in rows.items()}
+    rig.new_epoch()[0].load(manifest, loaded, 2)
+    np.testing.assert_equal(loaded, rows)
+
+
+def test_the_packs_of_a_save_all_fit_a_snapshot_of_the_size_of_its_tiles():
+    snapshots = Snapshots(4 * 1000)
+    first = [snapshots.borrow(8192, 8192 - 1000) for _ in range(4)]
+    assert snapshots.borrow(8192, 8192 - 1000) is None
+    for number, memory in enumerate(first):
+        memory[:] = bytes([number + 1]) * 8192
+    for _ in first:
+        snapshots.give_back()
+    assert [snapshots.borrow(8192, 8192 - 1000)[0] for _ in range(4)] == [1, 2, 3, 4]
+
+
+def test_writes_that_stall_together_are_all_abandoned(make_rig, spread, hooks, monkeypatch):
+    monkeypatch.setattr(peers, "STALL_SECONDS", 1.0)
+    rig, awake = make_rig("abcde"), threading.Event()
+    saver, own = rig.new_epoch()[0], rig.store("n0")
+    hooks.append(
+        lambda step, details: (
+            step == "pack.opened" and details["folder"] == str(own.folder) and awake.wait(30)
+        )
+    )
+    tiles = saver.secure_all(saver.stage_all(1, rows_at(1), None))
+    awake.set()
+    for thread in threading.enumerate():
+        if thread.name == "own disk":
+            thread.join()
+    assert len({tile.pack for tile in tiles}) == 4
+    assert own.packs() == []  # their memory may have held the next save by then
+
+
+@pytest.mark.parametrize(("hosts", "gives_way"), [("ab", True), ("aa", False)])
+def test_a_save_gives_way_on_a_link_but_not_for_ever(make_rig, hosts, gives_way):
+    rig, looks = make_rig(hosts), []
+    team = list(rig.nodes.values())
+    epoch = rig.ledger.raise_epoch(rig.ledger.read(), b"team").epoch
+    saver = Saver(rig, JOB, epoch, team[0], team, None, 1 << 20, lambda: not looks.append(1))
+    assert rig.save([saver], 1).tiles[0].holders == ("n0", "n1")
+    assert (len(looks) > 10) == gives_way

@@ -11,11 +11,17 @@ class PhaseTimer:
 
     def __init__(self) -> None:
         self.seconds: defaultdict[str, float] = defaultdict(float)
+        self.current: str | None = None
+        """The innermost phase that is running."""
 
     @contextmanager
     def timed(self, phase: str) -> Iterator[None]:
         """Count the block's time, less that of the phases inside it."""
         began, counted = time.perf_counter(), sum(self.seconds.values())
-        yield
+        outer, self.current = self.current, phase
+        try:
+            yield
+        finally:
+            self.current = outer
         inner = sum(self.seconds.values()) - counted
         self.seconds[phase] += time.perf_counter() - began - inner

@@ -41,6 +41,8 @@ from nearhit.state.records import JobRecord
 from nearhit.state.saves.saver import Saver
 
 _BEAT = 0.2
+_EXCHANGING = ("planes", "halo")
+"""The phases in which the solver waits for the links."""
 _ON_A_GUESS = 1 / 6
 """The share of the iterations that may run before the geometry is confirmed, and so unsaved."""
 _Usage = tuple[int, int, list[str]]
@@ -100,6 +102,7 @@ class Epoch:
             saver = Saver(
                 self._cluster, self._job, self._record.epoch, self._node, self._team.members,
                 workspace.pager, workspace.budget.snapshot,
+                lambda: workspace.timer.current in _EXCHANGING,
             )  # fmt: skip
             stack.callback(saver.close)
             cache = None
@@ -124,7 +127,7 @@ class Epoch:
                 self._record.saves,
                 problem.iterations,
                 self._orders.settings.save_every,
-                sum(tile.nbytes for tile in self._tiles(Order.EVERYTHING).values()),
+                sum(tile.nbytes for tile in self._tiles(Order.STATE).values()),
             )
             self._started = True
             refill = self._start(saver)
@@ -152,8 +155,8 @@ class Epoch:
         self._mesh.end(f"node {self._node.name}: {error}")
 
     def _tiles(self, order: Order) -> Mapping[str, np.ndarray]:
-        arrays = self._solver.arrays()
-        if order == Order.EVERYTHING:
+        arrays = self._solver.arrays() if Order.STATE in order else {}
+        if Order.DATA in order:
             arrays[CONSTANT] = self._solver.data_term
         return {
             f"{name}-{number}": array[rows]
@@ -167,7 +170,8 @@ class Epoch:
             self._progress.state = "loading"
             with workspace.timer.timed("load"):
                 manifest = saver.open_saved(self._record)
-                saver.load(manifest, self._tiles(Order.EVERYTHING), workspace.local.pool)
+                tiles = self._tiles(Order.EVERYTHING if manifest.iteration else Order.DATA)
+                saver.load(manifest, tiles, workspace.node.cores)
                 self._mesh.barrier()
             self._tally = msgspec.msgpack.decode(manifest.meta, type=Tally)
             self._progress.iteration = manifest.iteration
@@ -184,6 +188,7 @@ class Epoch:
         """True after the last iteration, and False if the job was told to stop before it."""
         workspace, tally, iteration = self._workspace, self._tally, self._first - 1
         self._progress.state = "solving"
+        at_start = msgspec.msgpack.encode(tally)
         while iteration < (last := self._spec.problem.iterations + tally.discarded):
             iteration, began = iteration + 1, time.perf_counter()
             self._progress.iterations = self._saving.iterations = last
@@ -201,17 +206,19 @@ class Epoch:
             self._solver.check_step(normal, iteration, sums, tally)
             tally.iteration_seconds.append(time.perf_counter() - began)
             self._progress.iteration, self._progress.hit_rate = iteration, normal.hit_rate
-            if agreed[0]:
-                with workspace.timer.timed("stage"):
-                    tiles = self._tiles(Order(int(agreed[0])))
-                    figures = normal.added_to(tally) if self._leads else None
-                    self._saving.start(
-                        iteration, tiles, msgspec.msgpack.encode(figures), workspace.local.pool
-                    )
+            if (order := Order(int(agreed[0]))) == Order.DATA:
+                self._save(0, order, at_start)
+            elif order:
+                figures = normal.added_to(tally) if self._leads else None
+                self._save(iteration, order, msgspec.msgpack.encode(figures))
             if agreed[1]:
                 return False
         self._tally = normal.added_to(tally)
         return True
+
+    def _save(self, iteration: int, order: Order, figures: bytes) -> None:
+        with self._workspace.timer.timed("stage"):
+            self._saving.start(iteration, self._tiles(order), figures, self._workspace.local.pool)
 
     def _is_confirmed(self, iteration: int, stop: bool) -> bool:
         """Collective. A save fits one geometry only, so wait for that if a save is due."""

@@ -8,13 +8,14 @@ import threading
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from enum import IntEnum
+from enum import IntFlag
 
 import numpy as np
 
 from nearhit.clock import awake
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
+from nearhit.recon.worker.save_schedule import Schedule
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.records import Manifest, Tile
 from nearhit.state.saves.guard import LOOK_SECONDS, CopyGuard
@@ -22,9 +23,7 @@ from nearhit.state.saves.saver import Saver, Staged
 
 log = logging.getLogger(__name__)
 
-SHARE = 0.05
 LEAST = 2
-LONGEST_GAP = 600.0
 _RETRY_GAP = 2.0
 _SLOWEST_DISK = 20e6
 """Bytes a second. The solve stops waiting for a first save that runs slower than this."""
@@ -33,12 +32,14 @@ CONSTANT = "data"
 """The prefix of tiles that are saved once."""
 
 
-class Order(IntEnum):
+class Order(IntFlag):
     """What the leader tells every node to save after an iteration."""
 
     NONE = 0
     STATE = 1
-    EVERYTHING = 2
+    DATA = 2
+    """Alone, it is a save of iteration 0, at which the state was zero."""
+    EVERYTHING = STATE | DATA
 
 
 class Saving:
@@ -64,6 +65,7 @@ class Saving:
         self._idle.set()
         self._began = awake()
         self._patience = 10 + state_bytes / _SLOWEST_DISK
+        self._state_bytes, self._schedule = state_bytes, Schedule(state_bytes, self._began)
         self._guard = CopyGuard(saver)
 
     @property
@@ -81,6 +83,7 @@ class Saving:
 
     def decide(self, iteration: int, urgent: bool) -> Order:
         """The leader's choice after `iteration`."""
+        self._schedule.note_iteration(awake())
         if not self._saver.can_save:
             self._delay = _ONE_DISK
             return Order.NONE
@@ -94,8 +97,14 @@ class Saving:
             due = False
         elif last:
             due = len(self.saved) < LEAST and self.wait() and len(self.saved) < LEAST
+        elif not self._is_idle() or (self._delay and awake() - self._began < _RETRY_GAP):
+            due = False
         else:
-            due = self._is_idle() and self._fits(iteration)
+            saved, gap = max(self.saved, default=0), awake() - self._began
+            due = self._schedule.is_due(iteration, self.iterations, saved, gap)
+            if not due and not self.saved:
+                return Order.DATA
+            due |= not self._constant
         if not due:
             return Order.NONE
         return Order.STATE if self._constant else Order.EVERYTHING
@@ -125,9 +134,9 @@ class Saving:
     ) -> None:
         """Every rank calls this on the leader's order. The solver may change `tiles` afterwards."""
         self._began = awake()
-        staged: Staged | str
+        staged: list[Staged] | str
         try:
-            staged = self._saver.stage(iteration, tiles, pool)
+            staged = self._saver.stage_all(iteration, tiles, pool)
         except (OSError, SaveDelayed) as error:
             staged = self._blame(error)
         self._in_background(lambda: self._complete(iteration, staged, meta))
@@ -138,22 +147,12 @@ class Saving:
         if self._manifest:
             self._saver.hand_off(self._manifest)
 
-    def _fits(self, iteration: int) -> bool:
-        gap = awake() - self._began
-        if self._delay and gap < _RETRY_GAP:
-            return False
-        if len(self.saved) < LEAST and iteration > len(self.saved) * self.iterations // 3:
-            return True
-        return gap >= min(max([*self.seconds[-1:], 0.1]) / SHARE, LONGEST_GAP)
-
-    def _complete(self, iteration: int, staged: Staged | str, meta: bytes) -> None:
+    def _complete(self, iteration: int, staged: list[Staged] | str, meta: bytes) -> None:
         mine: list[Tile] | str
         try:
-            mine = staged if isinstance(staged, str) else self._saver.secure(staged)
+            mine = staged if isinstance(staged, str) else self._saver.secure_all(staged)
         except (OSError, SaveDelayed) as error:
             mine = self._blame(error)
-            assert not isinstance(staged, str)
-            staged.release()
         parts = self._mesh.gather(mine, list[Tile] | str, ("saved", iteration, 0))
         if self._mesh.rank:
             return
@@ -165,7 +164,9 @@ class Saving:
         self.saved.append(iteration)
         self.seconds.append(awake() - self._began)
         self._delay = ""
-        self._patience = max(4 * self.seconds[-1], 5.0)
+        share = sum(tile.size for tile in parts[0]) / self._state_bytes
+        self._schedule.cost = self.seconds[-1] / min(share, 1)
+        self._patience = max(4 * self._schedule.cost, 5.0)
 
     def _keep(self, manifest: Manifest) -> None:
         """Leader: this is the last save. From the first one on, a thread guards its copies."""

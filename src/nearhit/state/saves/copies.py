@@ -59,13 +59,17 @@ class Copies:
         }
         return [c.describe() for c in packs if c.pack not in shared and not self.holders(c.pack)]
 
-    def gatherer(self, contents: PackContents) -> Gatherer:
-        """This disk, the first holders, shared folders, and only then a search of every disk."""
+    def gatherer(self, contents: PackContents, turn: int = 0) -> Gatherer:
+        """This disk, the first holders, shared folders, and only then a search of every disk.
+
+        Readers with an odd and an even `turn` start with different holders.
+        """
 
         def sources() -> Iterator[Source]:
             if self._local:
                 yield self._local
-            yield from (d for d in self._placement.disks if d.node in contents.tiles[0].holders)
+            first = [d for d in self._placement.disks if d.node in contents.tiles[0].holders]
+            yield from reversed(first) if turn % 2 else first
             yield from shared_stores(self._folder, self._peers.run)
             yield from self.holders(contents.pack)
 

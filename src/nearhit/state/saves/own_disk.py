@@ -15,22 +15,22 @@ class OwnDisk:
     """Writes a node's packs to its own disk, and gives up on a disk that stalls.
 
     A write that stops making progress is left behind in its thread, which can't be interrupted.
-    Until that thread comes back, further writes fail at once.
+    Until that thread comes back, further writes fail at once. Several may run at a time.
     """
 
     def __init__(self, check_open: Callable[[], None]) -> None:
         self._check_open = check_open
-        self._abandoned: Future[None] | None = None
+        self._abandoned: list[Future[None]] = []
 
     def keep(self, staged: Staged) -> None:
-        if self._abandoned and not self._abandoned.done():
+        if not all(write.done() for write in self._abandoned):
             raise OSError("its disk has stalled")
         written: Future[None] = Future()
         deadline = awake() + peers.STALL_SECONDS
 
         def progress(seconds: float | None = None) -> None:
             nonlocal deadline
-            if self._abandoned is written:  # the tiles' memory may hold something else by now
+            if written in self._abandoned:  # the tiles' memory may hold something else by now
                 raise OSError("the write was abandoned")
             deadline = awake() + (seconds or peers.STALL_SECONDS)
 
@@ -48,6 +48,6 @@ class OwnDisk:
                 if awake() > deadline:
                     raise OSError("its disk has stalled")
         except BaseException:
-            self._abandoned = written
+            self._abandoned.append(written)
             raise
         written.result()

@@ -2,9 +2,12 @@
 
 from collections import Counter
 from collections.abc import Collection, Iterable
+from itertools import chain
 
 from nearhit.cluster.membership.member import Member
 from nearhit.state.disks.protocol import Disk
+
+MOST_PARTNERS = 4
 
 
 def disk_of(member: Member) -> Disk:
@@ -45,6 +48,18 @@ class Placement:
     def ring_from(self, first: Disk) -> list[Disk]:
         start = next((n for n, disk in enumerate(self.disks) if disk.id == first.id), 0)
         return self.disks[start:] + self.disks[:start]
+
+    def partners(self, own: Disk) -> list[Disk]:
+        """The disks on other hosts over which a large save is spread.
+
+        They are the same from both sides, so that few pairs of disks hold both copies of anything.
+        In a long ring they don't include the next disk each way, whose links carry the halos.
+        """
+        others = [disk for disk in self.ring_from(own) if disk.host != own.host]
+        if len(others) >= MOST_PARTNERS + 2:
+            others = others[1:-1]
+        both_ways = chain.from_iterable(zip(others, reversed(others), strict=True))
+        return list(dict.fromkeys(both_ways))[:MOST_PARTNERS]
 
     def shortfall(self, problems: dict[str, str]) -> str:
         if not problems:

@@ -1,18 +1,20 @@
 """Saving a generation on two disks, committing it, and reading it back.
 
-    every node   staged = saver.stage(iteration, tiles, pool)     the solver waits for this alone
-    every node   tiles = saver.secure(staged)                     in the background
+    every node   packs = saver.stage_all(iteration, tiles, pool)  the solver waits for this alone
+    every node   tiles = saver.secure_all(packs)                  in the background
     the leader   saver.commit(iteration, all_tiles, meta)         now the iteration is saved
 
-A generation's tiles may be staged in several packs, and a commit may carry tiles over from the
-previous one. What a commit doesn't list, and is older than it, is deleted.
+A node with many tiles stages them in several packs, each for another partner. A commit may carry
+tiles over from the previous one. What it doesn't list, and is older than it, is deleted.
 """
 
 import threading
+import time
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Executor
 from contextlib import contextmanager, suppress
+from itertools import zip_longest
 from pathlib import Path
 
 import msgspec
@@ -37,7 +39,12 @@ from nearhit.state.saves.placement import Placement, disk_of, live_disks
 from nearhit.state.saves.staging import Arrays, Buffer, Snapshots, Staged, as_array
 from nearhit.state.steps import Step, reached
 
+LEAST_SPREAD_PACK = 32 << 20
 _BLOCKS_A_READER = 8
+_READERS_A_CORE = 2
+_GIVE_WAY_SECONDS = 0.25
+"""The longest that a block waits for the link, so that a job that always uses it still saves."""
+_GIVE_WAY_LOOKS = 50
 _LOOK_SECONDS = 5.0
 
 
@@ -45,6 +52,7 @@ class Saver:
     """One node's part in the saves of one epoch.
 
     Tiles are staged in memory if they fit in `snapshot_memory`, and otherwise on this node's disk.
+    What goes to another host gives way while `link_is_needed()`.
     """
 
     def __init__(
@@ -56,6 +64,7 @@ class Saver:
         team: list[Member],
         pager: Pager | None = None,
         snapshot_memory: int = 0,
+        link_is_needed: Callable[[], bool] = lambda: False,
     ) -> None:
         self._cluster = cluster
         self._ledger = Ledger(cluster.registry, job)
@@ -70,6 +79,7 @@ class Saver:
         self._peers = Peers(cluster.secret, record.run, epoch)
         self._own_disk = OwnDisk(self._peers.check_open)
         self._pager = pager
+        self._link_is_needed = link_is_needed
         self._snapshots = Snapshots(snapshot_memory)
         self._placement = Placement(map(disk_of, team))
         self._failures: Counter[str] = Counter()
@@ -90,8 +100,36 @@ class Saver:
         """What the save in flight is waiting for, in words for the user."""
         return next(iter(self._waits[:1]), None)
 
+    def stage_all(
+        self, iteration: int, tiles: Mapping[str, Buffer], pool: Executor | None
+    ) -> list[Staged]:
+        """Deal the tiles out into a pack for each partner, if there are enough of them."""
+        size = sum(as_array(tile).nbytes for tile in tiles.values())
+        partners = len(self._placement.partners(self._me))
+        count = max(min(partners, size // LEAST_SPREAD_PACK, len(tiles)), 1)
+        packs: list[Staged] = []
+        try:
+            for first in range(count):
+                packs.append(self.stage(iteration, dict([*tiles.items()][first::count]), pool))
+        except BaseException:
+            for staged in packs:
+                staged.release()
+            raise
+        return packs
+
+    def secure_all(self, packs: list[Staged]) -> list[Tile]:
+        """Secure the packs side by side. They are released whatever happens."""
+        partners = self._placement.partners(self._me) if len(packs) > 1 else []
+        pairs = zip_longest(packs, partners[: len(packs)])
+        try:
+            secured = parallel_map(lambda pair: self.secure(*pair), pairs, len(packs))
+        finally:
+            for staged in packs:
+                staged.release()
+        return [tile for tiles in secured for tile in tiles]
+
     def stage(self, iteration: int, tiles: Mapping[str, Buffer], pool: Executor | None) -> Staged:
-        """Copy the tiles, after which the caller may change them."""
+        """Copy the tiles into one pack, after which the caller may change them."""
         staged = Staged(self._store, new_pack_name(self._epoch, iteration), self._epoch, iteration)
         try:
             staged.fill(tiles, self._snapshots, pool, self._pager)
@@ -103,17 +141,18 @@ class Saver:
         self._reached("save.staged", iteration)
         return staged
 
-    def secure(self, staged: Staged) -> list[Tile]:
+    def secure(self, staged: Staged, partner: Disk | None = None) -> list[Tile]:
         """Return once two independent disks hold the tiles, and release them.
 
+        The second copy is tried first on `partner`, or else on the next disk in the ring.
         After `SaveDelayed`, call again or call `staged.release()`.
         """
         holders: list[Disk] = []
         problems: dict[str, str] = {}
-        self._place(staged, holders, problems)
+        self._place(staged, partner, holders, problems)
         if not self._placement.enough(holders):
             self._refresh_placement()
-            self._place(staged, holders, problems)
+            self._place(staged, partner, holders, problems)
         self._peers.check_open()
         if not self._placement.enough(holders):
             raise SaveDelayed(self._placement.shortfall(problems))
@@ -156,8 +195,8 @@ class Saver:
         self._reached("recover.manifest_read", manifest.iteration)
         return manifest
 
-    def load(self, manifest: Manifest, into: Mapping[str, Buffer], pool: Executor | None) -> None:
-        """Fill the buffers with the verified tiles of those names."""
+    def load(self, manifest: Manifest, into: Mapping[str, Buffer], cores: int = 1) -> None:
+        """Fill the buffers with the verified tiles of those names, from all holders at once."""
         tiles = {tile.name: tile for tile in manifest.tiles}
         targets = {name: as_array(buffer) for name, buffer in into.items()}
         for name, array in targets.items():
@@ -168,12 +207,12 @@ class Saver:
                 )
         copies = self._copies()
 
-        def read(task: tuple[PackContents, list[Block]]) -> str | None:
-            contents, parts = task
+        def read(task: tuple[int, PackContents, list[Block]]) -> str | None:
+            turn, contents, parts = task
             placed = {tile.offset: targets[tile.name] for tile in contents.tiles if tile.size}
             arrays, buffer = Arrays(placed, self._pager), aligned_buffer()
             try:
-                with copies.gatherer(contents) as gatherer:
+                with copies.gatherer(contents, turn) as gatherer:
                     for block in parts:
                         arrays.copy(block, gatherer.read(block, buffer), to_arrays=True)
             except StateLost as error:
@@ -181,12 +220,16 @@ class Saver:
             return None
 
         tasks = [
-            (contents, parts[first : first + _BLOCKS_A_READER])
+            (turn, contents, parts[first : first + _BLOCKS_A_READER])
             for contents in by_pack(tiles[name] for name in targets)
             for parts in [list(blocks(contents.extents()))]
-            for first in range(0, len(parts), _BLOCKS_A_READER)
+            for turn, first in enumerate(range(0, len(parts), _BLOCKS_A_READER))
         ]
-        if missing := [*dict.fromkeys(filter(None, parallel_map(read, tasks, pool)))]:
+        # Every pack advances at the same pace, so the links and this disk are busy together.
+        counts = Counter(contents.pack for _, contents, _ in tasks)
+        tasks.sort(key=lambda task: task[0] / counts[task[1].pack])
+        problems = parallel_map(read, tasks, _READERS_A_CORE * cores)
+        if missing := [*dict.fromkeys(filter(None, problems))]:
             raise lost(manifest.iteration, missing)
         self._reached("recover.loaded", manifest.iteration)
 
@@ -226,7 +269,9 @@ class Saver:
         """Cancel whatever is in flight, which then raises `SaveDelayed`."""
         self._peers.close()
 
-    def _place(self, staged: Staged, holders: list[Disk], problems: dict[str, str]) -> None:
+    def _place(
+        self, staged: Staged, partner: Disk | None, holders: list[Disk], problems: dict[str, str]
+    ) -> None:
         """Write here and to a partner at once, then to other disks in place of any that fails."""
 
         def write(disk: Disk) -> None:
@@ -236,7 +281,7 @@ class Saver:
                         self._own_disk.keep(staged)
                     else:
                         with self._peers.session(disk) as session:
-                            contents = staged.contents(self._peers.check_open)
+                            contents = staged.contents(lambda: self._give_way(disk))
                             session.put(staged.pack, staged.size, contents)
             except OSError as error:
                 problems[disk.node] = cause(error)
@@ -246,7 +291,7 @@ class Saver:
 
         placement = self._placement
         ring = placement.ring_from(self._me)
-        ring.sort(key=lambda disk: 0 if disk.id == self._me.id else self._failures[disk.node])
+        ring.sort(key=lambda d: (d.id != self._me.id, self._failures[d.node], d != partner))
         while not placement.enough(holders):
             chosen: list[Disk] = []
             for disk in ring:
@@ -260,11 +305,19 @@ class Saver:
             parallel_map(write, chosen, FAN_OUT)
         holders.sort(key=lambda disk: disk.id != self._me.id)
 
+    def _give_way(self, disk: Disk) -> None:
+        """Before each block for `disk`."""
+        for _ in range(_GIVE_WAY_LOOKS):
+            if disk.host == self._me.host or not self._link_is_needed():
+                break
+            time.sleep(_GIVE_WAY_SECONDS / _GIVE_WAY_LOOKS)
+        self._peers.check_open()
+
     def _store_manifest(self, manifest: Manifest) -> Tile:
         encoded = msgspec.json.encode(manifest)
         iteration = manifest.iteration
         staged = Staged(self._store, new_pack_name(self._epoch, iteration), self._epoch, iteration)
-        staged.fill({"manifest": encoded}, Snapshots(limit=1 << 40), None, None)
+        staged.fill({"manifest": encoded}, Snapshots(len(encoded)), None, None)
         return self.secure(staged)[0]
 
     def _collect(self, iteration: int, keep: frozenset[str]) -> None:

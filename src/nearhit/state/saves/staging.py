@@ -28,6 +28,9 @@ from nearhit.state.records import Tile
 
 Buffer = np.ndarray | bytes | bytearray | memoryview
 
+_PACKS = 32
+"""A mapping has room for the padding of so many packs. Pages that are never used cost nothing."""
+
 
 def as_array(buffer: Buffer) -> np.ndarray:
     return buffer if isinstance(buffer, np.ndarray) else np.frombuffer(buffer, np.uint8)
@@ -77,32 +80,34 @@ class Arrays:
 
 
 class Snapshots:
-    """Lends memory for staged packs up to `limit`, and keeps it: fresh pages cost more to fill."""
+    """Lends memory for staged packs up to `limit`, and keeps it: fresh pages cost more to fill.
+
+    Packs lie one after another in one mapping, which is used again once all are back.
+    """
 
     def __init__(self, limit: int) -> None:
         self._limit = limit
-        self._lent = 0
-        self._spare: memoryview | None = None
+        self._memory = memoryview(b"")
+        self._end = self._lent = self._loans = 0
         self._lock = threading.Lock()
 
     def borrow(self, size: int, padding: int) -> memoryview | None:
         """The `padding` within `size` is not held against the limit."""
         with self._lock:
-            memory = self._spare
-            if memory is not None and len(memory) >= size:
-                self._spare = None
-            elif self._lent + size - padding <= self._limit:
-                memory, self._spare = aligned_buffer(size), None
-            else:
+            if self._lent + size - padding > self._limit:
                 return None
-            self._lent += len(memory)
-            return memory
+            if self._end + size > len(self._memory):
+                self._memory, self._end = aligned_buffer(self._limit + _PACKS * padding), 0
+            self._lent += size - padding
+            self._loans += 1
+            self._end += size
+            return self._memory[self._end - size : self._end]
 
-    def give_back(self, memory: memoryview) -> None:
+    def give_back(self) -> None:
         with self._lock:
-            self._lent -= len(memory)
-            if self._spare is None or len(memory) > len(self._spare):
-                self._spare = memory
+            self._loans -= 1
+            if not self._loans:
+                self._end = self._lent = 0
 
 
 class Staged:
@@ -211,7 +216,7 @@ class Staged:
         memory, self._memory = self._memory, None
         reader, self._reader = self._reader, None
         if memory is not None and self._snapshots:
-            self._snapshots.give_back(memory)
+            self._snapshots.give_back()
         if reader:
             reader.close()
         if self._writer:
