@@ -1,5 +1,6 @@
 """The `nearhit` command."""
 
+import gc
 import os
 import sys
 from typing import Annotated
@@ -60,3 +61,5 @@ def main() -> None:
     except NearhitError as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(1)
+    finally:
+        gc.freeze()  # or the last collections, of objects that end anyway, take up to 0.1 s

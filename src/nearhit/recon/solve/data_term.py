@@ -1,6 +1,7 @@
 """From raw frames to the data term: the adjoint of the operator, applied to the projections."""
 
 from collections.abc import Callable
+from importlib import import_module
 
 import numpy as np
 
@@ -109,6 +110,8 @@ def _spectra(
     g, mine = workspace.geometry, projections.angles
     projections.solve_for_gaps(guess)
     coarse, stripes = None, workspace.spec.source.remove_stripe_method != "none"
+    if g.wide:
+        import_module("scipy.sparse")  # the margin's, and slow enough to fill the wait below
     if g.wide or stripes:  # long steps, which can't be cut short
         with workspace.timer.timed("examine"):
             guess.check(Known.AXIS)

@@ -4,6 +4,7 @@ import numpy as np
 
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.solver.misfit import Probe
+from nearhit.recon.comm.stacks import InMemory, Stack
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.solve.workspace import Workspace
 
@@ -29,10 +30,21 @@ def measure_misfit(workspace: Workspace, findings: Findings, rows: np.ndarray) -
             write=True,
         )
         workspace.stacks.each_plane(
-            workspace.planes, project, workspace.planes, threads=workspace.budget.threads.misfit
+            workspace.planes,
+            project,
+            _no_results(workspace),
+            threads=workspace.budget.threads.misfit,
         )
         columns = workspace.mesh.allreduce(columns.view(np.float32)).view(np.complex64)
         if workspace.mesh.rank or not (kept := findings.samples.get()):
             return None
         samples = np.frombuffer(kept, np.float32).reshape(views, 2, -1, count)
         return probe.misfit(samples, columns)
+
+
+def _no_results(workspace: Workspace) -> Stack:
+    """A target with one value a row, so that planes in memory travel only to their owners."""
+    if not isinstance(planes := workspace.planes, InMemory):
+        return planes
+    spread = workspace.exchange.spread(planes.count, planes.spread.spans, (1,), np.float32)
+    return InMemory(spread, planes.cuts)

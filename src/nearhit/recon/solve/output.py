@@ -1,16 +1,19 @@
-"""Writing this node's rows of the finished volumes."""
+"""Writing this node's rows of the finished volumes, while their misfit is measured."""
 
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
 
 from nearhit.parallel import parallel_map
+from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.partition import length, shifted
+from nearhit.recon.solve.misfit import measure_misfit
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.scans.volumes import writing
 
@@ -18,17 +21,31 @@ _ROWS_AT_ONCE = 16
 _BYTES_AT_ONCE = 64 << 20
 
 
-def write_volumes(
-    workspace: Workspace, spec: JobSpec, files: Files, solved: list[np.ndarray]
-) -> list[str]:
-    """Collective. Returns `NODE:PATH` for each file that stays on this node."""
-    labelled = spec.solved_volumes
+def write_and_measure(
+    workspace: Workspace, spec: JobSpec, files: Files, findings: Findings, solved: list[np.ndarray]
+) -> tuple[list[str], float | None]:
+    """Collective. Returns `NODE:PATH` for each file that stays on this node, and the misfit.
+
+    Writing waits for disks and measuring for the network, so they overlap where memory allows.
+    """
     if spec.gathered and spec.settled:
         if workspace.mesh.rank == 0:
-            for number, volume in enumerate(labelled):
+            for number, volume in enumerate(spec.solved_volumes):
                 files.remake(number, volume)
         workspace.mesh.barrier()
-    crop = workspace.geometry.crop
+    steps: list[Callable[[], Any]] = [
+        partial(measure_misfit, workspace, findings, solved[0]),
+        partial(_write_volumes, workspace, spec, files, solved),
+    ]
+    unlimited = workspace.node.memory is None and workspace.budget.window is None
+    misfit, parts = parallel_map(lambda step: step(), steps, 2 if unlimited else None)
+    return parts, misfit
+
+
+def _write_volumes(
+    workspace: Workspace, spec: JobSpec, files: Files, solved: list[np.ndarray]
+) -> list[str]:
+    labelled, crop = spec.solved_volumes, workspace.geometry.crop
     kept = slice(max(workspace.rows.start, crop.start), min(workspace.rows.stop, crop.stop))
     if length(kept) <= 0:
         return []
@@ -69,10 +86,13 @@ def _write(
         with workspace.pager.using([rows[batch]]):
             write(first + batch.start, rows[batch])
 
-    window = workspace.budget.window
+    window, threads = (
+        workspace.budget.window,
+        min(workspace.node.cores, workspace.budget.threads.misfit),
+    )
     size = min(_BYTES_AT_ONCE, window // workspace.node.cores) if window else _BYTES_AT_ONCE
     most = min(_ROWS_AT_ONCE, size // rows.strides[0])
     # Batches end on multiples of a power of two, so that they hold whole rows of a Zarr pyramid.
     step = 2 ** (max(most, 1).bit_length() - 1)
     ends = [0, *range(step - first % step, len(rows), step), len(rows)]
-    parallel_map(write_batch, list(map(slice, ends, ends[1:])), workspace.pool)
+    parallel_map(write_batch, list(map(slice, ends, ends[1:])), threads)

@@ -26,9 +26,8 @@ from nearhit.recon.job.run_report import RunReport, Tally
 from nearhit.recon.job.spec import JobSpec, read_spec
 from nearhit.recon.solve.data_term import compute_data_term
 from nearhit.recon.solve.guess import Known, WrongGuess
-from nearhit.recon.solve.misfit import measure_misfit
 from nearhit.recon.solve.normal import Normal
-from nearhit.recon.solve.output import write_volumes
+from nearhit.recon.solve.output import write_and_measure
 from nearhit.recon.solve.refill import Refill
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
@@ -247,8 +246,9 @@ class Epoch:
             self._spec = mesh.share(latest, JobSpec).settle(self._spec.settled)
             self._files = Files(self._spec, self._job_records, self._cluster.secret, mesh)
             solved = [each.volume for each in self._solver.solves]
-            misfit = measure_misfit(workspace, self._findings, solved[0])
-            parts = write_volumes(workspace, self._spec, self._files, solved)
+            parts, misfit = write_and_measure(
+                workspace, self._spec, self._files, self._findings, solved
+            )
             peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
             usage = mesh.gather((peak, mesh.bytes_sent, parts), _Usage)
         if self._leads:
