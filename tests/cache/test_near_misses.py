@@ -163,7 +163,7 @@ def test_fista_stays_on_course_with_a_fraction_of_the_bytes():
     assert distance(x, fista(exact, DATA, None)) < 0.01
     assert stats["near_misses"] + stats["hits_local"] == stats["lookups"] == 79 * PLANES
     assert stats["hits_local"] > 0.15 * stats["lookups"]
-    assert share < 0.25
+    assert share < 8.5 / 32  # nothing damps this solve, so it takes 8 bits
 
 
 def test_an_unknown_solver_converges():
