@@ -21,12 +21,13 @@ import numpy as np
 from nearhit.cache.context import Context
 from nearhit.cache.near_misses import NearMisses, Stages, time_link
 from nearhit.cache.policy import rounding
-from nearhit.cache.policy.contrast import contrast_of_rows, share_of_cap
+from nearhit.cache.policy.contrast import share_of_cap
 from nearhit.cache.policy.costs import CostModel
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.gates import Gates, fit_blends, inner_products
 from nearhit.cache.policy.key import RESOLUTION, accepted_distance
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
+from nearhit.cache.policy.row_sketch import RowSketch
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.split_results import InPlace, SplitLayout, SplitResults, Stored
 
@@ -116,6 +117,8 @@ class SplitOperator:
         self._costs = CostModel(grace, context.iterations, _WARM_UP)
         self._unsummed: _Measurements | None = None
         self._key_seconds = 0.0
+        self.wants_keys = True
+        """False if the last call of `keys` gave None."""
         self._contrast = np.zeros(2)  # of the rows whose keys were made last
         # The seconds that a whole location takes to travel, or 0 if they aren't worth saving.
         self._travelling: float | None = None
@@ -123,22 +126,32 @@ class SplitOperator:
         if blend or (blend is None and not gates.lag):
             self._start_blending()
 
+    def new_sketch(self, images: int) -> RowSketch:
+        """An empty sketch of this node's `rows[r, images, n]`, to fill while they are written."""
+        return RowSketch(self._context.sketch, self._layout.first_row, images)
+
     def keys(
-        self, rows: np.ndarray, matrix: np.ndarray, pool: Executor | None = None
+        self, rows: np.ndarray | RowSketch, matrix: np.ndarray, pool: Executor | None = None
     ) -> np.ndarray | None:
         """This node's keys of the inputs that `matrix[locations, c, m]` makes from `rows[r, m, n]`.
 
-        None, on every node alike, while the cost rule has stepped aside.
+        A full sketch can stand for the rows. None, on every node alike, while the cost rule has
+        stepped aside.
         """
-        if self._context.tolerance < RESOLUTION or not (
+        self.wants_keys = self._context.tolerance >= RESOLUTION and bool(
             self._travelling or self._costs.allows(0.0)
-        ):
+        )
+        if not self.wants_keys:
             return None
         started = time.perf_counter()
-        keys = self._context.sketch.of_rows(rows, self._layout.first_row, pool)
+        if isinstance(rows, RowSketch):
+            sketch = rows
+        else:
+            sketch = self.new_sketch(rows.shape[1])
+            sketch.add(rows, 0, pool)
         with np.errstate(all="ignore"):
-            keys = (matrix.reshape(-1, len(keys)) @ keys).reshape(len(matrix), -1)
-        self._contrast = contrast_of_rows(rows, self._layout.first_row)
+            keys = (matrix.reshape(-1, len(sketch.keys)) @ sketch.keys).reshape(len(matrix), -1)
+        self._contrast = sketch.contrast
         self._key_seconds = time.perf_counter() - started
         return keys
 

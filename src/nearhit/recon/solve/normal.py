@@ -12,6 +12,7 @@ import numpy as np
 
 from nearhit.cache.client import Cache
 from nearhit.cache.near_misses import Stages, Take, memory_needed
+from nearhit.cache.policy.row_sketch import RowSketch
 from nearhit.lamino.scratch import scratch
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.exchange import Spread, Work
@@ -48,6 +49,7 @@ class Normal:
         # Results stay where they were computed, so with the cache each solve has its own planes.
         others = (workspace.new_planes() if cache else workspace.planes for _ in range(1, solves))
         self._planes = [workspace.planes, *others]
+        self._sketches: dict[int, RowSketch] = {}
         if cache:
             self._split = cache.split_operator(
                 "plane",
@@ -80,7 +82,8 @@ class Normal:
         if self._cache:
             assert isinstance(planes, InMemory)
             with workspace.timer.timed("cache"):
-                keys = None if zero else self._split.keys(rows, workspace.z.matrix, workspace.pool)
+                known = self._sketches.pop(solve, rows)
+                keys = None if zero else self._split.keys(known, workspace.z.matrix, workspace.pool)
                 damped = workspace.spec.problem.tv_weights[solve] >= DAMPING_TV_WEIGHT
                 stages = Stages(partial(self._make, rows), self._exchange, self._convolve, damped)
                 self._split.apply(
@@ -94,6 +97,13 @@ class Normal:
         else:
             compute(np.arange(workspace.geometry.planes))
         return planes
+
+    def watcher(self, solve: int) -> RowSketch | None:
+        """What to show the rows of the next `apply`, so that it needn't read them for keys."""
+        if not (self._cache and self._split.wants_keys):
+            return None
+        self._sketches[solve] = self._split.new_sketch(self._workspace.geometry.nz)
+        return self._sketches[solve]
 
     def exact(self, rows: np.ndarray) -> Stack:
         """Collective. The same with no reuse. The first solve's entries are overwritten."""

@@ -44,7 +44,8 @@ class Solver:
             halos = HaloSwap(self._workspace, solve)
             done = iteration - tally.discarded - 1
             planes = normal.apply(solve.ahead, number, zero=done == 0)
-            sums.append(solve.step(done, planes, self.data_term, tally.shortening or 1.0, halos))
+            shortening, watcher = tally.shortening or 1.0, normal.watcher(number)
+            sums.append(solve.step(done, planes, self.data_term, shortening, halos, watcher))
         normal.next_iteration()
         return np.array(sums)
 
