@@ -12,7 +12,6 @@ from nearhit.cache.policy.row_sketch import RowSketch
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver.fista import AFTER, BEFORE, Fista
 from nearhit.lamino.solver.serial import Operator
-from nearhit.recon.solve.halos import pack, unpack
 
 GEOMETRY = make_geometry(np.linspace(0, 2 * np.pi, 8, endpoint=False), 20, 40, 40, slices=36)
 STEPS = 4
@@ -84,15 +83,3 @@ def test_the_state_and_its_keys_are_the_same_however_the_rows_are_split(cuts, ba
     for whole, joined in zip(expected, found, strict=True):
         np.testing.assert_array_equal(joined, whole)
     np.testing.assert_allclose(split_sums, sums, rtol=1e-9)
-
-
-@pytest.mark.parametrize("dtype", [np.float32, np.int16])
-@pytest.mark.parametrize("zeros", [0, 0.03, 0.06, 0.5, 1])
-def test_a_row_travels_unchanged_and_without_its_zeros(dtype, zeros):
-    rng = np.random.default_rng(1)
-    row = rng.uniform(1, 99, (1, 21, 33)).astype(dtype)
-    row[rng.random(row.shape) < zeros] = 0
-    row[0, 0, 0] = -0.0
-    message = np.concatenate([part.view(np.uint8) for part in pack(row)])
-    assert unpack(message, row).tobytes() == row.tobytes()
-    assert len(message) <= min(row.nbytes, (np.count_nonzero(row) + 1) * row.itemsize + 87)

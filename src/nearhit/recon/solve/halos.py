@@ -19,7 +19,8 @@ class HaloSwap:
         if not solve.has_stepped:
             if AFTER in self.sides:
                 with workspace.pager.using([solve.dual[-1:]]):
-                    self.send(AFTER, solve.dual[-1:].copy())
+                    row = solve.dual[-1:].copy()
+                self.send(AFTER, row if row.any() else row[:0])
             if BEFORE in self.sides:
                 solve.dual_before = self._take(BEFORE, solve.dual[:1])
             self._tag = ("halo", mesh.next_call(), 0)
@@ -29,7 +30,7 @@ class HaloSwap:
         }
 
     def send(self, side: int, row: np.ndarray) -> None:
-        self._mesh.post(self._mesh.rank + side, self._tag, *pack(row))
+        self._mesh.post(self._mesh.rank + side, self._tag, row)
 
     def is_late(self, side: int) -> bool:
         return side in self._rows and not self._rows[side].done()
@@ -38,24 +39,6 @@ class HaloSwap:
         return self._rows[side].result()
 
     def _take(self, side: int, like: np.ndarray) -> np.ndarray:
-        return unpack(self._mesh.receive(self._mesh.rank + side, self._tag), like)
-
-
-def pack(row: np.ndarray) -> list[np.ndarray]:
-    """The values that aren't zero and a bit for each place, or the row if that is shorter."""
-    values = row.reshape(-1).view(f"u{row.itemsize}")
-    present = values != 0
-    bits = np.packbits(present)
-    if np.count_nonzero(present) * row.itemsize + bits.nbytes >= row.nbytes:
-        return [values]
-    return [values[np.flatnonzero(present)], bits]
-
-
-def unpack(message: np.ndarray, like: np.ndarray) -> np.ndarray:
-    """The row of this shape and type, from the bytes of `pack`'s parts."""
-    if len(message) == like.nbytes:
-        return message.view(like.dtype).reshape(like.shape)
-    values, bits = np.split(message, [len(message) - -(-like.size // 8)])
-    row = np.zeros(like.size, like.dtype)
-    row[np.flatnonzero(np.unpackbits(bits).view(bool))] = values.view(like.dtype)
-    return row.reshape(like.shape)
+        """The neighbour's row. An empty message stands for zeros."""
+        message = self._mesh.receive(self._mesh.rank + side, self._tag)
+        return message.view(like.dtype).reshape(like.shape) if len(message) else np.zeros_like(like)
