@@ -8,6 +8,7 @@ from scipy.ndimage import gaussian_filter
 from benchmarks import varied_scans
 from nearhit.lamino.checks.examine import Given, examine
 from nearhit.lamino.checks.sampling import Sampling
+from nearhit.lamino.sheets import is_sheet
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.projector import Kind, shapes
 from nearhit.scans.opening import open_files
@@ -50,7 +51,10 @@ def test_good_scans_go_on_with_their_own_axis_and_their_whole_sample(seed):
     found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt))
     assert (found.finding, found.roll) == (None, 0)
     assert found.axis == pytest.approx(scan.axis, abs=0.25)
-    if found.slab:
+    if "wide" in scan.kinds and found.slab and is_sheet(scan.attenuation()):
+        # A spare slice harms a sheet as much as a missing one.
+        assert z_range(found) == pytest.approx(scan.depth, abs=2)
+    elif found.slab:
         assert z_range(found)[0] <= scan.depth[0] < scan.depth[1] <= z_range(found)[1]
 
 
@@ -74,6 +78,16 @@ def test_the_slab_of_a_wide_sheet_is_tight_and_the_same_on_any_number_of_threads
     assert z_range(found) == pytest.approx((-4, 14), abs=2)
     with ThreadPoolExecutor(3) as pool:
         assert verdict(sheet(), TURN, Given(25), pool) == found
+
+
+@pytest.mark.parametrize(
+    "seed, within", [(47, 0.03), (146, 0.03), (77, 0.2), (42, 0.1), (1560, 0.2)]
+)
+def test_a_faint_sheet_gets_its_plain_skin_and_noise_does_not_dilute_it(seed, within):
+    scan = varied_scans.make(seed)
+    found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt))
+    assert found.slab[0] == pytest.approx(np.ptp(scan.depth), rel=within)
+    assert found.slab[1] == pytest.approx(np.mean(scan.depth), abs=1.6)
 
 
 @pytest.mark.parametrize("arc", [360, 180])

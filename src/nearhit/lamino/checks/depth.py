@@ -21,6 +21,7 @@ from nearhit.lamino.checks.agreement import taper
 from nearhit.lamino.checks.sampling import around_the_arc, is_arc, usual_step
 from nearhit.lamino.checks.symptoms import block_means
 from nearhit.lamino.native.fft import fast_length
+from nearhit.lamino.sheets import is_sheet
 from nearhit.parallel import parallel_map
 
 _SPACING = 2.0  # pixels between the points at which focus is measured
@@ -33,6 +34,9 @@ _LAYER, _GHOST = 0.4, 2.5  # of that energy: the least of a layer, and the most 
 _CLEAR = 1.0  # the peak of the structure's energy, over that of noise and streaks
 _SURE, _CORE, _NEAR, _FAR = 0.25, 0.1, 0.04, 0.004  # of that peak
 _MARGIN = 0.04  # of the thickness, on each side
+_FAINT = 0.042  # of a sheet's absorption: structure this weak leaves half of the usual plain skin
+_SKIN, _SKIN_SHARE = 2.2, 0.025  # that skin, in pixels and of the thickness
+_HIDDEN, _BLUR = 1.8, 0.7  # pixels of a sheet that noise as strong as the peak hides, and blur adds
 _SHEET = 0.4  # of the mean: in the views of a sheet, nearly every block absorbs more than this
 _BLOCKS = 24  # across a view; noise would make single pixels look like air
 
@@ -58,9 +62,10 @@ def find_depths(
         return None
     # A sheet's even part spreads over every slice that is solved, so spare slices would dilute it.
     snug = bool(np.quantile(block_means(views[::8], _BLOCKS)[0], 0.05) > _SHEET * views.mean() > 0)
+    snug = snug and is_sheet(views[::8])
     found, scale = None, 1
     while min(views.shape[1:]) >= _FEWEST_PIXELS and scale <= 4:
-        level = _Focus(views, angles, tilt, axis, pool).depths(centre_row, snug)
+        level = _Focus(views, angles, tilt, axis, pool).depths(centre_row, snug, scale)
         if level and found:  # a coarser look adds only what lies well beyond its own blur
             found = found._replace(whole=_union(found.whole, scale * np.array(level.sure)))
         elif level:
@@ -91,6 +96,7 @@ class _Focus:
         points = points[abs(points) <= radius]
         order, weights = _weights(angles)
         still = views.mean(axis=0)
+        self._absorption = float(still.mean())
 
         self._seen_twice = not is_arc(angles) and abs(axis / self._width - 0.5) < _CENTRAL
         rising = (1 + np.sign(np.fft.fftfreq(self._gain.shape[1]), dtype=np.float32)) / 2
@@ -116,7 +122,7 @@ class _Focus:
         smooth = np.partition(blocks, 12)[..., 12]
         self.round, self.flaws = (self._round(part, radius) for part in (smooth, still - smooth))
 
-    def depths(self, centre_row: float, snug: bool) -> Depths | None:
+    def depths(self, centre_row: float, snug: bool, scale: int) -> Depths | None:
         cos, tan = math.cos(self._tilt), abs(math.tan(self._tilt))
         z = (np.arange(self._height) - centre_row) / cos
         peak = self.energy.max()
@@ -131,8 +137,9 @@ class _Focus:
         rim = self.round > np.maximum(3 * self.flaws, max(_CORE * self.round.max(), _FAR * peak))
         held = z[(energy > least) | lone | rim]
         # The faint outskirts of a sample are the first thing that noise hides.
-        margin = noise / peak * (4 + 0.2 * np.ptp(held))
-        margin += 0 if snug else 1 + _MARGIN * np.ptp(held)
+        margin = noise / peak * (4 + 0.2 * np.ptp(held)) + 1 + _MARGIN * np.ptp(held)
+        if snug:
+            margin = max(self._skin(np.ptp(held), peak, noise) / scale - _BLUR, -np.ptp(held) / 2)
         best = self._contrast[self.energy.argmax()]
         sure = z[
             (energy > _SURE) & (self._contrast >= min(_GHOST, best - abs(best) / 2))
@@ -147,6 +154,16 @@ class _Focus:
             (likely[0], likely[-1]),
             (held[0] - margin, held[-1] + margin),
         )
+
+    def _skin(self, thickness: float, peak: float, noise: float) -> float:
+        """How far a sheet's faces most likely lie beyond its focused structure.
+
+        They cast no shadow, so this is an estimate, chosen for the least error in the volume. The
+        less of the absorption the structure accounts for, the more of the sheet is plain.
+        """
+        contrast = math.sqrt(peak) * thickness / self._absorption
+        plain = 1 / (1 + (contrast / _FAINT) ** 2)
+        return plain * (_SKIN + _SKIN_SHARE * thickness) + _HIDDEN * noise / peak
 
     @cached_property
     def _contrast(self) -> np.ndarray:
