@@ -25,7 +25,7 @@ def batched(*place: Any, **options: Any) -> Cache:
 
 def without_prefetch(*place: Any, **options: Any) -> Cache:
     cache = nearhit.connect(*place, **options)
-    cache._context.store._remote.prefetcher.take = lambda *_: None
+    cache._context.store._remote.prefetcher.take = lambda lookups, _: [[]] * len(lookups.scopes)
     return cache
 
 
@@ -33,13 +33,14 @@ def plain(*place: Any, **options: Any) -> Cache:
     """Every local miss is one request to its shard, and every match is fetched, at any cost."""
     cache = batched(*place, **options, cost_rule=False)
     remote = cache._context.store._remote
-    remote.prefetcher.take = lambda *_: None
+    remote.prefetcher.take = lambda lookups, _: [[]] * len(lookups.scopes)
     find = remote.find
 
     def one_by_one(lookups: Any, limit: int, deadline: float, usage: Any, frugal: bool) -> list:
         for peer in remote.placement.peers.values():
             peer.ready = lambda patient=False: True  # no circuit breaker
             peer.silent_since = None
+            peer.round_trip.seconds = 0.0
         rows = range(len(lookups.scopes))
         return [find(lookups.select([row]), limit, deadline, usage, False)[0] for row in rows]
 

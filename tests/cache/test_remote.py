@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -78,6 +79,16 @@ def paused(pid):
             os.kill(pid, signal.SIGCONT)
 
 
+def misses_in_time(cache, x):
+    """Whether the index answered any of 50 lookups, none of which may hit.
+
+    After one late answer the rest are late at once, for as long as that answer is outstanding.
+    """
+    look, late = cache.operator("f").lookup, cache.stats()["late"]
+    assert all(look(x, location=7) is None for _ in range(50))
+    return cache.stats()["late"] - late < 50
+
+
 @pytest.mark.parametrize("sockets", ["", "1"])
 def test_a_result_is_reused_on_another_node_but_not_by_another_job_or_geometry(
     shared_cluster, monkeypatch, sockets
@@ -99,9 +110,7 @@ def test_a_result_is_reused_on_another_node_but_not_by_another_job_or_geometry(
         assert maker.flush(20)
         for other in (connect("node1", job="other"), connect("node0", tilt=21)):
             with other:
-                look = other.operator("f").lookup
-                assert all(look(x, location=7) is None for _ in range(50))
-                assert other.stats()["late"] < 50
+                eventually(partial(misses_in_time, other, x))
         look = user.operator("f").lookup
         (result,) = eventually(lambda: [r for r in [look(x * 1.001, location=7)] if r is not None])
         assert np.array_equal(result, y)

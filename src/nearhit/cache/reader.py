@@ -13,7 +13,7 @@ from nearhit.cache.local.entry import DEADLINE, PIECE, Entry, StoreUsage
 from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.local.payloads import CORRUPT, GOOD, LATE, Source, read_payloads
 from nearhit.cache.remote.cluster_side import Remote
-from nearhit.cache.remote.publisher import INLINE
+from nearhit.cache.remote.protocol import INLINE
 from nearhit.parallel import parallel_map
 
 _TASK = 4 << 20  # bytes of output for each task given to a pool
@@ -78,8 +78,9 @@ class Reader:
         if self.remote is not None:
             if foreign[0].size > INLINE:
                 self._adopt_distant(compress(sources, good), started, usage)
+            hits = sum(entries[0].holder is not holder for entries in compress(sets, good))
+            self.remote.note_hits(hits, usage.costs.recompute)
             if not foreign[0].prefetched:  # which is no credit to searching
-                hits = sum(entries[0].holder is not holder for entries in compress(sets, good))
                 usage.costs.record_remote(time.monotonic() - started, hits)
         return good
 

@@ -1,15 +1,19 @@
-"""A client's dealings with the rest of the cluster, none of which it needs in order to go on."""
+"""A client's dealings with the rest of the cluster, none of which it needs in order to go on.
 
+A lookup is answered from what is here: inherited entries, mirrors, and what has been prefetched.
+It waits for another node only if the measured round trip is short enough for that to pay.
+"""
+
+import random
 import threading
 import time
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.index import MAX_LIMIT
 from nearhit.cache.local.own_entries import OwnEntries
-from nearhit.cache.policy.costs import CostModel
 from nearhit.cache.remote import protocol
 from nearhit.cache.remote.fetch import Fetcher
 from nearhit.cache.remote.mirrors import Mirrors
@@ -18,13 +22,19 @@ from nearhit.cache.remote.prefetch import Prefetcher
 from nearhit.cache.remote.publisher import Publisher
 from nearhit.cache.remote.search import Lookups, Search
 from nearhit.cache.remote.shard_ring import ShardRing
+from nearhit.cache.remote.tenancy import Tenancy
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 
 _TICK = 0.25
 _SPARE_CANDIDATES = 3  # some may be this client's own, out of reach, or copies of one another
 _MOST_ASIDE = 64 << 20  # for mirrors, and again for prefetched payloads
-_SMALL_CLUSTER = 16  # nodes, all of which a client that searches will soon need
+_REMEASURED = 2  # round trips in each tick, of those that were too long to wait for
+_WARM_START = 0.05  # seconds for which a new client waits for what its node has kept
+# Shares of the time that a lookup has left:
+_SEARCH_TIME = 0.7  # after which a search is given up, so that the miss too is prompt
+_LONGEST_TRIP = 0.5  # of a round trip that is waited for, and also of the recompute time
+_LONGEST_BLIND_TRIP = 0.25  # the same where nobody knows what a hit would save
 
 
 class Remote:
@@ -38,56 +48,80 @@ class Remote:
         counters: Callable[[], dict[str, int]],
     ) -> None:
         self._cluster = cluster
-        self._job = job
         self._own_entries = own_entries
-        self._counters = counters
         self._holder = own_entries.arena.holder
-        self._wanted = self._quota = own_entries.capacity
         self._members = cluster.members(max_age=_TICK)
-        self.placement = ShardRing(self._members, cluster.secret)
-        self.publisher = Publisher(job, self.placement, own_entries)
+        self.placement = ShardRing(self._members, cluster.secret, self._holder.node)
+        self.tenancy = Tenancy(job, self.placement, own_entries, counters)
+        self.publisher = Publisher(job, self.placement, own_entries, self._forget)
         self.fetcher = Fetcher(job, self._holder.node, self.placement)
         self._mirrors = Mirrors(job, self.placement, self._aside)
         self.search = Search(job, self.placement, self._mirrors)
         self.prefetcher = Prefetcher(
-            own_entries.index, self.search, self.fetcher, self._aside, self._worth_staging
+            own_entries.index,
+            self.placement,
+            self.search,
+            self.fetcher,
+            self._aside,
+            self._worth_staging,
         )
-        self._attached_to: object = None
         self._closed = threading.Event()
+        self.tenancy.report(time.monotonic() + _WARM_START, False)
         threading.Thread(target=self._watch, name="cache watcher", daemon=True).start()
 
     def find(
         self, lookups: Lookups, limit: int, deadline: float, usage: StoreUsage, frugal: bool
     ) -> list[list[Entry] | None]:
-        """Checked entries of other clients. If `frugal`, spend time only where it is won back."""
-        started, count = time.monotonic(), len(lookups.scopes)
-        costs = usage.costs
-        frugal = frugal and costs.recompute > 0
+        """Checked entries of other clients. If `frugal`, spend time only where it is won back.
+
+        None stands for a lookup that the index could not answer in time.
+        """
+        started, costs = time.monotonic(), usage.costs
+        left, worth = deadline - started, costs.recompute if frugal else 0.0
         asked_for = min(limit + _SPARE_CANDIDATES, MAX_LIMIT)
-        staged = None if lookups.partitioned else self.prefetcher.take(lookups, asked_for)
-        found: list[list[Entry] | None] = [*(staged or [[]] * count)]
-        costs.record_lookups(count)
+        found: list[list[Entry] | None] = [*self.prefetcher.take(lookups, asked_for)]
+        if inherited := self.tenancy.inherited:
+            kept = inherited.find(*lookups.query, asked_for)
+            found = [first or second for first, second in zip(found, kept, strict=True)]
+        costs.record_lookups(len(found))
+        self.prefetcher.budget.computed(costs.recompute)
         rows = [row for row, entries in enumerate(found) if not entries]
-        if rows and (costs.searching_pays or not frugal):
-            proposed = self.search.propose(lookups.select(rows), asked_for, deadline)
+        if rows and (costs.searching_pays or not worth):
+            longest = _LONGEST_TRIP * min(worth, left) if worth else _LONGEST_BLIND_TRIP * left
+            until = started + _SEARCH_TIME * left
+            proposed = self.search.propose(lookups.select(rows), asked_for, until, longest)
             for row, entries in zip(rows, proposed, strict=True):
                 found[row] = entries
             costs.record_remote(time.monotonic() - started)
-        own = self._holder.arena
-        return [
-            entries
-            and self._nearby_first(
-                [
-                    entry
-                    for entry in entries
-                    if entry.scope == scope
-                    and entry.holder.arena != own
-                    and usage.accepts(entry)
-                    and (entry.payload is not None or self._affordable(entry, costs, frugal))
-                ]
-            )[:limit]
-            for scope, entries in zip(lookups.scopes, found, strict=True)
-        ]
+        deferred = []
+        for row, (scope, entries) in enumerate(zip(lookups.scopes, found, strict=True)):
+            usable = [
+                entry
+                for entry in entries or ()
+                if entry.scope == scope
+                and entry.holder.arena != self._holder.arena
+                and usage.accepts(entry)
+            ]
+            near = [entry for entry in usable if self._affordable(entry, deadline, worth)]
+            if entries is not None:
+                found[row] = self._nearby_first(near)[:limit]
+            if entries is None or (usable and not near):
+                deferred.append(row)
+        if deferred and not frugal:  # a frugal caller is about to store a result of its own
+            self.prefetcher.defer(lookups.select(deferred))
+        return found
+
+    def add(self, entries: Sequence[Entry]) -> None:
+        """Make new entries known, to this node and to the index."""
+        for entry in entries:
+            self.publisher.budget.computed(entry.cost)
+        self.tenancy.add(entries)
+        self.publisher.add(entries)
+
+    def note_hits(self, count: int, recompute: float) -> None:
+        """Other clients' entries were used, so sharing is worth more work."""
+        for budget in (self.publisher.budget, self.prefetcher.budget) if count else ():
+            budget.saved(count * recompute)
 
     def next_iteration(self) -> None:
         self.publisher.hurry()
@@ -96,8 +130,8 @@ class Remote:
     def flush(self, timeout: float) -> bool:
         deadline = time.monotonic() + timeout
         published = self.publisher.flush(timeout)
-        if self._attached_to is not self.placement.peers.get(self._holder.node):
-            self._report(deadline)
+        if not self.tenancy.up_to_date:
+            self.tenancy.report(deadline, self.publisher.published)
         return published
 
     def close(self) -> None:
@@ -105,10 +139,16 @@ class Remote:
         if not self._closed.is_set():
             self._closed.set()
             self.publisher.flush(_TICK)
-            self._report(time.monotonic() + (_TICK if self.publisher.published else DEADLINE))
+            published = self.publisher.published
+            patience = _TICK if published else DEADLINE
+            self.tenancy.report(time.monotonic() + patience, published, leaving=True)
             for part in (self.publisher, self.prefetcher, self._mirrors, self.fetcher):
                 part.close()
             self.placement.close()
+
+    def _forget(self, entry: Entry) -> None:
+        self.prefetcher.forget(entry)
+        self.tenancy.forget(entry)
 
     def _nearby_first(self, entries: list[Entry]) -> list[Entry]:
         """Of copies of one result, keep one that needs no fetch, or else any: the load spreads."""
@@ -122,32 +162,30 @@ class Remote:
             for each in copies.values()
         ]
 
-    def _affordable(self, entry: Entry, costs: CostModel, frugal: bool) -> bool:
+    def _affordable(self, entry: Entry, deadline: float, worth: float) -> bool:
         if self.fetcher.is_direct(entry):
             return True
-        return self.fetcher.can_reach(entry) and (
-            not frugal
-            or costs.fetching_pays(
-                self.fetcher.times, entry.node, entry.size, DEADLINE + entry.grace
-            )
+        left = deadline + entry.grace - time.monotonic()
+        return self.fetcher.can_reach(entry) and self.fetcher.is_within(
+            entry, min(worth or left, left)
         )
 
     def _worth_staging(self, entry: Entry) -> bool:
         return entry.holder.arena != self._holder.arena and self.fetcher.can_reach(entry, True)
 
     def _aside(self) -> int:
-        return min(self._quota // 4, _MOST_ASIDE)
+        return min(self.tenancy.quota // 4, _MOST_ASIDE)
 
     def _watch(self) -> None:
         """Follow the membership, and this client's share of its node's memory."""
         while not self._closed.is_set():
-            self._report(time.monotonic() + 2 * _TICK)
             aside = self._aside() * (self._mirrors.used + self.prefetcher.used)
-            self._own_entries.resize(self._quota - aside)
+            self._own_entries.resize(self.tenancy.quota - aside)
             if self._closed.wait(_TICK):
                 break
+            self.tenancy.report(time.monotonic() + 2 * _TICK, self.publisher.published)
             self.fetcher.forget_departed()
-            self._connect_ahead()
+            self._measure()
             troubled = self.placement.tend()
             with suppress(NearhitError, OSError):  # the registry is not on the lookup path
                 members = self._cluster.members(self._cluster.poll_interval / (1 + 3 * troubled))
@@ -155,26 +193,16 @@ class Remote:
                     self.placement.follow(members)
                     self._members = members
 
-    def _connect_ahead(self) -> None:
-        """Between machines, connecting alone can take longer than a lookup may."""
-        peers = self.placement.peers.values()
-        if self.search.used and len(peers) <= _SMALL_CLUSTER:
-            calls = [Call(peer, protocol.Ping()) for peer in peers if not peer.used_at]
+    def _measure(self) -> None:
+        """Connect, and time round trips, so that no lookup has to."""
+        peers = list(self.placement.peers.values()) if self.search.used else []
+        if (gateway := self.placement.gateway) is not None and peers:
+            peers = [gateway, random.choice(peers)]
+        unknown = [peer for peer in peers if not peer.round_trip.seconds]
+        doubted = [peer for peer in peers if peer.round_trip.doubted]
+        due = unknown + random.sample(doubted, min(len(doubted), _REMEASURED))
+        for _ in range(1 + bool(unknown)):  # a call that has to connect is not timed
+            calls = [Call(peer, protocol.Ping()) for peer in due]
             exchange(calls, time.monotonic() + _TICK, patient=True)
-
-    def _report(self, deadline: float) -> None:
-        if (home := self.placement.peers.get(self._holder.node)) is None:
-            return
-        report = protocol.Report(
-            self._job,
-            self._holder,
-            self._wanted,
-            self._own_entries.used,
-            self.publisher.published,
-            self._closed.is_set(),
-            self._counters(),
-        )
-        call = Call(home, report)
-        exchange([call], deadline, patient=True)
-        if isinstance(call.reply, protocol.Quota):
-            self._quota, self._attached_to = max(call.reply.size, 0), home
+        for peer in due:
+            peer.round_trip.doubted = False

@@ -45,6 +45,12 @@ class Fetcher:
         peer = self._placement.peers.get(entry.node)
         return peer is not None and peer.ready(patient)
 
+    def is_within(self, entry: Entry, seconds: float) -> bool:
+        """Whether fetching it is expected to take less time than that."""
+        peer = self._placement.peers.get(entry.node)
+        near = peer is not None and peer.round_trip.within(seconds)
+        return near and self.times.within(entry.node, entry.size, seconds)
+
     def forget_departed(self) -> None:
         """A mapped arena cannot be freed, so let go of those whose clients have left."""
         now = time.monotonic()
@@ -85,7 +91,7 @@ class Fetcher:
         if grace > verifying:
             grace -= verifying
         else:
-            deadline -= min(verifying, DEADLINE / 5)
+            deadline -= min(max(verifying, DEADLINE / 8), DEADLINE / 5)
         calls, rows_of = [], []
         for peer, all_rows in distant.items():
             rows = all_rows[: protocol.MOST_KEYS]

@@ -20,7 +20,7 @@ from nearhit.cache.remote.shard_ring import ShardRing
 
 _HOT = 16  # lookups of one scope that went to the index within a second
 _MOST = 64
-_MOST_SHARDS = 32  # with more, a partitioned scope is spread thinly enough as it is
+_MOST_DISTANT = 4  # in a large cluster, where each is a link to a node that would have none
 _UNUSED = 60.0
 _COOL_DOWN = 10.0
 _CHANGES_A_LOOKUP = 8  # beyond which keeping a copy costs more than asking
@@ -150,8 +150,11 @@ class Mirrors:
         self._closed = True
 
     def _start(self, scope: bytes, bucket: int | None) -> None:
-        too_wide = bucket is None and len(self._placement.ring.peers) > _MOST_SHARDS
-        if len(self.scopes) < _MOST and not too_wide and not self._closed:
+        large = self._placement.gateway is not None
+        too_wide = large and bucket is None  # and spread thinly enough as it is
+        if len(self.scopes) < (_MOST_DISTANT if large else _MOST) and not (
+            too_wide or self._closed
+        ):
             self.scopes[scope] = _Mirror(bucket)
             if not self._running:
                 self._running = True

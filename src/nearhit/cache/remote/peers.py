@@ -3,11 +3,14 @@
 A process that lets a request run past its deadline gets no other until it has answered that one,
 so a paused or vanished process costs each client one deadline in all. One that answers, but late
 again and again, is left alone for longer each time.
+
+In a large cluster a client has links to one process only, its gateway, which relays the rest.
 """
 
 import threading
 import time
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -16,7 +19,7 @@ from nearhit.cache.remote import link as links
 from nearhit.cache.remote import protocol
 from nearhit.cache.remote.addresses import Addresses
 from nearhit.cache.remote.link import Link, Sinks
-from nearhit.wire import Address, Buffer
+from nearhit.wire import Address, Buffer, WireError, frames
 
 _FORGIVEN = 3  # late answers in a row before a pause
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.02, 4.0
@@ -25,6 +28,27 @@ _IDLE = 60.0
 _SPIN = 0.0004
 _SPARE_LINKS = 4
 _WORTH_DRAINING = 1 << 20
+_RISE = 0.1
+_RELAYS_SHARE = 0.8  # of the time left, so that the gateway answers with what it has
+
+
+class RoundTrip:
+    """How long a small request takes. It is 0 until measured, so that one lookup tries it."""
+
+    def __init__(self) -> None:
+        self.seconds = 0.0
+        self.doubted = False  # it has kept a lookup from waiting, and is to be measured again
+
+    def record(self, seconds: float, patient: bool) -> None:
+        """A background thread also waits for the interpreter, so its times are upper bounds."""
+        if not self.seconds or (patient and seconds < self.seconds):
+            self.seconds = seconds
+        elif not patient:
+            self.seconds += _RISE * (seconds - self.seconds)
+
+    def within(self, seconds: float) -> bool:
+        self.doubted |= self.seconds > seconds
+        return self.seconds <= seconds
 
 
 class Peer:
@@ -35,7 +59,9 @@ class Peer:
         self.silent_since: float | None = None
         self.used_at = 0.0
         self.requests = self.connections = 0
-        self._address = address
+        self.address = address
+        self.round_trip = RoundTrip()
+        self.way: Way | None = None  # None if it is reached directly
         self._addresses = addresses
         self._secret = secret
         self._lock = threading.Lock()
@@ -47,12 +73,14 @@ class Peer:
 
     def ready(self, patient: bool = False) -> bool:
         """Whether a request is worth sending. A patient one can bear a slow answer."""
+        if (way := self.way) is not None:
+            return way.gateway.ready(patient) and time.monotonic() >= way.blocked_until
         if self.silent_since is not None:
             self.tend()
         return self.silent_since is None and (patient or time.monotonic() >= self._paused_until)
 
     def connect(self, deadline: float) -> Link:
-        host, port = self._address
+        host, port = self.address
         link = Link((self._addresses.of(host, deadline), port), self._secret)
         self.connections += 1
         return link
@@ -136,6 +164,16 @@ class Peer:
 
 
 @dataclass(slots=True)
+class Way:
+    """How a peer is reached through a gateway. `route` gives the hops for each attempt."""
+
+    gateway: Peer
+    route: Callable[[int], list[Address]]
+    failures: int = 0
+    blocked_until: float = 0.0
+
+
+@dataclass(slots=True)
 class Call:
     """One request to a cache process, and what has come of it."""
 
@@ -157,6 +195,66 @@ def exchange(
 
     Each piece of payload that arrives earns another deadline, up to `grace` seconds in all.
     """
+    direct: list[Call] = []
+    relayed: dict[Peer, list[tuple[Call, Way]]] = defaultdict(list)
+    for call in calls:
+        if (way := call.peer.way) is None or not isinstance(call.request, protocol.Routable):
+            direct.append(call)
+        elif call.peer.ready(patient):
+            relayed[way.gateway].append((call, way))
+    bundles = [_Bundle(gateway, some, deadline + grace) for gateway, some in relayed.items()]
+    _exchange(direct + [bundle.call for bundle in bundles], deadline, patient, grace)
+    for bundle in bundles:
+        bundle.hand_out(patient)
+    for call in calls:
+        if call.seconds and isinstance(call.request, protocol.Query | protocol.Ping):
+            call.peer.round_trip.record(call.seconds * (1 + (call.reply is None)), patient)
+
+
+class _Bundle:
+    """Calls that travel to a gateway as one."""
+
+    def __init__(self, gateway: Peer, calls: list[tuple[Call, Way]], deadline: float) -> None:
+        self._calls = calls
+        self._replies = memoryview(bytearray())
+        requests = []
+        for call, _ in calls:
+            views = frames.byte_views([call.payload])
+            head = frames.encode_head(call.request, sum(map(len, views)))
+            requests.append(b"".join([head, *views]))
+        routes = [way.route(way.failures) for _, way in calls]
+        patience = _RELAYS_SHARE * max(deadline - time.monotonic(), 0)
+        request = protocol.Relay(patience, routes, list(map(len, requests)))
+        self.call = Call(gateway, request, b"".join(requests), self._sinks)
+
+    def hand_out(self, patient: bool) -> None:
+        reply, rest = self.call.reply, self._replies
+        whole = isinstance(reply, protocol.Relayed) and self.call.received == len(rest)
+        sizes = reply.sizes if whole and isinstance(reply, protocol.Relayed) else []
+        for call, _ in self._calls:
+            call.seconds = self.call.seconds
+        for (call, way), size in zip(self._calls, sizes, strict=False):
+            frame, rest = rest[:size], rest[size:]
+            try:
+                header, payload = protocol.unpack(frame, protocol.Reply)
+            except WireError:
+                if patient:  # some node on the way is silent, so the next attempt goes round it
+                    way.failures += 1
+                    way.blocked_until = time.monotonic() + _RETRY / 12
+                continue
+            sinks = call.sinks(header) if call.sinks else []
+            if sum(map(len, sinks)) == len(payload):
+                call.reply, call.received = header, len(payload)
+                for sink in sinks:
+                    sink[:], payload = payload[: len(sink)], payload[len(sink) :]
+
+    def _sinks(self, reply: protocol.Reply) -> list[memoryview]:
+        if isinstance(reply, protocol.Relayed):
+            self._replies = memoryview(bytearray(sum(reply.sizes)))
+        return [self._replies]
+
+
+def _exchange(calls: Sequence[Call], deadline: float, patient: bool, grace: float) -> None:
     started = time.monotonic()
     waiting: dict[int, tuple[Call, Link, bool]] = {}
     for call in calls:

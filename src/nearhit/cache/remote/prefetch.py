@@ -5,11 +5,16 @@ smoothly. So when an iteration starts, each location's next key is extrapolated 
 Those that this client could not answer itself are searched for in the background, and what is found
 is staged until its turn comes. Nobody waits for that, so it also works over a network too slow for
 the deadline. A guess decides only what is staged: the lookup itself is checked like any other.
+
+A lookup that could not wait for its answer is also made here, in case the key is asked for again.
 """
 
+import _thread
 import threading
 import time
+from collections import defaultdict, deque
 from collections.abc import Callable
+from dataclasses import replace
 
 import msgspec
 import numpy as np
@@ -17,14 +22,19 @@ import numpy as np
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.index import Index
 from nearhit.cache.policy.costs import PrefetchSchedule
+from nearhit.cache.remote.budget import Budget
 from nearhit.cache.remote.fetch import Fetcher
 from nearhit.cache.remote.search import Lookups, Search
+from nearhit.cache.remote.shard_ring import ShardRing
 
 _MOST = 2048  # lookups remembered from one iteration
 _WIDENING = 1.5  # the next key is only guessed
 _BATCH = 32
 _BATCH_BYTES = 1 << 20
 _PATIENCE = 0.5
+_ADVANCE, _SHARE = 0.005, 0.0025
+_MOST_DEFERRED = 256
+_SETTLING = 0.02  # seconds in which the caller may compute and store a result itself
 
 _Wish = tuple[bytes, bytes, float]  # scope, key, radius
 
@@ -38,14 +48,21 @@ class Prefetcher:
     def __init__(
         self,
         own: Index,
+        placement: ShardRing,
         search: Search,
         fetcher: Fetcher,
         room: Callable[[], int],
         wanted: Callable[[Entry], bool],
     ) -> None:
         self.hits = 0
-        self.used = False
+        self.used = 0  # how many of its two stages have held payloads
+        self.budget = Budget(_ADVANCE, _SHARE)
+        self._filled: set[bool] = set()
         self._own = own
+        self._placement = placement
+        self._deferred: deque[Lookups] = deque(maxlen=_MOST_DEFERRED)
+        self._catching_up = threading.Lock()
+        self._belated = _Round({}, {})  # what deferred lookups found; it never ends
         self._search = search
         self._fetcher = fetcher
         self._room = room
@@ -57,23 +74,32 @@ class Prefetcher:
 
     def metadata(self, lookups: Lookups) -> None:
         """Remember these lookups for the next iteration."""
-        if self._schedule.rest < 2 and len(self._wishes) < _MOST:
+        if self._schedule.rest < 2 and self.budget.open and len(self._wishes) < _MOST:
             for i, (bucket,) in enumerate(lookups.probes):
                 if bucket not in self._wishes:
                     key = lookups.keys[i].tobytes()
                     self._wishes[bucket] = lookups.scopes[i], key, lookups.radii[i]
 
-    def take(self, lookups: Lookups, limit: int) -> list[list[Entry]] | None:
+    def take(self, lookups: Lookups, limit: int) -> list[list[Entry]]:
         """The staged candidates for these lookups."""
-        current = self._round
-        if not current.wishes:
-            return None
-        found = current.staged.find(*lookups.query, limit)
-        hits = len(found) - found.count([])
-        current.hits += hits
-        self.hits += hits
-        current.passed([probes[0] for probes in lookups.probes])
+        current, belated = self._round, self._belated.staged
+        found = belated.find(*lookups.query, limit) if belated else [[]] * len(lookups.scopes)
+        if current.wishes and not lookups.partitioned:
+            ahead = current.staged.find(*lookups.query, limit)
+            current.hits += len(ahead) - ahead.count([])
+            current.passed([probes[0] for probes in lookups.probes])
+            found = [first or second for first, second in zip(ahead, found, strict=True)]
+        self.hits += len(found) - found.count([])
         return found
+
+    def defer(self, lookups: Lookups) -> None:
+        """Look these up in the background, and keep what is found."""
+        self._deferred.append(replace(lookups, keys=lookups.keys.copy()))
+        if self._catching_up.acquire(blocking=False):
+            _thread.start_new_thread(self._catch_up, ())
+
+    def forget(self, entry: Entry) -> None:
+        self._belated.unstage(entry.id)
 
     def next_iteration(self) -> None:
         last, earlier = self._round, self._earlier
@@ -83,21 +109,46 @@ class Prefetcher:
             self._schedule.record(last.hits, last.fetched, last.asked)
         else:
             self._schedule.skip()
-        self._round = _Round({} if self._schedule.rest else self._earlier, earlier)
+        resting = self._schedule.rest or not self.budget.open
+        self._round = _Round({} if resting else self._earlier, earlier)
         if self._round.wishes:
-            threading.Thread(target=self._stage, args=(self._round,), daemon=True).start()
+            _thread.start_new_thread(self._stage, (self._round,))
 
     def close(self) -> None:
         self._round.end()
+        self._belated.end()
+
+    def _catch_up(self) -> None:
+        belated = self._belated
+        try:
+            while not belated.ended:
+                time.sleep(_SETTLING)
+                if not (waiting := [self._deferred.pop() for _ in range(len(self._deferred))]):
+                    return
+                for lookups in _joined(waiting):
+                    held = self._own.find(*lookups.query, 1), belated.staged.find(*lookups.query, 1)
+                    rows = [i for i, each in enumerate(zip(*held, strict=True)) if not any(each)]
+                    for entry in self._best(lookups.select(rows[:_BATCH])) if rows else ():
+                        belated.make_room(entry.size + entry.overhead, self._room())
+                        self._fetch(belated, [entry])
+        finally:
+            self._catching_up.release()
 
     def _stage(self, current: "_Round") -> None:
         order = list(current.wishes)
         for start in range(0, len(order), _BATCH):
             buckets = [each for each in order[start : start + _BATCH] if each not in current.done]
-            entries = self._candidates(current, buckets) if buckets and not current.ended else []
-            while entries and current.wait_for_room(entries[0].size, self._room()):
+            if current.ended or not self.budget.open:
+                return
+            with self.budget.charged(self._placement.weight):
+                entries = self._candidates(current, buckets) if buckets else []
+            while entries and self.budget.open:
+                if not current.wait_for_room(entries[0].size, self._room()):
+                    break
                 count = max(min(_BATCH_BYTES, self._room()) // (entries[0].size + 1), 1)
-                self._fetch(current, [e for e in entries[:count] if e.bucket not in current.done])
+                due = [entry for entry in entries[:count] if entry.bucket not in current.done]
+                with self.budget.charged(self._placement.weight):
+                    self._fetch(current, due)
                 del entries[:count]
 
     def _candidates(self, current: "_Round", buckets: list[int]) -> list[Entry]:
@@ -114,10 +165,13 @@ class Prefetcher:
             return []
         current.asked += len(rows)
         wider = [_WIDENING * radius for radius in radii]
-        lookups = Lookups(list(scopes), guesses, probes, wider, partitioned=False).select(rows)
-        proposed = self._search.propose(lookups, 4, time.monotonic() + _PATIENCE, patient=True)
+        return self._best(Lookups(list(scopes), guesses, probes, wider, False).select(rows))
+
+    def _best(self, lookups: Lookups) -> list[Entry]:
+        proposed = self._search.propose(lookups, 4, time.monotonic() + _PATIENCE)
         best = (next(filter(self._wanted, entries), None) for entries in proposed if entries)
-        return [entry for entry in best if entry is not None and 0 <= entry.size <= self._room()]
+        distinct = {entry.id: entry for entry in best if entry is not None}
+        return [entry for entry in distinct.values() if 0 <= entry.size <= self._room()]
 
     def _fetch(self, current: "_Round", entries: list[Entry]) -> None:
         distant = []
@@ -130,9 +184,27 @@ class Prefetcher:
         filled = self._fetcher.fetch(distant, buffers, time.monotonic() + _PATIENCE, patient=True)
         for entry, buffer, good in zip(distant, buffers, filled, strict=True):
             if good:
-                self.used = True
+                self._filled.add(current is self._belated)
+                self.used = len(self._filled)
                 current.fetched += 1
                 current.stage(msgspec.structs.replace(entry, payload=buffer))
+
+
+def _joined(batches: list[Lookups]) -> list[Lookups]:
+    """The same lookups, in as few batches as their kinds allow."""
+    kinds: dict[tuple[bool, int], list[Lookups]] = defaultdict(list)
+    for batch in batches:
+        kinds[batch.partitioned, batch.keys.shape[1]].append(batch)
+    return [
+        Lookups(
+            [scope for each in alike for scope in each.scopes],
+            np.concatenate([each.keys for each in alike]),
+            [probes for each in alike for probes in each.probes],
+            [radius for each in alike for radius in each.radii],
+            partitioned,
+        )
+        for (partitioned, _), alike in kinds.items()
+    ]
 
 
 class _Round:
@@ -166,9 +238,18 @@ class _Round:
                 if self._places.get(entry.bucket, 0) < reached - _BATCH:
                     spent.append(entry)
             for entry in spent:
-                if self.staged.pop(entry.id) is not None:
-                    self._size -= entry.overhead
-                    self._changed.notify()
+                self.unstage(entry.id)
+
+    def unstage(self, entry_id: int) -> None:
+        with self._changed:
+            if (entry := self.staged.pop(entry_id)) is not None:
+                self._size -= entry.overhead
+                self._changed.notify()
+
+    def make_room(self, size: int, room: int) -> None:
+        with self._changed:
+            while self.staged and self._size + size > room:
+                self.unstage(self.staged.items(None, 1)[0].id)
 
     def wait_for_room(self, size: int, room: int) -> bool:
         with self._changed:

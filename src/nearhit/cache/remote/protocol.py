@@ -1,16 +1,34 @@
-"""The messages between clients and cache processes. A link carries one request at a time."""
+"""The messages between clients and cache processes. A client has one request on a link."""
 
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 
-from nearhit.cache.local.entry import Entry, Holder
+from nearhit.cache.local.entry import EXTENT, Entry, Holder
 from nearhit.cache.local.index import MAX_LIMIT
+from nearhit.wire import Address, WireError, frames
 
 MOST_KEYS = 256
 """The most keys in one query, entries in one change, or payloads in one fetch."""
 
+INLINE = 4096
+"""Payloads up to this size travel with their keys, so that a hit needs no fetch."""
+
 _Batch = msgspec.Meta(max_length=MOST_KEYS)
+_Size = Annotated[int, msgspec.Meta(ge=0)]
+
+
+def end_of(entry: Entry) -> int:
+    """The offset in its arena below which all of an entry lies."""
+    return max(map(sum, EXTENT.iter_unpack(entry.extents)), default=0)
+
+
+def unpack(frame: memoryview, kind: Any) -> tuple[Any, memoryview]:
+    """The header and the payload of a whole frame that was relayed."""
+    if len(frame) < frames.PREFIX.size:
+        raise WireError("a relayed frame is cut short")
+    middle = frames.PREFIX.size + frames.decode_prefix(frame)[0]
+    return frames.decode_header(frame[frames.PREFIX.size : middle], kind), frame[middle:]
 
 
 class Message(msgspec.Struct, array_like=True, tag=True):
@@ -72,6 +90,31 @@ class Report(Message):
     counters: dict[str, int]
 
 
+class Listing(Message):
+    """Tells a client's own node what its arena has gained and lost."""
+
+    arena: int
+    added: Annotated[list[Entry], _Batch]
+    removed: Annotated[list[int], _Batch]
+
+
+class Inherit(Message):
+    """Asks for a departed client's next entries, in order of their ends, beyond `after`."""
+
+    job: str
+    arena: int
+    after: int
+
+
+class Relay(Message):
+    """Its payload is whole requests, each for the last node of its route, or else for this one."""
+
+    patience: Annotated[float, msgspec.Meta(ge=0, le=3600)]
+    routes: list[list[Address]]
+    sizes: list[_Size]
+    number: int = 0
+
+
 class Done(Message):
     """The request was carried out."""
 
@@ -105,7 +148,17 @@ class Quota(Message):
     """The bytes that the reporting client may fill."""
 
     size: int
+    estates: list[tuple[Holder, int]] = []
+    """The arenas that the job's departed clients left here, and how much of each is kept."""
 
 
-Request = Ping | Query | Publish | Subscribe | Fetch | Report
-Reply = Done | Shed | Found | Changes | Payloads | Quota
+class Relayed(Message):
+    """Its payload is the whole replies to a `Relay`. One that did not come in time has size 0."""
+
+    number: int
+    sizes: list[_Size]
+
+
+Routable = Ping | Query | Publish | Fetch
+Request = Routable | Subscribe | Report | Listing | Inherit | Relay
+Reply = Done | Shed | Found | Changes | Payloads | Quota | Relayed

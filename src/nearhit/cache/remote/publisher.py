@@ -1,32 +1,47 @@
-"""Tells the index, in the background and in batches, what a client holds."""
+"""Tells the index, in the background and in batches, what a client holds.
 
+While its budget lasts, it sends the newest entries. `flush` sends everything, whatever it costs.
+"""
+
+import _thread
 import threading
 import time
 from collections import defaultdict, deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextlib import nullcontext
 
 import msgspec
 
 from nearhit.cache.local.entry import Entry, spans
 from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.remote import protocol
+from nearhit.cache.remote.budget import Budget
 from nearhit.cache.remote.peers import Call, Peer, exchange
+from nearhit.cache.remote.protocol import INLINE
 from nearhit.cache.remote.shard_ring import Ring, ShardRing
-
-INLINE = 4096
-"""Payloads up to this size travel with their keys, so that a hit needs no fetch."""
 
 _BATCH = 128
 _PATIENCE = 0.5
 _SHORTEST_WAIT, _LONGEST_WAIT = 0.01, 0.25
+_ADVANCE, _SHARE = 0.01, 0.0075
 _DUTY = 0.01  # the share of a core that publishing aims to stay under
 
 
 class Publisher:
     """A client's queue of entries to add to the index or remove from it, and its sending thread."""
 
-    def __init__(self, job: str, placement: ShardRing, own_entries: OwnEntries) -> None:
+    def __init__(
+        self,
+        job: str,
+        placement: ShardRing,
+        own_entries: OwnEntries,
+        removed: Callable[[Entry], None],
+    ) -> None:
+        """`removed` is told of each entry of another client's that has turned out to be gone."""
         self.published = False
+        self.budget = Budget(_ADVANCE, _SHARE)
+        self._tell_removed = removed
+        self._flushing = 0
         self._job = job
         self._placement = placement
         self._own_entries = own_entries
@@ -37,7 +52,6 @@ class Publisher:
         self._progress = threading.Condition()
         self._rounds = self._clean_round = 0
         self._closed = False
-        self._thread = threading.Thread(target=self._run, name="cache publisher", daemon=True)
 
     def add(self, entries: Sequence[Entry]) -> None:
         self._added.extend(entries)
@@ -45,18 +59,24 @@ class Publisher:
 
     def remove(self, entry: Entry) -> None:
         self._removed.append(entry)
+        if entry.holder is not self._own_entries.arena.holder:
+            self._tell_removed(entry)
         self._start()
 
     def hurry(self) -> None:
-        self._wake.set()
+        if self._added and self.budget.open:
+            self._wake.set()
 
     def flush(self, timeout: float) -> bool:
         with self._progress:
             if not self.published:
                 return True
             started = self._rounds
+            self._flushing += 1
             self._wake.set()
-            return self._progress.wait_for(lambda: self._clean_round > started, timeout)
+            clean = self._progress.wait_for(lambda: self._clean_round > started, timeout)
+            self._flushing -= 1
+            return clean
 
     def close(self) -> None:
         self._closed = True
@@ -67,7 +87,7 @@ class Publisher:
             with self._progress:
                 if not self.published:
                     self.published = True
-                    self._thread.start()
+                    _thread.start_new_thread(self._run, ())  # Thread.start would wait for a core
 
     def _run(self) -> None:
         pause = _SHORTEST_WAIT
@@ -77,13 +97,16 @@ class Publisher:
             with self._progress:
                 self._rounds += 1
             began = time.thread_time()
-            idle = not self._added and not self._removed
+            idle = not (self._added or self._removed) or not self._may_send()
             if self._round():
                 with self._progress:
                     self._clean_round = self._rounds
                     self._progress.notify_all()
             pause = 2 * pause if idle else (time.thread_time() - began) / _DUTY
             pause = min(max(pause, _SHORTEST_WAIT), _LONGEST_WAIT)
+
+    def _may_send(self) -> bool:
+        return (self.budget.open or self._flushing > 0) and not self._closed
 
     def _round(self) -> bool:
         """Send what is due now. False if some of it has to be sent again."""
@@ -93,15 +116,20 @@ class Publisher:
             self._ring = ring
         failed: list[Entry] = []
         additions, removals = len(self._added), len(self._removed)
-        while (additions > 0 or removals > 0) and not self._closed:
-            added = [self._added.popleft() for _ in range(min(additions, _BATCH))]
+        take = self._added.popleft if self._flushing else self._added.pop
+        while (additions > 0 or removals > 0) and self._may_send():
+            added = [take() for _ in range(min(additions, _BATCH))]
             removed = [self._removed.popleft() for _ in range(min(removals, _BATCH))]
             additions, removals = additions - len(added), removals - len(removed)
-            added = [entry for entry in added if entry.stored]
-            failed += self._send(ring, added, removed) if ring.peers else added
+            added = sorted((entry for entry in added if entry.stored), key=lambda entry: entry.id)
+            with nullcontext() if self._flushing else self.budget.charged(self._placement.weight):
+                failed += self._send(ring, added, removed) if ring.peers else added
             time.sleep(0)  # lets a lookup have the interpreter
-        self._added.extend(failed)
-        return not failed
+        self._added.extendleft(failed)
+        if len(self._added) > 2 * len(self._own_entries.index) + _BATCH:
+            oldest = [self._added.popleft() for _ in range(len(self._added))]
+            self._added.extendleft(entry for entry in reversed(oldest) if entry.stored)
+        return not (failed or additions or removals)
 
     def _move_shards(self, old: Ring, new: Ring) -> None:
         held = self._own_entries.policy.entries[:]

@@ -1,5 +1,6 @@
 """Asks the sharded index which entries lie near some keys."""
 
+import math
 import time
 from collections import defaultdict
 from dataclasses import dataclass
@@ -47,9 +48,13 @@ class Search:
         self._mirrors = mirrors
 
     def propose(
-        self, lookups: Lookups, limit: int, deadline: float, patient: bool = False
+        self, lookups: Lookups, limit: int, deadline: float, longest: float = math.inf
     ) -> list[list[Entry] | None]:
-        """For each key the entries within its radius, nearest first; None for want of an answer."""
+        """For each key the entries within its radius, nearest first; None for want of an answer.
+
+        A lookup gives `longest`, and then no shard with a longer round trip is asked.
+        """
+        patient = longest == math.inf
         found: list[list[Entry] | None] = [None] * len(lookups.scopes)
         for scope in self._mirrors.scopes.keys() & lookups.scopes:
             rows = [row for row, each in enumerate(lookups.scopes) if each == scope]
@@ -62,7 +67,7 @@ class Search:
             rows = [row for row, entries in enumerate(found) if entries is None]
             some = lookups.select(rows)
             for row, answer in zip(
-                rows, self._ask(ring, some, limit, deadline, patient), strict=True
+                rows, self._ask(ring, some, limit, deadline, longest), strict=True
             ):
                 found[row] = answer
             if not patient:
@@ -71,7 +76,7 @@ class Search:
         return found
 
     def _ask(
-        self, ring: Ring, lookups: Lookups, limit: int, deadline: float, patient: bool
+        self, ring: Ring, lookups: Lookups, limit: int, deadline: float, longest: float
     ) -> list[list[Entry] | None]:
         self.used = True
         owners = iter(ring.owners([bucket for probes in lookups.probes for bucket in probes]))
@@ -80,9 +85,12 @@ class Search:
             table = lookups.scopes[row] if lookups.partitioned else b""
             for bucket in probes:
                 parts[next(owners), table].setdefault(row, []).append(bucket)
-        calls, rows_of = [], []
+        calls, rows_of, unanswered = [], [], set[int]()
         patience = deadline - time.monotonic()
         for (peer, table), wanted in parts.items():
+            if not peer.round_trip.within(longest):
+                unanswered.update(wanted)
+                continue
             for start in range(0, len(wanted), protocol.MOST_KEYS):
                 rows = list(wanted)[start : start + protocol.MOST_KEYS]
                 some = lookups.select(rows)
@@ -90,9 +98,9 @@ class Search:
                 query = protocol.Query(self._job, patience, table, buckets, some.radii, limit)
                 calls.append(Call(peer, query, some.keys))
                 rows_of.append(rows)
-        exchange(calls, deadline, patient=patient)
+        if calls:
+            exchange(calls, deadline, patient=longest == math.inf)
         proposed: list[list[Entry]] = [[] for _ in lookups.scopes]
-        unanswered: set[int] = set()
         for call, rows in zip(calls, rows_of, strict=True):
             if isinstance(call.reply, protocol.Found):
                 for row, entries in zip(rows, call.reply.entries, strict=False):

@@ -1,18 +1,21 @@
 """Which shard holds which bucket: consistent hashing over the cache processes that answer."""
 
+import random
 import time
 from collections.abc import Sequence
+from functools import partial
 
 import numpy as np
 import xxhash
 
 from nearhit.cache.remote.addresses import Addresses
-from nearhit.cache.remote.peers import Peer
+from nearhit.cache.remote.peers import Peer, RoundTrip, Way
+from nearhit.cache.remote.routes import Grid
 from nearhit.cluster.membership.member import Member
 
 _POINTS = 64  # on the ring, for each shard
 _SILENCE = 1.0  # seconds after which a client moves a shard without the cluster's verdict
-_MOST_CONNECTED = 256
+_RELAY_WORK = 3  # what a hop costs the nodes, over what a relayed request costs its client
 
 
 def _scramble(values: np.ndarray) -> np.ndarray:
@@ -40,13 +43,22 @@ class Ring:
 class ShardRing:
     """A client's view of the cluster. One thread updates it; any may read it."""
 
-    def __init__(self, members: Sequence[Member], secret: bytes) -> None:
+    def __init__(self, members: Sequence[Member], secret: bytes, home: str) -> None:
         self.peers: dict[str, Peer] = {}
+        self.gateway: Peer | None = None  # through which a large cluster is reached
+        self._home = home
+        self._grid = self._routed = Grid([], {})
+        self._relayed = RoundTrip()  # one for all, since each peer is seldom asked
         self.ring = Ring([])
         self._secret = secret
         self._addresses = Addresses()
         self._lives: dict[str, object] = {}
         self.follow(members)
+
+    @property
+    def weight(self) -> float:
+        """All the work that a request causes, over this client's part of it."""
+        return 2 + _RELAY_WORK * self._grid.axes * (self.gateway is not None)
 
     def follow(self, members: Sequence[Member]) -> None:
         peers, lives, new_hosts = {}, dict[str, object](), []
@@ -64,20 +76,39 @@ class ShardRing:
         for name, peer in previous.items():
             if peers.get(name) is not peer:
                 peer.close()
+        live = {name: peer.address for name, peer in peers.items()}
+        self._grid = Grid([member.name for member in members], live)
         self.tend()
 
     def tend(self) -> bool:
         """Take silent shards off the ring and put recovered ones back. True if any is silent."""
-        used = sorted((p for p in self.peers.values() if p.used_at), key=lambda p: -p.used_at)
+        used = [peer for peer in self.peers.values() if peer.used_at]
         for peer in used:
             peer.tend()
-        for peer in used[_MOST_CONNECTED:]:
-            peer.hang_up()
         now = time.monotonic()
-        live = [p for p in self.peers.values() if now - (p.silent_since or now) < _SILENCE]
+        lost = {peer for peer in used if now - (peer.silent_since or now) >= _SILENCE}
+        live = [peer for peer in self.peers.values() if peer not in lost]
+        self._choose_gateway(live)
         if live != self.ring.peers:
             self.ring = Ring(live)
         return any(peer.silent_since for peer in used)
+
+    def _choose_gateway(self, live: list[Peer]) -> None:
+        """In a large cluster it is this client's node, or a stand-in while that is silent."""
+        home, gateway = self.peers.get(self._home), None
+        if self._grid.axes > 1 and live:
+            kept = next((peer for peer in (home, self.gateway) if peer in live), None)
+            gateway = kept or random.choice(live)
+        if gateway is not self.gateway or self._grid is not self._routed:
+            self.gateway, self._routed = gateway, self._grid
+            for name, peer in self.peers.items():
+                if gateway is None or peer is gateway or peer is home:
+                    peer.way = None
+                    if peer.round_trip is self._relayed:
+                        peer.round_trip = RoundTrip()
+                else:
+                    peer.way = Way(gateway, partial(self._grid.route, gateway.name, name))
+                    peer.round_trip = self._relayed
 
     def close(self) -> None:
         self.follow([])

@@ -1,13 +1,17 @@
 """The arenas of a node's clients: how the node's memory is shared, and what is served from them."""
 
+import fcntl
+import mmap
+import os
 import time
+from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass
+from contextlib import suppress
 
 from nearhit.cache.local.arena import HUGE_PAGE, is_open_here, view_arena
-from nearhit.cache.local.entry import EXTENT, spans
-from nearhit.cache.remote.protocol import Report
+from nearhit.cache.local.entry import EXTENT, Entry, Holder, spans
+from nearhit.cache.remote.protocol import MOST_KEYS, Inherit, Listing, Quota, Report, end_of
 
 _LINGER = 600.0  # seconds for which the arena of a client that has left is still served
 _MOST_LEFT = 128  # such arenas; each takes a mapping and a huge page, however little it holds
@@ -24,11 +28,54 @@ def fair_level(total: float, demands: Sequence[float]) -> float:
     return float("inf")
 
 
-@dataclass
 class _Tenant:
-    report: Report
-    memory: memoryview
-    left_at: float | None = None
+    """One arena. The node keeps it open, so that it outlasts its client."""
+
+    def __init__(self, report: Report, memory: memoryview) -> None:
+        self.report = report
+        self.memory = memory
+        self.left_at: float | None = None
+        self.entries: dict[int, Entry] = {}
+        self.listed = 0  # bytes that `entries` take
+        self.estate: list[Entry] = []  # the same once the client has left, in order of their ends
+        self.size = 0  # of the memory that it holds then
+        self.file: int | None = None
+        with suppress(OSError):
+            self.file = os.open(f"/proc/{report.holder.pid}/fd/{report.holder.file}", os.O_RDWR)
+
+    def forget(self, entry_id: int) -> None:
+        if (entry := self.entries.pop(entry_id, None)) is not None:
+            self.listed -= entry.overhead
+
+    def leave(self) -> None:
+        self.left_at = time.monotonic()
+        self.estate = sorted(self.entries.values(), key=end_of)
+        top = end_of(self.estate[-1]) if self.estate else 0
+        resident = 0 if self.file is None else 512 * os.fstat(self.file).st_blocks
+        self.size = max(self.report.used, top, resident, min(HUGE_PAGE, self.report.wanted))
+        if not self.estate:
+            self.close()
+
+    def shrink(self, size: int) -> bool:
+        """Free all but the first `size` bytes. False if no entry is left, or it can't be done."""
+        size -= size % HUGE_PAGE
+        while self.estate and end_of(self.estate[-1]) > size:
+            self.forget(self.estate.pop().id)
+        if not self.estate or self.file is None:
+            return False
+        try:  # the lock is refused while the client's process may still use results in place
+            fcntl.flock(self.file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            with mmap.mmap(self.file, 0) as memory:
+                memory.madvise(mmap.MADV_REMOVE, size)
+        except (OSError, ValueError):
+            return False
+        self.size, self.memory = size, self.memory[:size]  # reading a freed page brings it back
+        return True
+
+    def close(self) -> None:
+        if self.file is not None:
+            os.close(self.file)
+            self.file = None
 
 
 class Tenants:
@@ -41,7 +88,12 @@ class Tenants:
     def __len__(self) -> int:
         return len(self._arenas)
 
-    def update(self, report: Report, budget: int) -> int:
+    @property
+    def listed(self) -> int:
+        """Bytes that the lists of the arenas' entries take."""
+        return sum(tenant.listed for tenant in self._arenas.values())
+
+    def update(self, report: Report, budget: int) -> Quota:
         """Take a client's report and return its quota: jobs share alike, then a job's clients."""
         tenant = self._arenas.get(report.holder.arena)
         if tenant is not None:
@@ -49,24 +101,45 @@ class Tenants:
             tenant.report = report
         elif (memory := view_arena(report.holder)) is not None:
             tenant = self._arenas[report.holder.arena] = _Tenant(report, memory)
+            self.sweep(budget)  # it may be the successor of one that has just crashed
         else:
-            return report.wanted  # it is on another machine, so it uses none of this one's memory
+            return Quota(report.wanted)  # it is on another machine, and uses no memory here
         self.counters.update(report.counters)
-        if report.leaving:
-            tenant.left_at = time.monotonic()
+        if report.leaving and tenant.left_at is None:
+            tenant.leave()
         self._make_room(budget)
         wishes: dict[str, list[int]] = defaultdict(list)
         for other in self._arenas.values():
             if other.left_at is None:
                 wishes[other.report.job].append(other.report.wanted)
         share = fair_level(budget, [sum(wanted) for wanted in wishes.values()])
-        return int(min(report.wanted, fair_level(share, wishes[report.job])))
+        estates = [
+            (Holder(report.holder.node, arena, os.getpid(), other.file), end_of(other.estate[-1]))
+            for arena, other in self._arenas.items()
+            if other.estate and other.file is not None and other.report.job == report.job
+        ]
+        return Quota(int(min(report.wanted, fair_level(share, wishes[report.job]))), estates)
+
+    def note(self, listing: Listing) -> None:
+        if (tenant := self._arenas.get(listing.arena)) is not None and tenant.left_at is None:
+            for entry_id in listing.removed:
+                tenant.forget(entry_id)
+            for entry in listing.added:
+                if entry.id not in tenant.entries and entry.is_intact():
+                    tenant.entries[entry.id] = entry
+                    tenant.listed += entry.overhead
+
+    def bequeath(self, request: Inherit) -> list[Entry]:
+        if (tenant := self._arenas.get(request.arena)) is None or tenant.report.job != request.job:
+            return []
+        start = bisect_right(tenant.estate, request.after, key=end_of)
+        return tenant.estate[start : start + MOST_KEYS]
 
     def sweep(self, budget: int) -> None:
         """Notice the clients that ended without a word."""
         for tenant in self._arenas.values():
             if tenant.left_at is None and not is_open_here(tenant.report.holder):
-                tenant.left_at = time.monotonic()
+                tenant.leave()
         self._make_room(budget)
 
     def payload(self, job: str, arena: int, extents: bytes, size: int) -> list[memoryview] | None:
@@ -80,11 +153,11 @@ class Tenants:
     def bytes_by_job(self) -> dict[str, int]:
         used: Counter[str] = Counter()
         for tenant in self._arenas.values():
-            used[tenant.report.job] += tenant.report.used
+            used[tenant.report.job] += min(tenant.report.used, len(tenant.memory))
         return used
 
     def _make_room(self, budget: int) -> None:
-        """Keep arenas left behind only while those in use could double before the next report."""
+        """Keep as much of the arenas left behind as lets those in use double."""
         left = []
         for arena, tenant in self._arenas.items():
             if tenant.left_at is None:
@@ -93,11 +166,11 @@ class Tenants:
                 left.append((tenant.left_at, arena))
         places = _MOST_LEFT
         for left_at, arena in sorted(left, reverse=True):
-            report = self._arenas[arena].report
-            size = max(report.used, min(HUGE_PAGE, report.wanted))
+            tenant = self._arenas[arena]
             recent = places and time.monotonic() - left_at < _LINGER
-            if report.published and size <= budget and recent:
-                budget -= size
+            wanted = recent and (tenant.report.published or tenant.estate)
+            if wanted and (tenant.size <= budget or tenant.shrink(budget)):
+                budget -= tenant.size
                 places -= 1
             else:
-                del self._arenas[arena]
+                self._arenas.pop(arena).close()

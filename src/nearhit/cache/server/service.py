@@ -8,13 +8,14 @@ import asyncio
 import gc
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import uvloop
 
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.remote import protocol
 from nearhit.cache.server.quotas import Tenants
+from nearhit.cache.server.relay import Frame, Relay
 from nearhit.cache.server.scheduler import FairScheduler
 from nearhit.cache.server.shard import Shard, Topic
 from nearhit.cluster.agent.cache_process import CacheSetup
@@ -27,6 +28,8 @@ _MOST_KEY_BYTES = 16 << 20
 _BACKLOG = 8 << 20  # unsent bytes at which a subscriber is dropped
 _SWEEP = 1.0
 
+_Reply = Callable[..., None]  # takes a reply, and the buffers of its payload
+
 
 class CacheService:
     """What the connections of one cache process share. Make it inside the running loop."""
@@ -38,15 +41,31 @@ class CacheService:
         self.scheduler = FairScheduler()
         self.shard = Shard(memory // 2, self._note_removal)
         self.tenants = Tenants()
+        self.relay = Relay(secret, self._answer_frame)
         self.subscribers: dict[Topic, set[ClientSession]] = {}
         self._changes: dict[Topic, protocol.Changes] = defaultdict(lambda: protocol.Changes([], []))
         self._sweeping = False
 
     @property
     def arena_budget(self) -> int:
-        """What the shard leaves, in coarse steps so that quotas seldom change."""
+        """What the keys leave, in coarse steps so that quotas seldom change."""
         step = self.memory // 16 + 1
-        return self.memory - (self.shard.used + step * 7 // 8) // step * step
+        return self.memory - (self.shard.used + self.tenants.listed + step * 7 // 8) // step * step
+
+    def answer(self, request: protocol.Routable, payload: memoryview, reply: _Reply) -> None:
+        self.totals["requests"] += 1
+        match request:
+            case protocol.Query(job, patience, _, probes, radii):
+                if not probes or len(radii) != len(probes) or len(payload) % (4 * len(probes)):
+                    raise WireError("a query needs a key and a radius for each list of buckets")
+                task = self._query(request, payload, time.monotonic() + patience, reply)
+                self.scheduler.submit(job, task)
+            case protocol.Fetch(job, patience):
+                self.scheduler.submit(job, self._fetch(request, time.monotonic() + patience, reply))
+            case protocol.Publish(job):
+                self.scheduler.submit((job, "background"), self._publish(request, reply))
+            case protocol.Ping():
+                reply(protocol.Done())
 
     def publish(self, request: protocol.Publish) -> None:
         job = request.job
@@ -77,11 +96,64 @@ class CacheService:
             **{f"client_{name}": count for name, count in self.tenants.counters.items()},
             "keys_evicted": self.shard.evicted,
             "subscriptions": sum(map(len, self.subscribers.values())),
+            "neighbours": len(self.relay.neighbours),
             "index_bytes": self.shard.used,
             "limit_bytes": self.memory,
         }
         by_job = {"keys": self.shard.keys_by_job(), "arena_bytes": self.tenants.bytes_by_job()}
         return Snapshot(totals, by_job).text()
+
+    def _answer_frame(self, frame: memoryview, answered: Callable[[Frame], None]) -> None:
+        def reply(header: protocol.Reply, *views: memoryview) -> None:
+            answered([memoryview(frames.encode_head(header, sum(map(len, views)))), *views])
+
+        request, payload = protocol.unpack(frame, protocol.Routable)
+        self.answer(request, payload, reply)
+
+    def _shed_if_past(self, deadline: float, reply: _Reply) -> bool:
+        if late := time.monotonic() > deadline:
+            self.totals["shed"] += 1
+            reply(protocol.Shed())
+        return late
+
+    def _query(
+        self, query: protocol.Query, keys: memoryview, deadline: float, reply: _Reply
+    ) -> Iterator[None]:
+        found: list[list[Entry]] = []
+        size = len(keys) // len(query.probes)
+        for start in range(0, len(query.probes), _KEYS_A_STEP):
+            if start:
+                yield
+            if self._shed_if_past(deadline, reply):
+                return
+            stop = start + _KEYS_A_STEP
+            found += self.shard.table(query.job, query.scope).find(
+                query.probes[start:stop],
+                keys[start * size : stop * size],
+                query.radii[start:stop],
+                query.limit,
+            )
+        self.totals["lookups"] += len(found)
+        self.totals["lookups_matched"] += len(found) - found.count([])
+        try:
+            reply(protocol.Found(found))
+        except ValueError:  # too large for a frame
+            reply(protocol.Shed())
+
+    def _fetch(self, fetch: protocol.Fetch, deadline: float, reply: _Reply) -> Iterator[None]:
+        if not self._shed_if_past(deadline, reply):
+            payloads = [self.tenants.payload(fetch.job, *place) for place in fetch.places]
+            views = [view for payload in payloads for view in payload or ()]
+            self.totals["fetches"] += len(payloads) - payloads.count(None)
+            self.totals["fetched_bytes"] += sum(map(len, views))
+            reply(protocol.Payloads([payload is not None for payload in payloads]), *views)
+        yield from ()
+
+    def _publish(self, request: protocol.Publish, reply: _Reply) -> Iterator[None]:
+        self.publish(request)
+        self.keep_sweeping()
+        reply(protocol.Done())
+        yield from ()
 
     def _sweep(self) -> Iterator[None]:
         self._sweeping = False
@@ -89,7 +161,8 @@ class CacheService:
         while self.shard.expire(_ENTRIES_A_STEP):
             yield
         self._push_changes()
-        if self.tenants or self.shard.used:
+        self.relay.tend()
+        if self.tenants or self.shard.used or self.relay.neighbours:
             self.keep_sweeping()
 
     def _note_removal(self, job: str, entry: Entry) -> None:
@@ -134,26 +207,25 @@ class ClientSession(FrameProtocol):
     def frame_received(self, header: protocol.Request, payload: memoryview) -> None:
         if self._busy:
             raise WireError("a request came before the last one was answered")
-        self._busy = True
-        self._totals["requests"] += 1
         service = self._service
+        self._busy = not isinstance(header, protocol.Relay)  # a neighbour sends many at once
+        self._totals["requests"] += not isinstance(header, protocol.Routable)
         match header:
-            case protocol.Query(job, patience, _, probes, radii):
-                if not probes or len(radii) != len(probes) or len(payload) % (4 * len(probes)):
-                    raise WireError("a query needs a key and a radius for each list of buckets")
-                task = self._query(header, payload, time.monotonic() + patience)
-                service.scheduler.submit(job, task)
-            case protocol.Fetch(job, patience):
-                service.scheduler.submit(job, self._fetch(header, time.monotonic() + patience))
-            case protocol.Publish(job):
-                service.scheduler.submit((job, "background"), self._publish(header))
+            case protocol.Relay():
+                service.relay.pass_on(header, payload, self.send)
+                service.keep_sweeping()
             case protocol.Subscribe(job):
                 service.scheduler.submit((job, "background"), self._subscribe(header))
             case protocol.Report():
-                self._reply(protocol.Quota(service.tenants.update(header, service.arena_budget)))
+                self._reply(service.tenants.update(header, service.arena_budget))
                 service.keep_sweeping()
-            case protocol.Ping():
+            case protocol.Listing():
+                service.tenants.note(header)
                 self._reply(protocol.Done())
+            case protocol.Inherit():
+                self._reply(protocol.Changes(service.tenants.bequeath(header), []))
+            case _:
+                service.answer(header, payload, self._reply)
 
     def resume_writing(self) -> None:
         super().resume_writing()
@@ -164,49 +236,6 @@ class ClientSession(FrameProtocol):
     def _reply(self, reply: protocol.Reply, *buffers: memoryview) -> None:
         self._busy = False
         self.send(reply, *buffers)
-
-    def _shed_if_past(self, deadline: float) -> bool:
-        if late := time.monotonic() > deadline:
-            self._totals["shed"] += 1
-            self._reply(protocol.Shed())
-        return late
-
-    def _query(self, query: protocol.Query, keys: memoryview, deadline: float) -> Iterator[None]:
-        found: list[list[Entry]] = []
-        size = len(keys) // len(query.probes)
-        for start in range(0, len(query.probes), _KEYS_A_STEP):
-            if start:
-                yield
-            if self._shed_if_past(deadline):
-                return
-            stop = start + _KEYS_A_STEP
-            found += self._service.shard.table(query.job, query.scope).find(
-                query.probes[start:stop],
-                keys[start * size : stop * size],
-                query.radii[start:stop],
-                query.limit,
-            )
-        self._totals["lookups"] += len(found)
-        self._totals["lookups_matched"] += len(found) - found.count([])
-        try:
-            self._reply(protocol.Found(found))
-        except ValueError:  # too large for a frame
-            self._reply(protocol.Shed())
-
-    def _fetch(self, fetch: protocol.Fetch, deadline: float) -> Iterator[None]:
-        if not self._shed_if_past(deadline):
-            payloads = [self._service.tenants.payload(fetch.job, *place) for place in fetch.places]
-            views = [view for payload in payloads for view in payload or ()]
-            self._totals["fetches"] += len(payloads) - payloads.count(None)
-            self._totals["fetched_bytes"] += sum(map(len, views))
-            self._reply(protocol.Payloads([payload is not None for payload in payloads]), *views)
-        yield from ()
-
-    def _publish(self, request: protocol.Publish) -> Iterator[None]:
-        self._service.publish(request)
-        self._service.keep_sweeping()
-        self._reply(protocol.Done())
-        yield from ()
 
     def _subscribe(self, request: protocol.Subscribe) -> Iterator[None]:
         partitioned = request.bucket is None

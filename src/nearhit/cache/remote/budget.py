@@ -1,0 +1,35 @@
+"""Limits the work that a client does in the background, which takes its solver's cores."""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+_UNTIMED = 0.1  # seconds that a result is taken to cost if its owner stored it with `put`
+_REINVESTED = 0.25  # of the time that other clients' entries have saved
+
+
+class Budget:
+    """CPU seconds: an `advance`, a `share` of the time spent computing, and part of any gain."""
+
+    def __init__(self, advance: float, share: float) -> None:
+        self._left = advance
+        self._share = share
+
+    @property
+    def open(self) -> bool:
+        return self._left > 0
+
+    def computed(self, seconds: float) -> None:
+        self._left += self._share * (seconds or _UNTIMED)
+
+    def saved(self, seconds: float) -> None:
+        self._left += _REINVESTED * (seconds or _UNTIMED)
+
+    @contextmanager
+    def charged(self, weight: float) -> Iterator[None]:
+        """Charge this thread's CPU time, times `weight` for the work that it causes elsewhere."""
+        began = time.thread_time()
+        try:
+            yield
+        finally:
+            self._left -= weight * (time.thread_time() - began)

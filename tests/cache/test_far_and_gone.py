@@ -1,0 +1,162 @@
+"""Stores whose other nodes are slow or many, and entries whose client has gone."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from collections import defaultdict
+from itertools import pairwise
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from benchmarks.cache import slow_nodes
+from nearhit.cache.remote import routes
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.cache.store import DEADLINE, EntryStore
+from nearhit.cluster.launch import local
+from nearhit.cluster.options import Programs
+from tests.cache.storage_rig import costing, eventually, floats, get, scope, scrape
+from tests.cache.test_remote import COUNT, MB, fill, hits, paused
+
+ROOT = str(Path(__file__).resolve().parents[2])
+
+
+@contextlib.contextmanager
+def joining(folder, monkeypatch, nodes, **options):
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(local.private(folder, nodes, cache_memory=64 * MB, **options))
+
+        def join(node, job="job"):
+            store = EntryStore(cluster, job, f"node{node}")
+            stack.callback(store.close)
+            return store
+
+        yield cluster, join
+
+
+@pytest.fixture
+def slow(tmp_path, monkeypatch):
+    """Two nodes that answer 20 ms late."""
+    monkeypatch.setenv(slow_nodes.SETTING, "2 0.02 1e9")
+    monkeypatch.setenv("PYTHONPATH", ROOT, prepend=os.pathsep)
+    programs = Programs(cache=f"{slow_nodes.__name__}:serve")
+    with joining(tmp_path, monkeypatch, 2, programs=programs) as both:
+        yield both
+
+
+def measured(store):
+    hits(store, [999], seconds=DEADLINE, reach="paying")
+    peers = store._remote.placement.peers.values()
+    return all(peer.round_trip.seconds for peer in peers)
+
+
+def test_no_lookup_waits_for_a_round_trip_that_cannot_pay(slow):
+    _, join = slow
+    fill(join(0), range(50))
+    user = join(1)
+    eventually(lambda: measured(user))
+    for recompute, seconds in [(1.0, DEADLINE), (0.002, 5.0)]:
+        usage, asked = costing(recompute), sum(scrape(m)["lookups"] for m in slow[0].members())
+        assert hits(user, range(50), seconds=seconds, usage=usage, reach="paying") == 0
+        assert sum(scrape(m)["lookups"] for m in slow[0].members()) == asked
+    assert hits(user, range(5), usage=costing(1.0), reach="paying") == 5
+
+
+def test_what_a_lookup_could_not_wait_for_arrives_in_the_background(slow):
+    _, join = slow
+    fill(join(0), range(5))
+    user = join(1)
+    eventually(lambda: hits(user, range(5), seconds=DEADLINE) == 5)
+
+
+def test_publishing_stays_within_its_budget_unless_flushed(slow):
+    cluster, join = slow
+    maker, usage = join(0), costing(1e-6)
+    maker._remote.publisher.budget._left = -0.001
+    for i in range(100):
+        maker.put(scope(i), floats(i), floats(i + 1, COUNT), usage=usage)
+        maker.next_iteration()
+    eventually(lambda: maker._remote.tenancy.up_to_date)
+    assert sum(scrape(member)["keys"] for member in cluster.members()) == 0
+    assert maker.flush(20)
+    assert hits(join(1), range(0, 100, 10)) == 10
+
+
+@pytest.mark.parametrize("nodes", [17, 64, 716, 1000, 5000])
+def test_routes_are_short_and_a_node_has_few_neighbours(nodes):
+    names, random = [f"n{i}" for i in range(nodes)], np.random.default_rng(0)
+    grid = routes.Grid(names, {name: (name, 0) for name in names})
+    neighbours = defaultdict(set)
+    for start, end in [(names[0], name) for name in names] + random.choice(
+        names, (9999, 2)
+    ).tolist():
+        path = [start, *(host for host, _ in grid.route(start, end))]
+        assert path[-1] == end and len(path) <= grid.axes + 1
+        for here, there in pairwise(path):
+            neighbours[here].add(there)
+    assert max(map(len, neighbours.values())) <= 3.75 * np.log2(nodes)
+
+
+def test_a_large_cluster_is_reached_through_one_node_and_round_silent_ones(tmp_path, monkeypatch):
+    monkeypatch.setattr(routes, "WIDTH", 2)
+    with joining(tmp_path, monkeypatch, 8) as (cluster, join):
+        fill(join(7), range(80))
+        user = join(0)
+        assert hits(user, range(40)) == 40
+        used = [name for name, peer in user._remote.placement.peers.items() if peer.connections]
+        assert used == ["node0"]
+        figures = [scrape(member) for member in cluster.members()]
+        assert all(each["keys"] and each["neighbours"] <= 3 for each in figures)
+        with paused(cluster.members()[1].pids.cache), paused(cluster.members()[0].pids.cache):
+            eventually(lambda: hits(user, range(40, 80), seconds=0.1) == 40, 60)
+
+
+CRASHING = """
+import sys, time, numpy
+from nearhit.cache.store import EntryStore
+from nearhit.cluster.handle import Cluster
+from tests.cache.storage_rig import eventually, floats, scope
+store = EntryStore(Cluster.open(sys.argv[1]), "job", "node0")
+for i in range(int(sys.argv[2])):
+    assert store.put(scope(i), floats(i), floats(i + 1, int(sys.argv[3])))
+eventually(lambda: not store._remote.tenancy._unlisted)
+time.sleep(0.6)
+print(flush=True)
+time.sleep(100)
+"""
+
+
+def crash(cluster, entries, count):
+    line = [sys.executable, "-c", CRASHING, cluster.spec, str(entries), str(count)]
+    with subprocess.Popen(line, stdout=subprocess.PIPE, cwd=ROOT) as client:
+        assert client.stdout.readline()
+        client.send_signal(signal.SIGKILL)
+
+
+def test_a_restarted_client_needs_no_network_for_what_it_had(slow):
+    cluster, join = slow
+    crash(cluster, 300, COUNT)
+    heir, stranger = join(0), join(0, job="another")
+    eventually(lambda: len(heir._remote.tenancy.inherited) == 300)
+    first, second = (member.pids.cache for member in cluster.members())
+    with paused(first), paused(second):
+        assert hits(heir, range(300)) == 300
+    assert get(stranger, scope(1), floats(1), COUNT) is None
+    assert hits(join(1), range(3)) == 3
+
+
+def test_a_crashed_clients_entries_give_way_bit_by_bit(tmp_path, monkeypatch):
+    with joining(tmp_path, monkeypatch, 1) as (cluster, join):
+        crash(cluster, 60, MB // 4)
+        heir, (member,) = join(0), cluster.members()
+        eventually(lambda: hits(heir, range(60), MB // 4) == 60)
+        fill(heir, range(100, 110), MB // 4)
+        eventually(lambda: len(heir._remote.tenancy.inherited) < 50)
+        assert 36 <= hits(heir, range(60), MB // 4) < 50
+        files = Path(f"/proc/{member.pids.cache}/fd").iterdir()
+        arenas = [each for each in files if "memfd:nearhit" in str(each.resolve())]
+        assert sum(each.stat().st_blocks * 512 for each in arenas) <= 64 * MB
