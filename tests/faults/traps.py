@@ -47,6 +47,8 @@ def install(rig, note):
     _add_steps(rig, reach, note)
     _insist_on_reuse(settings["blend"])
     _act_large(settings["groups"], settings["offload"], settings["queued"])
+    if settings["seed"] % 2:
+        _spread_saves()
     if settings["plant"]:
         plants.PLANTS[settings["plant"]]()
     return reach
@@ -216,6 +218,11 @@ def _act_large(groups, offload, queued):
             window, fit = self.least_window, offload != "planes"
             threads = module.Threads(*[self.cores] * 4)
             return module.Budget(threads, 0, window, planes_fit=fit, cached=False)
+
+
+def _spread_saves():
+    """Between hosts, deal even these small saves out to several partners."""
+    on_import("nearhit.state.saves.saver")(lambda module: setattr(module, "LEAST_SPREAD_PACK", 1))
 
 
 def _insist_on_reuse(blend):
