@@ -5,13 +5,17 @@ import sys
 from collections import Counter
 
 from tests.faults import check_cache, check_saves
-from tests.faults.history import Reader
+from tests.faults.history import Reader, Violation
 
 
-def check(history, skew=0.0):
+def check(history):
     """The violations, and counts of what was checked."""
     figures = Counter()
-    found = [*check_saves.check(history, figures, skew), *check_cache.check(history, figures)]
+    found = [
+        *check_saves.check(history, figures, history.skew),
+        *check_cache.check(history, figures),
+    ]
+    found += [Violation("clocks", f"{host} was not measured") for host in history.unmeasured()]
     return found, figures
 
 
@@ -26,10 +30,9 @@ def summary(violations, each=3):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", help="searched for *.jsonl, subfolders included")
-    parser.add_argument("--skew", type=float, default=0.0, help="seconds between machines' clocks")
     options = parser.parse_args()
     history = Reader(options.folder).refresh()
-    violations, figures = check(history, options.skew)
+    violations, figures = check(history)
     figures["clients"] = len(history.of("load started"))
     figures["clients that ran to the end"] = len(history.of("load ended"))
     for name, figure in figures.items():

@@ -6,9 +6,9 @@ from collections import Counter
 from tests.faults.history import Violation
 
 DEADLINE = 5000
-"""Microseconds, from the finished key to the verified result."""
+"""Microseconds."""
 AROUND_DEADLINE = 1000
-"""The recorder's clock also covers making the key and returning."""
+"""The recorder's clock also covers calling and returning."""
 OVERDUE_SHARE = 0.01
 STALL = 50_000
 BLEND_ROUNDING = 1e-5
@@ -33,7 +33,7 @@ def _answers(history, figures):
     tolerances = {event.rank: event.tolerance for event in history.of("load started")}
     figures["puts"] += len(puts)
     for event in history.of("lookups"):
-        for tenant, _, _, answers in event.calls:
+        for tenant, *_, answers in event.calls:
             figures["lookups"] += len(answers)
             for location, a, b, answer in answers:
                 if answer is None:
@@ -57,17 +57,26 @@ def _answers(history, figures):
 
 
 def _times(history, figures):
-    """Time spent waiting for a core is the machine's, and is taken off."""
+    """Time spent waiting for a core is the machine's, and is taken off a miss.
+
+    A hit must be on time by the caller's clock. Only a wait for a core that came after the cache's
+    last look at the clock excuses it, since nothing can prevent that.
+    """
     counts = Counter()
     for event in history.of("lookups"):
-        for _, whole, without_core, answers in event.calls:
+        for _, whole, without_core, afterwards, answers in event.calls:
             own = whole - without_core
             counts["lookup calls"] += 1
             counts["calls over 5 ms by the wall clock"] += whole > DEADLINE
             counts["calls that waited out the deadline"] += own > 0.8 * DEADLINE
             if own > DEADLINE + AROUND_DEADLINE:
                 counts["overdue calls"] += 1
-                counts["overdue calls with a hit"] += any(answer[-1] for answer in answers)
+            if whole > DEADLINE + AROUND_DEADLINE and any(answer[-1] for answer in answers):
+                if whole - min(without_core, afterwards) > DEADLINE + AROUND_DEADLINE:
+                    what = f"client {event.rank} got a hit after {whole} µs at {event.t:.3f}"
+                    yield Violation("deadline", what)
+                else:
+                    counts["late hits, descheduled after the last look at the clock"] += 1
             if own > STALL:
                 yield Violation(
                     "deadline", f"a lookup of client {event.rank} took {own} µs at {event.t:.3f}"

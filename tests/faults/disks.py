@@ -12,16 +12,13 @@ NEVER = math.inf
 @dataclass
 class Copy:
     host: str
+    disk: object  # its identity, which a copy of the disk shares
     path: PurePath  # DATA_DIR/state/RUN/PACK
     named: float
     durable: float  # its bytes, its name and the folders above it had all been synced
     deleted: float = NEVER  # by the system
     lost: float = NEVER  # to a fault
     damaged: float = NEVER
-
-    @property
-    def disk(self):
-        return self.host, self.path.parents[2]
 
     @property
     def node(self):
@@ -73,7 +70,8 @@ class Disks:
             self._synced(host, path.parent, event.t, event.t),
             *(self._synced(host, folder, made, event.t) for folder in path.parents[1:3]),
         ]
-        self.copies[path.name].append(Copy(host, path, event.t, max(times)))
+        disk = event.disk or (host, path.parents[2])  # the hand-off folder has no identity
+        self.copies[path.name].append(Copy(host, disk, path, event.t, max(times)))
 
     def _delete(self, event):
         path = PurePath(event.path)
@@ -92,7 +90,8 @@ class Disks:
         for copy in earlier:
             copy.lost = min(copy.lost, event.t)
             if copy.path.name in event.packs:
-                self.copies[copy.path.name].append(Copy(copy.host, copy.path, event.t, event.t))
+                restored = Copy(copy.host, copy.disk, copy.path, event.t, event.t)
+                self.copies[copy.path.name].append(restored)
         if event.wiped:
             self._made[PurePath(event.path)] = event.began
 

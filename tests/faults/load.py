@@ -60,6 +60,26 @@ class Waiting:
         return sum(now - before[thread] for thread, now in self.mark().items()) / 1e9
 
 
+class LastLook:
+    """Notes this thread's last look at the clock that deadlines are kept by."""
+
+    def __init__(self):
+        self._thread, self._clock = threading.get_ident(), time.monotonic
+        time.monotonic = self._look
+        self._look()
+
+    def idle_since(self):
+        """Seconds since then in which this thread has not run."""
+        used = time.thread_time() - self._used
+        return max(self._clock() - self._now - used, 0.0)
+
+    def _look(self):
+        if threading.get_ident() != self._thread:
+            return self._clock()
+        self._used, self._now = time.thread_time(), self._clock()
+        return self._now
+
+
 class Client:
     def __init__(self, options, note, caches):
         self._options, self._note, self._caches = options, note, caches
@@ -73,7 +93,7 @@ class Client:
         self._chance = random.Random(f"{options.seed} {options.rank}")
         self._producer = options.rank << 12 | os.getpid() & 0xFFF
         self._numbers = count()
-        self._waiting = Waiting()
+        self._waiting, self._last_look = Waiting(), LastLook()
 
     def iterate(self, iteration):
         """Look up, record, then put what was missed."""
@@ -84,12 +104,12 @@ class Client:
             tenant, anywhere = chance.randrange(len(self._caches)), chance.random() < 0.25
             batch = min(left, chance.choice((1, 1, 1, 4)))
             left -= batch
-            sites = [chance.randrange(options.locations) for _ in range(batch)]
+            sites = [self._site() for _ in range(batch)]
             asked = [self._point(iteration, site, anywhere) for site in sites]
             call = self._lookup(self._operators[tenant][anywhere], asked)
             calls.append([tenant, *call])
             for site, (location, a, b, answer) in zip(sites, call[-1], strict=True):
-                if answer is None:
+                if answer is None and (options.keep == 1 or chance.random() < options.keep):
                     story = [self._producer, next(self._numbers), tenant, location, a, b]
                     puts.append((story, self._result(story, site)))
         self._note("lookups", rank=options.rank, calls=calls)
@@ -98,6 +118,13 @@ class Client:
             self._operators[tenant][location < 0].put(self._input(a, b), y, location)
         for cache in self._caches:
             cache.next_iteration()
+
+    def _site(self):
+        options = self._options
+        if options.visits is None:
+            return self._chance.randrange(options.locations)
+        first = options.rank * options.locations // options.ranks
+        return (first + self._chance.randrange(options.visits)) % options.locations
 
     def _point(self, iteration, site, anywhere):
         """Inputs are alike at all locations, so an answer from the wrong one would be served."""
@@ -116,14 +143,15 @@ class Client:
         return y
 
     def _lookup(self, operator, asked):
-        """Microseconds in all and without a core, then each input with its answer."""
+        """Microseconds in all, without a core, and idle after the last look; then the answers."""
         xs = [self._input(a, b) for _, a, b in asked]
         mark, began = self._waiting.mark(), time.perf_counter()
         results = operator.lookup_many(xs, [location for location, _, _ in asked])
         seconds = time.perf_counter() - began
+        idle = self._last_look.idle_since()
         waited = self._waiting.since(mark) if seconds > 0.002 else 0
         answers = [[*point, _describe(y)] for point, y in zip(asked, results, strict=True)]
-        return round(seconds * 1e6), round(waited * 1e6), answers
+        return round(seconds * 1e6), round(waited * 1e6), round(idle * 1e6), answers
 
 
 def _describe(y):
@@ -168,6 +196,8 @@ def main():
     add("--period", type=float, default=1.0, help="seconds from one iteration to the next")
     add("--lookups", type=int, default=30, help="for each client and iteration")
     add("--locations", type=int, help="by default four for each rank")
+    add("--visits", type=int, help="locations that one client uses; by default all")
+    add("--keep", type=float, default=1, help="share of misses whose result is put")
     add("--sizes", type=int, nargs="+", default=[1000, 16 << 10, 64 << 10, 256 << 10])
     add("--tenants", type=int, choices=(1, 2, 3), default=3, help="3 tests isolation fully")
     add("--memory", type=int, default=32 << 20, help="bytes for each tenant")

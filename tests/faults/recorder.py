@@ -95,11 +95,20 @@ def _audited(event, arguments):
             note(step, **details)
         reach(step)
     elif event == "os.rename" and str(arguments[1]).endswith(".pack"):
-        note("rename", source=str(arguments[0]), path=str(arguments[1]))
+        source, path = map(str, arguments[:2])
+        note("rename", source=source, path=path, disk=_disk_of(Path(path)))
     elif event == "os.remove" and str(arguments[0]).endswith(".pack") and "/" in str(arguments[0]):
         note("delete", path=str(arguments[0]))
     elif event == "shutil.rmtree" and Path(arguments[0]).parent.name == "state":
         note("delete all", path=str(arguments[0]))
+
+
+def _disk_of(pack):
+    """The identity that the pack's data folder was given when it was made."""
+    try:
+        return json.loads((pack.parents[2] / "disk.json").read_text())["disk"]
+    except (OSError, ValueError):
+        return None
 
 
 def _sync(sync, file):

@@ -18,7 +18,7 @@ def durable(named, folders_synced_in):
     history = History()
     history.note("folder moved", 10, "/n", to="/old", done=10)
     history.note("fsync", named - 1, "/n/state/run/draft")
-    history.note("rename", named, "/n/state/run/a.pack", source="/n/state/run/draft")
+    history.note("rename", named, "/n/state/run/a.pack", source="/n/state/run/draft", disk="d")
     for folder in ("", "/state", "/state/run"):
         history.note("fsync", 20, folders_synced_in + folder)
     return Disks(history).copies["a.pack"][0].durable

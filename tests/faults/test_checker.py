@@ -1,0 +1,63 @@
+"""What the checker makes of late hits, clocks and disks, on hand-made histories."""
+
+import json
+import time
+from collections import Counter
+
+import pytest
+
+from tests.faults import check_cache, clocks
+from tests.faults.disks import Disks
+from tests.faults.history import Reader, Writer
+
+
+def write(folder, *events):
+    folder.mkdir(exist_ok=True)
+    lines = (json.dumps({"t": 0, "host": "same", **event}) + "\n" for event in events)
+    (folder / "events.jsonl").write_text("".join(lines))
+
+
+@pytest.mark.parametrize(
+    ("whole", "without_core", "afterwards", "broken"),
+    [
+        (4_000, 0, 0, False),
+        (7_000, 0, 0, True),
+        (20_000, 19_000, 0, True),  # descheduled, but the clock would have shown it
+        (20_000, 19_000, 19_000, False),
+        (20_000, 0, 19_000, True),  # asleep by its own choice
+    ],
+)
+def test_one_late_hit_fails_unless_descheduled_after_the_last_look(
+    tmp_path, whole, without_core, afterwards, broken
+):
+    hit = [[0, 1.0, 0.0, [1, 0, 0, 0, 1.0, 0.0, 5, 5]]]
+    calls = [[0, 100, 0, 0, hit]] * 999 + [[0, whole, without_core, afterwards, hit]]
+    started = {"kind": "load started", "rank": 0, "tolerance": 0.01}
+    write(tmp_path, started, {"kind": "lookups", "rank": 0, "calls": calls})
+    found = check_cache.check(Reader(tmp_path).refresh(), Counter())
+    assert [violation.rule for violation in found] == ["deadline"] * broken
+
+
+def test_a_measured_offset_is_taken_off_that_machines_times(tmp_path):
+    with clocks.reference(("127.0.0.1", 0)) as address:
+        for name, ahead in [("a", 100), ("b", -50)]:
+            note = Writer(tmp_path / name)
+            clocks.measure(address, note, lambda ahead=ahead: time.time() + ahead)
+            note("fsync", t=1000 + ahead, began=999 + ahead)
+    history = Reader(tmp_path).refresh()
+    assert 0 < history.skew < 0.5
+    for event in history.of("fsync"):
+        assert (event.began, event.t) == pytest.approx((999, 1000), abs=history.skew)
+
+
+@pytest.mark.parametrize(("identities", "count"), [("ab", 2), ("aa", 1)])
+def test_disks_are_told_apart_by_identity_and_not_by_name(tmp_path, identities, count):
+    run = "/data/state/run"
+    for machine, disk in enumerate(identities):
+        syncs = [f"{run}/draft", run, "/data/state", "/data"]
+        write(
+            tmp_path / f"machine{machine}",
+            {"kind": "rename", "source": syncs[0], "path": f"{run}/a.pack", "disk": disk},
+            *({"kind": "fsync", "path": path, "began": 1, "t": 2} for path in syncs),
+        )
+    assert len(Disks(Reader(tmp_path).refresh()).holders("a.pack", 3)) == count
