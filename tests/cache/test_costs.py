@@ -41,3 +41,49 @@ def test_reuse_is_found_when_it_starts_to_pay_and_dropped_when_it_stops(location
 def test_a_solve_of_known_length_may_wait_for_its_first_hits(overhead):
     assert run(1, overhead, lambda i: float(i >= 8), rounds=80, told=True) < 0.35
     assert run(1, overhead, lambda i: 0, rounds=80, told=True) <= 1.05
+
+
+def lockstep(clients, rounds, told):
+    """The slowest client's time in each round, where nothing is ever reused and chunks move."""
+    rng = np.random.default_rng(1)
+    rules = [CostModel(0.0, range(rounds * told), job=5) for _ in range(clients)]
+    positions, longest = rng.random(100 * clients), []
+    for _ in range(rounds):
+        seconds = np.zeros(clients)
+        for c, chunks in enumerate(rng.permutation(positions).reshape(clients, -1).tolist()):
+            for position in chunks:
+                spent = rng.uniform(0.2, 0.6) if rules[c].allows(position) else None
+                rules[c].record(1.0, spent)
+                seconds[c] += 1 + (spent or 0)
+            rules[c].next_round()
+        longest.append(seconds.max() / 100)
+    return np.array(longest)
+
+
+@pytest.mark.parametrize("clients", [10, 64])
+@pytest.mark.parametrize("told", [False, True])
+def test_a_lockstep_job_pays_for_a_probe_once(clients, told):
+    longest = lockstep(clients, 80, told)
+    assert longest.mean() <= 1.025
+    assert (longest[26:] == 1).mean() == pytest.approx(2 / 3)  # three whole cycles
+
+
+def test_a_client_that_was_idle_or_resumed_probes_with_the_others():
+    def probed(rule, first, idle=()):
+        rounds = set()
+        for i in range(first, 200):
+            if i in idle:
+                rule.skip_round()
+                continue
+            for position in np.linspace(0, 1, 200, endpoint=False):
+                used = rule.allows(position)
+                rule.record(1.0, 0.5 if used else None)
+                rounds |= {i} if used and i >= 100 else set()
+            rule.next_round()
+        return rounds
+
+    usual = probed(CostModel(0.0, job=1), 0)
+    assert 20 < len(usual) < 40
+    assert probed(CostModel(0.0, job=1), 0, idle={7, 8, 30}) == usual
+    assert probed(CostModel(0.0, range(41, 200), job=1), 41) == usual
+    assert not probed(CostModel(0.0, job=2), 0) & usual

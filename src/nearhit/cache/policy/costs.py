@@ -4,20 +4,29 @@ Each operator has one `CostModel`. It knows what a result costs to recompute, an
 that using the cache at all, asking other nodes, and fetching from them.
 
 Time is counted in rounds, one for each iteration of the solver. While reuse pays, every call uses
-the cache. Otherwise only a share of the locations does, small enough that keys, lookups and stores
-cost `PROBE_BUDGET` of the compute time. A probe lasts `PROBE_ROUNDS` rounds, since a location has
-to be seen several times before it can hit. Clients with like costs probe the same locations.
+the cache. Otherwise it is only probed, at so few locations that keys, lookups and stores cost
+`PROBE_BUDGET` of the compute time. A probe lasts `PROBE_ROUNDS` rounds, since a location has to be
+seen several times before it can hit.
+
+In lockstep a round lasts as long as its slowest client. So the rounds and locations of a probe
+follow from the job and the iteration alone, and no client may lose much more in one than another.
 """
 
 import math
+from dataclasses import dataclass
 from typing import Any
 
 from nearhit.cache.policy.counts import Counts
 
 PROBE_BUDGET = 0.015
-_LOSS_LIMIT = 0.02  # of the compute time; probes are rarer while more has been lost
+_UNEVEN = 0.6  # of each budget, where clients probe different numbers of locations
+_LOSS_LIMIT = 0.0175  # of the compute time; probes are rarer while more has been lost
 _FADE = 0.9
 PROBE_ROUNDS = 6
+_PROBE_SPACING = 3  # from the start of one probe to that of the next, in probes
+_OPENING = 2 * PROBE_ROUNDS  # rounds in which a solve's first hits are waited for
+_MANY_CALLS = 6  # in a round; with fewer, the locations can't be probed a part at a time
+_OVERRUN = 1.2  # of a round's budget, after which its further calls bypass the cache
 _CONVINCING_CALLS, _CONVINCING_RATIO = 6, 2.0  # enough to act on before the round ends
 _GROWTH = 3  # of the share, after a round that paid on thinner evidence
 _SEARCH_BUDGET = 0.01  # the share of the recompute time that may go on searches that find nothing
@@ -71,20 +80,35 @@ class PrefetchSchedule:
         self.rest = max(self.rest - 1, 0)
 
 
+@dataclass(slots=True)
+class _Round:
+    calls: int = 0
+    work: float = 0.0
+    loss: float = 0.0
+
+
 class CostModel:
     """The time that the cache has saved and spent on one operator, and what is worth doing next."""
 
     def __init__(
-        self, grace: float = math.inf, iterations: range | None = None, warm_up: float = 0.0
+        self,
+        grace: float = math.inf,
+        iterations: range | None = None,
+        warm_up: float = 0.0,
+        job: int = 0,
     ) -> None:
         """`grace` is a loss in seconds too small to step aside for; infinite turns the rule off.
 
         A solve that says how many `iterations` it has may spend its whole budget at the start.
-        The cache is always used for the first `warm_up` fraction of them.
+        The cache is always used for the first `warm_up` fraction of them. `job` is a number that
+        the clients of a job share, and that sets its probes apart from other jobs'.
         """
         self._expected_rounds = len(iterations or ())
         self._warm_up_rounds = warm_up * self._expected_rounds
         self.rounds = 0
+        self._iteration = (
+            iterations.start if iterations else 0
+        ) + job % _PROBE_SPACING * PROBE_ROUNDS
         self.saved = 0.0
         self.spent = 0.0
         self.recompute = 0.0  # seconds for one call's results; 0 if unknown
@@ -95,10 +119,11 @@ class CostModel:
         # This round's calls, and what they saved and spent, warming up aside.
         self._evidence = [0, 0.0, 0.0]
         self._last_gain = 0.0
+        self._round, self._last_round = _Round(), _Round()
         self._paying_until = 0
         self._paying_share = 1.0
         self._opened = -math.inf  # the round in which the share last rose to all locations
-        self._probe = 0  # from the round alone, so that clients in lockstep probe together
+        self._probe = 0  # which locations are probed
         self._gain_on_opening = -math.inf
         self._in_debt = False
 
@@ -110,8 +135,11 @@ class CostModel:
         A miss while `warming` a location up is paid for, but says nothing of what is to come.
         """
         self._work += work
+        self._round.calls += 1
+        self._round.work += work
         if spent is None:
             return
+        self._round.loss += spent - saved
         self._recent_work = _FADE * self._recent_work + work
         self._recent_spent = _FADE * self._recent_spent + spent
         self.spent += spent
@@ -146,11 +174,20 @@ class CostModel:
             self._open(min(1.0, _GROWTH * share))
         elif gain < 0 and in_debt and self._evidence[0] >= _CONVINCING_CALLS:
             self._close()
-        if self.rounds % PROBE_ROUNDS == 0 and not self._paying:
-            self._probe = self.rounds // PROBE_ROUNDS
-        if self.rounds % PROBE_ROUNDS == 0 or self._expected_rounds:
+        self.skip_round()
+        if self._iteration % PROBE_ROUNDS == 0 or self._expected_rounds:
             self._in_debt = in_debt
         self._evidence, self._last_gain = [0, 0.0, 0.0], gain
+        self._round, self._last_round = _Round(), self._round
+
+    def skip_round(self) -> None:
+        """Keep step with the job, in an iteration in which this client had no call."""
+        self._iteration += 1
+        due = self._iteration % PROBE_ROUNDS == 0 and self.rounds >= PROBE_ROUNDS
+        if self._expected_rounds and not self._probe:  # the first lasts as long as the advance
+            due = True
+        if due and self.spent > self._advance and not self._paying:
+            self._probe = 1 + self._iteration // (_PROBE_SPACING * PROBE_ROUNDS)
 
     def _owes(self) -> bool:
         return self.spent - self.saved > max(self._advance, _LOSS_LIMIT * self._work)
@@ -181,29 +218,54 @@ class CostModel:
     def _advance(self) -> float:
         """The seconds that may be spent before any have been saved."""
         expected_work = self._work * self._expected_rounds / (self.rounds + 1)
-        return max(self._grace, _LOSS_LIMIT * expected_work)
+        return max(self._grace, self._caution * _LOSS_LIMIT * expected_work)
+
+    @property
+    def _many_calls(self) -> bool:
+        return self._round.calls >= _MANY_CALLS or self._last_round.calls >= _MANY_CALLS
+
+    @property
+    def _caution(self) -> float:
+        return _UNEVEN if self._many_calls else 1.0
+
+    def _budget(self) -> float:
+        """The share of this round's compute time that may be lost."""
+        if self.spent <= self._grace or self.rounds < self._warm_up_rounds:
+            return math.inf
+        usual = _PROBE_SPACING * PROBE_BUDGET * self._caution
+        if self._expected_rounds and self.spent <= self._advance:
+            lasting = _UNEVEN * _LOSS_LIMIT * self._expected_rounds / _OPENING
+            return max(lasting, usual) if self._many_calls else math.inf
+        if self._recent_spent <= _LOSS_LIMIT * self._recent_work:
+            return math.inf
+        if self.rounds >= _OPENING and self._iteration // PROBE_ROUNDS % _PROBE_SPACING:
+            return 0.0
+        return usual / 3 if self._in_debt else usual
+
+    def _share_of(self, budget: float) -> float:
+        if budget == math.inf:
+            return 1.0
+        affordable = min(1.0, budget * self._recent_work / self._recent_spent)
+        return max(affordable, self._paying_share) if self._paying else affordable
 
     @property
     def share(self) -> float:
         """The share of locations that use the cache now."""
-        if self.spent <= self._advance or self.rounds < self._warm_up_rounds:
-            return 1.0
-        if self._paying:
-            return self._paying_share
-        budget = PROBE_BUDGET / 3 if self._in_debt else PROBE_BUDGET
-        return min(1.0, budget * self._recent_work / self._recent_spent)
+        return self._share_of(self._budget())
 
     def allows(self, position: float) -> bool:
         """Whether a location uses the cache now. `position` is its own fixed number in [0, 1)."""
-        return (position + self._probe * _GOLDEN) % 1 < self.share
+        budget = self._budget()
+        if (position + self._probe * _GOLDEN) % 1 >= self._share_of(budget):
+            return False
+        if self._paying or budget == math.inf or not self._many_calls:
+            return True
+        return self._round.loss <= _OVERRUN * budget * max(self._round.work, self._last_round.work)
 
     @property
     def searching_pays(self) -> bool:
         """Nothing is asked while searches have lost time, so they cost at most their budget."""
         return self._remote_credit > -_OVERDRAFT * max(self.recompute, _ONE_SEARCH)
-
-    def fetching_pays(self, times: FetchTimes, node: str, size: int, deadline: float) -> bool:
-        return times.within(node, size, min(self.recompute, deadline))
 
     def report(self, counts: Counts) -> dict[str, Any]:
         """`seconds_saved` is net of `seconds_spent`, so it is negative where the cache has lost."""
