@@ -14,7 +14,7 @@ X = np.random.default_rng(0).random((8, 8))
 
 @pytest.fixture
 def cache(monkeypatch):
-    monkeypatch.setattr("nearhit.cache.wrap.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
     settings = {"tolerance": 0.1, "memory": np.int64(1 << 22), "iterations": np.int64(80)}
     with nearhit.connect(None, job="j", geometry={}, cost_rule=False, **settings) as cache:
         yield cache

@@ -10,7 +10,7 @@ from benchmarks.reuse.solvers import FAMILIES
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
-    monkeypatch.setattr("nearhit.cache.wrap.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
 
 
 @pytest.mark.parametrize("family", FAMILIES)

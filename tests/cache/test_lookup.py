@@ -13,7 +13,7 @@ RESULT = np.arange(6.0).reshape(2, 3)
 
 @pytest.fixture
 def cache(monkeypatch):
-    monkeypatch.setattr("nearhit.cache.operator.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
     with nearhit.connect(None, job="j", geometry={}, tolerance=TOLERANCE, memory=1 << 26) as made:
         yield made
 

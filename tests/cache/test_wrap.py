@@ -16,7 +16,7 @@ SPECTRUM = 1 / (1 + np.arange(SIZE) / 4)
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
-    monkeypatch.setattr("nearhit.cache.wrap.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
 
 
 def connect(tolerance=0.1, **options):
@@ -296,3 +296,22 @@ def test_two_declared_solves_may_share_a_client():
         for chunks in (2, 3):
             x = fista(wrapped, cache.next_iteration, chunks)
             assert drift(x, fista(normal, chunks=chunks)) < 0.01
+
+
+@pytest.mark.parametrize("solver", [None, "plain-fista"])
+def test_a_call_that_is_repeated_within_an_iteration_gets_its_answer_and_is_no_step(solver):
+    def solve(times):
+        with connect(iterations=120) as cache:
+            wrapped = cache.operator("n", linear=True, solver=solver).wrap(normal)
+            cache.next_iteration()
+
+            def apply(x, location):
+                first, *others = (wrapped(x, location) for _ in range(times))
+                assert all(np.array_equal(first, other) for other in others)
+                return first
+
+            return fista(apply, cache.next_iteration), cache.stats()["hits_local"]
+
+    (once, hits), (thrice, more_hits) = solve(1), solve(3)
+    np.testing.assert_array_equal(once, thrice)
+    assert more_hits == hits + 2 * 6 * 120

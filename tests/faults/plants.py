@@ -91,11 +91,11 @@ def skipped_tile_checksum(module):
     around(module.Block, "damaged")(lambda f, self, data: [] if self.extents[1:] else f(self, data))
 
 
-@plant("nearhit.cache.reader")
+@plant("nearhit.cache.local.payloads")
 def skipped_entry_checksum(module):
-    @around(module, "read_payloads")
-    def _(read, *arguments):
-        return [module.GOOD if each == module.CORRUPT else each for each in read(*arguments)]
+    @around(module, "outcome_of")
+    def _(judge, *arguments):
+        return module.GOOD if (outcome := judge(*arguments)) == module.CORRUPT else outcome
 
 
 @plant("nearhit.cache.client")

@@ -36,6 +36,8 @@ class Function:
         self.positional = [p.name for p in positional[1:]]  # after the input
         self.takes_any_number = any(p.kind == _Parameter.VAR_POSITIONAL for p in parameters)
         self.needs_second = sum(p.default is p.empty for p in positional) == 2
+        self.takes_input_alone = not self.needs_second and "location" not in self.names
+        self.input_label, self.result_label = f"the input of {name}", f"the result of {name}"
 
     def take_own(self, rest: list[Any], kwargs: dict[str, Any]) -> dict[str, Any]:
         """Remove and return the location and scale, where they are not the function's arguments.
@@ -55,34 +57,54 @@ class Call:
 
     def __init__(self, function: Function, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
         self.function = function
+        self.out: Any = None
+        self.scale: float | None = None
+        self.identity: list[bytes] = []
+        """All that must be equal, besides the location, for calls to have comparable results."""
+        self._others: dict[Any, Any] = {}
+        self._args: tuple[Any, ...] = ()
+        self._kwargs = kwargs
+        # Most calls give an array and a location alone, and have no time to spare if they bypass.
+        plain = len(args) == 1 and type(args[0]) is np.ndarray and function.takes_input_alone
+        if plain and len(kwargs) == ("location" in kwargs):
+            self.location: Hashable = kwargs.pop("location", None)
+            self._x = args[0]
+            self.inputs = [values.as_array(self._x, function.input_label)]
+        else:
+            self._sort(args, kwargs)
+        if type(self.location).__hash__ is None:
+            raise NearhitError(
+                f"a location must be a number, text or a tuple of those, not {self.location!r}; "
+                f"does {function.name} take another argument?"
+            )
+        self.site = (self.location, *self.identity)
+
+    @property
+    def unplaced(self) -> bool:
+        return self.location is None and self._others.keys() <= {"out"}
+
+    def _sort(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+        function = self.function
         if not args and function.input_name not in kwargs:
             raise NearhitError(f"{function.name} needs its input as the first argument")
         self._x, *rest = args or (kwargs.pop(function.input_name),)
         own = function.take_own(rest, kwargs)
         named = dict(zip(chain(function.positional, count()), rest, strict=False))
         given: dict[Any, Any] = named | kwargs
-        self.location: Hashable = given.pop("location", own.get("location"))
-        self.scale: float | None = own.get("scale")
+        self.location = given.pop("location", own.get("location"))
+        self.scale = own.get("scale")
         self.out = given.pop("out", None)
         if function.needs_second and not rest and function.positional[0] not in kwargs:
             rest.append(self.location)
-        if not isinstance(self.location, Hashable):
-            raise NearhitError(
-                f"a location must be a number, text or a tuple of those, not {self.location!r}; "
-                f"does {function.name} take another argument?"
-            )
-        self._args, self._kwargs = rest, kwargs
-        self.inputs, form = values.take_apart(self._x, f"the input of {function.name}")
+        self._args = tuple(rest)
+        self.inputs, form = values.take_apart(self._x, function.input_label)
         if self.out is not None:
             given["out"] = (
                 values.check_result(self.out, f"`out` of {function.name}")[1],
                 [(each.dtype.str, each.shape) for each in self._outs()],
             )
         self._others = given
-        # All that must be equal, besides the location, for two calls to have comparable results.
         self.identity = [self._identity(form)] if given or form.parts else []
-        self.site = (self.location, *self.identity)
-        self.unplaced = self.location is None and given.keys() <= {"out"}
 
     def compute(self) -> list[Any]:
         """The function's result, in a list that is the only reference to it."""
@@ -90,7 +112,7 @@ class Call:
 
     def result(self, returned: Any) -> tuple[list[np.ndarray], Form] | None:
         """The arrays that the function made. None if a hit could not repeat all that it did."""
-        what = f"the result of {self.function.name}"
+        what = self.function.result_label
         if self.out is None:
             return values.check_result(returned, what)
         arrays, form = values.check_result(self.out, what)
@@ -99,7 +121,9 @@ class Call:
         same = list(map(id, values.members(returned))) == list(map(id, values.members(self.out)))
         return (arrays, form) if same else None
 
-    def wrote_to_arguments(self, arrays: list[np.ndarray], input_digest: bytes) -> bool:
+    def wrote_to_arguments(
+        self, arrays: list[np.ndarray], input_changed: Callable[[], bool]
+    ) -> bool:
         """Whether the result `arrays` were made in place of the input or of another argument."""
         if self.out is not None:
             return False
@@ -109,7 +133,7 @@ class Call:
         if any(np.may_share_memory(y, np.asarray(v)) for y in arrays for v in others):
             return True
         shared = any(np.may_share_memory(y, x) for y in arrays for x in self.inputs)
-        return shared and fingerprint(*self.inputs) != input_digest
+        return shared and input_changed()
 
     def deliver(self, stored: np.ndarray, form: Form) -> Any:
         """Return, and write to `out`, what the function would have."""
@@ -127,7 +151,7 @@ class Call:
         if len(self.inputs) == 1:
             return (
                 self.inputs[0],
-                sketch.encode(self.inputs[0], tolerance, self.scale),
+                sketch.encode(self.inputs[0], tolerance, self.scale, digesting=True),
                 self.identity,
             )
         # Members are scaled to like sizes, or a bright one would hide the changes of a dim one.
@@ -141,8 +165,9 @@ class Call:
         if self.scale is not None:
             scale = min(math.ldexp(self.scale, -max(powers)), scale)
         encoded = sketch.encode(x, tolerance, scale)
-        if encoded and encoded.exact:
-            encoded = sketch.exact(fingerprint(*self.inputs))
+        if encoded:
+            whole = fingerprint(*self.inputs)
+            encoded = sketch.exact(whole) if encoded.exact else encoded._replace(digest=whole)
         return x, encoded, [*self.identity, digest(powers, [norm == 0 for norm in norms])]
 
     def _outs(self) -> list[np.ndarray]:

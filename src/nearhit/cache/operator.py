@@ -1,18 +1,18 @@
 """One named operator of a job: storing its results, and looking them up by tolerance alone."""
 
 import threading
-import time
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, DTypeLike
 
 from nearhit.cache.context import Context
-from nearhit.cache.local.entry import DEADLINE, Entry
-from nearhit.cache.local.metadata import Metadata, read_metadata
-from nearhit.cache.operator_entries import Declaration, OperatorEntries
-from nearhit.cache.values import as_array
+from nearhit.cache.local.entry import Entry
+from nearhit.cache.local.metadata import Metadata
+from nearhit.cache.operator_entries import Declaration, OperatorEntries, deadline_for
+from nearhit.cache.values import as_array, read_only
 from nearhit.cache.wrap import Reuser
 from nearhit.errors import NearhitError
 
@@ -27,16 +27,17 @@ class Operator:
         self._lock = threading.Lock()
         self._wrapped: Reuser | None = None
 
-    def wrap(self, function: Callable[..., Any]) -> Callable[..., Any]:
+    def wrap(self, function: Callable[..., Any], copy: bool = True) -> Callable[..., Any]:
         """`function`, with results reused where that is safe and pays.
 
         Call the result as you would `function`. It also takes `location=` and `scale=`. Only the
-        first argument is compared within the tolerance; the others must be equal.
+        first argument is compared within the tolerance; the others must be equal. With
+        `copy=False`, a reused array may be read-only, as for `lookup`.
         """
         with self._lock:
             if self._wrapped is None:
                 self._wrapped = Reuser(self._entries)
-        return self._wrapped.wrap(function)
+        return self._wrapped.wrap(function, copy)
 
     def put(
         self, x: ArrayLike, y: ArrayLike, location: Hashable = None, scale: float | None = None
@@ -49,23 +50,67 @@ class Operator:
         scope = self._entries.scope(x, location, encoded.exact)
         return self._entries.put(scope, encoded.key, y, Metadata(y.dtype.str, y.shape)) is not None
 
+    @contextmanager
+    def putting(
+        self,
+        x: ArrayLike,
+        shape: int | Sequence[int],
+        dtype: DTypeLike,
+        location: Hashable = None,
+        scale: float | None = None,
+    ) -> Iterator[np.ndarray]:
+        """`put` without a copy: gives an array in the cache's memory, to fill with `x`'s result.
+
+        When the block ends without an error the result is stored, and the array is read-only.
+        """
+        x = as_array(x, "the input")
+        try:
+            like = np.broadcast_to(np.empty((), dtype), shape)
+        except (TypeError, ValueError) as error:
+            raise NearhitError(f"no result has the shape {shape} and type {dtype}") from error
+        metadata = Metadata(as_array(like, "the result").dtype.str, like.shape)
+        if encoded := self.context.sketch.encode(x, self.context.tolerance, scale):
+            scope = self._entries.scope(x, location, encoded.exact)
+            with self._entries.putting(scope, encoded.key, metadata) as payload:
+                yield (y := metadata.over(payload))
+        else:
+            yield (y := metadata.empty())
+        y.flags.writeable = False
+
     def lookup(
-        self, x: ArrayLike, location: Hashable = None, scale: float | None = None
+        self, x: ArrayLike, location: Hashable = None, scale: float | None = None, copy: bool = True
     ) -> np.ndarray | None:
-        """A private copy of one stored result whose input is within the tolerance of `x`."""
-        return self.lookup_many([x], [location], scale)[0]
+        """One stored result whose input is within the tolerance of `x`, as a private copy.
+
+        With `copy=False` it is read-only, and is not copied if this client holds it. It stays
+        as it was verified for as long as it is referred to, and takes that much of `memory`.
+        """
+        x, store, usage = as_array(x, "the input"), self.context.store, self._entries.usage
+        deadline = deadline_for([x])
+        if encoded := self.context.sketch.encode(x, self.context.tolerance, scale):
+            scope = self._entries.scope(x, location, encoded.exact)
+            for entry in store.find(scope, encoded.key, encoded.radius, 1, deadline, usage):
+                out = self._entries.space_for(entry, copy)
+                good = store.read(entry, out, deadline, usage)
+                good = good and self._entries.in_time([entry], deadline)
+                self._count(1, 1, good, good and entry.node != store.node)
+                return None if not good else out if copy else read_only(out)
+        self._count(1, 0, 0, 0)
+        return None
 
     def lookup_many(
         self,
         xs: Sequence[ArrayLike] | np.ndarray,
         locations: Sequence[Hashable] | None = None,
         scale: float | None = None,
+        copy: bool = True,
     ) -> list[np.ndarray | None]:
         """`lookup` for many inputs, which share their round trips and one deadline."""
         locations = [None] * len(xs) if locations is None else locations
         if len(locations) != len(xs):
             raise NearhitError(f"{len(xs)} inputs were given with {len(locations)} locations")
         arrays = [as_array(x, "the input") for x in xs]
+        deadline = deadline_for(arrays)
         encoded = self.context.sketch.encode_many(arrays, self.context.tolerance, scale)
         asked = {
             i: (self._entries.scope(arrays[i], locations[i], x.exact), x)
@@ -79,24 +124,27 @@ class Operator:
         if asked:
             scopes, inputs = zip(*asked.values(), strict=True)
             keys, radii = np.array([x.key for x in inputs]), np.array([x.radius for x in inputs])
-            deadline = time.monotonic() + DEADLINE
             answers = store.find_many(scopes, keys, radii, 1, deadline, usage=usage)
             near = {i: entries[0] for i, entries in zip(asked, answers, strict=True) if entries}
         if near:
-            outs = [read_metadata(entry.metadata).empty() for entry in near.values()]
+            outs = [self._entries.space_for(entry, copy) for entry in near.values()]
             verified = store.read_many(list(near.values()), outs, deadline, usage=usage)
             for i, out, good in zip(near, outs, verified, strict=True):
                 if good:
-                    results[i] = out
+                    results[i] = out if copy else read_only(out)
                     hits.append(near[i])
-        remote = sum(entry.node != store.node for entry in hits)
+        if hits and not self._entries.in_time(hits, deadline):
+            results, hits = [None] * len(xs), []
+        self._count(len(xs), len(near), len(hits), sum(entry.node != store.node for entry in hits))
+        return results
+
+    def _count(self, lookups: int, near: int, hits: int, remote: int) -> None:
         counts = self._entries.counts
         with self._entries.lock:
-            counts.lookups += len(xs)
-            counts.near += len(near)
+            counts.lookups += lookups
+            counts.near += near
             counts.hits_remote += remote
-            counts.hits_local += len(hits) - remote
-        return results
+            counts.hits_local += hits - remote
 
     def next_iteration(self) -> None:
         if self._wrapped:

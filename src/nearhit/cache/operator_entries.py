@@ -2,15 +2,17 @@
 
 import math
 import threading
-from collections.abc import Hashable
+import time
+from collections.abc import Hashable, Sequence
+from contextlib import AbstractContextManager
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
 from nearhit.cache.context import Context
-from nearhit.cache.local.entry import Entry, StoreUsage
-from nearhit.cache.local.metadata import Metadata, describes_payload
+from nearhit.cache.local.entry import DEADLINE, PIECE, Entry, StoreUsage
+from nearhit.cache.local.metadata import Metadata, describes_payload, read_metadata
 from nearhit.cache.policy.costs import CostModel
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.gates import Gates
@@ -19,6 +21,16 @@ from nearhit.cache.policy.scope import digest
 
 _GRACE = 0.02
 _SCOPES_KEPT = 512  # clearing more than this would be a noticeable pause
+_LEAST_INPUT = 16 << 10  # bytes that take as long to encode as any call does
+_HANDING_OVER = 0.0007  # seconds after the deadline, for the last read that began before it
+
+
+def deadline_for(inputs: Sequence[np.ndarray]) -> float:
+    """When a lookup that starts now is due. Each further piece of input gets as long again."""
+    size = 0
+    for x in inputs:
+        size += max(x.nbytes, 4 * x.size, _LEAST_INPUT)
+    return time.monotonic() + DEADLINE * max(size / PIECE, 1.0)
 
 
 class Declaration(NamedTuple):
@@ -35,7 +47,8 @@ class OperatorEntries:
 
     def __init__(self, context: Context, declared: Declaration) -> None:
         self.context, self.declared = context, declared
-        self.costs = CostModel(_GRACE if context.cost_rule else math.inf, context.iterations)
+        grace = _GRACE if context.cost_rule else math.inf
+        self.costs = CostModel(grace, context.iterations, job=context.sketch.seed)
         self.usage = StoreUsage(
             costs=self.costs,
             spread=None if declared.per_location else MARGIN * context.tolerance,
@@ -59,3 +72,26 @@ class OperatorEntries:
     def put(self, scope: bytes, key: np.ndarray, y: np.ndarray, metadata: Metadata) -> Entry | None:
         packed = msgspec.msgpack.encode(metadata)
         return self.context.store.put(scope, key, np.ascontiguousarray(y), packed, self.usage)
+
+    def putting(
+        self, scope: bytes, key: np.ndarray, metadata: Metadata
+    ) -> AbstractContextManager[np.ndarray]:
+        size = math.prod(metadata.shape) * np.dtype(metadata.dtype).itemsize
+        packed = msgspec.msgpack.encode(metadata)
+        return self.context.store.putting(scope, key, size, packed, self.usage)
+
+    def in_time(self, hits: Sequence[Entry], deadline: float) -> bool:
+        """The last look at the clock before these hits are handed over. Counts them if late."""
+        overdue = time.monotonic() - deadline - _HANDING_OVER
+        # A large entry's grace may be needed once to fetch it, and again to verify it.
+        if overdue <= 0 or any(overdue <= 2 * entry.grace for entry in hits):
+            return True
+        with self.lock:
+            self.counts.late += len(hits)
+        return False
+
+    def space_for(self, entry: Entry, copy: bool) -> np.ndarray:
+        """Where to read the entry to. Reading it to where it already lies only verifies it."""
+        metadata = read_metadata(entry.metadata)
+        pinned = None if copy else self.context.store.pin(entry)
+        return metadata.empty() if pinned is None else metadata.over(pinned)

@@ -11,7 +11,7 @@ import numpy as np
 
 from nearhit.cache.local.entry import DEADLINE, PIECE, Entry, StoreUsage
 from nearhit.cache.local.own_entries import OwnEntries
-from nearhit.cache.local.payloads import CORRUPT, GOOD, LATE, Source, read_payloads
+from nearhit.cache.local.payloads import CORRUPT, GOOD, LATE, Source, read_payloads, read_piece
 from nearhit.cache.remote.cluster_side import Remote
 from nearhit.cache.remote.protocol import INLINE
 from nearhit.parallel import parallel_map
@@ -47,6 +47,14 @@ class Reader:
         self._own_entries = own_entries
         self._adopt = adopt
         self._thread = threading.local()
+
+    def read_one(self, entry: Entry, out: Any, deadline: float, usage: StoreUsage) -> bool:
+        """`read` for one copy. The most common has no use for tasks, pieces or the network."""
+        arena, sets = self._own_entries.arena, [[entry]]
+        if entry.holder is not arena.holder or entry.size > PIECE:
+            return self.read(sets, [None], [out], None, deadline, usage)[0]
+        outcome = read_piece((entry, arena.memory, entry.extents), out, deadline)
+        return self._settle(sets, [outcome])[0]
 
     def read(
         self,

@@ -4,8 +4,10 @@ Whatever proposes an entry, it is returned only after this process has checked i
 distance, and its payload counts only if the bytes handed over match the checksum in time.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor
+from contextlib import contextmanager
+from itertools import compress
 from typing import Any, Literal
 
 import msgspec
@@ -73,7 +75,11 @@ class EntryStore:
         usage: StoreUsage | None = None,
     ) -> Entry | None:
         """Store a copy of the payload, unless the eviction policy prefers what is there."""
-        return self.put_many([scope], key[None], [payload], [metadata], usage)[0]
+        usage = usage or self._plain
+        entry = self._offer(scope, key, memoryview(payload).nbytes, metadata, usage)
+        if self._own_entries.admit([entry])[0]:
+            self._write([entry], [payload], usage, None)
+        return entry if entry.sums else None
 
     def put_many(
         self,
@@ -85,32 +91,35 @@ class EntryStore:
         pool: Executor | None = None,
     ) -> list[Entry | None]:
         usage = usage or self._plain
-        keys = np.ascontiguousarray(keys, np.float32)
-        buckets = cells.homes(scopes, keys, usage.spread)
-        own_entries, partitioned = self._own_entries, usage.spread is not None
+        described = [b""] * len(scopes) if metadata is None else metadata
         offered = [
-            Entry(
-                next(own_entries.ids),
-                scope,
-                key.tobytes(),
-                described,
-                memoryview(payload).nbytes,
-                own_entries.arena.holder,
-                bucket,
-                partitioned,
-                usage.costs.recompute,
-            )
-            for scope, key, payload, described, bucket in zip(
-                scopes,
-                keys,
-                payloads,
-                [b""] * len(scopes) if metadata is None else metadata,
-                buckets,
-                strict=True,
-            )
+            self._offer(scope, key, memoryview(payload).nbytes, each, usage)
+            for scope, key, payload, each in zip(scopes, keys, payloads, described, strict=True)
         ]
         self._keep(offered, payloads, usage, pool)
         return [entry if entry.sums else None for entry in offered]
+
+    @contextmanager
+    def putting(
+        self, scope: bytes, key: np.ndarray, size: int, metadata: bytes, usage: StoreUsage
+    ) -> Iterator[np.ndarray]:
+        """`put` for a payload that is yet to be made. Gives its bytes, in the arena if they fit."""
+        own_entries, entry = self._own_entries, self._offer(scope, key, size, metadata, usage)
+        if own_entries.admit([entry]) == [False]:
+            yield np.empty(size, np.uint8)
+            return
+        try:
+            own_entries.arena.make_resident(entry.extents)
+            pinned = own_entries.pin(entry, admitted=True)
+            yield (payload := np.empty(size, np.uint8) if pinned is None else pinned)
+        except BaseException:
+            own_entries.abandon([entry])
+            raise
+        self._write([entry], [payload], usage, None)
+
+    def pin(self, entry: Entry) -> np.ndarray | None:
+        """The payload where it lies, if it is this client's. `read` to there only verifies it."""
+        return self._own_entries.pin(entry)
 
     def find(
         self,
@@ -123,7 +132,7 @@ class EntryStore:
         reach: Reach = "near",
     ) -> list[Entry]:
         """Up to `limit` entries of the scope within `radius`: nearest, then newest, first."""
-        return self.find_many([scope], key[None], radius, limit, deadline, usage, reach)[0] or []
+        return self.find_many([scope], key[None], [radius], limit, deadline, usage, reach)[0] or []
 
     def find_many(
         self,
@@ -168,7 +177,7 @@ class EntryStore:
         self, entry: Entry, out: Any, deadline: float, usage: StoreUsage | None = None
     ) -> bool:
         """Copy the payload to `out`. If this is false, `out` holds nothing of use."""
-        return self.read_many([entry], [out], deadline, usage)[0]
+        return self._reader.read_one(entry, out, deadline, usage or self._plain)
 
     def read_many(
         self,
@@ -268,6 +277,22 @@ class EntryStore:
         )
         self._keep([copy], [payload], usage, None)
 
+    def _offer(
+        self, scope: bytes, key: np.ndarray, size: int, metadata: bytes, usage: StoreUsage
+    ) -> Entry:
+        key = np.ascontiguousarray(key, np.float32)
+        return Entry(
+            next(self._own_entries.ids),
+            scope,
+            key.tobytes(),
+            metadata,
+            size,
+            self._own_entries.arena.holder,
+            cells.probes([scope], key[None], [0.0], usage.spread)[0][0],
+            usage.spread is not None,
+            usage.costs.recompute,
+        )
+
     def _keep(
         self,
         offered: list[Entry],
@@ -275,12 +300,14 @@ class EntryStore:
         usage: StoreUsage,
         pool: Executor | None,
     ) -> None:
+        admitted = self._own_entries.admit(offered)
+        if entries := list(compress(offered, admitted)):
+            self._write(entries, list(compress(payloads, admitted)), usage, pool)
+
+    def _write(
+        self, entries: list[Entry], payloads: list[Any], usage: StoreUsage, pool: Executor | None
+    ) -> None:
         own_entries = self._own_entries
-        admitted = own_entries.admit(offered)
-        entries = [entry for entry, kept in zip(offered, admitted, strict=True) if kept]
-        payloads = [payload for payload, kept in zip(payloads, admitted, strict=True) if kept]
-        if not entries:
-            return
         try:
             sums = in_tasks(
                 lambda part: write_payloads(own_entries.arena, entries[part], payloads[part]),
@@ -315,5 +342,7 @@ def _merged(own: list[Entry], others: list[Entry], key: np.ndarray, limit: int) 
 
 
 def _listed(values: float | Sequence[float] | np.ndarray, count: int) -> list[float]:
+    if type(values) is list:
+        return values
     values = values.tolist() if isinstance(values, np.ndarray) else values
     return [float(values)] * count if isinstance(values, float | int | np.number) else list(values)

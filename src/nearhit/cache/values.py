@@ -12,6 +12,7 @@ from nearhit.errors import NearhitError
 
 _PLAIN = (np.ndarray, np.memmap)
 _NUMBERS = (bool, int, float, complex)
+_ONE_ARRAY = Form()
 
 
 def is_tensor(value: Any) -> bool:
@@ -53,7 +54,7 @@ def members(value: Any) -> tuple[Any, ...]:
 def take_apart(value: Any, what: str) -> tuple[list[np.ndarray], Form]:
     """The arrays in an input or a result, and how it is made of them."""
     if type(value) is np.ndarray:
-        return [as_array(value, what)], Form()
+        return [as_array(value, what)], _ONE_ARRAY
     if not members(value):
         raise NearhitError(f"{what} is an empty tuple")
     arrays = [as_array(each, what) for each in members(value)]
@@ -66,7 +67,7 @@ def take_apart(value: Any, what: str) -> tuple[list[np.ndarray], Form]:
 
 def check_result(value: Any, what: str) -> tuple[list[np.ndarray], Form]:
     """`take_apart`, for a value that has to be made again as it was."""
-    for each in members(value):
+    for each in () if type(value) is np.ndarray else members(value):
         if isinstance(each, list | tuple):
             raise NearhitError(f"{what} has a {type(each).__name__}; make it one flat, plain tuple")
     return take_apart(value, what)
@@ -97,14 +98,18 @@ def private(holder: list[Any]) -> Any:
 
     The list must be the caller's only reference to the value.
     """
+    if type(holder[0]) in _PLAIN:
+        return holder[0] if _unshared(holder) else np.array(holder[0])
     if type(holder[0]) is tuple:
         parts = [[each] for each in holder.pop()]
         return tuple(private(part) for part in parts)
-    if is_tensor(holder[0]):
-        return holder[0].clone()
-    if type(holder[0]) not in _PLAIN or _unshared(holder):
-        return holder[0]
-    return np.array(holder[0])
+    return holder[0].clone() if is_tensor(holder[0]) else holder[0]
+
+
+def read_only(array: np.ndarray) -> np.ndarray:
+    """A view of a contiguous array that can't be made writeable."""
+    memory = as_bytes(array).data.toreadonly()
+    return np.frombuffer(memory, array.dtype).reshape(array.shape)
 
 
 def _references(holder: list[np.ndarray]) -> tuple[int, int]:

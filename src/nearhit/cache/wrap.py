@@ -14,16 +14,16 @@ import numpy as np
 
 from nearhit.cache import values
 from nearhit.cache.calls import Call, Function
-from nearhit.cache.local.entry import DEADLINE, Entry
+from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Form, Metadata, read_metadata
-from nearhit.cache.operator_entries import OperatorEntries
+from nearhit.cache.operator_entries import OperatorEntries, deadline_for
 from nearhit.cache.policy import energy
 from nearhit.cache.policy.contrast import contrast_of_array, share_of_cap
 from nearhit.cache.policy.costs import PROBE_ROUNDS
 from nearhit.cache.policy.declaration import DeclarationCheck
 from nearhit.cache.policy.gates import CAUTIOUS, Fit, compare_results, fit_blends, inner_products
-from nearhit.cache.policy.key import ROUNDING, Encoded, as_floats, fingerprint
-from nearhit.cache.policy.reuse import PLAIN_FISTA, Decision, ReusePolicy
+from nearhit.cache.policy.key import ROUNDING, Encoded, as_floats
+from nearhit.cache.policy.reuse import AUDIT_SHARE, PLAIN_FISTA, Decision, ReusePolicy
 from nearhit.cache.policy.scope import digest
 from nearhit.cache.policy.solver_path import LineSearchWatch, SolverPath
 from nearhit.errors import NearhitError
@@ -37,6 +37,11 @@ _UNPLACED_HISTORY = 32
 _SAME_SEQUENCE = 0.3  # the farthest that an input may be from the last, as a share of its norm
 _BLENDABLE = frozenset(np.dtype(code).str for code in "fdFD")
 _ONLY = np.zeros(1, int)  # the policy works on arrays of locations, and a call has one
+_SMALL_PAYLOAD = 4096  # bytes that an answer may keep alive outside the store
+_MOST_REPEATS = round(1 / AUDIT_SHARE)  # of an answer, before the policy is asked again
+# The fits of no entry, and of one whose input is the same.
+_NO_FIT = fit_blends(np.zeros((1, 2, 2)), 0.0, linear=False)
+_EXACT_FIT = fit_blends(np.ones((1, 2, 2)), 0.0, linear=False)
 
 
 @dataclass(slots=True, eq=False)
@@ -49,7 +54,7 @@ class _Sequence:
     unseen: int = 0  # its location's count of bypassed calls, at that time
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Location:
     """What this client has seen at one location, with one set of further arguments."""
 
@@ -71,8 +76,12 @@ class _Input(NamedTuple):
 
     scope: bytes
     encoded: Encoded
-    size: float  # its norm, less where most of that is background
-    digest: Callable[[], bytes]  # of its bytes; worked out on first use
+    array: np.ndarray
+
+    @property
+    def asked(self) -> tuple[object, ...]:
+        """What two calls share if they ask for the very same thing."""
+        return self.encoded.digest, self.scope, self.encoded.radius, self.encoded.key.tobytes()
 
 
 class _Offer(NamedTuple):
@@ -82,6 +91,19 @@ class _Offer(NamedTuple):
     described: list[Metadata]
     fit: Fit
     identical: bool
+
+
+@dataclass(slots=True)
+class _Answer:
+    """The entries that give the result for one input, bit for bit."""
+
+    asked: tuple[object, ...]
+    offer: _Offer
+    repeats: int = 0
+
+
+def _length(key: np.ndarray) -> np.ndarray:
+    return np.array([math.sqrt(energy.product(key, key))])
 
 
 def _are_alike(x: np.ndarray, y: np.ndarray) -> bool:
@@ -104,17 +126,18 @@ class Reuser:
             max(self._declared.gates.depth, CAUTIOUS.depth) if self._declared.linear else 1
         )
         self._locations: OrderedDict[Hashable, _Location] = OrderedDict()
+        self._answers: dict[_Location, _Answer] = {}  # to the last calls, in this iteration
         self._told_of_iterations = False
         self._idle_iterations = 0  # without a call
         self._calls = 0  # in this round
         self._warnings: set[str] = set()
 
-    def wrap(self, function: Callable[..., Any]) -> Callable[..., Any]:
+    def wrap(self, function: Callable[..., Any], copy: bool) -> Callable[..., Any]:
         described = Function(function, self._declared.name)
 
         @functools.wraps(function, updated=())
         def reusing(*args: Any, **kwargs: Any) -> Any:
-            return self._call(Call(described, args, kwargs))
+            return self._call(Call(described, args, kwargs), copy)
 
         del reusing.__wrapped__  # its signature is not the function's
         return reusing
@@ -126,6 +149,7 @@ class Reuser:
                 self._next_round()
             else:
                 self._idle_iterations += 1
+                self._costs.skip_round()
 
     def finish(self) -> None:
         """Raise if a false declaration may have sent the solve off course."""
@@ -143,12 +167,13 @@ class Reuser:
         with self._lock:
             return self._policy.report() | self._costs.report(self._counts)
 
-    def _call(self, call: Call) -> Any:
+    def _call(self, call: Call, copy: bool) -> Any:
         started, counts = time.perf_counter(), self._counts
         with self._lock:
             expected = call.site in self._locations or not self._costs.rounds
             place = self._location(call)
             allowed = self._is_own(call, place) and self._costs.allows(place.position)
+        deadline = deadline_for(call.inputs) if allowed else 0.0
         x = self._encode(call) if allowed else None
         if x is None:
             returned = call.compute()
@@ -157,21 +182,28 @@ class Reuser:
                 counts.bypassed += 1
                 place.bypassed += 1
                 place.streak = 0
+                self._answers.pop(place, None)
                 self._costs.record(time.perf_counter() - started, None)
             return values.private(returned) if call.out is None else returned[0]
 
-        deadline = time.monotonic() + DEADLINE
-        # A location that was elsewhere last round has newer entries there than here.
-        offer = self._find(x, deadline, moved=self._costs.rounds - place.round > 1)
+        offer = self._repeated(place, x)
+        stored = self._read(call, place, x, offer, deadline, copy) if offer else None
+        if offer is None or stored is None:
+            # A location that was elsewhere last round has newer entries there than here.
+            offer = self._find(x, deadline, moved=self._costs.rounds - place.round > 1)
+            with self._lock:
+                decision = self._decide(place, x, offer)
+            if decision.reuse[0]:
+                stored = self._read(call, place, x, offer, deadline, copy)
+            self._remember(place, x, None if stored is None else offer)
         with self._lock:
             counts.lookups += 1
             place.streak += 1
             counts.near += bool(offer.entries)
-            decision = self._decide(place, x, offer)
-        if decision.reuse[0] and (stored := self._read(call, place, offer, deadline)) is not None:
+        if stored is not None:
             result = call.deliver(stored, offer.described[0].form)
-            used = zip(offer.entries, offer.fit.used[0], strict=True)
-            remote = any(use and entry.node != self._context.store.node for entry, use in used)
+            used = compress(offer.entries, offer.fit.used[0].tolist())
+            remote = any(entry.node != self._context.store.node for entry in used)
             worth = place.seconds or self._costs.recompute or offer.entries[0].cost
             with self._lock:
                 counts.hits_remote += remote
@@ -180,7 +212,6 @@ class Reuser:
             return result
 
         warming = expected and place.streak <= self._depth
-        x.digest()  # before the function can change its input
         before = time.perf_counter()
         returned = call.compute()
         place.seconds = seconds = time.perf_counter() - before
@@ -222,7 +253,7 @@ class Reuser:
         return False
 
     def _next_round(self) -> None:
-        self._calls = 0
+        self._calls, self._answers = 0, {}
         self._costs.next_round()
         if self._costs.rounds > 3 * PROBE_ROUNDS and (why := self._costs.why_aside(self._counts)):
             self._warn("%s", why, about="the cache is stepping aside for")
@@ -238,15 +269,37 @@ class Reuser:
         array, encoded, identity = call.encode(sketch, self._context.tolerance)
         if encoded is None:
             return None
-        return _Input(
-            self._entries.scope(array, call.location, encoded.exact, *identity),
-            encoded,
-            0.0 if encoded.exact else encoded.norm * share_of_cap(contrast_of_array(array)),
-            functools.cache(lambda: fingerprint(*call.inputs)),
-        )
+        scope = self._entries.scope(array, call.location, encoded.exact, *identity)
+        return _Input(scope, encoded, array)
+
+    def _repeated(self, place: _Location, x: _Input) -> _Offer | None:
+        """How the last call was answered, if it was in this iteration and had the same input.
+
+        Such a call is no step of the solver's, and the solver expects the same answer.
+        """
+        answer = self._answers.get(place)
+        if not answer or answer.asked != x.asked or answer.repeats >= _MOST_REPEATS:
+            return None
+        answer.repeats += 1
+        return answer.offer
+
+    def _remember(self, place: _Location, x: _Input, offer: _Offer | None) -> None:
+        self._answers.pop(place, None)
+        if offer and self._told_of_iterations and len(self._answers) < _MAX_LOCATIONS:
+            entries = [self._own_copy(entry) for entry in offer.entries]
+            if all(len(entry.payload or b"") <= _SMALL_PAYLOAD for entry in entries):
+                self._answers[place] = _Answer(x.asked, offer._replace(entries=entries))
+
+    def _own_copy(self, entry: Entry) -> Entry:
+        """What came over the network may have been kept here."""
+        store, usage = self._context.store, self._entries.usage
+        if entry.node != store.node:
+            for own in store.find(entry.scope, entry.key, 0.0, 1, math.inf, usage, "local"):
+                return own if own.sums == entry.sums else entry
+        return entry
 
     def _find(self, x: _Input, deadline: float, moved: bool) -> _Offer:
-        store, (key, norm, radius, exact) = self._context.store, x.encoded
+        store, (key, norm, radius, exact, _) = self._context.store, x.encoded
 
         def within(radius: float) -> list[Entry]:
             usage = self._entries.usage
@@ -258,25 +311,27 @@ class Reuser:
             distance = float(np.linalg.norm(key - entries[0].key))
             nearer = within(0.99 * distance) if distance > ROUNDING * norm else []
             entries = [*nearer, *entries][: self._depth]
+        if not entries:
+            return _Offer([], [], _NO_FIT._replace(norm=_length(key)), False)
         described = [read_metadata(entry.metadata) for entry in entries]
         same = [
             i
             for i, entry in enumerate(entries)
             if exact
-            or (entry.key_bytes == key.tobytes() and described[i].input_digest == x.digest())
-        ][:1]
+            or (entry.key_bytes == key.tobytes() and described[i].input_digest == x.encoded.digest)
+        ]
         if same:
-            entries, described = [entries[same[0]]], [described[same[0]]]
+            fit = _EXACT_FIT._replace(norm=_length(key))
+            return _Offer([entries[same[0]]], [described[same[0]]], fit, True)
         blendable = (
             self._declared.linear
-            and not same
             and len({(metadata.dtype, metadata.shape, metadata.form) for metadata in described})
             == 1
             and described[0].dtype in _BLENDABLE
         )
-        keys = [entry.key for entry in entries] or [np.zeros_like(key)]
+        keys = [entry.key for entry in entries]
         fit = fit_blends(inner_products(key[None], np.array([keys])), radius, blendable)
-        return _Offer(entries, described, fit, bool(same))
+        return _Offer(entries, described, fit, False)
 
     def _sequence(self, place: _Location, x: _Input) -> _Sequence:
         """The sequence that an input continues, or a new one."""
@@ -304,7 +359,9 @@ class Reuser:
         travel = sequence.path.follow(x.encoded.key[None], calls)
         # A digest is no position, but an input that needs one is most often the zero at the start.
         place.search.follow(x.encoded.key * (not x.encoded.exact))
-        size = np.array([x.size])
+        size = np.zeros(1)  # its norm, less where most of that is background
+        if offer.entries and not (offer.identical or x.encoded.exact):
+            size[0] = x.encoded.norm * share_of_cap(contrast_of_array(x.array))
         decision = self._policy.decide(
             sequence.path, now, travel, size, offer.fit, offer.identical, again, place.search.seen
         )
@@ -313,24 +370,31 @@ class Reuser:
         return decision
 
     def _read(
-        self, call: Call, place: _Location, offer: _Offer, deadline: float
+        self, call: Call, place: _Location, x: _Input, offer: _Offer, deadline: float, copy: bool
     ) -> np.ndarray | None:
-        store, usage, used = self._context.store, self._entries.usage, offer.fit.used[0]
-        entries = [entry for entry, use in zip(offer.entries, used, strict=True) if use]
-        weights, out = offer.fit.weights[0, used], offer.described[0].empty()
+        store, usage, used = self._context.store, self._entries.usage, offer.fit.used[0].tolist()
+        entries = list(compress(offer.entries, used))
+        weights = list(compress(offer.fit.weights[0].tolist(), used))
         products = [(each.input_digest, each.products) for each in compress(offer.described, used)]
         corrected = place.symmetric and not offer.identical and any(each for _, each in products)
+        whole = weights == [1.0]
+        # A tensor can't be read-only. What is only copied on to `out` need not be copied twice.
+        tensors = any(part.kind == "tensor" for part in offer.described[0].form.parts)
+        copy = (copy and call.out is None) or tensors or corrected or not whole
+        out = self._entries.space_for(entries[0], copy)
         if corrected:
             given, blend_energy = values.joined(call.inputs), energy.blend_energy(products, weights)
             if not (math.isfinite(blend_energy) and _are_alike(given, out)):
                 return None
-        if weights.tolist() == [1.0]:
+        if whole:
             good = store.read(entries[0], out, deadline, usage=usage)
         else:
             good = store.blend(entries, weights, out, deadline, usage=usage)
+        good = good and self._entries.in_time(entries[:1], deadline)
         if good and corrected:
-            energy.correct(out, given, blend_energy)
-        return out if good else None
+            norm = x.encoded.norm if given is x.array else math.sqrt(energy.product(given, given))
+            energy.correct(out, given, norm, blend_energy)
+        return None if not good else out if copy else values.read_only(out)
 
     def _products(
         self, call: Call, place: _Location, x: _Input, y: np.ndarray, key: np.ndarray, offer: _Offer
@@ -343,13 +407,17 @@ class Reuser:
         if not _are_alike(given, y):
             return ()
         own = energy.product(given, y)
-        products, stored = {x.digest(): own}, np.empty(y.shape, y.dtype)
+        products = {x.encoded.digest: own}
         for entry, theirs in zip(offer.entries, offer.described, strict=True):
             if (
                 theirs.products
                 and theirs.result_key
                 and (entry.node, theirs.dtype, theirs.shape) == (store.node, y.dtype.str, y.shape)
-                and store.read(entry, stored, time.monotonic() + DEADLINE)
+                and store.read(
+                    entry,
+                    stored := self._entries.space_for(entry, False),
+                    deadline_for([y]),
+                )
             ):
                 across = products[theirs.input_digest] = energy.product(given, stored)
                 change = np.linalg.norm(key - np.frombuffer(theirs.result_key, np.float32))
@@ -368,7 +436,11 @@ class Reuser:
         decision: Decision,
     ) -> None:
         """Store a computed result, and learn from how wrong the offer would have been."""
-        if result is None or call.wrote_to_arguments(result[0], x.digest()):
+
+        def input_changed() -> bool:
+            return not (now := self._encode(call)) or now.encoded.digest != x.encoded.digest
+
+        if result is None or call.wrote_to_arguments(result[0], input_changed):
             self._warn("it has effects beyond its result, so it is not cached")
             return
         arrays, form = result
@@ -387,9 +459,12 @@ class Reuser:
             self._context.store.supersede(oldest)
         if offer.identical:  # and audited, so the new result may be a correction
             self._context.store.supersede(offer.entries[0])
-        metadata = Metadata(y.dtype.str, y.shape, result_key.tobytes(), x.digest(), form, products)
+        metadata = Metadata(
+            y.dtype.str, y.shape, result_key.tobytes(), x.encoded.digest, form, products
+        )
         if entry := self._entries.put(x.scope, x.encoded.key, y, metadata):
             place.entries.append(entry)
+            self._remember(place, x, _Offer([entry], [metadata], _EXACT_FIT, True))
 
     def _learn(
         self, location: Hashable, offer: _Offer, decision: Decision, key: np.ndarray, exact: bool

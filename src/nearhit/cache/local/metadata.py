@@ -45,6 +45,10 @@ class Metadata(msgspec.Struct, array_like=True, frozen=True):
     def empty(self) -> np.ndarray:
         return np.empty(self.shape, self.dtype)
 
+    def over(self, payload: np.ndarray | memoryview) -> np.ndarray:
+        """The result in these bytes. It keeps them alive, and is read-only if they are."""
+        return np.frombuffer(payload, self.dtype).reshape(self.shape)
+
 
 read_metadata = lru_cache(256)(msgspec.msgpack.Decoder(Metadata).decode)
 

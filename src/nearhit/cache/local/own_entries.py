@@ -3,7 +3,11 @@
 import itertools
 import threading
 import time
+import weakref
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+
+import numpy as np
 
 from nearhit.cache.local.arena import GRANULE, HUGE_PAGE, Arena, Space, footprint
 from nearhit.cache.local.entry import EXTENT, Entry
@@ -29,10 +33,14 @@ class OwnEntries:
         self.dropped: Callable[[Entry], None] = lambda _: None  # told of published entries
         self._lock = threading.Lock()
         self._trimming: Iterator[bool] | None = None
+        self._pins = weakref.WeakValueDictionary[int, np.ndarray]()  # by the entry's id
+        # Filled by the garbage collector, which may run while the lock is held.
+        self._unpinned: deque[Entry] = deque()
 
     def admit(self, entries: Sequence[Entry]) -> list[bool]:
         """Give extents to the entries worth keeping. Follow with `shelve` or `abandon`."""
         with self._lock:
+            self._free_unpinned()
             admitted = [self._admit(entry) for entry in entries]
             top = self._space.top
             self._touched = max(self._touched, top)
@@ -62,6 +70,21 @@ class OwnEntries:
             if entry.stored and entry.holder is self.arena.holder:
                 self._drop(entry)
 
+    def pin(self, entry: Entry, admitted: bool = False) -> np.ndarray | None:
+        """The entry's bytes where they lie. Nothing else is put there while the array is alive.
+
+        None unless the entry is in this arena, in one stretch, and is stored or just `admitted`.
+        """
+        with self._lock:
+            here = entry.holder is self.arena.holder and (entry.stored or admitted)
+            if not (here and len(entry.extents) == EXTENT.size and len(self.arena.memory)):
+                return None
+            if (pinned := self._pins.get(entry.id)) is None:
+                start, _ = EXTENT.unpack(entry.extents)
+                pinned = np.frombuffer(self.arena.memory, np.uint8, entry.size, start)
+                self._pins[entry.id] = pinned
+            return pinned
+
     def note_hits(self, sets: Sequence[list[Entry]]) -> None:
         with self._lock:
             for entries in sets:
@@ -70,6 +93,7 @@ class OwnEntries:
     def resize(self, capacity: int) -> None:
         """Change the capacity, up to what it was at first, and return any excess to the system."""
         with self._lock:
+            self._free_unpinned()
             capacity = min(capacity, len(self.arena.memory))
             if capacity < self.capacity:
                 self._trimming = self._trim()
@@ -82,7 +106,7 @@ class OwnEntries:
     def close(self) -> None:
         with self._lock:
             self.capacity = self.used = 0
-            self._trimming = None
+            self._trimming, self._unpinned = None, deque()
             self.arena.close()
             for entry in self.policy.entries:
                 entry.stored = False
@@ -141,7 +165,14 @@ class OwnEntries:
         if entry.published:
             self.dropped(entry)
 
+    def _free_unpinned(self) -> None:
+        while self._unpinned:
+            self._free(self._unpinned.popleft())
+
     def _free(self, entry: Entry) -> None:
+        if self._pins and (pinned := self._pins.pop(entry.id, None)) is not None:
+            weakref.finalize(pinned, self._unpinned.append, entry)
+            return
         self._space.give_back(entry.extents)
         self.used -= footprint(entry.size) + (overhead := entry.overhead)
         self._overhead -= overhead

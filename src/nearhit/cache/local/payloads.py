@@ -38,6 +38,19 @@ def write_payloads(arena: Arena, entries: Sequence[Entry], payloads: Sequence[An
     return sums
 
 
+def read_piece(source: Source, out: Any, deadline: float) -> int:
+    """Copy a payload of one piece to `out`. Returns the outcome."""
+    task, seed = (out, None, [source], None), source[0].description_sum()
+    ((sums, finished),) = _copy.run([task], [seed], 0, PIECE, deadline, False)
+    return outcome_of(sums, source[0].sums, finished, deadline)
+
+
+def outcome_of(sums: bytes, expected: bytes, finished: float, due: float) -> int:
+    if finished < math.inf and (not sums or sums != expected):
+        return CORRUPT
+    return LATE if finished > due else GOOD
+
+
 def read_payloads(
     sets: Sequence[list[Source]],
     weights: Sequence[list[float] | None],
@@ -66,11 +79,8 @@ def read_payloads(
                 expected += entry.sums[own]
             if deadline is None:
                 due, turn = turn + len(sets[i]) * allowance, finished
-            if finished < math.inf and (not sums or sums != expected):
-                outcomes[i] = CORRUPT
-            elif finished > due:
-                outcomes[i] = LATE
-            elif entry.size > stop:
+            outcomes[i] = outcome_of(sums, expected, finished, due)
+            if outcomes[i] == GOOD and entry.size > stop:
                 unfinished.append(i)
         rows, piece = unfinished, piece + 1
     return outcomes

@@ -5,18 +5,22 @@ static PyObject *fold(PyObject *self, PyObject *args) {
     PyObject *source, *result = NULL;
     Py_buffer data, signs, keys;
     unsigned long long seed, first_line;
-    if (!PyArg_ParseTuple(args, "OKy*Kw*", &source, &first_line, &signs, &seed, &keys)) return NULL;
+    int digesting = 0;
+    if (!PyArg_ParseTuple(args, "OKy*Kw*|p", &source, &first_line, &signs, &seed, &keys, &digesting))
+        return NULL;
     if (PyObject_GetBuffer(source, &data, PyBUF_RECORDS_RO) == 0) {
         int usable = data.ndim == 3 && (!strcmp(data.format, "f") || !strcmp(data.format, "d")) &&
                      data.shape[1] > 0 && data.shape[2] > 0 &&
                      (data.shape[2] == 1 || data.strides[2] == data.itemsize) &&
-                     signs.len == SIGN_BYTES;
+                     signs.len == SIGN_BYTES && (!digesting || data.shape[0] == 1);
         Py_ssize_t unit = usable ? data.shape[1] * WIDTH * sizeof(float) : 0;
         if (!usable || keys.len % unit || keys.len / unit > MAX_FOLDS) {
             PyErr_SetString(PyExc_ValueError, "fold needs float lines [r, m, n] and keys [m, K]");
         } else {
             Sketch sketch = {signs.buf, seed, keys.len / unit};
             double squares = 0;
+            Checksum checksum;
+            checksum_start(&checksum, seed);
             Py_BEGIN_ALLOW_THREADS
             /* A few rows at a time, so that memory is read nearly in order. */
             Py_ssize_t segments = (data.shape[2] + WIDTH - 1) / WIDTH;
@@ -27,9 +31,9 @@ static PyObject *fold(PyObject *self, PyObject *args) {
                         &sketch, (char *)data.buf + y * data.strides[0] + m * data.strides[1],
                         Py_MIN(rows, data.shape[0] - y), data.strides[0], data.shape[2],
                         data.itemsize, (first_line + y) * segments,
-                        (float *)keys.buf + m * sketch.folds * WIDTH);
+                        (float *)keys.buf + m * sketch.folds * WIDTH, digesting ? &checksum : NULL);
             Py_END_ALLOW_THREADS
-            result = PyFloat_FromDouble(squares);
+            result = Py_BuildValue("dK", squares, checksum_end(&checksum, data.len));
         }
         PyBuffer_Release(&data);
     }
@@ -70,9 +74,21 @@ static PyObject *gram(PyObject *self, PyObject *args) {
     return Py_NewRef(Py_None);
 }
 
+static PyObject *product(PyObject *self, PyObject *args) {
+    Py_buffer a, b;
+    if (!PyArg_ParseTuple(args, "y*y*", &a, &b)) return NULL;
+    Py_ssize_t size = Py_MIN(a.len, b.len) / sizeof(float), i = size / 32 * 32;
+    double sum = dot(a.buf, b.buf, i);
+    for (; i < size; i++) sum += (double)((float *)a.buf)[i] * ((float *)b.buf)[i];
+    PyBuffer_Release(&a);
+    PyBuffer_Release(&b);
+    return PyFloat_FromDouble(sum);
+}
+
 static PyMethodDef methods[] = {
     {"fold", fold, METH_VARARGS, NULL},
     {"gram", gram, METH_VARARGS, NULL},
+    {"product", product, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };
 

@@ -17,7 +17,7 @@ static void fold_line(const Folder *f, Py_ssize_t y, Py_ssize_t m, const float *
     Py_ssize_t size = f->sketch.folds * WIDTH, segments = (n + WIDTH - 1) / WIDTH;
     if ((m + 1) * size * (Py_ssize_t)sizeof(float) <= f->keys.len)
         fold_lines(&f->sketch, (const char *)line, 1, 0, n, sizeof(float),
-                   (f->first_row + y) * segments, (float *)f->keys.buf + m * size);
+                   (f->first_row + y) * segments, (float *)f->keys.buf + m * size, NULL);
 }
 
 static void release(PyObject *capsule) {

@@ -1,6 +1,5 @@
 /* Passes over the rows of a split operator's pieces, each row with a checksum of its own: sealing,
  * verifying, and rounding differences to a few bits. `local/rows.py` describes the calls. */
-#include "checksum.h"
 #include "fold.h"
 
 #include <time.h>
@@ -146,7 +145,8 @@ static PyObject *run(PyObject *self, PyObject *args) {
                 code_row(action, bits, width, (float *)row[GIVEN], row[KEPT], (uint8_t *)row[CODES], figures + 2);
             if (action != CHECK && action != OPEN) *sum = sum_of(row[KEPT], size);
             if (keys.len)
-                fold_lines(&sketch, row[KEPT], 1, 0, width, 4, r * segments, (float *)keys.buf + i * WIDTH);
+                fold_lines(&sketch, row[KEPT], 1, 0, width, 4, r * segments,
+                           (float *)keys.buf + i * WIDTH, NULL);
             if (r + 1 < rows && (r + 1) * size / PIECE == r * size / PIECE) continue;
             double ended = now();
             figures[1] = Py_MAX(figures[1], ended - began), began = ended;

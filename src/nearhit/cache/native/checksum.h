@@ -21,7 +21,7 @@ typedef struct {
 
 typedef enum { VERIFY, COPY, SINGLES, DOUBLES } Action;
 
-static void checksum_start(Checksum *checksum, uint64_t seed)
+static inline void checksum_start(Checksum *checksum, uint64_t seed)
 {
     for (int lane = 0; lane < LANES; lane++) {
         checksum->mask[lane] = mix(seed + lane + 1);
@@ -30,7 +30,7 @@ static void checksum_start(Checksum *checksum, uint64_t seed)
     }
 }
 
-static uint64_t checksum_end(const Checksum *checksum, uint64_t size)
+static inline uint64_t checksum_end(const Checksum *checksum, uint64_t size)
 {
     uint64_t result = mix(size ^ checksum->mask[0]);
     for (int lane = 0; lane < LANES; lane++)
@@ -58,7 +58,17 @@ TARGET INLINE void stream_halves(__m128i *to, __m256i value) /* needs only 16-by
 }
 #include "stripes.h"
 
-#define whole_stripes (__builtin_cpu_supports("avx2") ? avx2_stripes : baseline_stripes)
+#define NAME avx512_stripes
+#define TARGET __attribute__((target("avx512f")))
+#define BYTES 64
+#define MULTIPLY(a, b) (words) _mm512_mul_epu32((__m512i)(a), (__m512i)(b))
+#define STREAM(to, value) _mm512_stream_si512((void *)(to), (__m512i)(value))
+#include "stripes.h"
+
+/* The widest store past the caches needs a whole cache line, and is slow across two anyway. */
+#define whole_stripes                                                                   \
+    (__builtin_cpu_supports("avx512f") && (uintptr_t)to % STRIPE == 0 ? avx512_stripes  \
+     : __builtin_cpu_supports("avx2") ? avx2_stripes : baseline_stripes)
 INLINE void finish_stores(void) { _mm_sfence(); }
 #else
 #define MULTIPLY(a, b) (((a) & 0xffffffffu) * (b))

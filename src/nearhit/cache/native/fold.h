@@ -1,5 +1,5 @@
 /* Folding values into a key. `key.py` describes the method. */
-#include "native.h"
+#include "checksum.h"
 
 enum {
     WIDTH = 128,    /* buckets of one fold, and values of one segment */
@@ -58,10 +58,11 @@ INLINE void fold_batch(const Sketch *sketch, Batch *batch, float *key) {
 }
 
 /* Adds `lines` lines of `length` values to a key, and returns the sum of their squares. Each line
- * starts a new segment, and `segment` numbers the first within the whole input. */
+ * starts a new segment, and `segment` numbers the first within the whole input. A single line may
+ * also go into a `checksum`, a batch at a time, while that is still in the nearest cache. */
 ALSO_FOR("fma") static double fold_lines(const Sketch *sketch, const char *data, Py_ssize_t lines,
                                          Py_ssize_t stride, Py_ssize_t length, Py_ssize_t item,
-                                         uint64_t segment, float *key) {
+                                         uint64_t segment, float *key, Checksum *checksum) {
     Batch batch;
     _Alignas(64) float converted[WIDTH];
     Vector squares = {0};
@@ -83,6 +84,8 @@ ALSO_FOR("fma") static double fold_lines(const Sketch *sketch, const char *data,
             }
             gather(sketch, &batch, values, segment++, &squares);
             if (batch.count < BATCH && (line + 1 < lines || start + WIDTH < length)) continue;
+            Py_ssize_t before = (batch.count - 1) * WIDTH * item, bytes = before + taken * item;
+            if (checksum) consume(checksum, source - before, bytes, VERIFY, 0, NULL, NULL, 0);
             fold_batch(sketch, &batch, key);
             for (int c = 0; c < VECTOR; c++) total += squares[c];
             squares = (Vector){0};

@@ -7,6 +7,7 @@ standard deviation, it is not dominated by the sample's edges or the empty margi
 """
 
 import math
+from functools import lru_cache
 
 import numpy as np
 
@@ -30,8 +31,8 @@ def contrast_of_array(x: np.ndarray) -> np.ndarray:
     lag = _lag(x.shape[-1] if x.ndim and x.shape[-1] >= 16 else x.size)
     if (starts := x.size - 2 * lag) <= 0:
         return np.zeros(2)
-    at = (np.arange(min(starts, _SAMPLES)) * _GOLDEN % 1 * starts).astype(int)
-    return _sums(x.flat[at], x.flat[at + lag], x.flat[at + 2 * lag])
+    at = _sample(starts, lag)
+    return _sums(*(x.take(at) if x.flags.c_contiguous else x.flat[at]))
 
 
 def share_of_cap(sums: np.ndarray) -> float:
@@ -40,6 +41,12 @@ def share_of_cap(sums: np.ndarray) -> float:
     if not 0 < weight < math.inf:
         return 1.0
     return float(min(1.0, np.exp(logs / weight) / _ORDINARY) ** _STEEPNESS)
+
+
+@lru_cache(64)
+def _sample(starts: int, lag: int) -> np.ndarray:
+    at = (np.arange(min(starts, _SAMPLES)) * _GOLDEN % 1 * starts).astype(int)
+    return at + lag * np.arange(3)[:, None]
 
 
 def _lag(length: int) -> int:

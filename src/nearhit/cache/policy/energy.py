@@ -10,6 +10,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from nearhit.cache.native import _key
 from nearhit.cache.policy.key import as_floats
 
 # An entry's input times its own result and those of earlier entries, by their inputs' digests.
@@ -17,24 +18,30 @@ Products = tuple[tuple[bytes, float], ...]
 
 _SLACK = 2.0  # for the error of distances between keys
 _ROUNDING = 10  # in units of the result's precision
+_BLOCK = 1 << 15  # numbers whose multiples stay in the processor's cache
 
 
 def product(x: np.ndarray, y: np.ndarray) -> float:
     """The real inner product, summed in double precision."""
-    return float(np.einsum("i,i->", as_floats(x), as_floats(y), dtype=float))
+    a, b = as_floats(x), as_floats(y)
+    if a.dtype == b.dtype == np.float32:
+        return _key.product(a, b)
+    return float(np.einsum("i,i->", a, b, dtype=float))
 
 
-def blend_energy(entries: Sequence[tuple[bytes, Products]], weights: np.ndarray) -> float:
+def blend_energy(entries: Sequence[tuple[bytes, Products]], weights: Sequence[float]) -> float:
     """`x̂ᵀŷ` for entries given as (input's digest, products). NaN if a product is not known."""
     known = {frozenset((own, other)): value for own, each in entries for other, value in each}
     table = [[known.get(frozenset((a, b)), np.nan) for a, _ in entries] for b, _ in entries]
-    return float(weights @ np.array(table) @ weights)
+    return float(np.array(weights) @ np.array(table) @ np.array(weights))
 
 
-def correct(blend: np.ndarray, x: np.ndarray, energy: float) -> None:
-    """Change `blend` in place, given its `blend_energy`."""
-    numbers = as_floats(blend)
-    numbers += (product(x, blend) - energy) / product(x, x) * as_floats(x)
+def correct(blend: np.ndarray, x: np.ndarray, norm: float, energy: float) -> None:
+    """Change `blend` in place, given the norm of `x` and the `blend_energy`."""
+    numbers, given = as_floats(blend), as_floats(x)
+    factor = (product(x, blend) - energy) / norm**2
+    for start in range(0, len(given), _BLOCK):
+        numbers[start : start + _BLOCK] += factor * given[start : start + _BLOCK]
 
 
 def may_be_symmetric(new: float, across: float, old: float, bound: float, dtype: np.dtype) -> bool:

@@ -28,6 +28,7 @@ ROUNDING = 4e-6
 RESOLUTION = 1e-4
 # Norms whose squares single precision holds with room to spare.
 _SMALLEST, _LARGEST = 1e-12, 1e17
+_FLOATS = np.dtype("f"), np.dtype("d")
 
 
 class Encoded(NamedTuple):
@@ -37,6 +38,7 @@ class Encoded(NamedTuple):
     norm: float
     radius: float  # stored keys within this distance have inputs within the tolerance
     exact: bool  # the key is a digest of the input's bytes, not a sketch
+    digest: bytes = b""  # of the input's bytes, if that was asked for
 
 
 class Sketch:
@@ -53,11 +55,15 @@ class Sketch:
 
     def of(self, x: np.ndarray) -> tuple[np.ndarray, float]:
         """The key and the norm of a whole array."""
+        return self._fold(x, False)[:2]
+
+    def _fold(self, x: np.ndarray, digesting: bool) -> tuple[np.ndarray, float, int]:
         key = np.zeros(self.size, np.float32)
         if not x.size:
-            return key, 0.0
-        squares = _key.fold(as_floats(x).reshape(1, 1, -1), 0, self.signs, self.seed, key)
-        return key, math.sqrt(squares)
+            return key, 0.0, 0
+        line = as_floats(x)[None, None]
+        squares, checksum = _key.fold(line, 0, self.signs, self.seed, key, digesting)
+        return key, math.sqrt(squares), checksum
 
     def of_rows(self, rows: np.ndarray, y0: int, pool: Executor | None = None) -> np.ndarray:
         """Keys `[m, K]` of the images `rows[:, m, :]`, whose first row is row `y0` of the whole.
@@ -73,9 +79,17 @@ class Sketch:
             in_runs(fold, len(keys), pool)
         return keys
 
-    def encode(self, x: np.ndarray, tolerance: float, scale: float | None) -> Encoded | None:
-        """The key of `x` and how far a stored key may be from it. None if `x` is not finite."""
-        return self._encoded(x, *self.of(x), tolerance, scale)
+    def encode(
+        self, x: np.ndarray, tolerance: float, scale: float | None, digesting: bool = False
+    ) -> Encoded | None:
+        """The key of `x` and how far a stored key may be from it. None if `x` is not finite.
+
+        With `digesting`, the same pass also gives a digest, unless `x` has to be converted.
+        """
+        in_one_pass = digesting and x.dtype.char in "fdFD"
+        key, norm, checksum = self._fold(x, in_one_pass)
+        digest = checksum.to_bytes(8) if in_one_pass else fingerprint(x) if digesting else b""
+        return self._encoded(x, key, norm, tolerance, scale, digest)
 
     def encode_many(
         self, xs: list[np.ndarray], tolerance: float, scale: float | None
@@ -89,14 +103,20 @@ class Sketch:
         return [self._encoded(x, key, norm, tolerance, scale) for x, key, norm in each]
 
     def _encoded(
-        self, x: np.ndarray, key: np.ndarray, norm: float, tolerance: float, scale: float | None
+        self,
+        x: np.ndarray,
+        key: np.ndarray,
+        norm: float,
+        tolerance: float,
+        scale: float | None,
+        digest: bytes = b"",
     ) -> Encoded | None:
         if scale is not None and not 0 <= scale < math.inf:
             raise NearhitError(f"scale must be finite and not negative, not {scale}")
         if _SMALLEST < norm < _LARGEST:
             reach = tolerance * (norm if scale is None else scale)
             if reach >= RESOLUTION * norm:
-                return Encoded(key, norm, accepted_distance(reach, norm), False)
+                return Encoded(key, norm, accepted_distance(reach, norm), False, digest)
         elif not np.isfinite(x).all():
             return None
         return self.exact(fingerprint(x))
@@ -104,7 +124,7 @@ class Sketch:
     def exact(self, digest: bytes) -> Encoded:
         """The key of an input that may match only itself, from the `fingerprint` of its bytes."""
         key = np.resize(np.frombuffer(digest, np.uint8), self.size).astype(np.float32)
-        return Encoded(key, float(np.linalg.norm(key)), 0.5, True)
+        return Encoded(key, float(np.linalg.norm(key)), 0.5, True, digest)
 
 
 def fingerprint(*arrays: np.ndarray) -> bytes:
@@ -126,6 +146,8 @@ def accepted_distance(reach: float, norm: float) -> float:
 
 def as_floats(x: np.ndarray) -> np.ndarray:
     """The real numbers of `x` in C order, in single or double precision."""
+    if x.dtype in _FLOATS and (flags := x.flags).c_contiguous and flags.aligned:
+        return x.ravel()
     if x.dtype.kind not in "biufc":
         raise NearhitError(f"only arrays of numbers can be cached, not arrays of {x.dtype}")
     if x.dtype.kind == "c":
