@@ -8,6 +8,7 @@ from ctypes import c_int, c_long, c_size_t, c_void_p
 
 _MFD_CLOEXEC = 1
 _MAP_FIXED = 0x10
+_M_MMAP_THRESHOLD = -3
 _MAP_FAILED = c_void_p(-1).value
 _MEMFD_SYSCALLS = {"x86_64": 319, "aarch64": 279, "ppc64le": 360}
 
@@ -51,6 +52,11 @@ def map_aligned(file: int, size: int, alignment: int, writable: bool) -> tuple[m
 def advise(address: int, size: int, advice: int) -> None:
     """`madvise`, which the kernel may decline. Unlike Python's, it lets other threads run."""
     _libc.madvise(address, size, advice)
+
+
+def return_freed_arrays() -> None:
+    """Or each thread's heap keeps tens of megabytes of the arrays that it has freed."""
+    _libc.mallopt(_M_MMAP_THRESHOLD, 1 << 20)
 
 
 def _last_error() -> OSError:

@@ -215,9 +215,8 @@ def _act_large(groups, offload, queued):
         def _(budget, self, *arguments):
             if not offload:
                 return budget(self, *arguments)
-            window, fit = self.least_window, offload != "planes"
-            threads = module.Threads(*[self.cores] * 4)
-            return module.Budget(threads, 0, window, planes_fit=fit, cached=False)
+            kept = self.planes if offload == "volumes" else 0
+            return module.Budget(module.Threads(*[self.cores] * 4), kept, self.least_window)
 
 
 def _spread_saves():

@@ -48,23 +48,29 @@ def test_the_least_memory_gives_the_same_volumes(
     monkeypatch.setenv("NEARHIT_SOCKETS_ONLY", sockets)
     simulator = simulate(tmp_path / "scan.h5", size=66, slices=SLICES, sample_width=2.0)
     needs = needs_of(simulator, wide=True, solves=2, stripes=stripes != "none")
-    assert not needs.budget(needs.least_memory, "").planes_fit
+    assert needs.budget(needs.least_memory, "").window
     job = {"tv_weight": [1, 2], "remove_stripe_method": stripes}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
-    limited = solve(tmp_path, "limited.h5", memory=needs.least_memory, **job)
-    assert limited.notices == ["the cache is off, since its planes don't fit in memory"]
+    limited = solve(tmp_path, "limited.h5", memory=needs.least_memory, no_cache=True, **job)
     assert len(limited.saved) >= 2
     for volume, expected in zip(limited.volumes, exact.volumes, strict=True):
         assert distance(read(volume), read(expected)) < 1e-5
 
 
-def test_the_cache_stays_on_while_its_planes_fit(tmp_path, one_core_a_node):
-    needs = needs_of(simulate(tmp_path / "scan.h5", size=160, slices=SLICES))
-    limit = needs.working + needs.setting_up + needs.state - 1
-    assert needs.budget(limit, "").cached and needs.budget(limit, "").window
-    solve(tmp_path, "exact.h5", no_cache=True, iterations=40)
-    assert solve(tmp_path, "limited.h5", memory=limit, iterations=40).hits_local
-    assert distance(read(tmp_path / "limited.h5"), read(tmp_path / "exact.h5")) < 0.01
+@pytest.mark.parametrize(("sockets", "share"), [("", 0.0), ("1", 0.9)])
+def test_the_cache_stays_on_while_state_is_offloaded(
+    tmp_path, one_core_a_node, monkeypatch, sockets, share
+):
+    monkeypatch.setenv("NEARHIT_SOCKETS_ONLY", sockets)
+    needs = needs_of(simulate(tmp_path / "scan.h5", size=160, slices=SLICES), solves=2)
+    limit = needs.least_memory + int(share * needs.state)
+    assert needs.budget(limit, "").window
+    job = {"iterations": 40, "tv_weight": [1, 0]}
+    exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
+    limited = solve(tmp_path, "limited.h5", memory=limit, **job)
+    assert limited.hits_local > 0.2 * limited.lookups > 0
+    for volume, expected in zip(limited.volumes, exact.volumes, strict=True):
+        assert distance(read(volume), read(expected)) < 0.01
 
 
 def test_too_little_memory_or_disk_is_refused_before_the_solve(tmp_path, monkeypatch):
@@ -88,8 +94,7 @@ def test_no_budget_promises_more_than_its_limit(solves):
         held = needs.fixed + rows * needs.row_thread + planes * 2 * needs.plane
         if budget.window:
             assert budget.arrays >= 0
-            held += budget.arrays + budget.planes_fit * needs.planes
-            held += budget.cached * (solves * (needs.planes + needs.volume) - needs.planes)
+            held += budget.arrays
             paging = needs.convolving + 4.5 * needs.plane
             gridding = max(setup, misfit) * (paging + needs.setting_up)
             held += max(5 * budget.window, planes * paging, gridding)
@@ -123,5 +128,5 @@ def test_plan_divides_the_state_among_the_nodes():
     assert one["state"] > 18 * 600 * 2560**2
     assert eight["state"] == pytest.approx(one["state"] / 8, rel=0.02)
     assert (one["saves_disk"], eight["scratch_disk"]) == (0, 0)
-    assert "the cache is off" in plan("--nodes", "1", "--memory", "30G").stdout
+    assert json.loads(plan("--nodes", "1", "--memory", "30G", "--json").stdout)["scratch_disk"]
     assert "needs at least" in plan("--nodes", "1", "--memory", "1G").stderr

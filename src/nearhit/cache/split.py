@@ -11,7 +11,7 @@ Where misses cross a slow link, they travel as differences: see `near_misses`.
 
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, Protocol
@@ -19,6 +19,7 @@ from typing import Any, NamedTuple, Protocol
 import numpy as np
 
 from nearhit.cache.context import Context
+from nearhit.cache.local.packed import PackedEntries
 from nearhit.cache.near_misses import NearMisses, Stages, time_link
 from nearhit.cache.policy import rounding
 from nearhit.cache.policy.contrast import share_of_cap
@@ -29,7 +30,7 @@ from nearhit.cache.policy.key import RESOLUTION, accepted_distance
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.row_sketch import RowSketch
 from nearhit.cache.policy.solver_path import SolverPath
-from nearhit.cache.split_results import InPlace, SplitLayout, SplitResults, Stored
+from nearhit.cache.split_results import InPlace, Packed, SplitLayout, SplitResults, Stored
 
 _GRACE = 0.05
 _WARM_UP = 0.15  # a solve's first steps are too long for hits, so they say nothing of the rest
@@ -131,15 +132,20 @@ class SplitOperator:
         return RowSketch(self._context.sketch, self._layout.first_row, images)
 
     def keys(
-        self, rows: np.ndarray | RowSketch, matrix: np.ndarray, pool: Executor | None = None
+        self,
+        rows: np.ndarray | RowSketch,
+        matrix: np.ndarray,
+        pool: Executor | None = None,
+        windows: Iterable[slice] = (slice(0, None),),
     ) -> np.ndarray | None:
         """This node's keys of the inputs that `matrix[locations, c, m]` makes from `rows[r, m, n]`.
 
-        A full sketch can stand for the rows. None, on every node alike, while the cost rule has
-        stepped aside.
+        A full sketch can stand for the rows, which are otherwise read in these `windows`. None, on
+        every node alike, while the cost rule has stepped aside.
         """
+        packed = isinstance(self._streams[0].results, Packed)  # then even a miss moves fewer bytes
         self.wants_keys = self._context.tolerance >= RESOLUTION and bool(
-            self._travelling or self._costs.allows(0.0)
+            packed or self._travelling or self._costs.allows(0.0)
         )
         if not self.wants_keys:
             return None
@@ -148,7 +154,8 @@ class SplitOperator:
             sketch = rows
         else:
             sketch = self.new_sketch(rows.shape[1])
-            sketch.add(rows, 0, pool)
+            for window in windows:
+                sketch.add(rows[window], window.start, pool)
         with np.errstate(all="ignore"):
             keys = (matrix.reshape(-1, len(sketch.keys)) @ sketch.keys).reshape(len(matrix), -1)
         self._contrast = sketch.contrast
@@ -193,6 +200,23 @@ class SplitOperator:
         spent = self._key_seconds + time.perf_counter() - started - computing
         seconds = np.array([computing, spent])
         self._unsummed = _Measurements(solve, decision, measured, squares, seconds)
+
+    def pack_results(self, stream: int) -> PackedEntries:
+        """Leave a stream's results to the caller, who then uses `apply_packed` for it."""
+        self._streams[stream].results = results = Packed(self._context, self._layout)
+        return results.entries
+
+    def apply_packed(
+        self, keys: np.ndarray | None, compute: Callable[[np.ndarray], None], stream: int
+    ) -> None:
+        """As `apply`, but `compute` seals its results, and hits are verified as they are used."""
+        self.apply(keys, np.empty((self._layout.locations, 0), np.float32), compute, stream=stream)
+
+    def withdraw_hits(self, places: np.ndarray, stream: int) -> None:
+        """Count as misses those of the last call's hits that have since failed verification."""
+        hit = self._streams[stream].hits[-1]
+        self.counts.hits_local -= int(hit[places].sum())
+        hit[places] = False
 
     def next_iteration(self) -> None:
         self._costs.next_round()

@@ -1,7 +1,8 @@
-"""The two places where a split operator can keep this node's pieces of its results.
+"""The places where a split operator can keep this node's pieces of its results.
 
 `InPlace` leaves each result where it was computed, so a hit costs one read, to verify it.
 `Stored` stores copies, and blends them: more hits, for about three times the memory traffic.
+`Packed` is for a caller with no room for either, who keeps results in 16 bits on a disk.
 """
 
 import math
@@ -13,6 +14,7 @@ import numpy as np
 
 from nearhit.cache.context import Context
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
+from nearhit.cache.local.packed import PackedEntries
 from nearhit.cache.local.rows import SealedRows
 from nearhit.cache.policy.gates import Fit, compare_results
 from nearhit.cache.policy.scope import digest
@@ -75,13 +77,7 @@ class SplitResults:
 
         Returns this node's share of `compare_results`.
         """
-        gauge = self._context.gauge
-        result_keys = np.empty((len(places), gauge.size), np.float32)
-
-        def seal(part: slice) -> None:
-            result_keys[part] = self.sums.seal(out, places[part], gauge=gauge)
-
-        self._in_runs(seal, len(places), pool)
+        result_keys = self._seal(places, out, pool)
         squares = compare_results(
             result_keys, self._result_keys[places], fit.weights[places], fit.nearest[places]
         )
@@ -91,6 +87,17 @@ class SplitResults:
         self._result_keys[places, slots] = result_keys
         self._hold(places, slots, out, pool)
         return squares
+
+    def _seal(self, places: np.ndarray, out: np.ndarray, pool: Executor | None) -> np.ndarray:
+        """Returns the results' keys."""
+        gauge = self._context.gauge
+        result_keys = np.empty((len(places), gauge.size), np.float32)
+
+        def seal(part: slice) -> None:
+            result_keys[part] = self.sums.seal(out, places[part], gauge=gauge)
+
+        self._in_runs(seal, len(places), pool)
+        return result_keys
 
     def _hold(
         self, places: np.ndarray, slots: np.ndarray, out: np.ndarray, pool: Executor | None
@@ -121,6 +128,25 @@ class InPlace(SplitResults):
         self._in_runs(check, len(places), pool)
         self.late += int(late.sum())
         return intact & ~late
+
+
+class Packed(SplitResults):
+    """One entry for each location, which the caller seals and verifies through `entries`."""
+
+    blends = False
+
+    def __init__(self, context: Context, layout: SplitLayout) -> None:
+        super().__init__(context, layout, 1)
+        self.entries = PackedEntries(layout.locations, context.gauge)
+
+    def fetch(
+        self, places: np.ndarray, fit: Fit, out: np.ndarray, pool: Executor | None
+    ) -> np.ndarray:
+        return self.entries.reusable[places]
+
+    def _seal(self, places: np.ndarray, out: np.ndarray, pool: Executor | None) -> np.ndarray:
+        self.entries.reusable[places] = True
+        return self.entries.result_keys[places]
 
 
 class Stored(SplitResults):

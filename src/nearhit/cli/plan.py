@@ -62,7 +62,7 @@ def plan(
     output = tv_weights * 4 * side**2 * geometry.nz
     if as_json:
         facts: dict[str, object] = {"grid": [geometry.nz, geometry.n, geometry.n], "output": output}
-        facts |= {"cores": budget.threads.rows, "cache": budget.cached}
+        facts |= {"cores": budget.threads.rows, "cache": needs.cached}
         print(json.dumps(facts | {key: size for key, size, _ in rows}))
         return
     print(f"Solved grid {geometry.n}×{geometry.n}×{geometry.nz}, output {size_text(output)}.")
@@ -73,7 +73,5 @@ def plan(
         print(
             "Within this limit, the set-up uses {} cores, planes {} and rows {}.".format(*threads)
         )
-    if needs.cached and not budget.cached:
-        print("With so little memory the cache is off.")
     if not needs.saves:
         print("With one node nothing is saved.")

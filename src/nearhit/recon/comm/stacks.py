@@ -1,7 +1,7 @@
 """A node's piece of a stack of planes, in memory or on disk.
 
 A stack is worked on in two ways: by each node alone, a *band* of its rows at a time, and by the
-exchange, a *group* of planes at a time. In memory these are just views.
+exchange, a *group* of planes at a time. In memory a band is a view, and there is one group.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -23,23 +23,19 @@ class InMemory:
 
     def __init__(self, spread: Spread, cuts: Sequence[slice]) -> None:
         self.spread, self.cuts = spread, cuts
-        self.count = self.most = len(spread.local)
+        self.count = len(spread.local)
 
     def bands(
         self, *, read: bool, write: bool, only: Sequence[int] | None = None
     ) -> Iterator[np.ndarray]:
         return (self.spread.local[:, band] for band in self.cuts)
 
-    def groups(self, groups: Sequence[Group], *, read: bool, write: bool) -> Iterator[Spread]:
-        """Each group must be of consecutive planes."""
-        return (_part(self.spread, slice(min(group), max(group) + 1)) for group in groups)
-
 
 class OnDisk:
     """Groups are copied to and from `room`. Each band on disk is one or more whole `cuts`."""
 
     def __init__(self, array: Banded, cuts: Sequence[slice], room: Spread, pool: Executor) -> None:
-        self._array, self._room, self._pool, self.cuts = array, room, pool, cuts
+        self._array, self.room, self._pool, self.cuts = array, room, pool, cuts
         self.count, self.most = array.shape[0], len(room.local)
 
     def bands(
@@ -51,7 +47,7 @@ class OnDisk:
 
     def groups(self, groups: Sequence[Group], *, read: bool, write: bool) -> Iterator[Spread]:
         def each(copy: Callable[..., None]) -> None:
-            rooms = [self._room.local[place] for place in group.values()]
+            rooms = [self.room.local[place] for place in group.values()]
             planes = zip(group, pieces, rooms, strict=True)
             parallel_map(lambda plane: copy(*plane), planes, self._pool)
 
@@ -59,7 +55,7 @@ class OnDisk:
         for pieces, group in zip(layers, groups, strict=True):  # noqa: B007
             if read:
                 each(self._load)
-            yield self._room
+            yield self.room
             if write:
                 each(self._store)
 
@@ -78,8 +74,3 @@ class OnDisk:
 
 
 Stack = InMemory | OnDisk
-
-
-def _part(spread: Spread, planes: slice) -> Spread:
-    whole = None if spread.whole is None else spread.whole[planes]
-    return Spread(spread.local[planes], spread.spans, whole)

@@ -5,7 +5,6 @@ output. No process owns it. A waiting command, a worker whose job has ended, `jo
 first node's agent all call `advance`, and any of them may die at any point of it.
 """
 
-import ctypes
 from collections.abc import Callable
 
 import msgspec
@@ -22,8 +21,6 @@ from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.memory import Budget, size_text
 from nearhit.recon.job.spec import JobSpec, read_spec
 from nearhit.state.ledger import Ledger
-
-_M_MMAP_THRESHOLD = -3
 
 
 class Ticket(msgspec.Struct, frozen=True):
@@ -162,9 +159,6 @@ def agree_on_budget(
     queue = Queue(cluster)
     mine = queue.renew(job, spec, team) if mesh.rank == 0 else 0
     limit = int(mesh.allreduce(np.array([mine], np.int64))[0])
-    if team[mesh.rank].memory:
-        # Or each thread's heap would keep tens of megabytes of the arrays that it has freed.
-        ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 1 << 20)
     _, tightest = capacity.memory_left(team, team)
     needs = capacity.needs_of(spec, team)
     budget = capacity.budget_within(needs, limit, tightest)

@@ -63,10 +63,7 @@ class Budget:
     arrays: int | None = None
     """For the arrays that may be offloaded. None if they all fit."""
     window: int | None = None
-    """The most of them to work on at a time."""
-    planes_fit: bool = True
-    cached: bool = True
-    """Reuse needs the planes, and the volumes that they are made from, to stay in memory."""
+    """The most of them to work on at a time. None unless they are offloaded."""
     snapshot: int = 0
     """For a save's copy of the state. Without it the solver waits for a write to its own disk."""
     spare: int = 0
@@ -213,7 +210,9 @@ class MemoryNeeds:
     def scratch_disk(self, budget: Budget) -> int:
         if budget.arrays is None:
             return 0
-        return int(_PADDING * (self.state + max(self.spectra + self.frames - self.kernels, 0)))
+        entries = self.cached * self.planes // 2  # packed, beside the planes of exact passes
+        setup = self.spectra + self.frames - self.kernels
+        return int(_PADDING * (self.state + max(entries, setup)))
 
     def budget(self, limit: int, whose: str) -> Budget:
         """How to run within `limit`. `whose` says where the limit comes from, for a refusal."""
@@ -241,7 +240,7 @@ class MemoryNeeds:
         counts = Threads(
             threads(room - self.arrays), cores, cores, threads(unused + self.setting_up)
         )
-        return Budget(counts, cached=self.cached, snapshot=snapshot, spare=spare)
+        return Budget(counts, snapshot=snapshot, spare=spare)
 
     def _offloaded(self, room: int) -> Budget | None:
         """The phases take turns with one share of the memory."""
@@ -260,12 +259,7 @@ class MemoryNeeds:
         others = min(phase // setup, planes)
         threads = Threads(others, planes, rows, others)
         window = max(min(phase // _WINDOWS, _LARGEST_WINDOW), self.least_window)
-        for_reuse = self.solves * (self.planes + self.volume)
-        if self.cached and left >= for_reuse:
-            return Budget(threads, left - for_reuse, window)
-        if left >= self.planes:
-            return Budget(threads, left - self.planes, window, cached=False)
-        return Budget(threads, left, window, planes_fit=False, cached=False)
+        return Budget(threads, left, window)
 
 
 def row_bytes(geometry: Geometry) -> int:

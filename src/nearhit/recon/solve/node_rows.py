@@ -16,7 +16,7 @@ from nearhit.recon.comm.stacks import Stack
 from nearhit.recon.job.memory import Budget, row_bytes
 from nearhit.recon.partition import Partition, batches, length, split
 from nearhit.recon.solve.phases import PhaseTimer
-from nearhit.state.offload.pager import Pager, in_memory
+from nearhit.state.offload.pager import Pager
 
 
 class NodeRows:
@@ -47,10 +47,11 @@ class NodeRows:
         return batches(count, window // each if window else count)
 
     def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
-        """A zeroed array for this node's rows. The cache needs its inputs to stay in memory."""
-        if self._budget.cached and name.startswith("ahead"):
-            return in_memory(shape, dtype)
         return self._pager.array(name, shape, dtype)
+
+    def each_window(self, arrays: list[np.ndarray]) -> Iterator[slice]:
+        """The cuts in turn, each with its rows of the arrays in memory."""
+        yield from self._stream(lambda cut: [array[cut] for array in arrays])
 
     def each_band(
         self, planes: Stack, arrays: list[np.ndarray]
@@ -89,8 +90,7 @@ class NodeRows:
 
         results = []
         bands = [planes.bands(read=not write, write=write, only=only)] if planes else []
-        cuts = self._stream(lambda cut: [volume[cut] for volume in volumes])
-        for cut, *band in zip(cuts, *bands, strict=True):
+        for cut, *band in zip(self.each_window(volumes), *bands, strict=True):
             count = length(cut)
             tiles = (
                 split(count, min(count, self._cores))

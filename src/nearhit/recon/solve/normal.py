@@ -20,6 +20,7 @@ from nearhit.recon.comm.socket_exchange import SocketExchange
 from nearhit.recon.comm.stacks import InMemory, Stack
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.partition import batches, length, shifted
+from nearhit.recon.solve.disk_entries import DiskEntries
 from nearhit.recon.solve.workspace import Workspace
 
 _COUNTS = (
@@ -42,13 +43,6 @@ class Normal:
     def __init__(self, workspace: Workspace, cache: Cache | None) -> None:
         self._workspace, self._cache = workspace, cache
         geometry, solves = workspace.geometry, len(workspace.spec.problem.tv_weights)
-        with workspace.timer.timed("kernels"):
-            self._kernels = workspace.exchange.table(
-                "kernels", geometry.planes, workspace.operator.kernel_shape, self._make_kernel
-            )
-        # Results stay where they were computed, so with the cache each solve has its own planes.
-        others = (workspace.new_planes() if cache else workspace.planes for _ in range(1, solves))
-        self._planes = [workspace.planes, *others]
         self._sketches: dict[int, RowSketch] = {}
         if cache:
             self._split = cache.split_operator(
@@ -60,6 +54,17 @@ class Normal:
                 norm=workspace.operator.norm,
                 streams=solves,
                 solver="plain-fista",
+            )
+        # Results stay where they were computed, so with the cache each solve has its own planes.
+        self._planes, self._on_disk = [workspace.planes] * solves, list[DiskEntries]()
+        if cache and workspace.budget.window:
+            packed = map(self._split.pack_results, range(solves))
+            self._on_disk = [DiskEntries(workspace, entries) for entries in packed]
+        elif cache:
+            self._planes[1:] = [workspace.new_planes() for _ in range(1, solves)]
+        with workspace.timer.timed("kernels"):
+            self._kernels = workspace.exchange.table(
+                "kernels", geometry.planes, workspace.operator.kernel_shape, self._make_kernel
             )
         most_rows = max(map(length, workspace.partition.rows))
         needed = solves * memory_needed(geometry.planes, most_rows, 2 * geometry.n)
@@ -79,11 +84,15 @@ class Normal:
             else:
                 self._compute(rows, missed, planes)
 
-        if self._cache:
+        if self._on_disk:
+            with workspace.timer.timed("cache"):
+                if (keys := self._keys(rows, solve, zero)) is not None:
+                    return self._through_disk(rows, keys, solve)
+                self._split.apply_packed(None, compute, solve)  # exact, beside the entries
+        elif self._cache:
             assert isinstance(planes, InMemory)
             with workspace.timer.timed("cache"):
-                known = self._sketches.pop(solve, rows)
-                keys = None if zero else self._split.keys(known, workspace.z.matrix, workspace.pool)
+                keys = self._keys(rows, solve, zero)
                 damped = workspace.spec.problem.tv_weights[solve] >= DAMPING_TV_WEIGHT
                 stages = Stages(partial(self._make, rows), self._exchange, self._convolve, damped)
                 self._split.apply(
@@ -106,7 +115,7 @@ class Normal:
         return self._sketches[solve]
 
     def exact(self, rows: np.ndarray) -> Stack:
-        """Collective. The same with no reuse. The first solve's entries are overwritten."""
+        """Collective. The same with no reuse. It overwrites the first solve's entries in memory."""
         self._compute(rows, np.arange(self._workspace.geometry.planes), self._planes[0])
         return self._planes[0]
 
@@ -136,11 +145,32 @@ class Normal:
             **{name: getattr(earlier, name) + stats[name] for name in _COUNTS},
         )
 
+    def _keys(self, rows: np.ndarray, solve: int, zero: bool) -> np.ndarray | None:
+        local, known = self._workspace.local, self._sketches.pop(solve, rows)
+        windows = local.each_window([rows])
+        return None if zero else self._split.keys(known, local.z.matrix, local.pool, windows)
+
+    def _through_disk(self, rows: np.ndarray, keys: np.ndarray, solve: int) -> Stack:
+        entries = self._on_disk[solve]
+
+        def recompute(damaged: np.ndarray) -> None:
+            self._split.withdraw_hits(damaged, solve)
+            self._compute(rows, damaged, entries)
+
+        entries.recompute = recompute
+        self._split.apply_packed(keys, lambda missed: self._compute(rows, missed, entries), solve)
+        return entries
+
     def _compute(self, rows: np.ndarray, chosen: np.ndarray, planes: Stack) -> None:
         workspace = self._workspace
+        forward = planes.forward if isinstance(planes, DiskEntries) else workspace.z.forward
         with workspace.timer.timed("forward"):
             workspace.local.each_tile(
-                lambda out, tile: workspace.z.forward(tile, chosen, out), planes, [rows], write=True
+                lambda out, tile: forward(tile, chosen, out),
+                planes,
+                [rows],
+                write=True,
+                only=chosen.tolist(),
             )
         with workspace.timer.timed("planes"):
             workspace.stacks.each_plane(

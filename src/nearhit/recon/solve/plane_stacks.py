@@ -92,6 +92,7 @@ class PlaneStacks:
         if isinstance(source, InMemory) and isinstance(target, InMemory):
             self.exchange.run(chosen, source.spread, work, target.spread)
             return
+        assert isinstance(source, OnDisk) and isinstance(target, OnDisk)
         groups, rows = self._groups(chosen, min(source.most, target.most)), table or {}
         passes = [source.groups(groups, read=True, write=target is source)]
         if target is not source:
@@ -104,7 +105,7 @@ class PlaneStacks:
     def _groups(self, chosen: Sequence[int], most: int) -> list[Group]:
         """Each has as many planes for every node, in places that keep their owners."""
         size = self._mesh.size
-        each, groups = -(-most // size), list[Group]()
+        each, groups = most // size, list[Group]()
         for rank in range(size):
             for index, plane in enumerate(owned(chosen, rank, size)):
                 if index // each == len(groups):

@@ -60,17 +60,17 @@ class Workspace:
     def new_planes(self) -> Stack:
         """Collective."""
         g, rows, cuts = self.geometry, self.partition.rows, self.local.cuts
-        if self.budget.planes_fit:
+        if not self.budget.window:
             return InMemory(self.exchange.spread(g.planes, rows, (2, g.n), np.float32), cuts)
-        array = self.stacks.banded("planes", g.planes, cuts, (2, g.n), np.float32)
+        busy = self.spec.problem.tolerance is None  # or iterations use the cache's entries instead
+        array = self.stacks.banded("planes", g.planes, cuts, (2, g.n), np.float32, busy)
         room = self.stacks.room(self.budget.threads.planes, rows, (2, g.n), np.float32)
         return OnDisk(array, cuts, room, self.pool)
 
     def _choose_exchange(self, team: list[Member]) -> Exchange:
         """Shared pages belong to no one node, so under a limit only a few planes are shared."""
-        mesh, few = self.mesh, not self.budget.planes_fit
-        unlimited = self.node.memory is None and self.budget.window is None
-        willing = (unlimited or few) and not os.environ.get(SOCKETS_ONLY_VARIABLE)
+        mesh, few = self.mesh, self.budget.window is not None
+        willing = (few or self.node.memory is None) and not os.environ.get(SOCKETS_ONLY_VARIABLE)
         together = willing and all(member.host == self.node.host for member in team)
         shared = SharedExchange(mesh, self.pool, self.pager.array if few else None)
         if mesh.allreduce(np.array([int(together)]))[0] == mesh.size and shared.start():

@@ -17,6 +17,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.lamino.solver.fista import Sums
+from nearhit.libc import return_freed_arrays
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
 from nearhit.recon.job.admission import agree_on_budget
 from nearhit.recon.job.findings import Findings
@@ -75,6 +76,8 @@ class Epoch:
     def run(self) -> None:
         """Returns once the job is done or suspended. Raises if the epoch ends first."""
         began = time.perf_counter()
+        if self._node.memory:
+            return_freed_arrays()
         if self._leads:
             threading.Thread(target=self._beat, daemon=True).start()
         with ExitStack() as stack:
@@ -105,7 +108,7 @@ class Epoch:
             )  # fmt: skip
             stack.callback(saver.close)
             cache = None
-            if problem.tolerance is not None and workspace.budget.cached:
+            if problem.tolerance is not None:
                 cache = stack.enter_context(
                     connect(
                         self._cluster,
@@ -284,13 +287,8 @@ class Epoch:
             phases=dict(self._workspace.timer.seconds),
             peak_memory=max(peak for peak, _, _ in usage),
             bytes_sent=sum(sent for _, sent, _ in usage),
-            notices=[text for text in (self._saving.notice, self._memory_notice()) if text],
+            notices=[self._saving.notice] if self._saving.notice else [],
         )
-
-    def _memory_notice(self) -> str:
-        if self._spec.problem.tolerance is None or self._workspace.budget.cached:
-            return ""
-        return "the cache is off, since its planes don't fit in memory"
 
     def _beat(self) -> None:
         while not self._mesh.ended.is_set():
@@ -307,6 +305,6 @@ class Epoch:
             progress.saved_iteration = saved[-1] if saved else None
             progress.notice = self._files.notice
             if self._started and not progress.notice:
-                progress.notice = self._saving.notice or self._memory_notice()
+                progress.notice = self._saving.notice
             progress.beat += 1
             self._files.announce(progress)
