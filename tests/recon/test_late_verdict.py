@@ -1,0 +1,57 @@
+"""An examination that ends only once the job has iterated on its guess and waits for it."""
+
+import threading
+from pathlib import Path
+
+import pytest
+
+from nearhit import NearhitError
+from nearhit.cluster.launch import local
+from nearhit.cluster.options import Programs
+from nearhit.recon.solve.guess import Known
+from nearhit.recon.worker import examination, main, settling
+from tests.recon.jobs import distance, read
+from tests.recon.test_geometry import balls, solve, write
+
+
+def worker_with_a_late_verdict():
+    awaited, check, settle = threading.Event(), examination.Examination.check, settling.settle
+
+    def checking(self, wait_for):
+        if wait_for == Known.EVERYTHING:
+            awaited.set()
+        check(self, wait_for)
+
+    examination.Examination.check = checking
+    settling.settle = lambda *arguments: awaited.wait() and settle(*arguments)
+    main.main()
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    programs = Programs(worker=f"{__name__}:worker_with_a_late_verdict")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=":")
+        with local.private(tmp_path_factory.mktemp("cluster"), 2, programs=programs) as cluster:
+            yield cluster.spec
+
+
+@pytest.mark.parametrize("axis", [48.0, 50.3])
+def test_iterations_on_a_guess_count_only_if_it_was_right(cluster, tmp_path, axis):
+    scan = write(tmp_path / "scan.h5", balls(), axis=axis)
+    late = solve(scan, slices=24, cluster=cluster)
+    prompt = solve(scan, name="prompt.h5", slices=24, memory="1G")
+    assert distance(read(late.volumes[0]), read(prompt.volumes[0])) < 1e-5
+    assert late.misfit == pytest.approx(prompt.misfit, rel=1e-4)
+    assert late.change == pytest.approx(prompt.change, rel=1e-3)
+    assert len(late.saved) >= 2
+
+
+@pytest.mark.parametrize("iterations", [1, 80])
+def test_a_late_stop_leaves_no_volume_and_no_save(cluster, tmp_path, iterations):
+    scan, seen = write(tmp_path / "scan.h5", balls()), []
+    with pytest.raises(NearhitError, match="--rotation-axis"):
+        options = {"iterations": iterations, "cluster": cluster, "progress": seen.append}
+        solve(scan, rotation_axis=44, slices=24, **options)
+    assert list(tmp_path.iterdir()) == [scan]
+    assert {progress.saved_iteration for progress in seen} == {None}
