@@ -21,18 +21,14 @@ def test_saves_take_a_twentieth_of_the_time_but_start_every_ten_minutes(cost, ga
     assert saves(cost, 1.0, 10_000)[:3] == [gap, 2 * gap, 3 * gap]
 
 
-@pytest.mark.parametrize("cost", [4, 8, 13])
-def test_a_short_job_has_a_save_committed_by_each_third(cost):
-    assert [start + cost for start in saves(cost, 1.0)] == [27, 54]
+@pytest.mark.parametrize(("cost", "start"), [(4, 36), (8, 32), (25, 32)])
+def test_a_short_job_saves_by_half_way_but_never_before_two_fifths(cost, start):
+    assert saves(cost, 1.0) == [start]
 
 
-def test_slow_saves_start_at_most_a_sixth_early():
-    assert saves(25, 1.0) == [14, 40]
-
-
-def test_a_resumed_job_keeps_to_the_thirds():
-    assert saves(8, 1.0, resumed=19) == [46]
-    assert saves(8, 1.0, resumed=46) == []
+def test_a_resumed_job_saves_half_way_only_if_it_has_not_yet():
+    assert saves(8, 1.0, resumed=19) == [32]
+    assert saves(8, 1.0, resumed=32) == []
 
 
 def test_no_save_starts_that_the_job_would_outrun():

@@ -5,16 +5,19 @@ from collections import deque
 SHARE = 0.05
 """Of a long job's time, the part in which a save is running."""
 LONGEST_GAP = 600.0
-_STRETCHES = 3
+_MOST_LEAD = 0.1
+"""Of the iterations: how long before half way a slow save may start."""
+_RECENT = 1 / 3
+"""Of the iterations: a save from later than this makes the one at half way needless."""
 _LEAST_COST = 0.1
 _LIKELY_RATE = 100e6
 """Bytes a second, until a save has been timed."""
 
 
 class Schedule:
-    """Has a save committed by each third of the iterations, and more often if they are cheap.
+    """Saves half way through the iterations, and more often as far as saves are cheap.
 
-    So a crash costs about a third of the iterations at most, however short the job is.
+    A crash before that save and one at the very end then cost about the same.
     """
 
     def __init__(self, state_bytes: int, now: float) -> None:
@@ -28,10 +31,8 @@ class Schedule:
     def is_due(self, iteration: int, iterations: int, saved: int, gap: float) -> bool:
         """`saved` is the last saved iteration, and its save began `gap` seconds ago."""
         pace = (self._times[-1] - self._times[0]) / max(len(self._times) - 1, 1)
-        stretch = iterations / _STRETCHES
-        lead = min(self.cost / pace, stretch / 2) if pace else 0
-        marks = (stretch * number for number in range(1, _STRETCHES))
-        if any(saved < mark - stretch / 2 and iteration >= mark - lead for mark in marks):
+        lead = min(self.cost / pace, _MOST_LEAD * iterations) if pace else 0
+        if saved < _RECENT * iterations and iteration >= iterations / 2 - lead:
             return True
         if (iterations - iteration) * pace < self.cost:
             return False  # the job would end first
