@@ -10,11 +10,11 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
+from importlib import import_module
 
 import msgspec
 from msgspec.structs import replace
 
-import nearhit.scans.opening  # noqa: F401  (loaded while standing by, and not when a job waits)
 from nearhit.clock import awake
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
@@ -35,6 +35,9 @@ from nearhit.state.errors import StateLost
 from nearhit.state.ledger import Ledger
 
 log = logging.getLogger(__name__)
+
+for _name in ("nearhit.scans.opening", "numpy.fft", "numpy.ma"):
+    import_module(_name)  # while the worker stands by, and not once a job is waiting
 
 LEAVING = 10.0
 """Seconds in which a worker must be out of an epoch that has ended."""
