@@ -46,7 +46,8 @@ class Meter:
         files, memory = list(folder.glob("state/*/*")), 0
         scratch = {}
         for process in processes:
-            self.read[process.pid] = process.io_counters().read_bytes
+            if process is not processes[0]:  # the agent's count takes in its ended children's
+                self.read[process.pid] = process.io_counters().read_bytes
             for link in Path(f"/proc/{process.pid}/fd").iterdir():
                 if (target := os.readlink(link)).startswith(str(folder / "scratch")):
                     scratch[target] = link

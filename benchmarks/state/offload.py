@@ -1,7 +1,8 @@
-"""A job whose state is four times `--memory`, beside the same job in memory.
+"""A job whose state is four times `--memory`: in memory, offloaded, and offloaded with the cache.
 
-Targets: the node's processes stay within the limit, the volume is the same, and the time is at most
-1.5 times as long. The last depends on how many cores share the disk; choose them with `--cores`.
+Targets: the node's processes stay within the limit, the exact volume is the same, and the cache
+makes the offloaded job 1.5 times as fast. Times depend on how many cores share the disk; choose
+them with `--cores`.
 
 The page cache can't flatter the result: offloaded state is moved by direct I/O or dropped from the
 cache after use. To check that, the cache counts as the node's memory (see `meter.py`), and the
@@ -11,43 +12,48 @@ bytes that the nodes really read from the disk are printed.
 import statistics
 
 from meter import Meter
-from runs import bench, options
+from runs import ROUNDING, bench, options
 
+from nearhit.cluster.resources import parse_size
 from nearhit.recon.job.memory import size_text
+
+LIMITED = {"offloaded": ["--no-cache"], "cached": []}
+DRIFT = 0.01
 
 
 def main():
-    parser = options(__doc__, size=1024, nodes=2, iterations=80)
+    parser = options(__doc__, size=768, nodes=2, iterations=80)
     parser.add_argument("--ratio", type=float, default=4, help="state over --memory")
+    parser.add_argument("--memory", type=parse_size, help="the limit, in place of --ratio")
+    parser.add_argument("--modes", nargs="+", choices=LIMITED, default=list(LIMITED))
     arguments = parser.parse_args()
     with bench(arguments) as run:
         state = run.plan("--no-cache")["state"]
-        limit = int(state / arguments.ratio)
-        used = run.plan("--no-cache", "--memory", str(limit))["cores"]
-        print(
-            f"each node: state {size_text(state)}, limit {size_text(limit)}, "
-            f"{run.cores} cores of which the limit leaves {used}"
-        )
-        jobs, iterations = [], []
-        for name, memory in ("in memory", None), ("offloaded", limit):
-            with run.cluster(memory) as cluster:
-                meter = Meter(cluster)
-                report = run.recon(cluster, name, "--no-cache", watch=meter)
-            jobs.append(report.seconds)
-            iterations.append(statistics.median(report.iteration_seconds))
-            print(
-                f"{name}: {jobs[-1]:.1f} s, {iterations[-1]:.2f} s an iteration, "
-                f"{len(report.saved)} saves, peak {meter.memory >> 20} MiB, "
-                f"read {size_text(sum(meter.read.values()))}\n  "
-                + " ".join(f"{phase} {time:.1f}" for phase, time in report.phases.items())
-            )
-        distance = run.distance("offloaded", "in memory")
+        limit = arguments.memory or int(state / arguments.ratio)
+        print(f"each node: state {size_text(state)}, limit {size_text(limit)}, {run.cores} cores")
+        measure(run, "in memory", None, "--no-cache")
+        for name in arguments.modes:
+            peak = measure(run, name, limit, *LIMITED[name])
+            distance = run.distance(name, "in memory", DRIFT if name == "cached" else ROUNDING)
+            print(f"  {peak / limit:.0%} of the limit, volume off by {distance:.1e}")
+            if peak > limit:
+                raise SystemExit("OVER THE LIMIT")
+
+
+def measure(run, name, memory, *flags):
+    """Returns the peak memory of a node."""
+    with run.cluster(memory) as cluster:
+        meter = Meter(cluster)
+        report = run.recon(cluster, name, *flags, watch=meter)
     print(
-        f"job {jobs[1] / jobs[0]:.2f}×, iteration {iterations[1] / iterations[0]:.2f}×, "
-        f"{meter.memory / limit:.0%} of the limit, volume off by {distance:.1e}"
+        f"{name}: {report.seconds:.1f} s, {statistics.median(report.iteration_seconds):.2f} s an "
+        f"iteration, {report.hits_local / max(report.lookups + report.bypassed, 1):.0%} hits, "
+        f"{len(report.saved)} saves, peak {meter.memory >> 20} MiB, "
+        f"read {size_text(sum(meter.read.values()))}\n  "
+        + " ".join(f"{phase} {time:.1f}" for phase, time in report.phases.items()),
+        flush=True,
     )
-    if meter.memory > limit:
-        raise SystemExit("OVER THE LIMIT")
+    return meter.memory
 
 
 if __name__ == "__main__":

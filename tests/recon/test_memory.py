@@ -94,7 +94,7 @@ def test_no_budget_promises_more_than_its_limit(solves):
         held = needs.fixed + rows * needs.row_thread + planes * 2 * needs.plane
         if budget.window:
             assert budget.arrays >= 0
-            held += budget.arrays
+            held += budget.arrays - (30 << 20)  # the exchange's buffers
             paging = needs.convolving + 4.5 * needs.plane
             gridding = max(setup, misfit) * (paging + needs.setting_up)
             held += max(5 * budget.window, planes * paging, gridding)

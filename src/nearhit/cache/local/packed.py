@@ -19,9 +19,8 @@ def packed_shape(shape: tuple[int, ...]) -> tuple[int, ...]:
     return (*shape[:-1], shape[-1] + _UNIT)
 
 
-def pack(values: np.ndarray) -> np.ndarray:
+def pack(values: np.ndarray, codes: np.ndarray) -> np.ndarray:
     """Overwrites the float32 `values`. A line with a value that isn't finite unpacks as such."""
-    codes = np.empty(packed_shape(values.shape), PACKED_DTYPE)
     peaks = np.maximum(values.max(-1, keepdims=True), -values.min(-1, keepdims=True))
     with np.errstate(all="ignore"):
         units = np.maximum(peaks / _LARGEST, _LEAST_UNIT)
@@ -52,11 +51,16 @@ class PackedEntries:
         self.reusable = np.zeros(locations, bool)
         """Whether a result belongs to the key that the cache has for its location."""
 
-    def seal(self, place: int, result: np.ndarray, pieces: list[np.ndarray]) -> None:
-        """Pack `result[rows, ...]`, which is overwritten, into `pieces` of its rows in turn."""
+    def seal(
+        self, place: int, result: np.ndarray, codes: np.ndarray, pieces: list[np.ndarray]
+    ) -> None:
+        """Pack `result[rows, ...]` into `pieces` of its rows in turn, by way of `codes`.
+
+        The result is overwritten.
+        """
         self.reusable[place] = False
         self.result_keys[place] = self._gauge.of(result)[0]
-        codes, sums = pack(result), []
+        codes, sums = pack(result, codes), []
         for number, piece in enumerate(pieces):
             piece[...], codes = codes[: len(piece)], codes[len(piece) :]
             sums.append(self._checksum(place, number, piece))

@@ -15,10 +15,14 @@ BATCH_BYTES = 4 << 20
 
 _PROCESSES = 180 << 20
 """The agent, the cache process, and a worker with its exchange's buffers but no arrays."""
+_IDLE_BUFFERS = 30 << 20
+"""The part of that which an offloaded job has no use for, as it exchanges only small groups."""
 _STRIPE_LIBRARIES = 250 << 20
 _MARGIN_LIBRARIES = 40 << 20
-_ROW_THREAD = 6 << 20
+_ROW_THREAD = 5 << 20
 """A block of a save on its way to or from the disk, and the scratch of TV and the z transform."""
+_ROWS_OF_PLANES = 3
+"""For each thread, to pack and unpack the cache's entries."""
 _FRAMES_PER_THREAD = 6
 _ROWS_OF_HALOS = 6
 
@@ -131,7 +135,7 @@ class MemoryNeeds:
             cached=cached,
             cores=cores,
             fixed=_PROCESSES + libraries + _ROWS_OF_HALOS * state_bytes(row),
-            row_thread=_ROW_THREAD + 8 * g.planes * g.n,
+            row_thread=_ROW_THREAD + _ROWS_OF_PLANES * 8 * g.planes * g.n,
             convolving=convolving,
             setting_up=setup - convolving,
             plane=max(plane, spectrum, frame),
@@ -187,7 +191,7 @@ class MemoryNeeds:
     def least_memory(self) -> int:
         in_memory = self._per_core + self.setting_up + self.arrays
         offloaded = self.row_thread + _EXCHANGED * self.plane + self._least_phase
-        return self.fixed + min(in_memory, offloaded)
+        return self.fixed + min(in_memory, offloaded - _IDLE_BUFFERS)
 
     @property
     def _cache_extra(self) -> int:
@@ -224,7 +228,7 @@ class MemoryNeeds:
         room = limit - self.fixed
         # The disk is so slow that half of the cores are worth more than all of them with it.
         cores = min((room - self.arrays - self.setting_up) // self._per_core, self.cores)
-        offloaded = self._offloaded(room)
+        offloaded = self._offloaded(room + _IDLE_BUFFERS)
         if offloaded and 2 * cores < offloaded.threads.planes:
             return offloaded
         return self._in_memory(room - cores * self._per_core, cores)

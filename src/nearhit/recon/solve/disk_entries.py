@@ -38,7 +38,9 @@ class DiskEntries(OnDisk):
         planes = scratch("unpacked", (self.count, 1, 2, rows.shape[2]))
         for row in range(len(rows)):
             self._workspace.z.forward(rows[row : row + 1], chosen, planes)
-            out[chosen, row] = pack(planes[chosen, 0])
+            values = scratch("chosen", (len(chosen), *planes.shape[2:]))
+            planes[:, 0].take(chosen, 0, values, "clip")
+            out[chosen, row] = pack(values, _codes(values.shape))
 
     def bands(self, *, read: bool, write: bool, only: Sequence[int] | None = None) -> Iterator[Any]:
         """Reading is collective, since every node has to help make a damaged plane again."""
@@ -65,10 +67,14 @@ class DiskEntries(OnDisk):
             self.recompute(anywhere)
 
     def _load(self, plane: int, pieces: list[np.ndarray], room: np.ndarray) -> None:
-        unpack(np.concatenate(pieces), room)
+        unpack(np.concatenate(pieces, out=_codes(room.shape)), room)
 
     def _store(self, plane: int, pieces: list[np.ndarray], room: np.ndarray) -> None:
-        self._entries.seal(plane, room, pieces)
+        self._entries.seal(plane, room, _codes(room.shape), pieces)
+
+
+def _codes(shape: tuple[int, ...]) -> np.ndarray:
+    return scratch("packed", packed_shape(shape), PACKED_DTYPE)
 
 
 class _Unpacking:

@@ -1,0 +1,104 @@
+"""The cache's entries on disk: their rounding, and damage to them in a real job."""
+
+import os
+
+import numpy as np
+import pytest
+
+from nearhit.cache.local.packed import PACKED_DTYPE, PackedEntries, pack, packed_shape, unpack
+from nearhit.cache.policy.key import Sketch
+from nearhit.errors import NearhitError
+from tests.recon.jobs import distance, read, simulate
+from tests.recon.test_memory import SLICES, needs_of, one_core_a_node, solve  # noqa: F401
+
+DAMAGE = """
+import os, random
+from nearhit.recon.solve.disk_entries import DiskEntries
+from nearhit.state.packs import PAGE, aligned_buffer
+
+passes, verified, load = [], DiskEntries._verified, DiskEntries.groups
+
+
+def damage(entries, chance, count):
+    junk, file = aligned_buffer(PAGE), entries._array._file
+    junk[:] = b"\\x7f" * PAGE  # as a unit this is 3e38
+    pages = os.fstat(file).st_size // PAGE
+    for page in chance.sample(range(pages), count or pages):
+        os.pwrite(file, junk, page * PAGE)
+
+
+def now_and_then(self):
+    passes.append(None)
+    rank = self._workspace.mesh.rank
+    if len(passes) % (4 + rank) == 0:
+        damage(self, random.Random(len(passes) + rank), None if len(passes) == 25 else 3)
+    return verified(self)
+
+
+def always(self, *arguments, **options):
+    yield from load(self, *arguments, **options)
+    damage(self, random.Random(0), None)
+
+
+if os.environ["DAMAGE"] == "always":
+    DiskEntries.groups = always
+else:
+    DiskEntries._verified = now_and_then
+"""
+
+
+def new_codes(values):
+    return np.empty(packed_shape(values.shape), PACKED_DTYPE)
+
+
+def test_each_line_is_rounded_to_its_own_largest_value():
+    scales = np.float32([0, 1e-30, 1e-3, 1, -1e30])[:, None]
+    values = scales * np.random.default_rng(0).standard_normal((5, 66), np.float32)
+    back = unpack(pack(values.copy(), new_codes(values)), np.empty_like(values))
+    assert (abs(back - values).max(1) <= 1.02 * 2.0**-16 * abs(values).max(1)).all()
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
+def test_a_value_that_is_not_finite_is_not_hidden(value):
+    values = np.ones((2, 10), np.float32)
+    values[0, 3] = value
+    back = unpack(pack(values, new_codes(values)), np.empty_like(values))
+    assert np.isfinite(back).all(1).tolist() == [False, True]
+
+
+def test_a_changed_misplaced_or_unsealed_piece_is_damaged():
+    entries, result = PackedEntries(4, Sketch(1, 1)), np.ones((4, 2, 10), np.float32)
+    stored = np.zeros((4, *packed_shape(result.shape)), PACKED_DTYPE)
+    for place in range(3):
+        entries.seal(place, place * result, new_codes(result), np.split(stored[place], 2))
+    stored[0, 3, 1, 4] ^= 1
+    stored[1, :2] = stored[2, :2]
+    assert entries.damaged(0, stored[:, :2]).tolist() == [False, True, False, True]
+    assert entries.damaged(1, stored[:, 2:]).tolist() == [True, False, False, True]
+
+
+@pytest.fixture
+def damaged_job(tmp_path, one_core_a_node, monkeypatch):  # noqa: F811
+    least = needs_of(simulate(tmp_path / "scan.h5", size=128, slices=SLICES)).least_memory
+    (tmp_path / "sitecustomize.py").write_text(DAMAGE)
+
+    def run(when):
+        monkeypatch.setenv("DAMAGE", when)
+        monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+        return solve(tmp_path, "damaged.h5", memory=least, iterations=40)
+
+    return run
+
+
+def test_damaged_entries_become_misses_in_the_middle_of_a_step(tmp_path, damaged_job):
+    solve(tmp_path, "exact.h5", no_cache=True, iterations=40)
+    report = damaged_job("now and then")
+    assert not report.recoveries
+    assert "1" in report.hits[24] and "1" not in report.hits[25]  # one node lost all its pieces
+    assert report.hits_local == "".join(report.hits).count("1")
+    assert distance(read(tmp_path / "damaged.h5"), read(tmp_path / "exact.h5")) < 0.005
+
+
+def test_a_disk_that_damages_everything_stops_the_job(damaged_job):
+    with pytest.raises(NearhitError, match="keeps changing what is written"):
+        damaged_job("always")
