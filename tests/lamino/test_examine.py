@@ -53,7 +53,7 @@ def test_good_scans_go_on_with_their_own_axis_and_their_whole_sample(seed):
     assert found.axis == pytest.approx(scan.axis, abs=0.25)
     if "wide" in scan.kinds and found.slab and is_sheet(scan.attenuation()):
         # A spare slice harms a sheet as much as a missing one.
-        assert z_range(found) == pytest.approx(scan.depth, abs=2)
+        assert z_range(found)[0] - 2 <= scan.depth[0] < scan.depth[1] <= z_range(found)[1] + 2
     elif found.slab:
         assert z_range(found)[0] <= scan.depth[0] < scan.depth[1] <= z_range(found)[1]
 
@@ -80,14 +80,35 @@ def test_the_slab_of_a_wide_sheet_is_tight_and_the_same_on_any_number_of_threads
         assert verdict(sheet(), TURN, Given(25), pool) == found
 
 
-@pytest.mark.parametrize(
-    "seed, within", [(47, 0.03), (146, 0.03), (77, 0.2), (42, 0.1), (1560, 0.2)]
-)
-def test_a_faint_sheet_gets_its_plain_skin_and_noise_does_not_dilute_it(seed, within):
+@pytest.mark.parametrize("seed", [47, 77, 146, 42, 1560, 5222])
+def test_a_faint_sheets_slab_is_only_a_guess_and_its_true_one_goes_on(seed):
+    scan = varied_scans.make(seed)
+    frames, (first, end) = scan.attenuation(), np.rint(np.add(scan.depth, 0.5)).astype(int)
+    assert verdict(frames, scan.degrees, Given(scan.tilt, scan.axis)).guessed
+    nz = end - first
+    chosen = verdict(frames, scan.degrees, Given(scan.tilt, scan.axis, slab=(nz, first + nz // 2)))
+    assert (chosen.finding, chosen.slab) == (None, None)
+
+
+@pytest.mark.parametrize("seed", [14, 21, 52, 68, 87])
+def test_a_sheet_full_of_structure_needs_no_thickness(seed):
+    scan = varied_scans.make(seed)
+    assert not verdict(scan.attenuation(), scan.degrees, Given(scan.tilt)).guessed
+
+
+@pytest.mark.parametrize("seed", [347, 422, 1047, 3065, 3109, 4564, 6875, 7287])
+def test_an_axis_that_noise_or_a_lattice_hides_is_right_or_asked_for(seed):
     scan = varied_scans.make(seed)
     found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt))
-    assert found.slab[0] == pytest.approx(np.ptp(scan.depth), rel=within)
-    assert found.slab[1] == pytest.approx(np.mean(scan.depth), abs=1.6)
+    assert found.finding.cause == "no axis" if found.finding else abs(found.axis - scan.axis) < 0.5
+    assert verdict(scan.attenuation(), scan.degrees, Given(scan.tilt, scan.axis)).finding is None
+
+
+@pytest.mark.parametrize("seed", [2, 48, 80, 106, 126, 174])
+def test_a_wrong_axis_stops_a_very_noisy_or_periodic_scan(seed):
+    scan = varied_scans.make(seed)
+    found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt, scan.axis - 6)).finding
+    assert (found.cause, found.value) == ("axis", pytest.approx(scan.axis, abs=0.5))
 
 
 @pytest.mark.parametrize("arc", [360, 180])

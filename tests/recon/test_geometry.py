@@ -143,6 +143,15 @@ def test_a_wide_sheet_keeps_its_density_and_has_no_ghost_layers(tmp_path):
     assert not layers[abs(np.arange(62) - 31) > 10].any()
 
 
+def test_a_faint_sheet_needs_its_thickness(tmp_path):
+    scan = varied_scans.make(77)
+    scan.write(path := tmp_path / "scan.h5")
+    with pytest.raises(NearhitError, match=r"its faces.*--slices"):
+        solve(path, scan.tilt, normalised=None)
+    assert list(tmp_path.iterdir()) == [path]
+    assert error(solve(path, scan.tilt, normalised=None, slices=21), scan.shapes) < 0.15
+
+
 @pytest.mark.parametrize(("kind", "radius"), [("CYLINDER", 70), ("CYLINDER", 300), ("BOX", 70)])
 def test_a_featureless_sheet_needs_its_thickness(tmp_path, kind, radius):
     sheet = projector.shapes(projector.Kind[kind], [0, 0, -0.5], [radius, radius, 9], 0.02)

@@ -3,15 +3,19 @@
 import numpy as np
 
 from nearhit.lamino.checks.agreement import Agreement, Fit
-from nearhit.lamino.checks.outline import Estimate, asymmetry, balance_axis, mirror_axis
+from nearhit.lamino.checks.outline import Estimate, asymmetry, balance_axis, imbalance, mirror_axis
 from nearhit.lamino.checks.sampling import is_arc
-from nearhit.lamino.checks.symptoms import shows_turning
+from nearhit.lamino.checks.symptoms import absorbs, shows_turning
 from nearhit.lamino.sheets import is_featureless
 
 _LOPSIDED, _AS_SYMMETRIC = 4.0, 1.5  # times the asymmetry of noise, or of a better axis
+_UNBALANCED = 2.5  # times the imbalance of noise, or of another axis that fits
+_PERIODIC = 3.0  # times noise: wrong axes fit a lattice this well by chance
 _BEYOND_DOUBT = 6.0  # times the agreement that wrong axes have by chance
 _EDGE = 0.4  # of the width: the part in which an axis near the detector's edge is looked for
+_NOTICEABLE = 4.0  # times the agreement of noise
 _AS_GOOD = 0.9  # of the best agreement
+_THUMBNAIL = 32  # columns: an axis near the middle of so few is within a pixel or two of it
 _RIM = 0.08  # of the width
 _FEWEST_COLUMNS, _PAIRS = 20, 20_000
 
@@ -23,6 +27,17 @@ def find_axis(
 
     Angles are in radians.
     """
+    shown = _likeliest(fit, views, angles, tilt, assumed)
+    if shown is None or is_arc(angles) or fit.agreement > _BEYOND_DOUBT * fit.chance:
+        return shown
+    # A lattice agrees with itself about many axes, but a full turn balances only about one.
+    rivals = imbalance(views, np.r_[shown.axis, fit.peaks])
+    return None if rivals[0] > _UNBALANCED * max(rivals.min(), 1) else shown
+
+
+def _likeliest(
+    fit: Fit, views: np.ndarray, angles: np.ndarray, tilt: float, assumed: float
+) -> Estimate | None:
     shown = Estimate(fit.axis, fit.axis_error) if fit.is_clear else None
     if fit.agreement < _BEYOND_DOUBT * fit.chance and not is_arc(angles):
         shown = shown and _symmetric_peak(fit, views)
@@ -39,7 +54,12 @@ def find_axis(
         return Estimate(fit.axis, fit.axis_error) if is_arc(angles) else _symmetric_peak(fit, views)
     lopsided = asymmetry(views, np.array([assumed]))[0] > _LOPSIDED
     moves = not is_featureless(views) and shows_turning(views, angles)
+    moves = moves or fit.agreement > _NOTICEABLE * fit.noise
+    # Only a full turn shows a wrong axis in its mean view, however faint the structure is.
+    if is_arc(angles) and absorbs(views) and views.shape[2] > _THUMBNAIL:
+        return None
     as_good_as_any = 1 - fit.at(assumed) > _AS_GOOD * fit.agreement > 0
+    as_good_as_any = as_good_as_any and fit.chance < _PERIODIC * fit.noise
     return None if lopsided or (moves and not as_good_as_any) else Estimate(assumed, 0.0)
 
 

@@ -34,9 +34,12 @@ _LAYER, _GHOST = 0.4, 2.5  # of that energy: the least of a layer, and the most 
 _CLEAR = 1.0  # the peak of the structure's energy, over that of noise and streaks
 _SURE, _CORE, _NEAR, _FAR = 0.25, 0.1, 0.04, 0.004  # of that peak
 _MARGIN = 0.04  # of the thickness, on each side
-_FAINT = 0.042  # of a sheet's absorption: structure this weak leaves half of the usual plain skin
-_SKIN, _SKIN_SHARE = 2.2, 0.025  # that skin, in pixels and of the thickness
-_HIDDEN, _BLUR = 1.8, 0.7  # pixels of a sheet that noise as strong as the peak hides, and blur adds
+_FAINT = 0.08  # of a sheet's absorption: weaker structure says too little about its faces
+_SKIN, _SKIN_SHARE = (
+    2.2,
+    0.025,
+)  # the plain skin of a very faint sheet: pixels, and of its thickness
+_HIDDEN, _BLUR = 1.8, 0.45  # pixels that noise as strong as the peak hides, and that blur adds
 _SHEET = 0.4  # of the mean: in the views of a sheet, nearly every block absorbs more than this
 _BLOCKS = 24  # across a view; noise would make single pixels look like air
 
@@ -47,6 +50,12 @@ class Depths(NamedTuple):
     sure: tuple[float, float]
     likely: tuple[float, float]
     whole: tuple[float, float]
+    faint: bool = False
+    """Whether it is a sheet that is mostly plain, so that `whole` is only a guess."""
+
+    def scaled(self, factor: int) -> "Depths":
+        sure, likely, whole = (_union(factor * np.array(part)) for part in self[:3])
+        return Depths(sure, likely, whole, self.faint)
 
 
 def find_depths(
@@ -69,12 +78,22 @@ def find_depths(
         if level and found:  # a coarser look adds only what lies well beyond its own blur
             found = found._replace(whole=_union(found.whole, scale * np.array(level.sure)))
         elif level:
-            found = Depths(*(_union(scale * np.array(part)) for part in level))
+            found = level.scaled(scale)
         rows, cols = (size // 2 * 2 for size in views.shape[1:])
         views = views[:, :rows:2, :cols] + views[:, 1:rows:2, :cols]
         views = views[..., ::2] + views[..., 1::2]
         axis, centre_row, scale = (axis - 0.5) / 2, (centre_row - 0.5) / 2, 2 * scale
     return found
+
+
+def _skin(share: float, thickness: float, noise: float) -> float:
+    """How far a sheet's faces most likely lie beyond its focused structure, in pixels.
+
+    They cast no shadow, so this is an estimate, chosen for the least error in the volume. The
+    smaller the structure's share of the absorption, the more of the sheet is plain.
+    """
+    plain = 1 / (1 + (2 * share / _FAINT) ** 2)
+    return plain * (_SKIN + _SKIN_SHARE * thickness) + _HIDDEN * noise
 
 
 def _union(*ranges: tuple[float, float] | np.ndarray) -> tuple[float, float]:
@@ -138,8 +157,13 @@ class _Focus:
         held = z[(energy > least) | lone | rim]
         # The faint outskirts of a sample are the first thing that noise hides.
         margin = noise / peak * (4 + 0.2 * np.ptp(held)) + 1 + _MARGIN * np.ptp(held)
+        faint = False
         if snug:
-            margin = max(self._skin(np.ptp(held), peak, noise) / scale - _BLUR, -np.ptp(held) / 2)
+            share = math.sqrt(peak) * np.ptp(held) / self._absorption
+            faint = bool(share < _FAINT * (1 + 2 * min(noise / peak, 1)))
+            margin = max(
+                _skin(share, np.ptp(held), noise / peak) / scale - _BLUR, -np.ptp(held) / 2
+            )
         best = self._contrast[self.energy.argmax()]
         sure = z[
             (energy > _SURE) & (self._contrast >= min(_GHOST, best - abs(best) / 2))
@@ -153,17 +177,8 @@ class _Focus:
             (sure[0] + inset, sure[-1] - inset),
             (likely[0], likely[-1]),
             (held[0] - margin, held[-1] + margin),
+            faint,
         )
-
-    def _skin(self, thickness: float, peak: float, noise: float) -> float:
-        """How far a sheet's faces most likely lie beyond its focused structure.
-
-        They cast no shadow, so this is an estimate, chosen for the least error in the volume. The
-        less of the absorption the structure accounts for, the more of the sheet is plain.
-        """
-        contrast = math.sqrt(peak) * thickness / self._absorption
-        plain = 1 / (1 + (contrast / _FAINT) ** 2)
-        return plain * (_SKIN + _SKIN_SHARE * thickness) + _HIDDEN * noise / peak
 
     @cached_property
     def _contrast(self) -> np.ndarray:

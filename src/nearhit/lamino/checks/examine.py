@@ -52,6 +52,8 @@ class Verdict(msgspec.Struct, frozen=True):
     slab: tuple[int, int] | None = None
     """`(nz, z_offset)` that holds the sample; None if the given one does, or all are needed."""
     finding: Finding | None = None
+    guessed: bool = False
+    """Whether `slab` is only that of the faint structure in a sheet."""
 
 
 def examine(
@@ -111,7 +113,7 @@ def examine(
     dense = usual_step(sampling.angles) < _WIDEST_STEP
     needed = depths and (not given.slab or (dense and _may_cut(depths, given.slab)))
     slab = _slab(depths, sampling.height, given.tilt) if depths and needed else None
-    return Verdict(axis, roll, slab, finding or wrong)
+    return Verdict(axis, roll, slab, finding or wrong, bool(depths and depths.faint))
 
 
 class _Explanation:
@@ -203,8 +205,6 @@ def _settle_axis(
     fit: Fit, own: _Explanation, sampling: Sampling, given: float | None
 ) -> tuple[float, Finding | None]:
     assumed = sampling.width / 2 if given is None else given
-    if given is not None and not fit.is_clear:
-        return given, None
     shown = find_axis(
         fit, own.views, sampling.angles, math.radians(own.tilt), sampling.binned(assumed)
     )
@@ -215,10 +215,9 @@ def _settle_axis(
     off, error = abs(found - assumed), shown.error * sampling.factor
     if given is None:
         return (round(found, 3) if off > max(_SAME, 2 * error) else assumed), None
-    # Near the best axis its standard error counts. Further off lie other, unrelated minima.
-    near = abs(fit.axis - sampling.binned(assumed)) * fit.steepness < np.pi / 2
-    wrong = off > _close(sampling) + 4 * error and (near or fit.beats(misfit))
-    return given, Finding("axis", found, (misfit, fit.misfit)) if wrong else None
+    if off <= _close(sampling) + 4 * error + (0 if fit.is_clear else sampling.factor):
+        return given, None
+    return given, Finding("axis", found, (misfit, fit.misfit) if fit.misfit < misfit else None)
 
 
 def _depths(
@@ -226,8 +225,7 @@ def _depths(
 ) -> Depths | None:
     column, row = sampling.binned(axis), sampling.binned(sampling.height // 2)
     depths = find_depths(views, sampling.angles, math.radians(tilt), column, row, pool)
-    scale = sampling.factor
-    return depths and Depths(*((scale * low, scale * high) for low, high in depths))
+    return depths and depths.scaled(sampling.factor)
 
 
 def _holds(slab: tuple[int, int], depths: tuple[float, float]) -> bool:
@@ -244,6 +242,8 @@ def _may_cut(depths: Depths, slab: tuple[int, int]) -> bool:
 def _too_thin(depths: Depths, slab: tuple[int, int]) -> Finding | None:
     if _holds(slab, depths.sure):
         return None
+    if depths.faint:
+        return Finding("cut sheet")
     return Finding("slab", 2 * math.ceil(max(-depths.whole[0], depths.whole[1] + 1)))
 
 

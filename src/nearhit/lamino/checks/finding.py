@@ -6,7 +6,17 @@ from typing import Literal
 import msgspec
 
 Cause = Literal[
-    "tilt", "axis", "no axis", "roll", "slab", "sheet", "radians", "degrees", "negative", "order"
+    "tilt",
+    "axis",
+    "no axis",
+    "roll",
+    "slab",
+    "sheet",
+    "cut sheet",
+    "radians",
+    "degrees",
+    "negative",
+    "order",
 ]
 
 
@@ -38,8 +48,12 @@ _MESSAGES: dict[Cause, str] = {
     "pass --rotation-axis-roll {value:.2f}, or leave the option out",
     "slab": "the sample is thicker than the slices to be solved, which would give false features; "
     "pass --slices {value:.0f}, or leave the choice of slices to nearhit",
-    "sheet": "the sample covers the detector and shows no structure that tells its thickness, so "
-    "its density can't be found; pass --slices with its thickness in pixels of the volume",
+    "sheet": "the sample covers the detector, and no structure in it tells where its faces are, so "
+    "its density can't be found; pass --slices with its thickness in pixels of the volume, or "
+    "--lamino-start-row and --lamino-end-row at its faces if it is not centred",
+    "cut sheet": "the sample is a sheet that reaches past the slices to be solved, which would "
+    "give false features; pass more --slices, or --lamino-start-row and --lamino-end-row at its "
+    "faces if it is not centred. Spare slices would lower its density",
     "radians": "the angles were read as degrees, but fit the scan much better as radians{figures}; "
     "pass --angle-units radians",
     "degrees": "the angles were read as radians, but fit the scan much better as degrees{figures}; "

@@ -10,6 +10,7 @@ from nearhit.lamino.checks.sampling import is_arc
 
 _BANDS = 12  # of rows
 _LEAST_OVERLAP = 6  # columns on each side of the axis
+_BLOCK = 6  # columns
 _SYMMETRIC = 0.25  # the most of the mean view's variance that its mirror image may leave
 _RIVAL = 3.0  # how much more every other axis must leave
 _AIR = 0.1  # of the darkest column's absorption: the most by which the two rims may differ
@@ -44,6 +45,23 @@ def asymmetry(views: np.ndarray, axes: np.ndarray) -> np.ndarray:
     parts = (_around(mean, axis) for axis in axes)
     powers = [
         np.mean((part - part[:, ::-1]) ** 2) if part.shape[1] >= _LEAST_OVERLAP else np.inf
+        for part in parts
+    ]
+    return np.array(powers) / noise
+
+
+def imbalance(views: np.ndarray, axes: np.ndarray) -> np.ndarray:
+    """Like `asymmetry`, but in broad blocks, where a slope shows through far more noise."""
+    mean = _mean_view(views)
+    mean = np.array([band.mean(axis=0) for band in np.array_split(mean, min(3, len(mean)))])
+    noise = 2 * (0.6 * np.median(abs(np.diff(mean, 2)))) ** 2 / _BLOCK
+    noise += 1e-4 * np.mean(mean**2) + 1e-30
+    block = np.full(_BLOCK, 1 / _BLOCK)
+    parts = (_around(mean, axis) for axis in axes)
+    powers = [
+        np.mean([np.convolve(row - row[::-1], block, "valid") ** 2 for row in part])
+        if part.shape[1] >= 2 * _BLOCK
+        else np.inf
         for part in parts
     ]
     return np.array(powers) / noise

@@ -44,6 +44,12 @@ def is_negative(views: np.ndarray) -> bool:
     return energy(-means) > _NEGATIVE_SHARE * energy(abs(means)) > doubt**2 * len(views)
 
 
+def absorbs(views: np.ndarray) -> bool:
+    """Whether there is a sample at all, as opposed to noise around zero."""
+    levels = views.mean(axis=(1, 2))
+    return bool(abs(levels.mean()) > 2 * levels.std() + 1e-6)
+
+
 def moving_part(views: np.ndarray) -> tuple[np.ndarray, float]:
     """What changes from view to view, as `[view, block]`, and the variance that noise gives it."""
     means, pixels = block_means(views, _COARSE_BLOCKS)

@@ -54,7 +54,7 @@ def settle(
         # A sheet's faces don't show, so slices that the user chose around it are the best guide.
         if asked.window and (unknown or (verdict.slab and not cuts_the_sample(asked.window))):
             slab = asked.window
-        elif unknown:
+        elif unknown or verdict.guessed:
             raise NearhitError(Finding("sheet").message())
     return Settled(float(verdict.axis), float(verdict.roll), slab)
 
