@@ -7,7 +7,8 @@ On a cluster that is up, with one client on each of N machines:
     python -m benchmarks.cache.replay --cluster etcd://HOST:PORT --run NAME --clients N --rank R
 
 Ways to use the cache, for --ways: `wrap` is `op.wrap`; `lookup` is `op.lookup`, and `op.put` after
-a miss; `none` computes everything. `lookup=MODULE:CONNECT` uses another design's `connect`.
+a miss; `none` computes everything. `wrap-in-place` and `lookup-in-place` copy no result.
+`lookup=MODULE:CONNECT` uses another design's `connect`.
 """
 
 import argparse
@@ -16,6 +17,7 @@ import signal
 import sys
 import time
 from collections import Counter
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from typing import Any
 
@@ -43,11 +45,12 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
     how, _, design = way.partition("=")
     connect = lockstep.load(design or "nearhit:connect")
     job, counts, waits, sticky = f"{name}-{load.job}", Counter[str](), [], []
+    extras: dict[bool, list[float]] = {True: [], False: []}  # of hits, and of other calls
     with connect(
         team.cluster.spec, job=job, geometry={}, tolerance=workload.TOLERANCE, node=team.node
     ) as cache:
         operator = cache.operator("double", solver="plain-fista")
-        wrapped = operator.wrap(load.compute) if how == "wrap" else None
+        call = way_to_call(how, operator, load)
         team.meet()
         marks = [time.perf_counter()]
         for iteration in range(options.iterations):
@@ -57,13 +60,9 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
             for location in load.next_locations():
                 x = load.input(location, iteration)
                 computed, before = load.computed, time.perf_counter() - load.compute_seconds
-                if wrapped:
-                    y = wrapped(x, location=location)
-                elif how == "none":
-                    y = load.compute(x)
-                elif (y := operator.lookup(x, location=location)) is None:
-                    operator.put(x, y := load.compute(x), location=location)
+                y = call(x, location=location)
                 extra = time.perf_counter() - load.compute_seconds - before
+                extras[load.computed == computed].append(extra)
                 waited += extra if extra > _WAIT else 0.0
                 counts["lookups"] += 1
                 counts["hits"] += load.computed == computed
@@ -83,7 +82,27 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
     longest = np.max([each for _, each in everyone], 0) if everyone else []
     return Counter(
         {**totals, "seconds": np.diff(marks), "waits": longest, "clients": len(everyone)}
+        | {"hit": np.median(extras[True] or 0), "miss": np.median(extras[False] or 0)}
     )
+
+
+def way_to_call(how: str, operator: Any, load: workload.Workload) -> Callable[..., np.ndarray]:
+    def lookup(x: np.ndarray, location: int) -> np.ndarray:
+        if (y := operator.lookup(x, location=location)) is None:
+            operator.put(x, y := load.compute(x), location=location)
+        return y
+
+    def lookup_in_place(x: np.ndarray, location: int) -> np.ndarray:
+        if (y := operator.lookup(x, location, copy=False)) is None:
+            with operator.putting(x, x.shape, x.dtype, location) as y:
+                load.compute(x, y)
+        return y
+
+    if how.startswith("wrap"):
+        options = {"copy": False} if how == "wrap-in-place" else {}
+        return operator.wrap(load.compute, **options)
+    others = {"lookup": lookup, "lookup-in-place": lookup_in_place}
+    return (others | {"none": lambda x, location: load.compute(x)})[how]
 
 
 def inflict(fault: str | None, team: lockstep.Team) -> list[int]:
@@ -111,6 +130,7 @@ def show(
         line += (
             f"; hits {run['hits'] / lookups:.1%} ({run['hits_remote'] / max(run['hits'], 1):.1%}"
             f" remote), late (>{DEADLINE * 1e3:.0f} ms) {run['late'] / lookups:.2%},"
+            f" a hit {run['hit'] * 1e3:.2f} ms, a miss +{run['miss'] * 1e3:.2f} ms,"
             f" bypassed {run['bypassed'] / lookups:.0%},"
             f" prefetched {run['prefetched'] / lookups:.1%},"
             f" links/client {run['connections'] / run['clients']:.0f}"

@@ -83,9 +83,9 @@ class Workload:
         self._x[:_HEAD] = self._head(location, iteration)
         return self._x[: self._floats[location]]
 
-    def compute(self, x: np.ndarray) -> np.ndarray:
+    def compute(self, x: np.ndarray, out: np.ndarray | None = None) -> np.ndarray:
         began, until = time.perf_counter(), time.thread_time() + self._options.recompute
-        y = x * np.float32(2)
+        y = np.multiply(x, np.float32(2), out=out)
         y[_HEAD:] += _mark(y)
         while time.thread_time() < until:
             np.sqrt(self._spin, out=self._spin)
