@@ -25,6 +25,7 @@ from nearhit.cache.policy.gates import CAUTIOUS, Fit, compare_results, fit_blend
 from nearhit.cache.policy.key import ROUNDING, Encoded, as_floats
 from nearhit.cache.policy.reuse import AUDIT_SHARE, PLAIN_FISTA, Decision, ReusePolicy
 from nearhit.cache.policy.scope import digest
+from nearhit.cache.policy.settling import SettlingWatch
 from nearhit.cache.policy.solver_path import LineSearchWatch, SolverPath
 from nearhit.errors import NearhitError
 
@@ -122,6 +123,7 @@ class Reuser:
         self._check = DeclarationCheck(announced) if gates.lag else None
         self._policy = ReusePolicy(gates, context.iterations, check=self._check)
         self._costs = entries.costs
+        self._costs.settled, self._settling = False, SettlingWatch(context.tolerance)
         self._depth = (
             max(self._declared.gates.depth, CAUTIOUS.depth) if self._declared.linear else 1
         )
@@ -172,6 +174,11 @@ class Reuser:
         with self._lock:
             expected = call.site in self._locations or not self._costs.rounds
             place = self._location(call)
+            costs = self._costs
+            if not costs.settled and self._settling.has_settled(
+                place, call.inputs[0], costs.rounds
+            ):
+                costs.settle()
             allowed = self._is_own(call, place) and self._costs.allows(place.position)
         deadline = deadline_for(call.inputs) if allowed else 0.0
         x = self._encode(call) if allowed else None

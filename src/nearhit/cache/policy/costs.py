@@ -22,6 +22,8 @@ PROBE_BUDGET = 0.015
 _UNEVEN = 0.6  # of each budget, where clients probe different numbers of locations
 _LOSS_LIMIT = 0.0175  # of the compute time; probes are rarer while more has been lost
 _FADE = 0.9
+_OUTLIER = 3  # times the cheapest miss; a dearer call has met new memory or lost its core
+_SHORT_SOLVE = 40  # rounds that are counted on where the length is not known
 PROBE_ROUNDS = 6
 _PROBE_SPACING = 3  # from the start of one probe to that of the next, in probes
 _OPENING = 2 * PROBE_ROUNDS  # rounds in which a solve's first hits are waited for
@@ -99,7 +101,7 @@ class CostModel:
     ) -> None:
         """`grace` is a loss in seconds too small to step aside for; infinite turns the rule off.
 
-        A solve that says how many `iterations` it has may spend its whole budget at the start.
+        A solve may spend the budget of all its `iterations` at once, as an advance.
         The cache is always used for the first `warm_up` fraction of them. `job` is a number that
         the clients of a job share, and that sets its probes apart from other jobs'.
         """
@@ -126,6 +128,9 @@ class CostModel:
         self._probe = 0  # which locations are probed
         self._gain_on_opening = -math.inf
         self._in_debt = False
+        self.settled = True  # whether the inputs have come near enough to try the advance on
+        self._advanced = 0.0  # seconds of the advance that have been spent
+        self._least_spent = math.inf  # on a miss
 
     def record(
         self, work: float, spent: float | None, saved: float = 0.0, warming: bool = False
@@ -141,7 +146,11 @@ class CostModel:
             return
         self._round.loss += spent - saved
         self._recent_work = _FADE * self._recent_work + work
-        self._recent_spent = _FADE * self._recent_spent + spent
+        if not saved:
+            self._least_spent = min(self._least_spent, spent)
+        usual = min(spent, _OUTLIER * self._least_spent)
+        self._recent_spent = _FADE * self._recent_spent + usual
+        self._advanced += spent * self.settled
         self.spent += spent
         self.saved += saved
         if not warming:
@@ -186,8 +195,18 @@ class CostModel:
         due = self._iteration % PROBE_ROUNDS == 0 and self.rounds >= PROBE_ROUNDS
         if self._expected_rounds and not self._probe:  # the first lasts as long as the advance
             due = True
-        if due and self.spent > self._advance and not self._paying:
+        if due and not (self._advancing or self._paying):
             self._probe = 1 + self._iteration // (_PROBE_SPACING * PROBE_ROUNDS)
+
+    def settle(self) -> None:
+        """The inputs have come near one another, so the advance starts now."""
+        self.settled = True
+        if not self._paying:
+            self._probe = 0
+
+    @property
+    def _advancing(self) -> bool:
+        return self.settled and self._advanced <= self._advance
 
     def _owes(self) -> bool:
         return self.spent - self.saved > max(self._advance, _LOSS_LIMIT * self._work)
@@ -217,7 +236,7 @@ class CostModel:
     @property
     def _advance(self) -> float:
         """The seconds that may be spent before any have been saved."""
-        expected_work = self._work * self._expected_rounds / (self.rounds + 1)
+        expected_work = self._work * (self._expected_rounds or _SHORT_SOLVE) / (self.rounds + 1)
         return max(self._grace, self._caution * _LOSS_LIMIT * expected_work)
 
     @property
@@ -233,8 +252,8 @@ class CostModel:
         if self.spent <= self._grace or self.rounds < self._warm_up_rounds:
             return math.inf
         usual = _PROBE_SPACING * PROBE_BUDGET * self._caution
-        if self._expected_rounds and self.spent <= self._advance:
-            lasting = _UNEVEN * _LOSS_LIMIT * self._expected_rounds / _OPENING
+        if self._advancing:
+            lasting = _UNEVEN * _LOSS_LIMIT * (self._expected_rounds or _SHORT_SOLVE) / _OPENING
             return max(lasting, usual) if self._many_calls else math.inf
         if self._recent_spent <= _LOSS_LIMIT * self._recent_work:
             return math.inf
