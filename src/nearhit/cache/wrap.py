@@ -123,7 +123,8 @@ class Reuser:
         self._check = DeclarationCheck(announced) if gates.lag else None
         self._policy = ReusePolicy(gates, context.iterations, check=self._check)
         self._costs = entries.costs
-        self._costs.settled, self._settling = False, SettlingWatch(context.tolerance)
+        self._costs.settled = False
+        self._settling = SettlingWatch(context.tolerance, gates, context.iterations)
         self._depth = (
             max(self._declared.gates.depth, CAUTIOUS.depth) if self._declared.linear else 1
         )

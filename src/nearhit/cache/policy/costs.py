@@ -181,6 +181,8 @@ class CostModel:
         self.rounds += 1
         if gain > max(0, -self._last_gain):
             self._open(min(1.0, _GROWTH * share))
+        elif gain > 0:  # hits may be starting
+            self._open(share)
         elif gain < 0 and in_debt and self._evidence[0] >= _CONVINCING_CALLS:
             self._close()
         self.skip_round()
@@ -229,8 +231,11 @@ class CostModel:
             self._paying_until, self._paying_share = self.rounds + PROBE_ROUNDS, share
 
     def _close(self) -> None:
-        """Go back to probing, unless most locations have only just begun to use the cache."""
-        if self.rounds > self._opened + 2:
+        """Go back to probing, unless most locations have only just begun to use the cache.
+
+        Hits often come in every other round, so the last round must have lost time too.
+        """
+        if self.rounds > self._opened + 2 and self._last_gain <= 0:
             self._paying_until = 0
 
     @property

@@ -8,10 +8,12 @@ from collections.abc import Hashable
 
 import numpy as np
 
+from nearhit.cache.policy.gates import Gates
 from nearhit.cache.policy.key import MARGIN
 
 _LOCATIONS = 3  # that are watched at a time
 _SAMPLES = 128
+_CAPS = 1.5  # first hits come once a step is about as short as the gates' cap
 _PLACES = np.arange(_SAMPLES) * 0.618034 % 1
 _PATIENCE = 3  # rounds after which a location that is not called again tells nothing
 
@@ -19,13 +21,13 @@ _PATIENCE = 3  # rounds after which a location that is not called again tells no
 class SettlingWatch:
     """Compares samples of successive inputs at the first few locations of one operator."""
 
-    def __init__(self, tolerance: float) -> None:
-        self._reach = MARGIN * tolerance
+    def __init__(self, tolerance: float, gates: Gates, iterations: range | None) -> None:
+        self._tolerance, self._gates, self._iterations = tolerance, gates, iterations or range(0)
         self._samples: dict[Hashable, tuple[np.ndarray, np.ndarray, int]] = {}
         self._last_round = 0  # in which there was something to compare
 
     def has_settled(self, site: Hashable, x: np.ndarray, now: int) -> bool:
-        """Take in a call of round `now`. True if its input is near the last, or nothing is known."""
+        """Take in a call of round `now`. True if it is near the last, or nothing can be told."""
         known = self._samples.get(site)
         if known is None and len(self._samples) >= _LOCATIONS:
             return now > self._last_round + _PATIENCE
@@ -38,4 +40,6 @@ class SettlingWatch:
         self._samples[site] = at, sample, x.size
         with np.errstate(all="ignore"):
             change = sample - last
-        return bool(np.vdot(change, change).real <= self._reach**2 * np.vdot(sample, sample).real)
+        fading = max(self._iterations.stop / (self._iterations.start + now + 1), 1.0)
+        reach = min(MARGIN * self._tolerance, _CAPS * self._gates.stride * fading)
+        return bool(np.vdot(change, change).real <= reach**2 * np.vdot(sample, sample).real)
