@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.solver.survey import Survey, choose_grid, tv_threshold
@@ -29,6 +30,15 @@ def test_the_rim_is_sharp_on_any_number_of_nodes(tmp_path):
     centred, off = (distance(volume[:, rim], truth[:, rim]) for volume in volumes[:2])
     assert off < 1.2 * centred
     assert distance(volumes[2], volumes[1]) < 1e-4
+
+
+def test_a_rough_solve_through_the_cache_keeps_the_drift_low(tmp_path, monkeypatch):
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
+    scan = write(tmp_path / "scan.h5", balls(80, count=160), height=72, axis=41.2)
+    options = {"rotation_axis": 41.2, "slices": 20, "nodes": 3}
+    exact, cached = solve(scan, **options), solve(scan, name="c.h5", no_cache=False, **options)
+    assert distance(read(cached.volumes[0]), read(exact.volumes[0])) < 0.005
+    assert len(cached.hits) == 80
 
 
 def test_the_volume_is_the_same_with_the_least_memory(tmp_path):

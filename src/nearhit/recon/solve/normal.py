@@ -5,6 +5,9 @@ forward z transform, both exchanges and the convolution. Between machines, a mis
 difference from its entry if there is memory for that.
 """
 
+import copy
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import partial
 
 import msgspec
@@ -13,6 +16,7 @@ import numpy as np
 from nearhit.cache.client import Cache
 from nearhit.cache.near_misses import Stages, Take, memory_needed
 from nearhit.cache.policy.row_sketch import RowSketch
+from nearhit.cache.split import SplitOperator
 from nearhit.lamino.scratch import scratch
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.exchange import Spread, Work
@@ -45,16 +49,7 @@ class Normal:
         geometry, solves = workspace.geometry, len(workspace.spec.problem.tv_weights)
         self._sketches: dict[int, RowSketch] = {}
         if cache:
-            self._split = cache.split_operator(
-                "plane",
-                workspace.mesh,
-                locations=geometry.planes,
-                rows=(workspace.rows.start, workspace.rows.stop),
-                shape=(geometry.n, 2, geometry.n),
-                norm=workspace.operator.norm,
-                streams=solves,
-                solver="plain-fista",
-            )
+            self._split = self._declare(cache, "plane", solves)
         # Results stay where they were computed, so with the cache each solve has its own planes.
         self._planes, self._on_disk = [workspace.planes] * solves, list[DiskEntries]()
         if cache and workspace.budget.window:
@@ -119,6 +114,20 @@ class Normal:
         self._compute(rows, np.arange(self._workspace.geometry.planes), self._planes[0])
         return self._planes[0]
 
+    @contextmanager
+    def apart(self) -> Iterator["Normal"]:
+        """Collective. For one other solve, before this one's first: it overwrites the planes.
+
+        Only between machines does it go through the cache, with entries of its own.
+        """
+        other = copy.copy(self)
+        other._sketches, other._on_disk, other._cache = {}, [], None
+        if self._cache and self._differences and not self._on_disk:
+            other._cache, other._split = self._cache, self._declare(self._cache, "apart", 1)
+        yield other
+        if other._cache:
+            other.apply(np.empty(0), 0, zero=True)  # which frees its entries
+
     def next_iteration(self) -> None:
         if self._cache:
             self._cache.next_iteration()
@@ -143,6 +152,19 @@ class Normal:
             hits=earlier.hits + hits,
             audits=earlier.audits + audits,
             **{name: getattr(earlier, name) + stats[name] for name in _COUNTS},
+        )
+
+    def _declare(self, cache: Cache, name: str, solves: int) -> SplitOperator:
+        workspace, geometry = self._workspace, self._workspace.geometry
+        return cache.split_operator(
+            name,
+            workspace.mesh,
+            locations=geometry.planes,
+            rows=(workspace.rows.start, workspace.rows.stop),
+            shape=(geometry.n, 2, geometry.n),
+            norm=workspace.operator.norm,
+            streams=solves,
+            solver="plain-fista",
         )
 
     def _keys(self, rows: np.ndarray, solve: int, zero: bool) -> np.ndarray | None:

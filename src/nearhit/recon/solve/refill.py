@@ -42,7 +42,9 @@ class Refill:
             w.z.adjoint(planes, coarse)
             data_term += coarse
 
-        if any(self._solve_roughly(solver, normal, factor) for factor in _SHORTENINGS):
+        with normal.apart() as rough:
+            solved = any(self._solve_roughly(solver, rough, factor) for factor in _SHORTENINGS)
+        if solved:
             w.local.each_tile(
                 lambda out, tile: w.z.forward(tile, every, out),
                 w.planes,
@@ -59,7 +61,8 @@ class Refill:
         solve.reset()
         for done in range(_ROUGH_ITERATIONS):
             halos = HaloSwap(w, solve)
-            mine = solve.step(done, normal.exact(solve.ahead), solver.data_term, shortening, halos)
+            planes = normal.apply(solve.ahead, 0, zero=done == 0)
+            mine = solve.step(done, planes, solver.data_term, shortening, halos)
             if step_size.turned_back(Sums(*w.mesh.allreduce(np.array(mine)).tolist())):
                 return False
         return True
