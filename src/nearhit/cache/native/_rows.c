@@ -23,73 +23,97 @@ static uint64_t sum_of(const char *row, size_t size) {
 /* A block is the top 16 bits of a float `unit`, then integers that count units from the lowest. */
 INLINE size_t block_bytes(int bits) { return 2 + BLOCK * bits / 8; }
 
-/* Rounds `values` into a block, and leaves in them what the rounding lost. */
-INLINE void pack(float *restrict values, uint8_t *restrict block, const int bits) {
-    union { float value[BLOCK]; int32_t word[BLOCK]; } copy;
-    union { float value; uint32_t word; } unit;
+/* Adding SHIFT to a float leaves its nearest integer in the low bits. */
+#define SHIFT 12582912.0f
+enum { SHIFT_BITS = 0x4B400000, TINY = 0x05000000, PARTS = BLOCK / VECTOR, STRIP = 16 };
+typedef uint32_t Words __attribute__((vector_size(32), aligned(1), may_alias));
+typedef uint32_t Half __attribute__((vector_size(16), aligned(1), may_alias));
+typedef int32_t Signed __attribute__((vector_size(32)));
+#define LARGER(a, b) ((a) ^ (((a) ^ (b)) & (Words)((Signed)(b) > (Signed)(a))))
+
+/* Rounds `values` into blocks, and leaves in them what the rounding lost. Each lane's four integers
+ * lie side by side, so that none moves between lanes. Separate loops keep dependent chains short. */
+INLINE void pack(Vector *values, uint8_t *block, int blocks, const int bits) {
+    union { float value[STRIP]; int32_t word[STRIP]; } unit = {{0}};
     const float half = 1 << (bits - 1);
-    int32_t most = 0, levels[BLOCK];
-    memcpy(&copy, values, sizeof copy);
-    for (int i = 0; i < BLOCK; i++) most = Py_MAX(most, copy.word[i] & INT32_MAX);
-    unit.word = most, unit.value *= 1.001f / half;
-    uint16_t top = unit.value < 1e-35f ? 0 : Py_MIN(unit.word + 0xFFFF, INT32_MAX) >> 16;
-    unit.word = (uint32_t)top << 16;
-    const float step = unit.value, inverse = top ? 1 / step : 0;
-    for (int i = 0; i < BLOCK; i++) {
-        levels[i] = (int32_t)(values[i] * inverse + half);
-        values[i] -= (levels[i] - (half - 0.5f)) * step;
+    float inverse[STRIP];
+    for (int b = 0; b < blocks; b++) { /* magnitudes are ordered as their bits are */
+        const Words *w = (Words *)values + b * PARTS;
+        Words m = LARGER(w[0] & INT32_MAX, w[1] & INT32_MAX);
+        Words n = LARGER(w[2] & INT32_MAX, w[3] & INT32_MAX);
+        m = LARGER(m, n);
+        m = LARGER(m, ((Words){m[4], m[5], m[6], m[7], m[0], m[1], m[2], m[3]}));
+        m = LARGER(m, ((Words){m[2], m[3], m[0], m[1], m[6], m[7], m[4], m[5]}));
+        unit.word[b] = Py_MAX(m[0], m[1]);
     }
-    memcpy(block, &top, 2), block += 2;
-    if (bits == 4)
-        for (int i = 0; i < BLOCK / 2; i++) block[i] = levels[i] | levels[i + BLOCK / 2] << 4;
-    for (int byte = 0; byte < bits / 8; byte++)
-        for (int i = 0; i < BLOCK; i++) block[byte * BLOCK + i] = levels[i] >> 8 * byte;
+    for (int b = 0; b < STRIP; b++) unit.value[b] *= 1.001f / half;
+    for (int b = 0; b < STRIP; b++) {
+        int32_t top = (Py_MIN(unit.word[b], 0x7FC00000) + 0xFFFF) & 0x7FFF0000;
+        unit.word[b] = top < TINY ? 0 : top;
+    }
+    for (int b = 0; b < STRIP; b++) inverse[b] = unit.value[b] == 0 ? 0 : 1 / unit.value[b];
+    for (int b = 0; b < blocks; b++, values += PARTS, block += block_bytes(bits)) {
+        Words packed[2] = {{0}, {0}};
+        const float step = unit.value[b], over = inverse[b];
+        UNROLLED for (int p = 0; p < PARTS; p++) {
+            Vector level = (values[p] * over + (half - 0.5f)) + SHIFT;
+            values[p] -= ((level - SHIFT) - (half - 0.5f)) * step;
+            packed[p * bits / 32] |= ((Words)level & ((1 << bits) - 1)) << p * bits % 32;
+        }
+        block[0] = unit.word[b] >> 16, block[1] = unit.word[b] >> 24;
+        Words w = packed[0];
+        if (bits == 4)
+            *(Half *)(block + 2) = (Half){w[0], w[1], w[2], w[3]} | (Half){w[4], w[5], w[6], w[7]} << 16;
+        for (int i = 0; i < bits / 8; i++) ((Words *)(block + 2))[i] = packed[i];
+    }
 }
 
-INLINE void unpack(const uint8_t *restrict block, float *restrict values, const int bits) {
+INLINE void unpack(const uint8_t *block, Vector values[PARTS], const int bits) {
     union { uint32_t word; float value; } unit = {(uint32_t)(block[0] | block[1] << 8) << 16};
-    const float middle = (1 << (bits - 1)) - 0.5f, step = unit.value;
-    block += 2;
-    if (bits == 4)
-        for (int i = 0; i < BLOCK / 2; i++) {
-            values[i] = ((block[i] & 15) - middle) * step;
-            values[i + BLOCK / 2] = ((block[i] >> 4) - middle) * step;
-        }
-    else
-        for (int i = 0; i < BLOCK; i++)
-            values[i] = ((block[i] | (bits == 16 ? block[BLOCK + i] << 8 : 0)) - middle) * step;
-}
-
-/* One block's `count` values. `kept` is what is stored between calls, and `given` this call's. */
-INLINE void code_block(const int action, const int bits, const int count, const float *given,
-                       float *kept, uint8_t *owed, uint8_t *block, float *restrict squares) {
-    float d[BLOCK] = {0};
-    if (action == SEND) {
-        for (int i = 0; i < count; i++) d[i] = given[i] - kept[i];
-        pack(d, block, bits);
-        for (int i = 0; i < count; i++) kept[i] = given[i] - d[i];
-    } else if (action == ANSWER) {
-        unpack(owed, d, OWED_BITS);
-        for (int i = 0; i < count; i++) d[i] += given[i];
-        pack(d, block, bits), pack(d, owed, OWED_BITS);
-    } else {
-        unpack(block, d, bits);
-        for (int i = 0; i < count; i++) {
-            float value = kept[i] = action == TAKE ? kept[i] + d[i] : d[i];
-            if (action == TAKE) squares[i] += d[i] * d[i], squares[BLOCK + i] += value * value;
-        }
+    Words packed[2];
+    if (bits == 4) {
+        Half h = *(Half *)(block + 2);
+        packed[0] = (Words){h[0], h[1], h[2], h[3], h[0], h[1], h[2], h[3]} >>
+                    (Words){0, 0, 0, 0, 16, 16, 16, 16};
+    }
+    for (int i = 0; i < bits / 8; i++) packed[i] = ((Words *)(block + 2))[i];
+    UNROLLED for (int p = 0; p < PARTS; p++) {
+        Words level = (packed[p * bits / 32] >> p * bits % 32 & ((1 << bits) - 1)) | SHIFT_BITS;
+        values[p] = (((Vector)level - SHIFT) - ((1 << (bits - 1)) - 0.5f)) * unit.value;
     }
 }
 
+/* One row, a strip of blocks at a time. `kept` is stored between calls, and `given` is this call's. */
 INLINE void code_blocks(const int action, const int bits, Py_ssize_t width, const float *given,
                         char *kept, uint8_t *codes, double *totals) {
-    float squares[2 * BLOCK] = {0};
-    Py_ssize_t b = 0, whole = width / BLOCK;
-#define AT(b) given + b * BLOCK, (float *)kept + b * BLOCK, \
-        (uint8_t *)kept + b * block_bytes(OWED_BITS), codes + b * block_bytes(bits), squares
-    for (; b < whole; b++) code_block(action, bits, BLOCK, AT(b));
-    if (width % BLOCK) code_block(action, bits, width % BLOCK, AT(b));
-    for (int i = 0; i < 2 * BLOCK && action == TAKE; i++) totals[i / BLOCK] += squares[i];
+    _Alignas(64) float d[STRIP * BLOCK];
+    for (Py_ssize_t first = 0; first < width; first += STRIP * BLOCK) {
+        const int count = Py_MIN(width - first, STRIP * BLOCK), blocks = (count + BLOCK - 1) / BLOCK;
+        const float *restrict new = given + first;
+        float *restrict old = (float *)kept + first, added = 0, size = 0;
+        uint8_t *block = codes + first / BLOCK * block_bytes(bits);
+        uint8_t *owed = (uint8_t *)kept + first / BLOCK * block_bytes(OWED_BITS);
+        for (int b = 0; b < blocks && action != SEND; b++)
+            if (action == ANSWER)
+                unpack(owed + b * block_bytes(OWED_BITS), (Vector *)d + b * PARTS, OWED_BITS);
+            else
+                unpack(block + b * block_bytes(bits), (Vector *)d + b * PARTS, bits);
+        for (int i = count; i < blocks * BLOCK; i++) d[i] = 0;
+        if (action == SEND) {
+            for (int i = 0; i < count; i++) d[i] = new[i] - old[i];
+            pack((Vector *)d, block, blocks, bits);
+            for (int i = 0; i < count; i++) old[i] = new[i] - d[i];
+        } else if (action == ANSWER) {
+            for (int i = 0; i < count; i++) d[i] += new[i];
+            pack((Vector *)d, block, blocks, bits), pack((Vector *)d, owed, blocks, OWED_BITS);
+        } else if (action == OPEN) {
+            memcpy(old, d, 4 * count);
+        } else {
+#pragma omp simd reduction(+ : added, size)
+            for (int i = 0; i < count; i++) old[i] += d[i], added += d[i] * d[i], size += old[i] * old[i];
+            totals[0] += added, totals[1] += size;
+        }
+    }
 }
 
 ALSO_FOR("avx2") static void code_row(int action, int bits, Py_ssize_t width, const float *given,
