@@ -204,7 +204,7 @@ def _act_large(groups, offload, queued):
     @on_import("nearhit.recon.comm.socket_exchange")
     def _(module):
         if groups:
-            module.group_size = lambda plane_bytes, threads: 2 * threads
+            module.group_size = lambda plane_bytes, threads, nodes: 2 * threads
 
     @on_import("nearhit.recon.job.memory")
     def _(module):

@@ -55,21 +55,28 @@ def memory_needed(locations: int, rows: int, width: int) -> int:
 class NearMisses:
     """One solve's held inputs and owed remainders, beside the results that it keeps in place."""
 
-    def __init__(self, layout: SplitLayout, results: InPlace, out: np.ndarray) -> None:
+    def __init__(
+        self, layout: SplitLayout, results: InPlace, out: np.ndarray, pool: Executor | None
+    ) -> None:
         """Starts from the zero input, whose result it writes to `out`."""
         self._shape, self._results = layout.shape, results
         count, rows, self._width = layout.locations, layout.rows, layout.width
-        self._held = np.zeros(out.shape, np.float32)
+        self._held = np.empty(out.shape, np.float32)
         self._held_sums = SealedRows(count, rows, self._width)
-        self._held_sums.seal(self._held, np.arange(count))
         self._owed: dict[int, Owed] = {}
         self._codes = np.empty(count * rows * code_bytes(self._width, _WIDEST), np.uint8)
         self._scratch = threading.local()
         self.largest = np.zeros(count)
         """The largest norm of each location's input since it last travelled whole."""
-        out[...] = 0
         results.keys[...] = 0
-        results.sums.seal(out, np.arange(count))
+
+        def clear(part: slice) -> None:
+            for place in np.arange(count)[part, None]:
+                for array, sums in ((out, results.sums), (self._held, self._held_sums)):
+                    array[place[0]] = 0
+                    sums.seal(array, place)
+
+        in_runs(clear, count, pool)
 
     def send(
         self, places: np.ndarray, bits: int, out: np.ndarray, stages: Stages, pool: Executor | None

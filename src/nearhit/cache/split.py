@@ -181,7 +181,7 @@ class SplitOperator:
         started = time.perf_counter()
         solve, count = self._streams[stream], len(out)
         if keys is not None and stages and not solve.near:
-            self._start_near_misses(solve, out, stages)
+            self._start_near_misses(solve, out, stages, pool)
         decision = None if keys is None else self._decide(solve, keys)
         if keys is None or decision is None:
             self._bypass(solve, count)
@@ -293,7 +293,9 @@ class SplitOperator:
         self.counts.near_misses += len(sent)
         return _Outcome(~missing, sent, squares, time.perf_counter() - began)
 
-    def _start_near_misses(self, solve: _Stream, out: np.ndarray, stages: Stages) -> None:
+    def _start_near_misses(
+        self, solve: _Stream, out: np.ndarray, stages: Stages, pool: Executor | None
+    ) -> None:
         """Unless the link is so fast that rounding would cost more than it saves."""
         if not isinstance(solve.results, InPlace):
             return
@@ -303,7 +305,7 @@ class SplitOperator:
             pays = not self._context.cost_rule or rounding.differences_pay(*seconds)
             self._travelling = float(seconds[0]) if pays else 0.0
         if self._travelling:
-            solve.near = NearMisses(self._layout, solve.results, out)
+            solve.near = NearMisses(self._layout, solve.results, out, pool)
 
     def _bypass(self, solve: _Stream, count: int) -> None:
         self.counts.bypassed += count

@@ -1,7 +1,7 @@
 """The exchange over sockets. Planes are dealt out interleaved, and each keeps its owner.
 
 An owner takes its planes in groups: it asks every node for its pieces of a group, works on the
-group and sends the pieces back. Two groups are under way at a time, so transfers overlap work, a
+group and sends the pieces back. A few groups are under way at a time, so transfers overlap work, a
 node holds only a few whole planes, and nothing is sent that the receiver has no room for. One
 message carries all of a node's pieces of a group, since a message costs as much as 300 KB.
 """
@@ -20,13 +20,15 @@ from nearhit.recon.comm.mesh import Mesh, Tag
 from nearhit.recon.partition import batches, length
 from nearhit.state.offload.pager import in_memory
 
-GROUPS_AT_ONCE = 2
+_LANES = 4  # groups under way at a time, if they are small; otherwise half as many
 _GROUP_BYTES = 24 << 20
+_MESSAGE_BYTES = 256 << 10
 
 
-def group_size(plane_bytes: int, threads: int) -> int:
-    """The most planes in a group."""
-    return max(_GROUP_BYTES // plane_bytes // threads, 1) * threads
+def group_size(plane_bytes: int, threads: int, nodes: int) -> int:
+    """The most planes in a group: as few as give each thread one and make a message worthwhile."""
+    wanted = min(_MESSAGE_BYTES * nodes, _GROUP_BYTES)
+    return max(wanted // plane_bytes // threads, 1) * threads
 
 
 class SocketExchange:
@@ -35,7 +37,7 @@ class SocketExchange:
     def __init__(self, mesh: Mesh, pool: Executor, threads: int, allocate: Allocate) -> None:
         """`threads` must be the same on every node."""
         self._mesh, self._pool, self._threads, self._allocate = mesh, pool, threads, allocate
-        self._owners = ThreadPoolExecutor(GROUPS_AT_ONCE, "owner")
+        self._owners = {n: ThreadPoolExecutor(n, "owner") for n in (_LANES // 2, _LANES)}
         self._offered: dict[tuple[int, int], list[np.ndarray]] = {}
         # Each node starts with its own neighbour, so that they don't all ask one node first.
         self._order = sorted(mesh.peers, key=lambda peer: (peer - mesh.rank) % mesh.size)
@@ -59,7 +61,9 @@ class SocketExchange:
     def run(self, planes: Sequence[int], source: Spread, work: Work, target: Spread) -> None:
         mesh = self._mesh
         call = mesh.next_call()
-        most = group_size(max(_plane_bytes(source), _plane_bytes(target)), self._threads)
+        each = max(_plane_bytes(source), _plane_bytes(target))
+        most = group_size(each, self._threads, mesh.size)
+        lanes = _LANES if most * each <= _GROUP_BYTES // 2 else _LANES // 2
         groups = [self._groups(planes, rank, most) for rank in range(mesh.size)]
         awaited = [(peer, n, group) for peer in self._order for n, group in enumerate(groups[peer])]
         for peer, number, group in awaited:
@@ -78,12 +82,13 @@ class SocketExchange:
             self._push(("result", call, number), group, target, targets)
             release("target")
 
-        parallel_map(process, range(len(groups[mesh.rank])), self._owners)
+        parallel_map(process, range(len(groups[mesh.rank])), self._owners[lanes])
         for peer, number, _ in awaited:
             mesh.receive(peer, ("result", call, number))
 
     def close(self) -> None:
-        self._owners.shutdown(cancel_futures=True)
+        for owners in self._owners.values():
+            owners.shutdown(cancel_futures=True)
 
     def _groups(self, planes: Sequence[int], rank: int, most: int) -> list[list[int]]:
         theirs = owned(planes, rank, self._mesh.size)
