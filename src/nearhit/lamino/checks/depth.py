@@ -123,11 +123,13 @@ class _Focus:
         def share(task: int) -> np.ndarray:
             halves = np.zeros((2, len(points), self._height), np.float32)
             parts = {0: rising, 1: 1 - rising} if self._seen_twice else {task % 2: np.float32(1)}
-            for view in order[task::_TASKS]:
-                spectrum = self._spectrum((views[view] - still) * weights[view])
-                turned = points * np.complex64(np.exp(-1j * angles[view]))
-                for half, part in parts.items():
-                    halves[half] += self._back(spectrum * part, turned)
+            # All at once, since threads that make many short calls mostly wait for one another.
+            mine = order[task::_TASKS]
+            spectra = self._spectra((views[mine] - still) * weights[mine, None, None])
+            places = self._places(points * np.exp(-1j * angles[mine, None]).astype(np.complex64))
+            for half, part in parts.items():
+                for lines, col, row in zip(self._lines(spectra * part), *places, strict=True):
+                    halves[half] += lines[col, row]
             return halves
 
         one, other = reduce(operator.iadd, parallel_map(share, range(_TASKS), pool))
@@ -222,25 +224,33 @@ class _Focus:
     def _window(self) -> np.ndarray:
         return np.outer(taper(2 * self._width), taper(self._height))
 
-    def _spectrum(self, view: np.ndarray) -> np.ndarray:
-        across = np.fft.rfft(view.T[self._mirror], axis=0, norm="ortho")
+    def _spectra(self, views: np.ndarray) -> np.ndarray:
+        cols, rows = self._mirror
+        across = np.fft.rfft(views[:, rows, cols], axis=1, norm="ortho")
         return np.fft.fft(across, norm="ortho") * self._gain
 
-    def _back(self, spectrum: np.ndarray, points: np.ndarray) -> np.ndarray:
-        """One view at `[point, depth]`. A point is its column + i × its way along the beam."""
-        rows = np.fft.ifft(spectrum, norm="ortho")[:, : self._height]
-        fine = np.fft.irfft(rows, 2 * len(self._mirror[0]), axis=0, norm="ortho")
-        view = np.zeros((2 * self._width + 2, self._height + 2 * self._reach), np.float32)
-        view[1:-1, self._reach : -self._reach] = fine[: 2 * self._width] * self._window
+    def _lines(self, spectra: np.ndarray) -> np.ndarray:
+        """`[view, col, row, depth]`: what each view shows of a line along the axis."""
+        rows = np.fft.ifft(spectra, norm="ortho")[..., : self._height]
+        fine = np.fft.irfft(rows, 2 * len(self._mirror[0]), axis=1, norm="ortho")
+        shape = len(fine), 2 * self._width + 2, self._height + 2 * self._reach
+        views = np.zeros(shape, np.float32)
+        views[:, 1:-1, self._reach : -self._reach] = fine[:, : 2 * self._width] * self._window
+        return sliding_window_view(views, self._height, 2)
+
+    def _places(self, points: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """Their `col` and `row` in `_lines`. A point is its column + i × its way along the beam."""
         col = np.rint(2 * (self._axis + points.real) + 1).astype(np.intp)
         row = np.rint(self._reach + points.imag * math.sin(self._tilt)).astype(np.intp)
-        return sliding_window_view(view, self._height, 1)[col.clip(0, len(view) - 1), row]
+        return col.clip(0, 2 * self._width + 1), row
 
     def _round(self, view: np.ndarray, radius: float) -> np.ndarray:
         """The energy at each depth, if `view` were seen from every angle."""
         radii = np.arange(0.5, radius)
         turn = np.exp(2j * np.pi * np.arange(2 * self._width) / (2 * self._width))
-        rings = self._back(self._spectrum(view), np.outer(radii, turn)).mean(axis=1)
+        rings = self._lines(self._spectra(view[None]))[0][self._places(np.outer(radii, turn))].mean(
+            axis=1
+        )
         return radii @ rings**2 / radii.sum()
 
 
