@@ -27,6 +27,7 @@ from nearhit.parallel import parallel_map
 _SPACING = 2.0  # pixels between the points at which focus is measured
 _RIM = 4  # pixels mirrored around a view before it is filtered
 _TASKS = 8
+_AT_ONCE = 200_000  # pixels of a thread's views; more take more memory and no less time
 _CENTRAL = 0.15  # of the width: with an axis this near the middle, a full turn sees all twice
 _FEWEST_VIEWS, _FEWEST_PIXELS = 16, 16
 _NOISE = 0.15  # of the energy of noise and streaks: less than this may be left by them
@@ -123,13 +124,16 @@ class _Focus:
         def share(task: int) -> np.ndarray:
             halves = np.zeros((2, len(points), self._height), np.float32)
             parts = {0: rising, 1: 1 - rising} if self._seen_twice else {task % 2: np.float32(1)}
-            # All at once, since threads that make many short calls mostly wait for one another.
-            mine = order[task::_TASKS]
-            spectra = self._spectra((views[mine] - still) * weights[mine, None, None])
-            places = self._places(points * np.exp(-1j * angles[mine, None]).astype(np.complex64))
-            for half, part in parts.items():
-                for lines, col, row in zip(self._lines(spectra * part), *places, strict=True):
-                    halves[half] += lines[col, row]
+            # Threads that make many short calls mostly wait for one another, so take several views.
+            dealt = order[task::_TASKS]
+            for mine in np.array_split(dealt, math.ceil(len(dealt) * still.size / _AT_ONCE)):
+                spectra = self._spectra((views[mine] - still) * weights[mine, None, None])
+                places = self._places(
+                    points * np.exp(-1j * angles[mine, None]).astype(np.complex64)
+                )
+                for half, part in parts.items():
+                    for lines, col, row in zip(self._lines(spectra * part), *places, strict=True):
+                        halves[half] += lines[col, row]
             return halves
 
         one, other = reduce(operator.iadd, parallel_map(share, range(_TASKS), pool))
