@@ -1,16 +1,19 @@
 """Hits and drift of many solvers through `Operator.wrap`, with the cost rule off.
 
     python -m benchmarks.reuse.families [--seeds 5 6] [--only ADMM] [--misdeclare] [--quick]
+                                        [--split]
 
 Each solver runs on five kinds of problem for each seed, at four tolerances, with and without
 `iterations` and `next_iteration`. The gates were tuned on other seeds. Fails if a solve ends over
 1% from its exact answer, or stops after a number of iterations that differs by over 20%.
 With `--misdeclare`, an error that names the false declaration passes too.
+With `--split`, the solvers that use a normal operator call it through `split_operator`.
 Hits are those at a tolerance of 0.1.
 """
 
 import argparse
 import logging
+import math
 import sys
 from collections.abc import Callable
 from functools import cache, partial
@@ -26,6 +29,8 @@ from benchmarks.reuse.trials import on_each_core
 
 DRIFT_LIMIT, ITERATIONS_LIMIT = 0.01, 0.2
 TOLERANCES = (1e-3, 1e-2, 0.1, 1.0)
+_NO_NORMAL = ("ISTA with back", "SIRT", "Primal-dual", "Linearized", "LSQR", "Plug-and-play")
+SPLIT_FAMILIES = [name for name in FAMILIES if not name.startswith(_NO_NORMAL)]
 
 
 class Setting(NamedTuple):
@@ -61,11 +66,28 @@ def _solve(
 
 
 @cache
-def _exact(family: str, kind: str, seed: int) -> tuple[np.ndarray, int]:
-    return _solve(family, kind, seed, lambda name, function, linear=True: function, lambda: None)
+def _exact(family: str, kind: str, seed: int, split: bool) -> tuple[np.ndarray, int]:
+    def wrap(name: str, function: Callable, linear: bool = True) -> Callable:
+        return _in_single_precision(lambda x: _on_image(function)(x[0], 0)) if split else function
+
+    return _solve(family, kind, seed, wrap, lambda: None)
 
 
-def measure(setting: Setting, misdeclare: bool = False) -> Outcome:
+def _on_image(function: Callable) -> Callable:
+    return lambda image, _: function(image.ravel().astype(float)).reshape(image.shape)
+
+
+def _in_single_precision(function: Callable) -> Callable:
+    """A function of `x[1, n, n]`, as a split operator takes it, for a solver of flat vectors."""
+
+    def call(x: np.ndarray) -> np.ndarray:
+        image = x.reshape(1, math.isqrt(x.size), -1).astype(np.float32)
+        return function(image).astype(np.float32).ravel().astype(float)
+
+    return call
+
+
+def measure(setting: Setting, misdeclare: bool = False, split: bool = False) -> Outcome:
     family = FAMILIES[setting.family]
     solver = "plain-fista" if misdeclare else family.declared
     client = nearhit.connect(
@@ -81,6 +103,9 @@ def measure(setting: Setting, misdeclare: bool = False) -> Outcome:
     with client:
 
         def wrap(name: str, function: Callable, linear: bool = True) -> Callable:
+            if split:
+                operator = client.split_operator(name, None, solver=solver)
+                return _in_single_precision(operator.wrap(_on_image(function)))
             return client.operator(name, linear, solver=solver).wrap(function)
 
         after = client.next_iteration if setting.marks_iterations else lambda: None
@@ -90,15 +115,15 @@ def measure(setting: Setting, misdeclare: bool = False) -> Outcome:
             client.close()
         except nearhit.NearhitError:
             refused = True
-    exact, exact_count = _exact(*setting[:3])
+    exact, exact_count = _exact(*setting[:3], split)
     drift = problem(setting.kind, setting.seed).drift(image, exact)
     hits = stats["hits_local"] / stats["lookups"]
     return Outcome(hits, drift, abs(count / exact_count - 1), refused)
 
 
-def _measure_each(settings: list[Setting], misdeclare: bool) -> list[Outcome]:
+def _measure_each(settings: list[Setting], misdeclare: bool, split: bool) -> list[Outcome]:
     logging.getLogger("nearhit").setLevel(logging.ERROR)
-    return [measure(setting, misdeclare) for setting in settings]
+    return [measure(setting, misdeclare, split) for setting in settings]
 
 
 def main() -> None:
@@ -106,14 +131,17 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, nargs="+", default=[21, 22])
     parser.add_argument("--only", default="", help="families whose name contains this")
     parser.add_argument("--misdeclare", action="store_true", help="declare every solver")
+    parser.add_argument("--split", action="store_true", help="through `split_operator`")
     parser.add_argument("--quick", action="store_true", help="two settings of the sixteen")
     options = parser.parse_args()
     ways = list(product(TOLERANCES, (True, False), (True, False)))
     ways = [(0.1, True, True), (0.1, False, False)] if options.quick else ways
-    names = [name for name in FAMILIES if options.only in name]
+    names = [n for n in (SPLIT_FAMILIES if options.split else FAMILIES) if options.only in n]
     problems = list(product(KINDS, options.seeds))
     batches = [[Setting(name, *each, *way) for way in ways] for name in names for each in problems]
-    results = on_each_core(partial(_measure_each, misdeclare=options.misdeclare), batches)
+    results = on_each_core(
+        partial(_measure_each, misdeclare=options.misdeclare, split=options.split), batches
+    )
     print(
         "| Solver | Hits | Hits without `iterations` | Worst drift | Worst change in iterations |"
     )

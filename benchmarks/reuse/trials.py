@@ -159,6 +159,7 @@ class Trial:
             streams=streams,
             blend=blend,
             solver="plain-fista",
+            watch=False,
         )
         return cache, split
 

@@ -164,7 +164,7 @@ def test_each_stream_of_a_sweep_stays_on_its_own_course(blend):
 
 
 def test_a_solver_that_is_not_declared_gets_only_close_blends():
-    x, stats = solve((0, 9, NY), blend=None, solver=None)
+    x, stats = solve((0, 9, NY), blend=True, solver=None)
     assert stats["blending"]
     assert stats["hits_local"] > 0.4 * stats["lookups"]
     assert drift(x) < 0.002

@@ -3,11 +3,14 @@
 import math
 import os
 import threading
-from typing import Any, Self
+from collections.abc import Callable
+from functools import partial
+from typing import Any, Self, overload
 
 import numpy as np
 
 from nearhit.cache.context import Context
+from nearhit.cache.mpi import MpiGroup, is_communicator
 from nearhit.cache.operator import Operator
 from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy.counts import Counts
@@ -17,6 +20,7 @@ from nearhit.cache.policy.reuse import gates_for
 from nearhit.cache.policy.scope import digest
 from nearhit.cache.split import Group, SplitOperator
 from nearhit.cache.split_results import SplitLayout
+from nearhit.cache.split_wrap import OneNode, SplitFunction
 from nearhit.cache.store import EntryStore
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
@@ -80,7 +84,8 @@ class Cache:
 
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._operators: dict[str, Operator | SplitOperator] = {}
+        self._operators: dict[str, Operator | SplitOperator | SplitFunction] = {}
+        self._groups: list[MpiGroup] = []
         self._lock = threading.Lock()
 
     def operator(
@@ -100,36 +105,66 @@ class Cache:
             raise NearhitError(f"the operator {name!r} has already been declared differently")
         return operator
 
+    @overload
     def split_operator(
-        self,
-        name: str,
-        group: Group,
-        *,
-        locations: int,
-        rows: tuple[int, int],
-        shape: tuple[int, ...],
-        norm: float,
-        streams: int = 1,
-        blend: bool | None = None,
-        solver: str | None = None,
-    ) -> SplitOperator:
-        """A linear operator on float32 arrays of `shape`, of which this node holds `rows`.
+        self, name: str, group: Any, *, locations: int, **options: Any
+    ) -> SplitOperator: ...
 
-        `norm` bounds how much it amplifies any input. `streams` solves run in lockstep through it.
-        With `blend`, results are stored, blended and shared among the streams; without, each is
-        reused where it lies. By default only an undeclared `solver` (see `operator`) blends.
+    @overload
+    def split_operator(
+        self, name: str, group: Any, *, locations: None = None, **options: Any
+    ) -> SplitFunction: ...
+
+    def split_operator(
+        self, name: str, group: Any, *, locations: int | None = None, **options: Any
+    ) -> SplitOperator | SplitFunction:
+        """A linear operator whose inputs are split by rows over a `group`. Collective.
+
+        The group is an mpi4py communicator, a `Group`, or None for this process alone. Without
+        `locations`, call the result's `wrap`. With them, you move the data: see `SplitOperator`.
+
+        Options:
+            solver: as for `operator`.
+            norm: a bound on how much the operator amplifies any input; by default it is measured.
+            blend: True stores results, blends them and shares them among the streams, which gives
+                hits to an undeclared `solver` too. Not for one that compares values of its
+                objective. By default each result is reused where it lies.
+            rows, shape: with `locations`, the range of rows that this node holds of each input,
+                which is a float32 array of `shape`.
+            streams: with `locations`, how many solves run in lockstep through the operator.
+            watch: False skips the checks on the solver, for one that is known to be as declared.
         """
         if name in self._operators:
             raise NearhitError(f"the operator {name!r} has already been declared")
-        scope = digest(self._context.identity, name, shape, rows)
-        gates = gates_for(solver, self._context.gates)
-        layout = SplitLayout(
-            scope, locations, streams, rows[0], rows[1] - rows[0], shape, gates.depth
-        )
-        operator = SplitOperator(self._context, group, layout, gates, norm, blend)
+        gates = gates_for(options.pop("solver", None), self._context.gates)
+        if is_communicator(group):
+            self._groups.append(group := MpiGroup(group))
+        group = OneNode() if group is None else group
+        make: Callable[..., SplitOperator] = partial(self._split, name, group, gates, **options)
+        operator = SplitFunction(name, group, make) if locations is None else make(locations)
         with self._lock:
             self._operators[name] = operator
         return operator
+
+    def _split(
+        self,
+        name: str,
+        group: Group,
+        gates: Gates,
+        locations: int,
+        *,
+        rows: tuple[int, int],
+        shape: tuple[int, ...],
+        norm: float = 0.0,
+        streams: int = 1,
+        blend: bool = False,
+        watch: bool = True,
+    ) -> SplitOperator:
+        scope = digest(self._context.identity, name, shape, rows)
+        layout = SplitLayout(
+            scope, locations, streams, rows[0], rows[1] - rows[0], shape, gates.depth
+        )
+        return SplitOperator(self._context, name, group, layout, gates, norm, blend, watch)
 
     def next_iteration(self) -> None:
         """Say that the solver has finished an iteration."""
@@ -151,9 +186,10 @@ class Cache:
     def close(self) -> None:
         """Raises, once closed, if a false `solver=` may have sent the solve off course."""
         self._context.store.close()
+        while self._groups:
+            self._groups.pop().close()
         for operator in list(self._operators.values()):
-            if isinstance(operator, Operator):
-                operator.finish()
+            operator.finish()
 
     def __enter__(self) -> Self:
         return self

@@ -9,11 +9,13 @@ same entries, so a lost piece, a late piece or different rounding on another CPU
 Where misses cross a slow link, they travel as differences: see `near_misses`.
 """
 
+import logging
 import math
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
@@ -22,7 +24,7 @@ from nearhit.cache.context import Context
 from nearhit.cache.local.packed import PackedEntries
 from nearhit.cache.near_misses import NearMisses, Stages, time_link
 from nearhit.cache.policy import rounding
-from nearhit.cache.policy.contrast import share_of_cap
+from nearhit.cache.policy.contrast import contrast_of_array, share_of_cap
 from nearhit.cache.policy.costs import CostModel
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.gates import Gates, fit_blends, inner_products
@@ -30,7 +32,10 @@ from nearhit.cache.policy.key import RESOLUTION, accepted_distance
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.row_sketch import RowSketch
 from nearhit.cache.policy.solver_path import SolverPath
+from nearhit.cache.policy.solver_watch import SolverWatch
 from nearhit.cache.split_results import InPlace, Packed, SplitLayout, SplitResults, Stored
+
+log = logging.getLogger("nearhit.cache")
 
 _GRACE = 0.05
 _WARM_UP = 0.15  # a solve's first steps are too long for hits, so they say nothing of the rest
@@ -65,6 +70,7 @@ class _Stream:
     policy: ReusePolicy
     path: SolverPath
     results: SplitResults
+    watch: SolverWatch | None
     hits: list[np.ndarray] = field(default_factory=list)
     near: NearMisses | None = None
     bits: list[int] = field(default_factory=list)  # of each call's near misses
@@ -98,21 +104,28 @@ class SplitOperator:
     def __init__(
         self,
         context: Context,
+        name: str,
         group: Group,
         layout: SplitLayout,
         gates: Gates,
         norm: float,
-        blend: bool | None,
+        blend: bool,
+        watch: bool,
     ) -> None:
         self.counts = Counts()
         self._context, self._group, self._layout = context, group, layout
+        self._name, self._warned = name, False
+        watches = [
+            SolverWatch(gates, context.iterations) if watch else None for _ in range(layout.streams)
+        ]
         self._streams = [
             _Stream(
-                ReusePolicy(gates, context.iterations, norm),
+                ReusePolicy(gates, context.iterations, norm, each.check if each else None),
                 SolverPath(layout.locations),
                 InPlace(context, layout),
+                each,
             )
-            for _ in range(layout.streams)
+            for each in watches
         ]
         grace = _GRACE if context.cost_rule else math.inf
         self._costs = CostModel(grace, context.iterations, _WARM_UP)
@@ -123,8 +136,7 @@ class SplitOperator:
         self._contrast = np.zeros(2)  # of the rows whose keys were made last
         # The seconds that a whole location takes to travel, or 0 if they aren't worth saving.
         self._travelling: float | None = None
-        # A result left in place always lags, so a solver that can't bear that needs blends.
-        if blend or (blend is None and not gates.lag):
+        if blend:
             self._start_blending()
 
     def new_sketch(self, images: int) -> RowSketch:
@@ -143,11 +155,7 @@ class SplitOperator:
         A full sketch can stand for the rows, which are otherwise read in these `windows`. None, on
         every node alike, while the cost rule has stepped aside.
         """
-        packed = isinstance(self._streams[0].results, Packed)  # then even a miss moves fewer bytes
-        self.wants_keys = self._context.tolerance >= RESOLUTION and bool(
-            packed or self._travelling or self._costs.allows(0.0)
-        )
-        if not self.wants_keys:
+        if not self._asks_for_keys():
             return None
         started = time.perf_counter()
         if isinstance(rows, RowSketch):
@@ -161,6 +169,17 @@ class SplitOperator:
         self._contrast = sketch.contrast
         self._key_seconds = time.perf_counter() - started
         return keys
+
+    def keys_of(self, inputs: np.ndarray) -> np.ndarray | None:
+        """`keys` for inputs that exist: float32 or complex64 `inputs[locations, r, ...]`."""
+        if not self._asks_for_keys():
+            return None
+        started, layout = time.perf_counter(), self._layout
+        lines = inputs.reshape(-1).view(np.float32).reshape(len(inputs), layout.rows, layout.width)
+        keys = self._context.sketch.of_rows(lines.swapaxes(0, 1), layout.first_row)
+        self._contrast = contrast_of_array(inputs)
+        self._key_seconds = time.perf_counter() - started
+        return np.pad(keys, ((0, 0), (0, (layout.images - 1) * keys.shape[1])))
 
     def apply(
         self,
@@ -180,6 +199,8 @@ class SplitOperator:
         """
         started = time.perf_counter()
         solve, count = self._streams[stream], len(out)
+        if solve.watch:
+            solve.watch.count_call()
         if keys is not None and stages and not solve.near:
             self._start_near_misses(solve, out, stages, pool)
         decision = None if keys is None else self._decide(solve, keys)
@@ -220,6 +241,15 @@ class SplitOperator:
 
     def next_iteration(self) -> None:
         self._costs.next_round()
+        for solve in self._streams:
+            if solve.watch:
+                solve.watch.next_iteration()
+
+    def finish(self) -> None:
+        """Raise if a false declaration may have sent the solve off course."""
+        for solve in self._streams:
+            if solve.watch:
+                solve.watch.finish(self._name)
 
     def stats(self) -> dict[str, Any]:
         """Counts, and for each stream its audited errors and hits by iteration and location."""
@@ -234,6 +264,13 @@ class SplitOperator:
                 for solve in self._streams
             ],
         }
+
+    def _asks_for_keys(self) -> bool:
+        packed = isinstance(self._streams[0].results, Packed)  # then even a miss moves fewer bytes
+        self.wants_keys = self._context.tolerance >= RESOLUTION and bool(
+            packed or self._travelling or self._costs.allows(0.0)
+        )
+        return self.wants_keys
 
     def _by_computing(
         self,
@@ -290,6 +327,8 @@ class SplitOperator:
         near.largest = np.where(whole, fit.norm, np.maximum(near.largest, fit.norm))
         solve.results.keys[missing, 0] = keys[missing]
         solve.bits.append(bits)
+        if solve.watch and decision.pooled and len(sent):
+            solve.path.has_reused = True  # coarse rounding can upset a solver as a hit can
         self.counts.near_misses += len(sent)
         return _Outcome(~missing, sent, squares, time.perf_counter() - began)
 
@@ -317,10 +356,12 @@ class SplitOperator:
     def _decide(self, solve: _Stream, keys: np.ndarray) -> Decision | None:
         """Sum what the nodes know, and ask the policy. None if the keys are out of range."""
         last, self._unsummed = self._unsummed, None
-        gram, travel, contrast, *measured = self._sum(
+        watch = solve.watch
+        gram, travel, contrast, retreat, *measured = self._sum(
             inner_products(keys, solve.results.keys),
             solve.path.follow(2 * keys[:, ::4]),  # a sample of each key is enough
             self._contrast,
+            watch.line_search.measure(keys[:, ::4].flatten()) if watch else np.zeros(0),
             *((last.squares, last.seconds) if last else ()),
         )
         if last:
@@ -334,7 +375,15 @@ class SplitOperator:
         radius = accepted_distance(self._context.tolerance * scale, scale)
         fit = fit_blends(gram, radius, linear=solve.results.blends)
         size = fit.norm * share_of_cap(contrast)
-        return solve.policy.decide(solve.path, len(solve.hits), travel, size, fit)
+        decide = partial(solve.policy.decide, solve.path, len(solve.hits), travel, size, fit)
+        if not watch:
+            return decide()
+        watch.line_search.judge(retreat)
+        decision = decide(again=watch.again, searching=watch.line_search.seen)
+        if solve.policy.doubt and not self._warned and self._group.rank == 0:
+            self._warned = True
+            log.warning("the operator %s: less is reused, since %s", self._name, solve.policy.doubt)
+        return decision
 
     def _account(self, last: _Measurements, computing: float, spent: float) -> None:
         """Tell the cost model of one call's seconds, which are means over the nodes."""

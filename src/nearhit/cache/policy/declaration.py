@@ -7,9 +7,13 @@ step or stop. That can't be undone, so it is reported when the solve ends.
 
 from itertools import pairwise
 
+import numpy as np
+
 from nearhit.cache.policy.gates import CAUTIOUS
 from nearhit.cache.policy.solver_path import SolverPath
+from nearhit.errors import NearhitError
 
+PLAIN_FISTA = "plain-fista"
 _WEAK = 0.5  # of the operator's norm
 _EXPANDING = 1.5  # a denoiser that lengthened steps this much would diverge
 _BEFORE, _AFTER = 5, 3  # steps that are compared, on each side of a fall
@@ -32,6 +36,15 @@ def _has_restarted(recent: list[tuple[float, bool]], after: int, share: float) -
     return sudden and max(steps[-after:]) < share * min(steps[:_BEFORE])
 
 
+def _overall(values: np.ndarray, steps: np.ndarray) -> float:
+    """One figure for all locations, each weighted by its step. NaN if none is known."""
+    known = np.isfinite(values)
+    if not known.any():
+        return np.nan
+    weights = steps[known] ** 2 if steps[known].any() else None
+    return float(np.sqrt(np.average(values[known] ** 2, weights=weights)))
+
+
 class DeclarationCheck:
     """What one operator's calls have shown for and against `solver="plain-fista"`."""
 
@@ -44,28 +57,38 @@ class DeclarationCheck:
         self._latest: list[tuple[float, bool]] = []
 
     def follow(self, path: SolverPath, norm: float, searching: bool) -> bool:
-        """Take in a call at one location. True if the solver has restarted.
+        """Take in a call at the locations of one unknown. True if the solver has restarted.
 
         FISTA soon moves smoothly, along directions that its gradient hardly feels. A denoiser's
         result follows its input, and quasi-Newton steps are each unlike the last.
         """
-        smooth = path.seen_steps == 0 or (path.bend <= CAUTIOUS.bend).all()
-        no_denoiser = (path.slope < _WEAK * norm) | (path.slope > _EXPANDING)
-        self.plausible |= bool(smooth and no_denoiser.all())
+        if not self.plausible:
+            smooth = path.seen_steps == 0 or _overall(path.bend, path.step) <= CAUTIOUS.bend
+            slope = _overall(path.slope, path.step)
+            self.plausible = bool(smooth and (slope < _WEAK * norm or slope > _EXPANDING))
         self._reused |= path.has_reused
         if searching and not self._searching and path.has_reused:
             steps = [step for step, _ in path.recent[-2:]]
             self._searched = len(steps) == 2 and steps[1] > _SLOWING * steps[0]
         self._searching |= searching
         # Across calls that weren't seen, a step is only a mean, and may fall by any amount.
-        self._step = float(path.step[0])
-        latest = (self._step, bool(path.reused[0]))
+        self._step = float(np.sqrt(path.step @ path.step / len(path.step)))
+        latest = (self._step, bool(path.reused.any()))
         path.recent = [*path.recent[-_BEFORE - _AFTER :], latest] if path.seen_steps else []
         self._latest = path.recent
         restarted = _has_restarted(path.recent, _AFTER, _LASTING)
         if restarted and not self._step_at_restart and any(hit for _, hit in path.recent):
             self._step_at_restart = self._step
         return restarted
+
+    def finish(self, name: str, done: int | None) -> None:
+        """Raise if a false declaration may have sent the solve off course."""
+        if harm := self.harm(done):
+            raise NearhitError(
+                f"the operator {name} is declared with solver={PLAIN_FISTA!r}, but "
+                f"the solver {harm}, which plain FISTA never does. Reused results may have caused "
+                "that, so its answer may be far off: solve again without `solver=`"
+            )
 
     def harm(self, done: int | None) -> str | None:
         """What stale results may have made the solver do, now that it has `done` iterations."""

@@ -25,13 +25,12 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from nearhit.cache.policy.declaration import DeclarationCheck
+from nearhit.cache.policy.declaration import PLAIN_FISTA, DeclarationCheck
 from nearhit.cache.policy.gates import CAUTIOUS, Fit, Gates
 from nearhit.cache.policy.key import ROUNDING
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.errors import NearhitError
 
-PLAIN_FISTA = "plain-fista"
 AUDIT_SHARE = 0.01
 _AUDIT_ALARM = 2.0  # times the error that the gain gate allows
 _LARGE_ERROR = 0.1  # of the result's size: an alarm, whatever the gates allowed

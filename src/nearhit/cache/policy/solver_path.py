@@ -68,14 +68,25 @@ class LineSearchWatch:
         self._keys: deque[np.ndarray] = deque(maxlen=2)
 
     def follow(self, key: np.ndarray) -> None:
+        self.judge(self.measure(key))
+
+    def measure(self, key: np.ndarray) -> np.ndarray:
+        """Take in the next key. Returns inner products that add up over the parts of an input."""
+        products = np.zeros(3)
         if not self._keys:  # a solver that starts from zero need not transform it
             self._keys.append(np.zeros_like(key))
         elif not self.seen:
-            trial, back = self._keys[1] - self._keys[0], self._keys[1] - key
-            there, returned = np.linalg.norm(trial), np.linalg.norm(back)
-            partly = _LEAST_BACK * there < returned < (1 - _LEAST_BACK) * there
-            self.seen = bool(partly and (trial / there) @ back > _STRAIGHT_BACK * returned)
+            with np.errstate(all="ignore"):
+                trial, back = self._keys[1] - self._keys[0], self._keys[1] - key
+                products[:] = trial @ trial, back @ back, trial @ back
         self._keys.append(key)
+        return products
+
+    def judge(self, products: np.ndarray) -> None:
+        trial, back, both = products.tolist()
+        there, returned = trial**0.5, back**0.5
+        partly = _LEAST_BACK * there < returned < (1 - _LEAST_BACK) * there
+        self.seen |= partly and both > _STRAIGHT_BACK * there * returned
 
 
 def _squares(rows: np.ndarray) -> np.ndarray:

@@ -165,6 +165,7 @@ class Normal:
             norm=workspace.operator.norm,
             streams=solves,
             solver="plain-fista",
+            watch=False,
         )
 
     def _keys(self, rows: np.ndarray, solve: int, zero: bool) -> np.ndarray | None:

@@ -1,0 +1,65 @@
+"""An mpi4py communicator as the group of a split operator."""
+
+from itertools import pairwise, zip_longest
+from typing import Any
+
+import numpy as np
+
+from nearhit.cache.near_misses import Work
+
+
+def is_communicator(group: object) -> bool:
+    return hasattr(group, "Allreduce")
+
+
+class MpiGroup:
+    """The sums and the exchange that a split operator needs, over an mpi4py communicator.
+
+    Location `p` is joined on rank `p % size`. Every method is collective.
+    """
+
+    def __init__(self, communicator: Any) -> None:
+        # A copy, so that the solver's own receives can't take the exchange's messages.
+        self._communicator = communicator.Dup()
+        self.rank: int = communicator.Get_rank()
+        self.size: int = communicator.Get_size()
+
+    def allreduce(self, values: np.ndarray, /) -> np.ndarray:
+        """MPI's own `Allreduce` need not give each rank the same bits."""
+        mine = np.asarray(values, order="C")
+        total = np.empty_like(mine)
+        self._communicator.Reduce(mine, total)
+        self._communicator.Bcast(total)
+        return total
+
+    def exchange(
+        self, locations: list[int], source: np.ndarray, work: Work, target: np.ndarray
+    ) -> None:
+        """See `Stages.exchange`. A rank holds one whole location at a time."""
+        ends = np.cumsum([0, *self._communicator.allgather(source.shape[1])])
+        spans = [slice(*pair) for pair in pairwise(ends)]
+        joined = np.empty((ends[-1], *source.shape[2:]), source.dtype)
+        result = np.empty((ends[-1], *target.shape[2:]), target.dtype)
+        owned = [[p for p in locations if p % self.size == rank] for rank in range(self.size)]
+        for turn in zip_longest(*owned):
+            mine, busy = turn[self.rank], {r: p for r, p in enumerate(turn) if p is not None}
+            pieces = dict(enumerate(spans)) if mine is not None else {}
+            self._swap(
+                {rank: source[p] for rank, p in busy.items()},
+                {rank: joined[span] for rank, span in pieces.items()},
+            )
+            if mine is not None:
+                work(mine, joined, result)
+            self._swap(
+                {rank: result[span] for rank, span in pieces.items()},
+                {rank: target[p] for rank, p in busy.items()},
+            )
+
+    def close(self) -> None:
+        self._communicator.free()
+
+    def _swap(self, sent: dict[int, np.ndarray], received: dict[int, np.ndarray]) -> None:
+        requests = [self._communicator.Irecv(array, rank) for rank, array in received.items()]
+        requests += [self._communicator.Isend(array, rank) for rank, array in sent.items()]
+        if requests:
+            requests[0].Waitall(requests)

@@ -1,0 +1,112 @@
+"""`split_operator(...).wrap`, with threads as the nodes. The examples' tests run it under MPI."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import nearhit
+from benchmarks.reuse.families import SPLIT_FAMILIES, Setting, measure
+from tests.cache.test_near_misses import CUTS, NX, NY, OPERATORS, PLANES, Node, distance, fista
+
+TRUTH = np.random.default_rng(2).random((PLANES, NY, NX // 2, 2), np.float32).view("F")[..., 0]
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    monkeypatch.setattr("nearhit.cache.reader.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.split_results.DEADLINE", 10.0)
+
+
+def operate(whole, location):
+    return OPERATORS[location] @ whole
+
+
+def connect(**options):
+    options = {"tolerance": 0.1, "iterations": 80, "cost_rule": False} | options
+    return nearhit.connect(None, job="j", geometry={}, memory=1 << 24, **options)
+
+
+def on_nodes(work):
+    board, barrier = [None] * (len(CUTS) - 1), threading.Barrier(len(CUTS) - 1, timeout=30)
+    with ThreadPoolExecutor(len(board)) as pool:
+        groups = [Node(rank, board, barrier) for rank in range(len(board))]
+        return list(pool.map(work, groups, map(slice, CUTS, CUTS[1:])))
+
+
+@pytest.mark.parametrize("truth", [TRUTH, TRUTH.real.copy()], ids=["complex", "real"])
+@pytest.mark.parametrize("options", [{}, {"blend": True}, {"solver": "plain-fista"}], ids=str)
+def test_a_wrapped_function_is_reused_over_nodes(truth, options):
+    data = np.array(OPERATORS) @ truth
+
+    def solve(normal, data):
+        def on_floats(v):
+            return normal(v.view(truth.dtype)).view("f")
+
+        return fista(on_floats, data.copy().view("f"), None)
+
+    def node(group, rows):
+        with connect() as cache:
+            normal = cache.split_operator("planes", group, **options).wrap(operate)
+            return solve(normal, data[:, rows]), cache.stats()
+
+    pieces, stats = zip(*on_nodes(node), strict=True)
+    exact = solve(lambda v: np.array(OPERATORS) @ v, data)
+    assert distance(np.concatenate(pieces, 1), exact) < 0.01
+    assert (stats[0]["hits_local"] > 0.1 * stats[0]["lookups"]) == bool(options)
+    assert bool(stats[0]["near_misses"]) == ("blend" not in options)
+
+
+def test_a_result_belongs_to_the_caller():
+    with connect() as cache:
+        normal = cache.split_operator("planes", None).wrap(operate)
+        first = normal(TRUTH)
+        normal(2 * TRUTH)[...] = 0
+        np.testing.assert_allclose(first, np.array(OPERATORS) @ TRUTH, atol=1e-4)
+        np.testing.assert_allclose(normal(2 * TRUTH), 2 * first, atol=1e-4)
+
+
+@pytest.mark.parametrize("spoil", [lambda x: x.astype("D"), lambda x: x[1:], lambda x: x[..., 1:]])
+def test_every_node_refuses_if_one_piece_does_not_fit(spoil):
+    def node(group, rows):
+        with connect() as cache, pytest.raises(nearhit.NearhitError, match="alike on every rank"):
+            normal = cache.split_operator("planes", group).wrap(operate)
+            normal(spoil(TRUTH[:, rows]) if group.rank == 2 else TRUTH[:, rows])
+
+    on_nodes(node)
+
+
+def test_a_changed_layout_and_a_wrong_result_are_refused():
+    with connect() as cache:
+        normal = cache.split_operator("planes", None).wrap(operate)
+        normal(TRUTH)
+        with pytest.raises(nearhit.NearhitError, match="first called with"):
+            normal(TRUTH[1:])
+        with pytest.raises(nearhit.NearhitError, match="must keep the shape"):
+            cache.split_operator("short", None).wrap(lambda x, _: x[1:])(TRUTH)
+
+
+@pytest.mark.parametrize("family", SPLIT_FAMILIES)
+def test_an_undeclared_solver_ends_where_it_would_without_the_cache(family):
+    outcome = measure(Setting(family, "ramp-weighted", 3), split=True)
+    assert outcome.on_course and not outcome.refused, outcome
+
+
+@pytest.mark.parametrize("told", [True, False])
+@pytest.mark.parametrize("kind", ["blur", "ramp-weighted"])
+@pytest.mark.parametrize(
+    "family", [name for name in SPLIT_FAMILIES if "restarts" in name or "never needed" in name]
+)
+def test_a_false_declaration_ends_on_course_or_in_an_error(family, kind, told):
+    outcome = measure(Setting(family, kind, 1, 0.1, told, told), misdeclare=True, split=True)
+    assert outcome.on_course or outcome.refused, outcome
+
+
+@pytest.mark.parametrize(
+    ("family", "reason"),
+    [("ADMM, inner gradient steps", "more than once"), ("FISTA with restarts", "restarts")],
+)
+def test_a_false_declaration_is_noticed(family, reason, caplog):
+    measure(Setting(family, "tomography", 3), misdeclare=True, split=True)
+    assert reason in caplog.text
