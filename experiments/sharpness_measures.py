@@ -12,9 +12,10 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 from scipy.ndimage import gaussian_filter
 
+from nearhit.lamino.operators.fbp import angle_weights
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.trials.sharpness import sharpness, stands_out
-from nearhit.trials.slices import Candidate, TrialSlices, angle_weights, rows_needed
+from nearhit.trials.slices import Candidate, TrialSlices, rows_needed
 
 SIZE = int(sys.argv[2]) if len(sys.argv) > 2 else 224
 SCANS = [  # tilt, arc, sample width, dose

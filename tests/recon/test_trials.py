@@ -11,11 +11,12 @@ from PIL import Image
 import nearhit
 from benchmarks import varied_scans
 from nearhit.errors import NearhitError
+from nearhit.lamino.operators.fbp import angle_weights
 from nearhit.scans.source import ScanSource
 from nearhit.trials import folder as trial_folder
 from nearhit.trials.options import TrialOptions
 from nearhit.trials.search import run_trials
-from nearhit.trials.slices import Candidate, TrialSlices, angle_weights, rows_needed
+from nearhit.trials.slices import Candidate, TrialSlices, rows_needed
 from tests.scans.making import Made, bead_scan, write_exchange
 
 draw_sheet = trial_folder._draw_sheet

@@ -1,14 +1,16 @@
-"""`nearhit jobs list` and `nearhit jobs cancel`."""
+"""`nearhit jobs list`, `nearhit jobs preview` and `nearhit jobs cancel`."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
 
-app = typer.Typer(no_args_is_help=True, help="List and cancel jobs.")
+app = typer.Typer(no_args_is_help=True, help="List, preview and cancel jobs.")
 
 _Place = Annotated[
     str, typer.Argument(metavar="DIR|URL", help="A cluster, or the work folder of a private one.")
 ]
+_Job = Annotated[str, typer.Argument(help="The job's id.")]
 
 
 @app.command("list")
@@ -36,7 +38,29 @@ def list_(cluster: _Place) -> None:
 
 
 @app.command()
-def cancel(cluster: _Place, job: Annotated[str, typer.Argument(help="The job's id.")]) -> None:
+def preview(
+    cluster: _Place,
+    job: _Job,
+    out: Annotated[Path, typer.Option(metavar="PICTURE.png", help="The picture to write.")],
+) -> None:
+    """Draw three central slices of a running job."""
+    from nearhit.cli.html.figures import draw_preview
+    from nearhit.cluster.handle import Cluster
+    from nearhit.errors import NearhitError
+    from nearhit.recon.job.preview import fetch_preview
+
+    if out.suffix.lower() != ".png":
+        raise NearhitError(f"--out must name a .png file, not {out}")
+    fetched = fetch_preview(Cluster.open(cluster), job)
+    try:
+        out.write_bytes(draw_preview(fetched))
+    except OSError as error:
+        raise NearhitError(f"cannot write {out}: {error.strerror}") from None
+    print(f"wrote {out}, after iteration {fetched.iteration}")
+
+
+@app.command()
+def cancel(cluster: _Place, job: _Job) -> None:
     """End a job and delete its saved state."""
     from nearhit.cluster.handle import Cluster
     from nearhit.recon.job import endings

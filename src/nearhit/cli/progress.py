@@ -112,10 +112,14 @@ def _fit(report: RunReport) -> Iterator[str]:
 
 def summary(report: RunReport) -> str:
     nodes = f"{report.nodes} node" + "s" * (report.nodes != 1)
-    parts = [f"{report.iterations} iterations on {nodes} in {report.seconds:.1f} s"]
+    work = f"{report.iterations} iterations" if report.iterations else "filtered backprojection"
+    parts = [f"{work} on {nodes} in {report.seconds:.1f} s"]
     if report.cache:
         parts.append(f"{report.hit_rate:.0%} hits")
-    parts.append(f"{len(report.saved)} saves")
+    if report.near_misses:
+        parts.append(f"{report.near_miss_rate:.0%} near misses")
+    if report.iterations:
+        parts.append(f"{len(report.saved)} saves")
     if report.resumed_from:
         parts.append(f"resumed from iteration {', '.join(map(str, report.resumed_from))}")
     if report.repaired_pixels:

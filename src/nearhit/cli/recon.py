@@ -18,6 +18,10 @@ def _option(panel: str, text: str, *flags: str, **more: Any) -> Any:
 
 _VOLUME, _SOLVER, _NODES = "Geometry and output", "Solver", "Nodes and saving"
 _FOUND = "from the data"
+_TYPES = (
+    "full: the iterative volume. fbp: a direct, filtered backprojection. "
+    "try: a slice for each rotation axis. try_lamino: for each tilt. try_roll: for each roll."
+)
 
 
 @with_scan_options
@@ -55,6 +59,9 @@ def recon(
     report: Annotated[
         str | None, _option(_VOLUME, "Write the run's figures here.", metavar="RUN.json")
     ] = None,
+    reconstruction_type: Annotated[
+        Literal["full", "fbp", "try", "try_lamino", "try_roll"], _option(_SOLVER, _TYPES)
+    ] = "full",
     iterations: Annotated[int, _option(_SOLVER, "How many iterations to run.")] = 80,
     tv_weight: Annotated[
         str,

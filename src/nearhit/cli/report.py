@@ -29,7 +29,7 @@ def report(
         raise NearhitError(f"cannot read {run}: {error.strerror}") from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise NearhitError(f"{run} is not the report of a run: {error}") from None
-    if not figures.iterations:
+    if not (figures.iterations or figures.job):
         raise NearhitError(f"{run} is not the report of a run: it has no iterations")
     out = out or run.with_suffix(".html")
     if out.suffix.lower() not in (".html", ".htm") or out.resolve() == run.resolve():

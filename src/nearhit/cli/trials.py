@@ -2,20 +2,14 @@
 
 import os
 import sys
-from typing import Any, Literal
+from typing import Any
 
-import typer
-
-from nearhit.cli.options.scan import Command, extend, options_from, parameter
+from nearhit.cli.options.scan import Command, extend, options_from
 from nearhit.recon.command.task_group import task_group
 from nearhit.scans.source import ScanSource
 from nearhit.trials.options import TrialOptions
 
 _PANEL = "Finding the geometry"
-_TYPE_HELP = (
-    "try: a slice for each rotation axis. try_lamino: for each tilt. try_roll: for each roll. "
-    "full: the volume."
-)
 _HELP: dict[str, tuple[str | None, str]] = {
     "center_search_width": (
         "COLS",
@@ -32,16 +26,10 @@ _HELP: dict[str, tuple[str | None, str]] = {
 
 def with_trials(command: Command) -> Command:
     """Give `recon` the options of trials, and run a trial in its place when they ask for one."""
-    kind = typer.Option("--reconstruction-type", help=_TYPE_HELP, rich_help_panel=_PANEL)
-    added = [
-        parameter(
-            "reconstruction_type", Literal["full", "try", "try_lamino", "try_roll"], kind, "full"
-        )
-    ]
-    added += options_from(TrialOptions, _PANEL, _HELP)
+    added = options_from(TrialOptions, _PANEL, _HELP)
 
     def run(**given: Any) -> None:
-        if given["reconstruction_type"] == "full":
+        if given["reconstruction_type"] in ("full", "fbp"):
             own = {each.name for each in added}
             command(**{name: value for name, value in given.items() if name not in own})
         else:

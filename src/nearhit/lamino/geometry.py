@@ -132,11 +132,13 @@ def make_geometry(
     z_offset: int = 0,
     roll_degrees: float = 0.0,
     offset_scan: bool = False,
+    unfolded: bool = False,
 ) -> Geometry:
     """Choose the grid and the padded detector for a scan whose `angles` are in radians.
 
     `grid` is the size in y and x to solve on when the sample reaches past the detector. Without it
-    the sample is taken to lie in the cylinder that the detector's width sweeps.
+    the sample is taken to lie in the cylinder that the detector's width sweeps. With
+    `unfolded`, one period holds the whole padded detector.
     """
     angles = np.asarray(angles, np.float64)
     axis = width / 2 if axis is None else float(axis)
@@ -173,6 +175,8 @@ def make_geometry(
     # One period holds the inscribed cylinder's shadow, rounded up to an FFT's length in slices. If
     # the sample fits, the shadow's faint tips may overlap.
     across = n * abs(math.tan(tilt)) * (_UNFOLDED if grid is None else 1)
+    if unfolded:
+        across = diameter * abs(math.tan(tilt)) + 2
     period = Fft.next_length(math.ceil(nz + across)) * math.cos(tilt) if tilt else nz
     return Geometry(
         angles=tuple(angles.tolist()),

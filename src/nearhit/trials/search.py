@@ -14,6 +14,7 @@ import psutil
 
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.operators.fbp import angle_weights
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.capacity import check_thickness
 from nearhit.recon.job.synthetic import open_any
@@ -30,7 +31,6 @@ from nearhit.trials.slices import (
     FRAMES_AT_ONCE,
     Candidate,
     TrialSlices,
-    angle_weights,
     rows_needed,
 )
 from nearhit.trials.suggestion import rank, suggest, with_best_angle

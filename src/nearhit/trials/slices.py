@@ -1,10 +1,4 @@
-"""One slice of a filtered backprojection for each of many candidate geometries.
-
-    slice(X, Y) = cos a  Σ_t  w_t  g_t(row, col)
-
-where `row` and `col` are as in `geometry`, `g` is the projection after the ramp filter along its
-rows, and the weights `w` sum to π.
-"""
+"""One slice of a filtered backprojection (see `fbp`) for each of many candidate geometries."""
 
 import math
 from collections import defaultdict
@@ -16,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 import scipy.fft
 
+from nearhit.lamino.operators.fbp import ramp
 from nearhit.parallel import parallel_map
 from nearhit.trials import _trial_slices
 
@@ -46,19 +41,6 @@ def rows_needed(candidates: Sequence[Candidate], z: float, height: int, width: i
     return range(max(0, math.floor(min(ends))), min(height, math.ceil(max(ends)) + 1))
 
 
-def angle_weights(angles: np.ndarray) -> np.ndarray:
-    """Each projection's share of π: the arc around it, less any gap in the scan."""
-    order = np.argsort(angles % (2 * np.pi), kind="stable")
-    ordered = angles[order] % (2 * np.pi)
-    gaps = np.diff(ordered, append=ordered[0] + 2 * np.pi)
-    usual = np.quantile(gaps, 0.9, method="lower")
-    gaps[gaps > 4 * usual] = usual or np.inf
-    gaps = np.minimum(gaps, np.pi)
-    weights = np.empty(len(angles))
-    weights[order] = gaps + np.roll(gaps, 1)
-    return weights * (np.pi / weights.sum())
-
-
 class TrialSlices:
     """Sums projections, in any order, into a slice for each candidate.
 
@@ -76,7 +58,7 @@ class TrialSlices:
         stop = max(width, math.ceil(max(c.axis for c in candidates) + reach)) + LANES + 1
         self.filtered_shape = (len(rows) + 2, stop - self._first_column)
         self._length = scipy.fft.next_fast_len(max(self.filtered_shape[1], 2 * width), real=True)
-        self._ramp = _ramp(self._length)
+        self._ramp = ramp(self._length)
         self._runs, self._places = _group(candidates)
         self._sums = [np.zeros((self._n, self._n, depth), np.float32) for _, depth in self._runs]
 
@@ -126,15 +108,6 @@ class TrialSlices:
         place = (across + 1j * up) * np.exp(1j * candidate.roll)
         place[:, 0] += complex(candidate.axis - self._first_column, self._centre_row)
         return np.hstack([place.real, place.imag]).astype(np.float32)
-
-
-def _ramp(length: int) -> np.ndarray:
-    """The sampled ramp's spectrum, which keeps the mean right, under a cosine window."""
-    distance = np.minimum(np.arange(length), length - np.arange(length))
-    kernel = np.where(distance % 2, -1 / (np.pi * np.maximum(distance, 1)) ** 2, 0)
-    kernel[0] = 0.25
-    window = np.cos(np.pi * scipy.fft.rfftfreq(length))
-    return (scipy.fft.rfft(kernel).real * window).astype(np.float32)
 
 
 def _group(

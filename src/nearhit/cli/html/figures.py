@@ -1,4 +1,4 @@
-"""The pictures on a run's page, as PNG."""
+"""The pictures on a run's page, and a running job's preview, as PNG."""
 
 import io
 
@@ -9,6 +9,7 @@ from matplotlib.figure import Figure
 from matplotlib.image import imsave
 from matplotlib.ticker import MaxNLocator, NullFormatter, StrMethodFormatter
 
+from nearhit.recon.job.preview import Preview
 from nearhit.recon.job.run_report import RunReport
 from nearhit.scans.volumes.reading import Volume
 
@@ -33,6 +34,22 @@ def slices(volume: Volume) -> tuple[list[tuple[str, bytes]], tuple[float, float]
         imsave(file, image, vmin=low, vmax=high, cmap="gray", format="png")
         pictures.append((caption, file.getvalue()))
     return pictures, (low, high)
+
+
+def draw_preview(preview: Preview) -> bytes:
+    depth, width = preview.shape
+    values = np.concatenate([np.nan_to_num(image).ravel() for image in preview.slices])
+    low, high = np.quantile(values, [0.001, 0.999]).tolist()
+    figure = Figure(figsize=(15, 5), layout="constrained")
+    panels = figure.subplots(1, 3)
+    for axes, image, names in zip(panels, preview.slices, ("zyx", "yzx", "xzy"), strict=True):
+        extent = (0, width, width if names[1] == "y" else depth, 0)
+        drawn = axes.imshow(image, "gray", vmin=low, vmax=high, extent=extent)
+        axes.set(title=f"middle of {names[0]}", ylabel=names[1], xlabel=names[2])
+    figure.colorbar(drawn, ax=panels, shrink=0.8, label="attenuation per pixel")
+    figure.suptitle(f"The solved slab after iteration {preview.iteration}")
+    figure.savefig(file := io.BytesIO(), format="png", dpi=120)
+    return file.getvalue()
 
 
 def convergence(run: RunReport) -> bytes:

@@ -7,6 +7,7 @@ from html import escape
 from pathlib import Path
 
 from nearhit.cli.html import figures
+from nearhit.cli.html.phases import PHASES
 from nearhit.errors import NearhitError
 from nearhit.recon.job.run_report import RunReport
 from nearhit.scans.volumes.reading import open_volume
@@ -73,9 +74,8 @@ def render(run: RunReport, folder: Path) -> str:
         _cards(run),
         *(_tag("p", notice, class_="notice") for notice in run.notices),
         _section("Slices", *(_volume(Path(path), folder) for path in run.volumes)),
-        _convergence(run),
-        _reuse(run),
-        _saves(run),
+        *((_convergence(run), _reuse(run), _saves(run)) if run.iterations else ()),
+        _time(run),
         _details(run),
     )
     return (
@@ -87,7 +87,8 @@ def render(run: RunReport, folder: Path) -> str:
 
 
 def _cards(run: RunReport) -> _Html:
-    cards = [(f"{run.seconds:.1f} s", f"for {run.iterations} iterations")]
+    work = f"{run.iterations} iterations" if run.iterations else "a filtered backprojection"
+    cards = [(f"{run.seconds:.1f} s", f"for {work}")]
     if run.misfit is not None:
         cards.append((f"{run.misfit:.3g}", "misfit: the share of the data left unexplained"))
     if run.cache:
@@ -96,6 +97,8 @@ def _cards(run: RunReport) -> _Html:
             (f"{run.hit_rate:.0%}", "of planes were reused"),
             (f"{abs(run.seconds_saved):.1f} s", f"{outcome} by the cache, by its own estimate"),
         ]
+    if run.near_misses:
+        cards.append((f"{run.near_miss_rate:.0%}", "were near misses, sent as small differences"))
     cards += [(str(len(run.saved)), "saves"), (str(len(run.resumed_from)), "resumes")]
     return _tag(
         "div", *(_tag("p", _tag("b", big), text) for big, text in cards), class_="row cards"
@@ -126,9 +129,15 @@ def _convergence(run: RunReport) -> _Html:
     if not run.change:
         return _section("Convergence", _tag("p", "The run recorded no steps."))
     caption = f"Each iteration's step over the volume's norm. The last was {run.change[-1]:.2g}."
-    phases = _table((name, f"{seconds:.2f} s") for name, seconds in run.phases.items())
-    spent = _tag("div", _tag("h3", "Where the leading node's time went"), phases)
-    return _section("Convergence", _pair(_figure(figures.convergence(run), caption), spent))
+    return _section("Convergence", _pair(_figure(figures.convergence(run), caption)))
+
+
+def _time(run: RunReport) -> _Html:
+    rows = [
+        (f"{PHASES[name]} ({name})" if name in PHASES else name, f"{seconds:.2f} s")
+        for name, seconds in sorted(run.phases.items(), key=lambda phase: -phase[1])
+    ]
+    return _section("Where the leading node's time went", _table(rows))
 
 
 def _reuse(run: RunReport) -> _Html:
@@ -152,6 +161,7 @@ def _reuse(run: RunReport) -> _Html:
         "Lookups": run.lookups,
         "Hits on the same node": run.hits_local,
         "Hits from another node": run.hits_remote,
+        "Near misses: computed, but sent as a difference from a stored entry": run.near_misses,
         "Late, so recomputed": run.late,
         "Bypassed, as reuse would not have paid": run.bypassed,
     }

@@ -42,8 +42,10 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     grid, offset_scan = survey.choose_grid(
         found, scan.angles, options.lamino_angle, scan.width, axis
     )
-    roll = options.rotation_axis_roll
-    geometry = make_geometry(*shape, nz, weighting, grid, z_offset, roll or 0.0, offset_scan)
+    roll, direct = options.rotation_axis_roll, options.reconstruction_type == "fbp"
+    geometry = make_geometry(
+        *shape, nz, weighting, grid, z_offset, roll or 0.0, offset_scan, direct
+    )
     whole = window or (options.slices, rows) == (None, (0, -1))
     given = None if options.rotation_axis is None else axis, roll, None if whole else (nz, z_offset)
     columns = scan.column(0), scan.column(1)
@@ -55,6 +57,8 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         not options.allow_negative,
         None if options.no_cache else tolerance,
     )
+    if direct:
+        problem = Problem(geometry, (0.0,), 0, False, None)
     formats = [format_for(str(path), options.save_format) for path in options.outputs]
     if options.out.endswith("/") and "h5" in formats:
         raise NearhitError(
@@ -74,15 +78,17 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         "slices": written[0],
         "z_offset": written[1],
         "grid": geometry.n,
-        "iterations": options.iterations,
+        "iterations": problem.iterations,
         "weighting": weighting,
-        "allow_negative": options.allow_negative,
+        "allow_negative": not problem.nonnegative,
         "tolerance": problem.tolerance,
     } | {
         name: value
         for name, value in msgspec.structs.asdict(source).items()
         if value is not None and value not in source.files and name != "mends"
     }
+    if direct:
+        parameters["reconstruction_type"] = "fbp"
     size = geometry.crop.stop - geometry.crop.start
     volumes = tuple(
         VolumeSpec(
@@ -93,7 +99,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
             parameters | {"tv_weight": weight},
             options.overwrite,
         )
-        for path, kind, weight in zip(options.outputs, formats, options.tv_weight, strict=True)
+        for path, kind, weight in zip(options.outputs, formats, problem.tv_weights, strict=True)
     )
     # An axis that is still to be found may make the grid narrower, down to the detector's width.
     tiles = tile_count(make_geometry(*shape, nz) if request.axis is None else geometry)

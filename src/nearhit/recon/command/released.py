@@ -64,6 +64,7 @@ def _same_options(old: JobSpec, scan: Scan, options: Options) -> bool:
     rows = options.lamino_start_row, options.lamino_end_row
     return (
         not options.rotation_axis_roll
+        and options.reconstruction_type == "full"
         and (g.tilt, g.axis) == (tilt, scan.axis(options.rotation_axis))
         and (g.nz, g.z_offset) == choose_slab(depth, scan.source.bin_factor, options.slices, *rows)
         and g.weighting == (_WEIGHTING if options.weighting is None else options.weighting)

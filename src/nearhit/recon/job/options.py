@@ -26,6 +26,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 
     lamino_angle: float
     out: str
+    reconstruction_type: Literal["full", "fbp"] = "full"
     rotation_axis: float | None = None
     rotation_axis_roll: float | None = None
     slices: int | None = None
@@ -64,6 +65,8 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
         for name, value in limits:
             if not 0 <= value < math.inf:
                 raise NearhitError(f"--{name} must be finite and not negative, not {value}")
+        if self.reconstruction_type == "fbp" and len(self.tv_weight) > 1:
+            raise NearhitError("--reconstruction-type fbp has no TV, so leave out --tv-weight")
         if self.out_on_nodes and not self.cluster:
             raise NearhitError(
                 "--out-on-nodes needs --cluster: a private cluster's folders are removed"

@@ -85,7 +85,7 @@ class JobRecords:
 
     def delete_working_records(self) -> None:
         """Those that only the workers of an unfinished job read."""
-        self._delete("seats", "orders", "probes", "findings")
+        self._delete("seats", "orders", "probes", "findings", "previews")
 
     def delete_all(self) -> None:
         self.delete_working_records()

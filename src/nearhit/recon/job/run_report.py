@@ -34,6 +34,10 @@ class Tally(msgspec.Struct):
     def hit_rate(self) -> float:
         return (self.hits_local + self.hits_remote) / max(self.lookups + self.bypassed, 1)
 
+    @property
+    def near_miss_rate(self) -> float:
+        return self.near_misses / max(self.lookups + self.bypassed, 1)
+
 
 class Recovery(msgspec.Struct):
     """One new epoch after a failure."""

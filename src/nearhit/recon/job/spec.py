@@ -21,9 +21,14 @@ class Problem(msgspec.Struct, frozen=True):
     geometry: Geometry
     tv_weights: tuple[float, ...]
     iterations: int
+    """0 for a filtered backprojection."""
     nonnegative: bool
     tolerance: float | None
     """None for the exact solve."""
+
+    @property
+    def direct(self) -> bool:
+        return not self.iterations
 
 
 class Settled(msgspec.Struct, frozen=True):
@@ -81,7 +86,7 @@ class JobSpec(msgspec.Struct, frozen=True):
         nz, z_offset = settled.slab
         geometry = make_geometry(
             g.angles, tilt, g.height, g.width, axis, nz, g.weighting, grid, z_offset,
-            settled.roll, offset_scan,
+            settled.roll, offset_scan, self.problem.direct,
         )  # fmt: skip
         return replace(
             self,

@@ -1,7 +1,11 @@
-"""From raw frames to the data term: the adjoint of the operator, applied to the projections."""
+"""From raw frames to the data term: the adjoint of the operator, applied to the projections.
+
+In a filtered backprojection they are filtered first, and the data term is the volume.
+"""
 
 from collections.abc import Callable
 from importlib import import_module
+from typing import TYPE_CHECKING
 
 import numpy as np
 
@@ -22,6 +26,9 @@ from nearhit.recon.solve.workspace import Workspace
 from nearhit.scans.content import added, content_part
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.stripes import remove_stripes
+
+if TYPE_CHECKING:
+    from nearhit.lamino.operators.fbp import Fbp
 
 
 class _Projections:
@@ -81,11 +88,16 @@ def compute_data_term(
 
     Returns how many of its pixels were repaired, and the refill if one is still to be made.
     """
+    fbp = None
+    if workspace.spec.problem.direct:
+        from nearhit.lamino.operators.fbp import Fbp  # SciPy is slow to import
+
+        fbp = Fbp(workspace.geometry)
     with workspace.timer.timed("read"):
         preparer = files.preparer(last_use=True)
         with files.frames() as frames:
             projections = _Projections(workspace, frames, preparer)
-            detector, samples = _spectra(workspace, projections, guess)
+            detector, samples = _spectra(workspace, projections, guess, fbp)
         samples = workspace.mesh.allreduce(samples)
         guess.check(Known.NOTHING)
         if workspace.spec.outline:
@@ -95,16 +107,22 @@ def compute_data_term(
         if workspace.mesh.rank == 0:
             guess.once_confirmed(lambda: findings.samples.keep(samples.tobytes()))
     with workspace.timer.timed("backproject"):
-        workspace.stacks.each_plane(detector, workspace.operator.backproject, workspace.planes)
+        workspace.stacks.each_plane(
+            detector, (fbp or workspace.operator).backproject, workspace.planes
+        )
         workspace.local.each_tile(workspace.z.adjoint, workspace.planes, [data_term], write=False)
         guess.check(Known.NOTHING)
-        wanted = workspace.geometry.refilled and workspace.spec.request is not None
+        if fbp:
+            for y, row in enumerate(data_term, workspace.rows.start):
+                with workspace.pager.using([row]):
+                    fbp.clear_corners(row, y)
+        wanted = workspace.geometry.refilled and workspace.spec.request is not None and not fbp
         refill = Refill(workspace, detector) if wanted else None
     return sum(projections.repaired.values()), refill
 
 
 def _spectra(
-    workspace: Workspace, projections: _Projections, guess: Guess
+    workspace: Workspace, projections: _Projections, guess: Guess, fbp: "Fbp | None"
 ) -> tuple[Stack, np.ndarray]:
     """This node's spectra, and its share of the samples for the misfit."""
     g, mine = workspace.geometry, projections.angles
@@ -137,7 +155,7 @@ def _spectra(
         frames = projections.read(batch) if held is None else held.swapaxes(0, 1)
         frames, span = upright(frames, g.axis, g.roll), shifted(batch, mine.start)
         padded = spectra.pad(g, frames) if coarse is None else margin.fill(g, coarse, frames, span)
-        spectra.to_spectra(g, padded, out)
+        spectra.to_spectra(g, fbp.filter(padded, span) if fbp else padded, out)
         for number, view in enumerate(probe.views):
             if 0 <= (index := view - span.start) < len(frames):
                 samples[number] = probe.sample(frames[index], out[:, index])

@@ -34,7 +34,9 @@ def write_and_measure(
                 files.remake(number, volume)
         workspace.mesh.barrier()
     steps: list[Callable[[], Any]] = [
-        partial(measure_misfit, workspace, findings, solved[0]),
+        (lambda: None)
+        if spec.problem.direct
+        else partial(measure_misfit, workspace, findings, solved[0]),
         partial(_write_volumes, workspace, spec, files, solved),
     ]
     unlimited = workspace.node.memory is None and workspace.budget.window is None

@@ -33,6 +33,7 @@ from nearhit.recon.solve.refill import Refill
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.worker.examination import Examination
+from nearhit.recon.worker.previews import Previews
 from nearhit.recon.worker.saving import CONSTANT, Order, Saving
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import Fenced, StateLost
@@ -72,6 +73,7 @@ class Epoch:
         self._tally = Tally()
         self._progress = Progress(job, spec.problem.iterations, nodes=mesh.size, epoch=record.epoch)
         self._posting, self._started = threading.Lock(), False
+        self._previews = Previews(cluster.registry, self._progress, mesh)
 
     def run(self) -> None:
         """Returns once the job is done or suspended. Raises if the epoch ends first."""
@@ -123,6 +125,8 @@ class Epoch:
             # Again, to unblock every thread before the callbacks above wait for them.
             stack.push(self._end_on_failure)
             self._solver = Solver(workspace)
+            self._previews.show(workspace, self._solver.solves[0].volume)
+            stack.callback(self._previews.hide)
             self._saving = Saving(
                 saver,
                 mesh,
@@ -133,6 +137,9 @@ class Epoch:
             )
             self._started = True
             refill = self._start(saver)
+            if problem.direct:
+                self._examination.check(Known.EVERYTHING)
+                return self._finish()
             normal = Normal(workspace, cache)
             with workspace.timer.timed("examine"):
                 self._examination.check(Known.EVERYTHING if refill else Known.NOTHING)
@@ -249,6 +256,7 @@ class Epoch:
             self._spec = mesh.share(latest, JobSpec).settle(self._spec.settled)
             self._files = Files(self._spec, self._job_records, self._cluster.secret, mesh)
             solved = [each.volume for each in self._solver.solves]
+            solved = [self._solver.data_term] if self._spec.problem.direct else solved
             parts, misfit = write_and_measure(
                 workspace, self._spec, self._files, self._findings, solved
             )
@@ -295,6 +303,7 @@ class Epoch:
             with suppress(RegistryUnavailable):
                 self._orders = self._job_records.orders.peek() or self._orders
                 self._post()
+                self._previews.look()
             self._mesh.ended.wait(_BEAT)
 
     def _post(self, state: str | None = None) -> None:

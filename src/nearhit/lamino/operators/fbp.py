@@ -1,0 +1,71 @@
+"""The filter of a filtered backprojection.
+
+    volume(X, Y, Z) = cos a  Σ_t  w_t  g_t(row, col)
+
+where `row` and `col` are as in `geometry`, `g` is the projection after the ramp filter along its
+rows, and the weights `w` sum to π. Under a tilt, frequencies within `a` of the z axis are not
+measured, and stay zero.
+"""
+
+import math
+
+import numpy as np
+import scipy.fft
+from msgspec.structs import replace
+
+from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.operators.planes import Planes
+from nearhit.lamino.operators.spectra import column_shares
+
+
+def angle_weights(angles: np.ndarray, turn: float = 2 * np.pi) -> np.ndarray:
+    """Each projection's share of π: the arc around it, less any gap in the scan.
+
+    Projections that are a `turn` apart show the same.
+    """
+    order = np.argsort(angles % turn, kind="stable")
+    ordered = angles[order] % turn
+    gaps = np.diff(ordered, append=ordered[0] + turn)
+    usual = np.quantile(gaps, 0.9, method="lower")
+    gaps[gaps > 4 * usual] = usual or np.inf
+    gaps = np.minimum(gaps, np.pi)
+    weights = np.empty(len(angles))
+    weights[order] = gaps + np.roll(gaps, 1)
+    return weights * (np.pi / weights.sum())
+
+
+def ramp(length: int) -> np.ndarray:
+    """The sampled ramp's spectrum, which keeps the mean right, under a cosine window."""
+    distance = np.minimum(np.arange(length), length - np.arange(length))
+    kernel = np.where(distance % 2, -1 / (np.pi * np.maximum(distance, 1)) ** 2, 0)
+    kernel[0] = 0.25
+    window = np.cos(np.pi * scipy.fft.rfftfreq(length))
+    return (scipy.fft.rfft(kernel).real * window).astype(np.float32)
+
+
+class Fbp:
+    """Turns padded projections into those whose plain backprojection is the volume. Thread-safe."""
+
+    def __init__(self, geometry: Geometry) -> None:
+        self._geometry = g = geometry
+        self.backproject = Planes(replace(g, weighting=0.0, offset_scan=False)).backproject
+        turn = 2 * np.pi if g.tilt or g.offset_scan else np.pi
+        weights = angle_weights(np.array(g.angles), turn) * math.cos(g.tilt)
+        self._weights = weights.astype(np.float32)[:, None, None]
+        self._length = scipy.fft.next_fast_len(2 * g.padded_width, real=True)
+        self._ramp = ramp(self._length)
+        self._shares = column_shares(g).astype(np.float32) if g.offset_scan else np.float32(1)
+
+    def filter(self, padded: np.ndarray, views: slice) -> np.ndarray:
+        out = np.empty_like(padded)
+        for projection, weight, filtered in zip(padded, self._weights[views], out, strict=True):
+            spectrum = scipy.fft.rfft(projection * self._shares, self._length)
+            spectrum *= self._ramp * weight
+            filtered[...] = scipy.fft.irfft(spectrum, self._length)[:, : padded.shape[2]]
+        return out
+
+    def clear_corners(self, row: np.ndarray, y: int) -> None:
+        """Zero what some views see beyond the padded detector, in the volume's `row[z, x]`."""
+        n = self._geometry.n
+        if not self._geometry.wide:
+            row[:, np.hypot(np.arange(n) - n // 2, n - 1 - y - n // 2) > n / 2] = 0

@@ -1,0 +1,78 @@
+"""A worker's side of `jobs preview`. The solver's threads take no part in it.
+
+The rows are read while the solver changes them, so some may be an iteration newer than others.
+"""
+
+import logging
+import math
+import threading
+
+import numpy as np
+
+from nearhit.cluster.registry.base import Registry
+from nearhit.recon.comm.mesh import Mesh
+from nearhit.recon.job.preview import Piece, PreviewRecords
+from nearhit.recon.job.records import Progress
+from nearhit.recon.solve.workspace import Workspace
+
+log = logging.getLogger(__name__)
+
+_ASKED = "preview"
+_MOST_PIXELS = 512  # along a side
+
+
+class Previews:
+    """Answers requests for previews, from a thread of its own, while it has a volume to `show`."""
+
+    def __init__(self, registry: Registry, progress: Progress, mesh: Mesh) -> None:
+        self._records, self._progress = PreviewRecords(registry, progress.id), progress
+        self._mesh, self._passed_on = mesh, 0
+        self._shown: tuple[Workspace, np.ndarray] | None = None
+        self._lock = threading.Lock()
+        mesh.on(_ASKED, lambda _, tag: self._begin(tag[1]))
+
+    def show(self, workspace: Workspace, rows: np.ndarray) -> None:
+        self._shown = workspace, rows
+
+    def hide(self) -> None:
+        """Let go of the volume. A request that is under way is answered again later."""
+        self._shown, self._passed_on = None, 0
+
+    def look(self) -> None:
+        """The leader's: take up a new request. After an iteration, every node has a volume."""
+        ready = self._shown and self._progress.iteration
+        if ready and (request := self._records.request.peek() or 0) > self._passed_on:
+            self._passed_on = request
+            self._begin(request)
+
+    def _begin(self, request: int) -> None:
+        threading.Thread(target=self._answer, args=(request,), name="preview", daemon=True).start()
+
+    def _answer(self, request: int) -> None:
+        try:
+            for peer in () if self._mesh.rank else self._mesh.peers:
+                self._mesh.post(peer, (_ASKED, request, 0))
+            with self._lock:
+                if shown := self._shown:
+                    self._records.piece(self._mesh.rank).post(self._cut(request, *shown))
+        except Exception as error:  # whatever goes wrong, the solve is not to be disturbed
+            log.warning("no preview: %r", error)
+
+    def _cut(self, request: int, workspace: Workspace, rows: np.ndarray) -> Piece:
+        g, mine, progress = workspace.geometry, workspace.rows, self._progress
+        iteration, size = progress.iteration, g.crop.stop - g.crop.start
+        step = math.ceil(size / _MOST_PIXELS)
+        chosen = range(g.crop.start, g.crop.stop, step)
+        middle, zs = chosen[len(chosen) // 2], slice(None, None, math.ceil(g.nz / _MOST_PIXELS))
+        xs = slice(chosen.start, chosen.stop, step)
+        across_z, across_y, across_x = [], b"", []
+        for y in chosen:
+            if mine.start <= y < mine.stop:
+                with workspace.pager.using([row := rows[y - mine.start]]):
+                    across_z.append(row[g.nz // 2, xs].tobytes())
+                    across_x.append(row[zs, middle].tobytes())
+                    across_y = row[zs, xs].tobytes() if y == middle else across_y
+        return Piece(
+            request, progress.epoch, progress.nodes, iteration, (g.nz, size), step,
+            b"".join(across_z), across_y, b"".join(across_x),
+        )  # fmt: skip
