@@ -202,11 +202,12 @@ def cost(folder: Path) -> None:
             with open_scan(ScanSource(str(path))) as scan:
                 began = time.perf_counter()
                 mended = screen(scan) if screened else scan
-                mended.fingerprint()
+                if not screened:
+                    scan.fingerprint()
                 seconds[screened].append(time.perf_counter() - began)
         path.unlink()
         print(
-            f"{name:20} fingerprint {min(seconds[False]):.2f} s, with screening "
+            f"{name:20} fingerprint {min(seconds[False]):.2f} s, screening "
             f"{min(seconds[True]):.2f} s; {(mended.source.mends or Mends()).describe()}"
         )
 
