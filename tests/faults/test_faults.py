@@ -62,6 +62,9 @@ SHORT = {
     "all paused": Scenario((("pause_everything",),), nodes=4, spare=True, clients=0),
     "leader starved": Scenario((("starve", "leader"),), nodes=4, spare=True, clients=0),
     "offloaded": Scenario((("kill", "node", "member"),), memory="1G", offload="planes", clients=0),
+    "entries on disk": Scenario(
+        (("kill", "node", "leader"),), memory="1G", offload="planes", cached=True, clients=0
+    ),
     "two jobs": Scenario((("kill", "node", "leader"),), jobs=2, clients=0),
 }
 

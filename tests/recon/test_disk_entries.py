@@ -5,7 +5,8 @@ import os
 import numpy as np
 import pytest
 
-from nearhit.cache.local.packed import PACKED_DTYPE, PackedEntries, pack, packed_shape, unpack
+from nearhit.cache.local.packed import BITS, PackedEntries
+from nearhit.cache.local.rows import code_bytes, pack_rows, unpack_rows
 from nearhit.cache.policy.key import Sketch
 from nearhit.errors import NearhitError
 from tests.recon.jobs import distance, read, simulate
@@ -47,31 +48,34 @@ else:
 """
 
 
-def new_codes(values):
-    return np.empty(packed_shape(values.shape), PACKED_DTYPE)
+def rounded(values, places):
+    codes = np.zeros((*values.shape[:2], code_bytes(values.shape[2], BITS)), np.uint8)
+    pack_rows(values, codes, BITS, places)
+    unpack_rows(codes, BITS, back := np.empty_like(values))
+    return back
 
 
-def test_each_line_is_rounded_to_its_own_largest_value():
-    scales = np.float32([0, 1e-30, 1e-3, 1, -1e30])[:, None]
-    values = scales * np.random.default_rng(0).standard_normal((5, 66), np.float32)
-    back = unpack(pack(values.copy(), new_codes(values)), np.empty_like(values))
-    assert (abs(back - values).max(1) <= 1.02 * 2.0**-16 * abs(values).max(1)).all()
+def test_the_chosen_rows_are_each_rounded_to_their_own_size():
+    scales = np.float32([0, 1e-20, 1e-3, 1, -1e30])[:, None]
+    values = scales * np.random.default_rng(0).standard_normal((2, 5, 66), np.float32)
+    back = rounded(values, np.array([1]))
+    assert not back[0].any()
+    assert (abs(back - values)[1].max(1) <= 1.02 * 2.0**-16 * abs(values[1]).max(1)).all()
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
 def test_a_value_that_is_not_finite_is_not_hidden(value):
-    values = np.ones((2, 10), np.float32)
-    values[0, 3] = value
-    back = unpack(pack(values, new_codes(values)), np.empty_like(values))
-    assert np.isfinite(back).all(1).tolist() == [False, True]
+    values = np.ones((1, 2, 10), np.float32)
+    values[0, 0, 3] = value
+    assert np.isfinite(rounded(values, np.array([0]))[0]).all(1).tolist() == [False, True]
 
 
 def test_a_changed_misplaced_or_unsealed_piece_is_damaged():
-    entries, result = PackedEntries(4, Sketch(1, 1)), np.ones((4, 2, 10), np.float32)
-    stored = np.zeros((4, *packed_shape(result.shape)), PACKED_DTYPE)
+    entries = PackedEntries(4, Sketch(1, 1))
+    stored = np.random.default_rng(0).integers(256, size=(4, 4, 20), dtype=np.uint8)
     for place in range(3):
-        entries.seal(place, place * result, new_codes(result), np.split(stored[place], 2))
-    stored[0, 3, 1, 4] ^= 1
+        entries.seal(place, np.ones((4, 10), np.float32), np.split(stored[place], 2))
+    stored[0, 3, 4] ^= 1
     stored[1, :2] = stored[2, :2]
     assert entries.damaged(0, stored[:, :2]).tolist() == [False, True, False, True]
     assert entries.damaged(1, stored[:, 2:]).tolist() == [True, False, False, True]

@@ -1,40 +1,12 @@
-"""Results in 16 bits, for entries that the caller keeps out of memory.
-
-Each line, the last axis of a result, becomes whole multiples of its own unit, which follows them as
-a float32. No value moves by more than 2⁻¹⁶ of its line's largest.
-"""
+"""The checksums and keys of results that the caller keeps out of memory, rounded to 16 bits."""
 
 import numpy as np
-import xxhash
+from xxhash import xxh3_64_intdigest
 
 from nearhit.cache.policy.key import Sketch
 
-PACKED_DTYPE = np.dtype(np.int16)
-_UNIT = 2  # places that a line's unit takes
-_LARGEST = np.float32(np.iinfo(PACKED_DTYPE).max)
-_LEAST_UNIT = np.finfo(np.float32).tiny
-
-
-def packed_shape(shape: tuple[int, ...]) -> tuple[int, ...]:
-    return (*shape[:-1], shape[-1] + _UNIT)
-
-
-def pack(values: np.ndarray, codes: np.ndarray) -> np.ndarray:
-    """Overwrites the float32 `values`. A line with a value that isn't finite unpacks as such."""
-    peaks = np.maximum(values.max(-1, keepdims=True), -values.min(-1, keepdims=True))
-    with np.errstate(all="ignore"):
-        units = np.maximum(peaks / _LARGEST, _LEAST_UNIT)
-        values *= 1 / units
-        np.rint(values, out=codes[..., :-_UNIT], casting="unsafe")
-    codes[..., -_UNIT:] = units.view(PACKED_DTYPE)
-    return codes
-
-
-def unpack(codes: np.ndarray, out: np.ndarray) -> np.ndarray:
-    out[...] = codes[..., :-_UNIT]
-    with np.errstate(all="ignore"):
-        out *= codes[..., -_UNIT:].view(np.float32)
-    return out
+BITS = 16
+"""For `rows.pack_rows`."""
 
 
 class PackedEntries:
@@ -51,32 +23,21 @@ class PackedEntries:
         self.reusable = np.zeros(locations, bool)
         """Whether a result belongs to the key that the cache has for its location."""
 
-    def seal(
-        self, place: int, result: np.ndarray, codes: np.ndarray, pieces: list[np.ndarray]
-    ) -> None:
-        """Pack `result[rows, ...]` into `pieces` of its rows in turn, by way of `codes`.
-
-        The result is overwritten.
-        """
+    def seal(self, place: int, result: np.ndarray, pieces: list[np.ndarray]) -> None:
+        """Accept `pieces` as the packed `result`."""
         self.reusable[place] = False
         self.result_keys[place] = self._gauge.of(result)[0]
-        codes, sums = pack(result, codes), []
-        for number, piece in enumerate(pieces):
-            piece[...], codes = codes[: len(piece)], codes[len(piece) :]
-            sums.append(self._checksum(place, number, piece))
-        self._sums[place] = sums
+        self._sums[place] = [_checksum(place, number, piece) for number, piece in enumerate(pieces)]
 
     def damaged(self, number: int, pieces: np.ndarray) -> np.ndarray:
         """For each location, whether `pieces[location]` is not its piece `number` as sealed."""
         return np.array(
             [
-                self._sums[place][number : number + 1] != [self._checksum(place, number, piece)]
+                self._sums[place][number : number + 1] != [_checksum(place, number, piece)]
                 for place, piece in enumerate(pieces)
             ]
         )
 
-    @staticmethod
-    def _checksum(place: int, number: int, piece: np.ndarray) -> int:
-        digest = xxhash.xxh3_64(seed=place << 32 | number)
-        digest.update(piece.data)  # unlike the function for one call, this lets other threads run
-        return digest.intdigest()
+
+def _checksum(place: int, number: int, piece: np.ndarray) -> int:
+    return xxh3_64_intdigest(piece.data, place << 32 | number)

@@ -12,7 +12,7 @@ import numpy as np
 from nearhit.cache.native import _rows
 from nearhit.cache.policy.key import Sketch
 
-_SEAL, _CHECK, _SEND, _OPEN, _ANSWER, _TAKE = range(6)
+_SEAL, _CHECK, _SEND, _OPEN, _ANSWER, _TAKE, _CLOSE = range(7)
 _BLOCK = 32
 OWED_BITS = 16
 _NOTHING = np.empty(0, np.float32)
@@ -96,7 +96,17 @@ class Owed:
 
 def unpack(codes: np.ndarray, bits: int, out: np.ndarray) -> None:
     """Write the values of one location's `codes` to `out[rows, ...]`."""
-    _run(_OPEN, bits, math.prod(out.shape[1:]), out[None], None, None, codes[None], _FIRST)
+    unpack_rows(codes[None], bits, out[None])
+
+
+def pack_rows(values: np.ndarray, codes: np.ndarray, bits: int, places: np.ndarray) -> None:
+    """`codes[places] = round(values[places])`. Neither has checksums."""
+    _run(_CLOSE, bits, math.prod(values.shape[2:]), values, None, None, codes, places)
+
+
+def unpack_rows(codes: np.ndarray, bits: int, out: np.ndarray) -> None:
+    """Write the values of `codes[locations, rows]` to `out[locations, rows, ...]`."""
+    _run(_OPEN, bits, math.prod(out.shape[2:]), out, None, None, codes, np.arange(len(out)))
 
 
 def _run(

@@ -4,7 +4,7 @@
 
 #include <time.h>
 
-enum { SEAL, CHECK, SEND, OPEN, ANSWER, TAKE };
+enum { SEAL, CHECK, SEND, OPEN, ANSWER, TAKE, CLOSE };
 enum { BLOCK = 32, OWED_BITS = 16, PIECE = 4 << 20 };
 
 static double now(void) {
@@ -93,7 +93,7 @@ INLINE void code_blocks(const int action, const int bits, Py_ssize_t width, cons
         float *restrict old = (float *)kept + first, added = 0, size = 0;
         uint8_t *block = codes + first / BLOCK * block_bytes(bits);
         uint8_t *owed = (uint8_t *)kept + first / BLOCK * block_bytes(OWED_BITS);
-        for (int b = 0; b < blocks && action != SEND; b++)
+        for (int b = 0; b < blocks && action != SEND && action != CLOSE; b++)
             if (action == ANSWER)
                 unpack(owed + b * block_bytes(OWED_BITS), (Vector *)d + b * PARTS, OWED_BITS);
             else
@@ -103,6 +103,9 @@ INLINE void code_blocks(const int action, const int bits, Py_ssize_t width, cons
             for (int i = 0; i < count; i++) d[i] = new[i] - old[i];
             pack((Vector *)d, block, blocks, bits);
             for (int i = 0; i < count; i++) old[i] = new[i] - d[i];
+        } else if (action == CLOSE) {
+            memcpy(d, old, 4 * count);
+            pack((Vector *)d, block, blocks, bits);
         } else if (action == ANSWER) {
             for (int i = 0; i < count; i++) d[i] += new[i];
             pack((Vector *)d, block, blocks, bits), pack((Vector *)d, owed, blocks, OWED_BITS);
@@ -120,7 +123,7 @@ ALSO_FOR("avx2") static void code_row(int action, int bits, Py_ssize_t width, co
                                       char *kept, uint8_t *codes, double *totals) {
 #define CASE(a, b) if (action == a && bits == b) code_blocks(a, b, width, given, kept, codes, totals);
 #define CASES(a) CASE(a, 4) CASE(a, 8) CASE(a, 16)
-    CASES(SEND) CASES(OPEN) CASES(ANSWER) CASES(TAKE)
+    CASES(SEND) CASES(OPEN) CASES(ANSWER) CASES(TAKE) CASES(CLOSE)
 }
 
 INLINE char *row_of(const Py_buffer *view, Py_ssize_t place, Py_ssize_t row) {
@@ -148,7 +151,7 @@ static PyObject *run(PyObject *self, PyObject *args) {
     Py_ssize_t segments = (width + WIDTH - 1) / WIDTH;
     size_t size = 4 * (action == ANSWER ? (blocks * block_bytes(OWED_BITS) + 3) / 4 : (size_t)width);
     size_t bytes[ARRAYS] = {size, 8, 4 * width, blocks * block_bytes(bits)};
-    int used[ARRAYS] = {1, action != OPEN, action == SEND || action == ANSWER, action >= SEND};
+    int used[ARRAYS] = {1, action != OPEN && action != CLOSE, action == SEND || action == ANSWER, action >= SEND};
     for (int i = 0; i < ARRAYS && usable; i++)
         usable = !used[i] || (!PyObject_GetBuffer(arrays[i], views + i, i == GIVEN
                                   ? PyBUF_STRIDED_RO : PyBUF_STRIDED) && fits(views + i, views, bytes[i]));
@@ -164,10 +167,10 @@ static PyObject *run(PyObject *self, PyObject *args) {
             char *row[ARRAYS];
             for (int a = 0; a < ARRAYS; a++) row[a] = used[a] ? row_of(views + a, place[i], r) : NULL;
             uint64_t *sum = (uint64_t *)row[SUMS];
-            if (action != SEAL && action != OPEN) figures[0] += *sum != sum_of(row[KEPT], size);
+            if (action != SEAL && used[SUMS]) figures[0] += *sum != sum_of(row[KEPT], size);
             if (action >= SEND)
                 code_row(action, bits, width, (float *)row[GIVEN], row[KEPT], (uint8_t *)row[CODES], figures + 2);
-            if (action != CHECK && action != OPEN) *sum = sum_of(row[KEPT], size);
+            if (action != CHECK && used[SUMS]) *sum = sum_of(row[KEPT], size);
             if (keys.len)
                 fold_lines(&sketch, row[KEPT], 1, 0, width, 4, r * segments,
                            (float *)keys.buf + i * WIDTH, NULL);

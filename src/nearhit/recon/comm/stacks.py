@@ -14,6 +14,9 @@ from nearhit.recon.comm.exchange import Spread
 from nearhit.recon.partition import shifted
 from nearhit.state.offload.banded import Banded
 
+_BRIEF_COPY = 256 << 10
+"""Bytes that take less time to copy than to hand the GIL to another thread, as NumPy would."""
+
 Group = dict[int, int]
 """Planes in rising order, each with its place in the room that the exchange works on."""
 
@@ -66,11 +69,19 @@ class OnDisk:
 
     def _load(self, plane: int, pieces: list[np.ndarray], room: np.ndarray) -> None:
         for rows, piece in zip(self._array.cuts, pieces, strict=True):
-            room[rows] = piece
+            _copy(room[rows], piece)
 
     def _store(self, plane: int, pieces: list[np.ndarray], room: np.ndarray) -> None:
         for rows, piece in zip(self._array.cuts, pieces, strict=True):
-            piece[...] = room[rows]
+            _copy(piece, room[rows])
+
+
+def _copy(target: np.ndarray, source: np.ndarray) -> None:
+    """Both are contiguous."""
+    if target.nbytes < _BRIEF_COPY:
+        target.reshape(-1).view(np.uint8).data[:] = source.reshape(-1).view(np.uint8).data
+    else:
+        target[...] = source
 
 
 Stack = InMemory | OnDisk

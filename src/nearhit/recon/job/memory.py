@@ -19,10 +19,8 @@ _IDLE_BUFFERS = 30 << 20
 """The part of that which an offloaded job has no use for, as it exchanges only small groups."""
 _STRIPE_LIBRARIES = 250 << 20
 _MARGIN_LIBRARIES = 40 << 20
-_ROW_THREAD = 5 << 20
+_ROW_THREAD = 6 << 20
 """A block of a save on its way to or from the disk, and the scratch of TV and the z transform."""
-_ROWS_OF_PLANES = 3
-"""For each thread, to pack and unpack the cache's entries."""
 _FRAMES_PER_THREAD = 6
 _ROWS_OF_HALOS = 6
 
@@ -135,7 +133,7 @@ class MemoryNeeds:
             cached=cached,
             cores=cores,
             fixed=_PROCESSES + libraries + _ROWS_OF_HALOS * state_bytes(row),
-            row_thread=_ROW_THREAD + _ROWS_OF_PLANES * 8 * g.planes * g.n,
+            row_thread=_ROW_THREAD + 8 * g.planes * g.n,
             convolving=convolving,
             setting_up=setup - convolving,
             plane=max(plane, spectrum, frame),

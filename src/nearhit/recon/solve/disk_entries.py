@@ -9,7 +9,8 @@ from typing import Any
 
 import numpy as np
 
-from nearhit.cache.local.packed import PACKED_DTYPE, PackedEntries, pack, packed_shape, unpack
+from nearhit.cache.local.packed import BITS, PackedEntries
+from nearhit.cache.local.rows import code_bytes, pack_rows, unpack_rows
 from nearhit.errors import NearhitError
 from nearhit.lamino.scratch import scratch
 from nearhit.recon.comm.stacks import OnDisk
@@ -28,8 +29,8 @@ class DiskEntries(OnDisk):
     def __init__(self, workspace: Workspace, entries: PackedEntries) -> None:
         g, cuts = workspace.geometry, workspace.local.cuts
         assert isinstance(workspace.planes, OnDisk)
-        tail = packed_shape((2, g.n))
-        array = workspace.stacks.banded("entries", g.planes, cuts, tail, PACKED_DTYPE)
+        tail = (code_bytes(2 * g.n, BITS),)
+        array = workspace.stacks.banded("entries", g.planes, cuts, tail, np.uint8)
         super().__init__(array, cuts, workspace.planes.room, workspace.pool)
         self._workspace, self._entries = workspace, entries
 
@@ -38,9 +39,7 @@ class DiskEntries(OnDisk):
         planes = scratch("unpacked", (self.count, 1, 2, rows.shape[2]))
         for row in range(len(rows)):
             self._workspace.z.forward(rows[row : row + 1], chosen, planes)
-            values = scratch("chosen", (len(chosen), *planes.shape[2:]))
-            planes[:, 0].take(chosen, 0, values, "clip")
-            out[chosen, row] = pack(values, _codes(values.shape))
+            pack_rows(planes, out[:, row : row + 1], BITS, chosen)
 
     def bands(self, *, read: bool, write: bool, only: Sequence[int] | None = None) -> Iterator[Any]:
         """Reading is collective, since every node has to help make a damaged plane again."""
@@ -54,7 +53,8 @@ class DiskEntries(OnDisk):
                 if (damaged := self._entries.damaged(number, band)).any():
                     failures += 1
                     break
-                yield from map(_Unpacking, self._cut(number, band))
+                n = self._workspace.geometry.n
+                yield from (_Unpacking(codes, n) for codes in self._cut(number, band))
                 number, failures = number + 1, 0
             if failures == _MOST_FAILURES:
                 raise NearhitError(
@@ -67,23 +67,27 @@ class DiskEntries(OnDisk):
             self.recompute(anywhere)
 
     def _load(self, plane: int, pieces: list[np.ndarray], room: np.ndarray) -> None:
-        unpack(np.concatenate(pieces, out=_codes(room.shape)), room)
+        super()._load(plane, pieces, codes := self._codes())
+        unpack_rows(codes[None], BITS, room[None])
 
     def _store(self, plane: int, pieces: list[np.ndarray], room: np.ndarray) -> None:
-        self._entries.seal(plane, room, _codes(room.shape), pieces)
+        codes = self._codes()
+        pack_rows(room[None], codes[None], BITS, np.arange(1))
+        super()._store(plane, pieces, codes)
+        self._entries.seal(plane, room, pieces)
 
-
-def _codes(shape: tuple[int, ...]) -> np.ndarray:
-    return scratch("packed", packed_shape(shape), PACKED_DTYPE)
+    def _codes(self) -> np.ndarray:
+        return scratch("packed", self._array.shape[1:], np.uint8)
 
 
 class _Unpacking:
     """Packed rows of every plane. `[:, rows]` unpacks some, into the calling thread's scratch."""
 
-    def __init__(self, codes: np.ndarray) -> None:
-        self._codes = codes
+    def __init__(self, codes: np.ndarray, n: int) -> None:
+        self._codes, self._n = codes, n
 
     def __getitem__(self, index: tuple[slice, slice]) -> np.ndarray:
         codes = self._codes[index]
-        shape = (*codes.shape[:-1], codes.shape[-1] - packed_shape((0,))[0])
-        return unpack(codes, scratch("unpacked", shape))
+        planes = scratch("unpacked", (*codes.shape[:2], 2, self._n))
+        unpack_rows(codes, BITS, planes)
+        return planes
