@@ -1,9 +1,10 @@
-"""What one hit costs after encoding, by size and by where its payload is.
+"""What one hit costs, by size and by where its payload is.
 
     python -m benchmarks.cache.hit [--sockets]
     python -m benchmarks.cache.hit --cluster etcd://HOST:PORT --run NAME --rank 0|1    two machines
 
-The time runs from the finished key to the verified payload. Lookups go round 256 MB of entries, so
+The first lines time whole calls as their caller sees them, with inputs as large as the results. In
+the others the time runs from the finished key to the verified payload. Lookups go round 256 MB, so
 payloads come from memory and not from the CPU's caches. The last size is a 2560² plane. Another
 node's entries are also searched for and fetched with no deadline, to show what each step takes,
 and under the cost rule, to show how many it chooses to fetch when recomputing takes 2 or 20 ms.
@@ -11,9 +12,11 @@ and under the cost rule, to show how many it chooses to fetch when recomputing t
 
 import argparse
 import time
+from functools import partial
 
 import numpy as np
 
+import nearhit
 from benchmarks.cache import lockstep
 from nearhit.cache.store import DEADLINE, EntryStore, StoreUsage
 
@@ -51,6 +54,34 @@ def summary(seconds: np.ndarray) -> str:
     return f"{times} {len(hits) / len(seconds):.0%} hit"
 
 
+def whole_calls(size: int) -> str:
+    """Of an input that has just been written, as a solver's has."""
+    inputs = np.random.default_rng(size).standard_normal(
+        (min((256 << 20) // size, 256), size // 4), np.float32
+    )
+    x, line = inputs[0].copy(), f"{size / 2**20:.3f} MB, key included, p50/p99:"
+    with nearhit.connect(None, job="hit", geometry={}, tolerance=0.01, cost_rule=False) as cache:
+        op, wrapped = cache.operator("stored"), cache.operator("wrapped").wrap(np.negative)
+        for location, each in enumerate(inputs):
+            op.put(each, -each, location)
+        calls = {
+            "lookup": op.lookup,
+            "lookup without a copy": partial(op.lookup, copy=False),
+            "wrap": wrapped,
+        }
+        for name, call in calls.items():
+            seconds = []
+            for location in list(range(len(inputs))) * 5:
+                x[:], began = inputs[location], time.perf_counter()
+                y = call(x, location=location)
+                seconds.append(time.perf_counter() - began)
+                assert y is None or np.array_equal(y, -x)
+                seconds[-1] = np.inf if y is None else seconds[-1]
+            p50, p99 = np.percentile(seconds[len(inputs) :], [50, 99], method="lower") * 1e3
+            line += f" {name} {p50:.3f}/{p99:.3f} ms;"
+    return line.rstrip(";")
+
+
 def client(team: lockstep.Team, options: argparse.Namespace) -> None:
     def reader() -> EntryStore:
         return EntryStore(
@@ -79,6 +110,8 @@ def client(team: lockstep.Team, options: argparse.Namespace) -> None:
 
 def main() -> None:
     options = lockstep.parser(__doc__, clients=2, nodes=2).parse_args()
+    for size in (1 << 10, *SIZES[:-1]) if not options.rank else ():
+        print(whole_calls(size), flush=True)
     with lockstep.cluster_for(options) as cluster:
         lockstep.run(client, options, cluster)
 

@@ -6,6 +6,7 @@ A computation takes 2 ms. The ratio is of the whole loop's time to the time insi
 both from the same run, so that a change in the machine's speed cancels. Answers are spot-checked.
 """
 
+import logging
 import sys
 import time
 
@@ -39,13 +40,15 @@ def inputs(size: int, near: bool) -> np.ndarray:
     return 1 + 0.03 * noise if near else noise
 
 
-def wrapped(size: int, locations: int, near: bool, told: bool) -> tuple[float, dict]:
+def wrapped(
+    size: int, locations: int, near: bool, told: bool, solver: str | None = "plain-fista"
+) -> tuple[float, dict]:
     xs, function = inputs(size, near), Doubling()
     iterations = max(ITERATIONS, 2000 // locations)
     with nearhit.connect(
         None, job="no-harm", geometry={}, tolerance=0.1, iterations=iterations if told else None
     ) as cache:
-        transform = cache.operator("f", linear=True, solver="plain-fista").wrap(function)
+        transform = cache.operator("f", linear=True, solver=solver).wrap(function)
         started = time.perf_counter()
         for i in range(iterations):
             for location in range(locations):
@@ -53,6 +56,11 @@ def wrapped(size: int, locations: int, near: bool, told: bool) -> tuple[float, d
                 assert abs(transform(x, location=location)[-1] - 2 * x[-1]) <= 0.5 * near
             cache.next_iteration()
         return (time.perf_counter() - started) / function.seconds, cache.stats()
+
+
+def undeclared(size: int, locations: int, near: bool, told: bool) -> tuple[float, dict]:
+    """A symmetric operator with no `solver`, whose blends take further passes."""
+    return wrapped(size, locations, near, told, None)
 
 
 def split(size: int, locations: int, near: bool, told: bool) -> tuple[float, dict]:
@@ -87,12 +95,15 @@ def split(size: int, locations: int, near: bool, told: bool) -> tuple[float, dic
 
 
 def main() -> None:
+    logging.getLogger("nearhit").setLevel(logging.ERROR)
     worst = 0.0
     for run, kilobytes, locations in [
         (wrapped, 64, 32),
         (wrapped, 512, 32),
         (wrapped, 4096, 32),
         (wrapped, 512, 1),
+        (undeclared, 512, 32),
+        (undeclared, 4096, 32),
         (split, 512, 32),
         (split, 2048, 32),
     ]:
@@ -100,7 +111,7 @@ def main() -> None:
             ratio, stats = run(kilobytes * 256, locations, near, told)
             worst = max(worst, ratio)
             print(
-                f"{run.__name__:8}{kilobytes:5} KB x {locations:2}  {'near' if near else 'far ':5}"
+                f"{run.__name__:10}{kilobytes:5} KB x {locations:2}  {'near' if near else 'far ':5}"
                 f"length {'known  ' if told else 'unknown'}  {ratio:.3f}x  "
                 f"lookups {stats['lookups']:4}  bypassed {stats['bypassed']:4}"
             )

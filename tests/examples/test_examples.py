@@ -13,6 +13,16 @@ from nearhit.cluster.launch import local
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 MPIRUN = ["mpirun", "-n", "2", sys.executable, "-m", "mpi4py"]
+# Runs a script with no cost rule and no deadline, so that its hits don't depend on the machine.
+WITHOUT_THE_CLOCK = """
+import functools, os, runpy, sys
+import nearhit, nearhit.cache.operator_entries
+nearhit.connect = functools.partial(nearhit.connect, cost_rule=False)
+nearhit.cache.operator_entries.DEADLINE = 60.0
+del sys.argv[0]
+sys.path.insert(0, os.path.dirname(sys.argv[0]))
+runpy.run_path(sys.argv[0], run_name="__main__")
+"""
 
 
 def run(script, *arguments, launcher=()):
@@ -36,7 +46,7 @@ def number(pattern, text):
 
 def test_pyproximal_skips_transforms_within_one_percent_drift():
     pytest.importorskip("pyproximal")
-    said = run("pyproximal_fista.py", 128)
+    said = run("pyproximal_fista.py", 128, launcher=[sys.executable, "-c", WITHOUT_THE_CLOCK])
     assert number("hits #", said) >= 40
     assert number("drift #%", said) < 1
 
