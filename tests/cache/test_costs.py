@@ -1,9 +1,13 @@
 """The cost model, on a simulated clock where a computation takes one second."""
 
+import time
+
 import numpy as np
 import pytest
 
+import nearhit
 from nearhit.cache.policy.costs import CostModel
+from nearhit.cache.policy.key import Sketch
 
 
 def run(locations, overhead, hit_chance, rounds=400, told=False):
@@ -87,3 +91,30 @@ def test_a_client_that_was_idle_or_resumed_probes_with_the_others():
     assert probed(CostModel(0.0, job=1), 0, idle={7, 8, 30}) == usual
     assert probed(CostModel(0.0, range(41, 200), job=1), 41) == usual
     assert not probed(CostModel(0.0, job=2), 0) & usual
+
+
+@pytest.mark.parametrize("chunks", [1, 16])
+@pytest.mark.parametrize("told", [True, False])
+def test_a_solver_whose_first_steps_are_long_still_gets_its_hits(monkeypatch, chunks, told):
+    """On a clock that only the function and the making of keys move."""
+    clock, encode = [0.0], Sketch.encode
+
+    def taking(seconds, function):
+        def timed(*arguments, **options):
+            clock[0] += seconds
+            return function(*arguments, **options)
+
+        return timed
+
+    monkeypatch.setattr(time, "perf_counter", lambda: clock[0])
+    monkeypatch.setattr(Sketch, "encode", taking(0.015, encode))
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
+    start, heading = np.random.default_rng(0).random((2, chunks, 2048))
+    options = {"tolerance": 0.1, "iterations": 80 if told else None}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        wrapped = cache.operator("f", linear=True).wrap(taking(0.1, lambda x: 2 * x))
+        for i in range(80):
+            for p in range(chunks):
+                wrapped(start[p] + heading[p] * (1e-3 * i + (-1) ** i * (i < 15)), location=p)
+            cache.next_iteration()
+    assert clock[0] < 0.8 * 80 * chunks * 0.1

@@ -173,25 +173,28 @@ class Reuser:
     def _call(self, call: Call, copy: bool) -> Any:
         started, counts = time.perf_counter(), self._counts
         with self._lock:
-            expected = call.site in self._locations or not self._costs.rounds
-            place = self._location(call)
-            costs = self._costs
+            costs, place = self._costs, self._locations.get(call.site)
+            expected = place is not None or not costs.rounds
+            if not self._told_of_iterations:
+                self._guess_round(place)
+            self._calls += 1
+            place = place or self._new_location(call)
             if not costs.settled and self._settling.has_settled(
                 place, call.inputs[0], costs.rounds
             ):
                 costs.settle()
-            allowed = self._is_own(call, place) and self._costs.allows(place.position)
-        deadline = deadline_for(call.inputs) if allowed else 0.0
-        x = self._encode(call) if allowed else None
+            allowed = costs.allows(place.position) and self._is_own(call, place)
+        deadline, x = (deadline_for(call.inputs), self._encode(call)) if allowed else (0.0, None)
         if x is None:
             returned = call.compute()
-            call.result(returned[0])  # refuses the same results as when the cache is in use
+            if type(returned[0]) is not np.ndarray or returned[0].dtype.kind not in "fc":
+                call.result(returned[0])  # refuses the same results as when the cache is in use
             with self._lock:
                 counts.bypassed += 1
                 place.bypassed += 1
                 place.streak = 0
                 self._answers.pop(place, None)
-                self._costs.record(time.perf_counter() - started, None)
+                costs.record(time.perf_counter() - started, None)
             return values.private(returned) if call.out is None else returned[0]
 
         offer = self._repeated(place, x)
@@ -233,24 +236,20 @@ class Reuser:
             self._costs.record(seconds, spent, 0.0, warming)
         return result
 
-    def _location(self, call: Call) -> _Location:
-        """The call's location. Also counts the call, and the rounds of a caller who doesn't."""
-        place = self._locations.get(call.site)
-        known = min(max(len(self._locations), 1), _MAX_LOCATIONS // 8)
-        if place and self._calls >= known and not self._told_of_iterations:
+    def _guess_round(self, place: _Location | None) -> None:
+        """Count the rounds of a caller who doesn't."""
+        if place and self._calls >= min(len(self._locations), _MAX_LOCATIONS // 8):
             self._next_round()
-        self._calls += 1
-        if place is None:
-            position = int.from_bytes(digest(*call.site)[:4], "little") / 2**32
-            # A solve with one location must not wait for its first probe.
-            place = _Location(
-                position if self._locations else 0.0, call.function.run, call.unplaced
-            )
-            if not self._declared.per_location and self._locations:
-                place.function = next(iter(self._locations.values())).function
-            self._locations[call.site] = place
-            if len(self._locations) > _MAX_LOCATIONS:
-                self._locations.popitem(last=False)
+
+    def _new_location(self, call: Call) -> _Location:
+        position = int.from_bytes(digest(*call.site)[:4], "little") / 2**32
+        # A solve with one location must not wait for its first probe.
+        place = _Location(position if self._locations else 0.0, call.function.run, call.unplaced)
+        if not self._declared.per_location and self._locations:
+            place.function = next(iter(self._locations.values())).function
+        self._locations[call.site] = place
+        if len(self._locations) > _MAX_LOCATIONS:
+            self._locations.popitem(last=False)
         return place
 
     def _is_own(self, call: Call, place: _Location) -> bool:
@@ -263,7 +262,8 @@ class Reuser:
     def _next_round(self) -> None:
         self._calls, self._answers = 0, {}
         self._costs.next_round()
-        if self._costs.rounds > 3 * PROBE_ROUNDS and (why := self._costs.why_aside(self._counts)):
+        probes, rest = divmod(self._costs.rounds, PROBE_ROUNDS)
+        if probes >= 3 and rest == 1 and (why := self._costs.why_aside(self._counts)):
             self._warn("%s", why, about="the cache is stepping aside for")
 
     def _warn(self, message: str, *details: object, about: str = "the operator") -> None:

@@ -111,6 +111,8 @@ class CostModel:
         self._iteration = (
             iterations.start if iterations else 0
         ) + job % _PROBE_SPACING * PROBE_ROUNDS
+        self.share = 1.0  # of the locations, that use the cache now
+        self._allowed_loss = math.inf  # in this round, as a share of its work
         self.saved = 0.0
         self.spent = 0.0
         self.recompute = 0.0  # seconds for one call's results; 0 if unknown
@@ -160,6 +162,7 @@ class CostModel:
                 self._open(1.0)
             elif calls >= 2 * _CONVINCING_CALLS and all_saved < all_spent / 4 and self._owes():
                 self._close()
+        self._plan()
 
     def record_recompute(self, seconds: float) -> None:
         self.recompute += (seconds - self.recompute) * (0.1 if self.recompute else 1.0)
@@ -185,11 +188,11 @@ class CostModel:
             self._open(share)
         elif gain < 0 and in_debt and self._evidence[0] >= _CONVINCING_CALLS:
             self._close()
-        self.skip_round()
-        if self._iteration % PROBE_ROUNDS == 0 or self._expected_rounds:
+        if (self._iteration + 1) % PROBE_ROUNDS == 0 or self._expected_rounds:
             self._in_debt = in_debt
         self._evidence, self._last_gain = [0, 0.0, 0.0], gain
         self._round, self._last_round = _Round(), self._round
+        self.skip_round()
 
     def skip_round(self) -> None:
         """Keep step with the job, in an iteration in which this client had no call."""
@@ -199,12 +202,14 @@ class CostModel:
             due = True
         if due and not (self._advancing or self._paying):
             self._probe = 1 + self._iteration // (_PROBE_SPACING * PROBE_ROUNDS)
+        self._plan()
 
     def settle(self) -> None:
         """The inputs have come near one another, so the advance starts now."""
         self.settled = True
         if not self._paying:
             self._probe = 0
+        self._plan()
 
     @property
     def _advancing(self) -> bool:
@@ -266,25 +271,23 @@ class CostModel:
             return 0.0
         return usual / 3 if self._in_debt else usual
 
-    def _share_of(self, budget: float) -> float:
-        if budget == math.inf:
-            return 1.0
-        affordable = min(1.0, budget * self._recent_work / self._recent_spent)
-        return max(affordable, self._paying_share) if self._paying else affordable
-
-    @property
-    def share(self) -> float:
-        """The share of locations that use the cache now."""
-        return self._share_of(self._budget())
+    def _plan(self) -> None:
+        """Work out what `allows` needs. Most calls bypass the cache, and have no time for that."""
+        budget = self._budget()
+        self.share, self._allowed_loss = 1.0, math.inf
+        if budget < math.inf:
+            self.share = min(1.0, budget * self._recent_work / self._recent_spent)
+            if self._paying:
+                self.share = max(self.share, self._paying_share)
+            elif self._many_calls:
+                self._allowed_loss = _OVERRUN * budget
 
     def allows(self, position: float) -> bool:
         """Whether a location uses the cache now. `position` is its own fixed number in [0, 1)."""
-        budget = self._budget()
-        if (position + self._probe * _GOLDEN) % 1 >= self._share_of(budget):
+        if (position + self._probe * _GOLDEN) % 1 >= self.share:
             return False
-        if self._paying or budget == math.inf or not self._many_calls:
-            return True
-        return self._round.loss <= _OVERRUN * budget * max(self._round.work, self._last_round.work)
+        work = max(self._round.work, self._last_round.work)
+        return self._allowed_loss == math.inf or self._round.loss <= self._allowed_loss * work
 
     @property
     def searching_pays(self) -> bool:

@@ -15,6 +15,7 @@ _LOCATIONS = 3  # that are watched at a time
 _SAMPLES = 128
 _CAPS = 1.5  # first hits come once a step is about as short as the gates' cap
 _PLACES = np.arange(_SAMPLES) * 0.618034 % 1
+_EARLY, _SELDOM = 32, 8  # after the early rounds, only two in every so many are watched
 _PATIENCE = 3  # rounds after which a location that is not called again tells nothing
 
 
@@ -28,18 +29,22 @@ class SettlingWatch:
 
     def has_settled(self, site: Hashable, x: np.ndarray, now: int) -> bool:
         """Take in a call of round `now`. True if it is near the last, or nothing can be told."""
+        if now > _EARLY and now % _SELDOM > 1:
+            self._samples.clear()
+            self._last_round = now
+            return False
         known = self._samples.get(site)
         if known is None and len(self._samples) >= _LOCATIONS:
             return now > self._last_round + _PATIENCE
         if known is None or known[2] != x.size:
             at = (_PLACES * x.size).astype(int)[: x.size]
-            self._samples[site] = at, x.flat[at].astype(complex), x.size
+            self._samples[site] = at, x.flat[at], x.size
             return False
         at, last, _ = known
-        sample, self._last_round = x.flat[at].astype(complex), now
+        sample, self._last_round = x.flat[at], now
         self._samples[site] = at, sample, x.size
         with np.errstate(all="ignore"):
-            change = sample - last
+            change = np.subtract(sample, last, dtype=np.result_type(sample, np.float32))
         fading = max(self._iterations.stop / (self._iterations.start + now + 1), 1.0)
         reach = min(MARGIN * self._tolerance, _CAPS * self._gates.stride * fading)
         return bool(np.vdot(change, change).real <= reach**2 * np.vdot(sample, sample).real)
