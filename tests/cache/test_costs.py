@@ -115,6 +115,6 @@ def test_a_solver_whose_first_steps_are_long_still_gets_its_hits(monkeypatch, ch
         wrapped = cache.operator("f", linear=True).wrap(taking(0.1, lambda x: 2 * x))
         for i in range(80):
             for p in range(chunks):
-                wrapped(start[p] + heading[p] * (1e-3 * i + (-1) ** i * (i < 15)), location=p)
+                wrapped(start[p] + heading[p] * (1e-3 * i - 3 * 0.8**i), location=p)
             cache.next_iteration()
     assert clock[0] < 0.8 * 80 * chunks * 0.1
