@@ -19,7 +19,7 @@ The third was not built. It saves work only if the z transform costs in proporti
 it. Ours is an FFT: half the planes took 5.7 ms against 6.4 ms for all.
 
 The real job, chip, 384²×96, 2 nodes on 4 cores of a busy machine, single runs
-(`experiments/in_place_or_blended.sh`):
+(with a script that went when [near misses](near-misses.md) replaced blending in `recon`):
 
 | Link | Weighting | In place | Blended |
 |---|---|---|---|

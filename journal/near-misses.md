@@ -1,0 +1,74 @@
+# Near misses
+
+## The problem
+
+Between machines the job waited for the plane exchange: 100 s of a cached 213 s at 1024³ on 8, with another
+28 s in the cache's blending. Hits stop near two thirds ([why](why-hits-stop-near-two-thirds.md)), so the
+misses had to become small.
+
+## Options
+
+The exchange's bytes as a share of the exact solve's, then drift, at 256 pixels
+(`python -m experiments.near_or_blended`):
+
+| Scan | Hits in place | Two results blended | **Hits in place, and 4-bit differences** |
+|---|---|---|---|
+| Chip | 38.6%, 0.14% | 41.6%, 0.07% | 5.3%, 0.14% |
+| Chip, plain least squares | 40.5%, 0.25% | 42.5%, 0.11% | 5.7%, 0.28% |
+| Tissue | 36.9%, 0.10% | 34.1%, 0.08% | 5.0%, 0.11% |
+| Wide | 38.3%, 0.11% | 40.2%, 0.08% | 5.4%, 0.12% |
+| Untilted | 64.5%, 0.03% | 62.7%, 0.02% | 9.1%, 0.03% |
+
+Blending halves the drift and saves nothing, for as much memory as differences take. `recon` no longer
+blends. The split operator still does for undeclared solvers, which can't bear a result that lags.
+
+## How it is cut
+
+- **The cache rounds, and the caller carries.** Rounded planes are just smaller planes, so they go through
+  the exchange that already existed. The cache needs three hooks (`Stages`), and no transport of its own.
+- **New inputs are rounded as they are made.** The planes hold results, so a whole new input would need a
+  third copy. Instead the z transform writes half a megabyte at a time, which is rounded while in the cache.
+- **A checksum for each row.** A row is verified just before it is built on and sealed just after, in the
+  same native call. That lets threads work on different rows of a plane. Damage therefore shows only during
+  the exchange, so there is a second vote after it, and those planes are done again whole.
+- **One width for each iteration**, the fewest bits whose error fits the policy's allowance. Faint plates
+  that get no hits at all still send only 17 to 27% of the bytes, and stay within 0.01% over the sample.
+
+## What went wrong
+
+**Four bits are not safe without TV.** Every scan of the drift benchmark passed, but the one with no TV went
+from 0.35% to 0.75%, so we looked further. A rounded answer has noise in every direction, including the
+missing cone, where the operator is zero. Carrying the error forward mends the result, but not what
+momentum has already taken from it. Only TV and non-negativity remove that. At 128 pixels, with negative
+values allowed:
+
+| Scan | Hits alone | 4 bits | A tenth of the allowance, mostly 8 bits |
+|---|---|---|---|
+| No TV, tissue at 30° | 0.25% | **1.38%** | 0.28% |
+| No TV, chip, 250 iterations | 0.19% | **3.75%** | 0.31% |
+| TV weight 0.3, chip at 30°, high dose | 0.34% | 0.43% | 0.34% |
+| TV weight 0.3, particles, 6 angles | 0.43% | 0.60% | 0.45% |
+
+So the finer rounding is the default, and a caller has to say that its solver is damped. `recon` does from a
+TV weight of 0.3.
+
+**The cost rule would have switched it off.** It weighs hits against the cache's time, and a faint plate has
+no hits. While differences pay, the operator now never steps aside.
+
+**Rounding was slow.** Written one block at a time, the four passes took 3.9 ns for each missed value.
+Explicit vectors alone made it slower still, because the chain from a block's largest value through a
+division to its integers set the pace. Doing each link for 16 blocks at once gave 2.4 ns (one core of a busy
+machine, best of five).
+
+**Small planes did not overlap.** A node's rounded planes all fitted into the two groups that are under way at
+a time, so it received, convolved and sent in turn. Groups are now as small as gives each thread a plane and
+each message 256 KB, with four under way. On 8 real machines the plane stage took 28.0 s against 31.4 s, but
+other phases of those two runs differed by more, so the gain is not established.
+
+## Not built
+
+- Two bits for the input alone. Its error passes through the operator, so the missing cone doesn't see it.
+  By count it would save 22% of what is left.
+- Sending rows while the z transform makes the rest, and descending while answers arrive.
+- Evening out the misses among owners. Dealt to 32 owners, the misses of a 1024³ job were 5.7 each on
+  average and 8.7 for the busiest.
