@@ -31,7 +31,9 @@ class Patches:
         return self._levels(frames[:, self._rows])
 
     def _levels(self, sampled: np.ndarray) -> np.ndarray:
-        counted = self._usable & np.isfinite(sampled)
+        counted = self._usable[None]
+        if sampled.dtype.kind == "f":
+            counted = counted & np.isfinite(sampled)
         with np.errstate(all="ignore"):
             return self._sums(np.where(counted, sampled, 0)) / self._sums(counted)
 
