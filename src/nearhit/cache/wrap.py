@@ -35,6 +35,7 @@ _SETTLING_CALLS = 2  # these also pay, once, for connections and first use of me
 _MAX_LOCATIONS = 1 << 15
 # Calls without a location may interleave several sequences of inputs.
 _UNPLACED_HISTORY = 32
+_LONG_GAP = 4  # bypassed calls, whose mean step would make the next look like a sharp bend
 _SAME_SEQUENCE = 0.3  # the farthest that an input may be from the last, as a share of its norm
 _BLENDABLE = frozenset(np.dtype(code).str for code in "fdFD")
 _ONLY = np.zeros(1, int)  # the policy works on arrays of locations, and a call has one
@@ -361,6 +362,8 @@ class Reuser:
         now = self._costs.rounds
         # Calls may have gone to other clients, or past the cache.
         calls = max(now - sequence.round, place.bypassed - sequence.unseen + 1)
+        if place.bypassed - sequence.unseen >= _LONG_GAP:
+            sequence.path.interrupt()
         again = self._told_of_iterations and sequence.round == now
         place.round = sequence.round = now
         sequence.unseen = place.bypassed
