@@ -32,22 +32,24 @@ def test_the_exact_volume_is_the_same_on_1_3_and_8_nodes(tmp_path, fields):
 
 
 def test_the_volume_is_the_sample_and_the_cache_keeps_it(tmp_path):
-    truth = simulate(tmp_path / "scan.h5", size=128, slices=16).truth()
+    truth = simulate(tmp_path / "scan.h5", size=192, slices=16).truth()
     exact, exact_run = solve(tmp_path / "scan.h5", tmp_path / "exact.h5", no_cache=True, nodes=2)
     cached, run = solve(tmp_path / "scan.h5", tmp_path / "cached.h5", nodes=3)
     assert exact.dtype == np.float32
     assert distance(exact, truth) < 0.4
     assert exact.sum() == pytest.approx(truth.sum(), rel=0.02)
     assert exact_run.lookups == 0
-    assert run.hits_local > 0
+    assert run.hit_rate > 0.45
     assert distance(cached, exact) <= 0.01
     assert len(run.saved) >= 2
     assert run.resumed_from == []
     assert sorted(path.name for path in tmp_path.iterdir()) == ["cached.h5", "exact.h5", "scan.h5"]
 
 
-def test_a_sweep_gives_each_weight_its_own_volume(scan, tmp_path):
+def test_a_sweep_gives_each_weight_its_own_volume(tmp_path):
+    simulate(scan := tmp_path / "scan.h5", size=192, slices=16)
     _, sweep = solve(scan, tmp_path / "sweep.h5", tv_weight=[0.3, 1, 3], nodes=2)
+    assert sweep.hit_rate > 0.45
     for weight, path in zip([0.3, 1, 3], sweep.volumes, strict=True):
         alone, _ = solve(scan, tmp_path / f"{weight}.h5", tv_weight=weight, no_cache=True, nodes=2)
         assert distance(read(path), alone) <= 0.01

@@ -1,16 +1,19 @@
 """`nearhit demo`."""
 
 from pathlib import Path
-from typing import Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any
 
 from typer import Option
 
-_TILT = 20.0
+if TYPE_CHECKING:
+    from nearhit.recon.job.run_report import RunReport
+
+_TILT = 30.0
 
 
 def demo(
     folder: Annotated[Path, Option(help="Where to put the files.")] = Path("nearhit-demo"),
-    size: Annotated[int, Option(help="Detector width in pixels.")] = 256,
+    size: Annotated[int, Option(help="Detector width in pixels.")] = 512,
     nodes: Annotated[int | None, Option(min=1, show_default="sized to the machine")] = None,
 ) -> None:
     """Simulate a scan, solve it on a local cluster with and without the cache, and compare."""
@@ -22,7 +25,8 @@ def demo(
     from nearhit.scans.volumes.drift import measure_drift
     from nearhit.scans.volumes.writing import open_volume
 
-    simulator = Simulator(Simulation(phantom="chip", size=size, tilt=_TILT))
+    thickness = max(2 * (3 * size // 64), 8)  # laminography is for flat samples
+    simulator = Simulator(Simulation(phantom="chip", size=size, slices=thickness, tilt=_TILT))
     try:
         folder.mkdir(parents=True, exist_ok=True)
     except OSError as error:
@@ -54,9 +58,29 @@ def demo(
     exact, cached = runs["exact"], runs["cached"]
     assert exact and cached
     print(f"Without the cache  {exact.seconds:6.1f} s")
-    print(f"With the cache     {cached.seconds:6.1f} s, {cached.hit_rate:.0%} hits")
-    print(f"Drift              {drift.whole:8.2%}")
+    print(f"With the cache     {cached.seconds:6.1f} s, {_compared(cached.seconds, exact.seconds)}")
+    print(*_savings(cached), sep="\n")
+    print(f"Drift              {drift.whole:8.2%}, the relative distance between the two volumes")
     print(f"Picture            {picture}")
+
+
+def _compared(cached: float, exact: float) -> str:
+    return f"{abs(1 - cached / exact):.0%} {'less' if cached < exact else 'more'} time"
+
+
+def _savings(run: "RunReport") -> list[str]:
+    from nearhit.recon.job.memory import size_text
+
+    hits, plane_bytes = run.hits_local + run.hits_remote, 8 * int(str(run.parameters["grid"])) ** 2
+    lines = [
+        f"Hits               {run.hit_rate:8.0%}, {hits:,} of {run.lookups + run.bypassed:,} "
+        "plane transforms",
+        f"Bytes saved      {size_text(hits * plane_bytes):>10} of planes that were reused, "
+        "not computed and exchanged",
+    ]
+    if run.near_misses:
+        lines.append(f"Near misses        {run.near_miss_rate:8.0%}, sent as small differences")
+    return lines
 
 
 def _draw(exact: Any, cached: Any, picture: Path) -> None:
