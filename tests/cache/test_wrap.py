@@ -1,6 +1,7 @@
 import logging
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
@@ -315,3 +316,17 @@ def test_a_call_that_is_repeated_within_an_iteration_gets_its_answer_and_is_no_s
     (once, hits), (thrice, more_hits) = solve(1), solve(3)
     np.testing.assert_array_equal(once, thrice)
     assert more_hits == hits + 2 * 6 * 120
+
+
+@pytest.mark.parametrize(("restarting", "refused"), [(1, False), (12, True)])
+def test_a_restart_must_show_at_more_than_one_of_many_locations(restarting, refused):
+    start, heading = np.random.default_rng(9).random((2, 12, SIZE))
+    cache = connect()
+    wrapped = cache.operator("n", linear=True, solver="plain-fista").wrap(normal)
+    for i in range(60):
+        for p in range(12):
+            slowed = max(i - 40, 0) * (p >= 12 - restarting)
+            wrapped(start[p] + 1e-4 * (i - 0.9 * slowed) * heading[p], p)
+    assert cache.stats()["hits_local"] > 100
+    with pytest.raises(nearhit.NearhitError, match="restarted") if refused else nullcontext():
+        cache.close()

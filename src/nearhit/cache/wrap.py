@@ -23,11 +23,10 @@ from nearhit.cache.policy.costs import PROBE_ROUNDS
 from nearhit.cache.policy.declaration import DeclarationCheck
 from nearhit.cache.policy.gates import CAUTIOUS, Fit, compare_results, fit_blends, inner_products
 from nearhit.cache.policy.key import ROUNDING, Encoded, as_floats
-from nearhit.cache.policy.reuse import AUDIT_SHARE, PLAIN_FISTA, Decision, ReusePolicy
+from nearhit.cache.policy.reuse import AUDIT_SHARE, Decision, ReusePolicy
 from nearhit.cache.policy.scope import digest
 from nearhit.cache.policy.settling import SettlingWatch
 from nearhit.cache.policy.solver_path import LineSearchWatch, SolverPath
-from nearhit.errors import NearhitError
 
 log = logging.getLogger("nearhit.cache")
 
@@ -160,12 +159,8 @@ class Reuser:
         done = self._costs.rounds + self._idle_iterations + bool(self._calls)
         counted = self._told_of_iterations or len(self._locations) == 1  # and not just estimated
         check, self._check = self._check, None
-        if check and (harm := check.harm(done if counted else None)):
-            raise NearhitError(
-                f"the operator {self._declared.name} is declared with solver={PLAIN_FISTA!r}, but "
-                f"the solver {harm}, which plain FISTA never does. Reused results may have caused "
-                "that, so its answer may be far off: solve again without `solver=`"
-            )
+        if check:
+            check.finish(self._declared.name, done if counted else None)
 
     def report(self) -> dict[str, Any]:
         with self._lock:

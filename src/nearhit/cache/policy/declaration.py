@@ -5,6 +5,8 @@ gates wait for evidence. Others behave as FISTA does until a stale result makes 
 step or stop. That can't be undone, so it is reported when the solve ends.
 """
 
+from collections import deque
+from collections.abc import Callable
 from itertools import pairwise
 
 import numpy as np
@@ -19,21 +21,36 @@ _EXPANDING = 1.5  # a denoiser that lengthened steps this much would diverge
 _BEFORE, _AFTER = 5, 3  # steps that are compared, on each side of a fall
 _SUDDEN = 0.5  # of the last step
 _LASTING = 0.35  # of the shortest step before
+_LATER, _DEEP = 8, 0.2  # a fall that takes this many steps must go this far
 _FINAL = 0.6  # the same, for a solver that stops before its step has finished falling
 _CONVERGED = 1e-3  # of the step at a restart: the solve has made up for it
+_WITNESSES, _QUORUM = 9, 3  # the paths last followed; one in so many must show a restart
 _SLOWING = 0.6  # of the last step; FISTA slows down before it turns back, and a search does not
 
 
-def _has_restarted(recent: list[tuple[float, bool]], after: int, share: float) -> bool:
-    """Whether the steps fell at once, and the last `after` are far below all before the fall.
+def _has_restarted(recent: list[tuple[float, bool]], within: int, after: int, share: float) -> bool:
+    """Whether the last `within` steps hold a sudden fall, and the last `after` are still low.
 
     One fall is no proof: the step that makes up for a run of stale results is long in any FISTA.
     """
-    steps = [step for step, _ in recent]
-    if len(steps) <= _BEFORE + _AFTER:
+    steps = [step for step, _ in recent[-_BEFORE - within :]]
+    if len(steps) < _BEFORE + within or max(steps[-after:]) >= share * min(steps[:_BEFORE]):
         return False
-    sudden = any(b < _SUDDEN * a for a, b in pairwise(steps[_BEFORE - 1 :]))
-    return sudden and max(steps[-after:]) < share * min(steps[:_BEFORE])
+    falling = steps[_BEFORE - 1 :]
+    at_once = any(b < _SUDDEN * a for a, b in pairwise(falling))
+    return at_once or any(c < _LASTING * a for a, c in zip(falling, falling[2:], strict=False))
+
+
+def _after_hit(path: SolverPath, within: int) -> bool:
+    return any(hit for _, hit in path.recent[-_BEFORE - within :])
+
+
+def _stopped_in_a_restart(path: SolverPath) -> bool:
+    return _after_hit(path, _AFTER + 1) and _has_restarted(path.recent, _AFTER + 1, 1, _FINAL)
+
+
+def _size(steps: np.ndarray) -> float:
+    return float(np.sqrt(steps @ steps / len(steps)))
 
 
 def _overall(values: np.ndarray, steps: np.ndarray) -> float:
@@ -53,8 +70,7 @@ class DeclarationCheck:
         self.plausible = False
         self._iterations = iterations
         self._reused = self._searching = self._searched = False
-        self._step = self._step_at_restart = 0.0
-        self._latest: list[tuple[float, bool]] = []
+        self._witnesses: deque[SolverPath] = deque(maxlen=_WITNESSES)
 
     def follow(self, path: SolverPath, norm: float, searching: bool) -> bool:
         """Take in a call at the locations of one unknown. True if the solver has restarted.
@@ -72,14 +88,16 @@ class DeclarationCheck:
             self._searched = len(steps) == 2 and steps[1] > _SLOWING * steps[0]
         self._searching |= searching
         # Across calls that weren't seen, a step is only a mean, and may fall by any amount.
-        self._step = float(np.sqrt(path.step @ path.step / len(path.step)))
-        latest = (self._step, bool(path.reused.any()))
-        path.recent = [*path.recent[-_BEFORE - _AFTER :], latest] if path.seen_steps else []
-        self._latest = path.recent
-        restarted = _has_restarted(path.recent, _AFTER, _LASTING)
-        if restarted and not self._step_at_restart and any(hit for _, hit in path.recent):
-            self._step_at_restart = self._step
-        return restarted
+        step, hit = _size(path.step), bool(path.reused.any())
+        path.recent = [*path.recent[-_BEFORE - _LATER :], (step, hit)] if path.seen_steps else []
+        if path.has_reused and path not in self._witnesses:
+            self._witnesses.append(path)
+        for within, share in ((_AFTER + 1, _LASTING), (_LATER + 1, _DEEP)):
+            if _has_restarted(path.recent, within, _AFTER, share):
+                if not path.step_at_restart and _after_hit(path, within):
+                    path.step_at_restart = step
+                return True
+        return False
 
     def finish(self, name: str, done: int | None) -> None:
         """Raise if a false declaration may have sent the solve off course."""
@@ -94,12 +112,15 @@ class DeclarationCheck:
         """What stale results may have made the solver do, now that it has `done` iterations."""
         if self._searched:
             return "shortened its step in a line search"
-        if 0 < _CONVERGED * self._step_at_restart < self._step:
+        if self._shown(lambda path: 0 < _CONVERGED * path.step_at_restart < _size(path.step)):
             return "restarted"
         if self._reused and done is not None and done + 1 < self._iterations:
             return f"stopped after {done} of {self._iterations} iterations"
         may_be_early = done is None or not self._iterations
-        after_hit = any(hit for _, hit in self._latest)
-        if may_be_early and after_hit and _has_restarted(self._latest, 1, _FINAL):
+        if may_be_early and self._shown(_stopped_in_a_restart):
             return "restarted and stopped"
         return None
+
+    def _shown(self, by: Callable[[SolverPath], bool]) -> bool:
+        """A restart shows at most locations. Among many, one alone can look like it by chance."""
+        return 0 < len(self._witnesses) <= _QUORUM * sum(map(by, self._witnesses))

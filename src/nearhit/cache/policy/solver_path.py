@@ -20,6 +20,7 @@ class SolverPath:
         # The rest is the policy's record of these locations.
         self.step = np.zeros(locations)
         self.recent: list[tuple[float, bool]] = []  # steps, and whether each followed a hit
+        self.step_at_restart = 0.0  # of the first that came after a hit
         self.bend = np.ones(locations)  # the sharpest of late, fading
         self.gain = np.full(locations, np.nan)  # error over residual, from the last misses
         self.slope = np.full(locations, np.nan)  # change of result over that of input, at the last
