@@ -35,7 +35,9 @@ from benchmarks.cache import lockstep, replay, workload
 from nearhit.cluster.handle import Cluster
 from tests.faults import check, check_cache, clocks, history
 
-PROMPT_SHARE, MOST_HARM = 0.999, 1.03
+PROMPT_SHARE = 0.999
+LIMITS = {("useless", "wrap"): 1.03, ("useful", "wrap"): 1.0, ("useful", "lookup"): 1.0}
+"""Of the time over the uncached time, for each load and way to use the cache."""
 
 
 def client(team: lockstep.Team, options: argparse.Namespace) -> None:
@@ -89,8 +91,9 @@ def send(pid: int, how: signal.Signals) -> None:
 
 
 def compare(team: lockstep.Team, options: argparse.Namespace, name: str, note) -> None:
-    """The order is none, wrap, wrap, none, so that a steady change of speed favours neither."""
-    for number, way in enumerate(["none", "wrap", "wrap", "none"] * options.repeats):
+    """The ways run forwards and backwards, so that a steady change of speed favours none."""
+    ways = ["none", *(way for load, way in LIMITS if load == name)]
+    for number, way in enumerate((ways + ways[::-1]) * options.repeats):
         run = replay.replay(team, options, way, f"{options.run}-{name}-{number}")
         if team.rank == 0:
             counts = {each: int(run[each]) for each in ("hits", "lookups", "wrong", "clients")}
@@ -120,14 +123,15 @@ def judge(folder: str) -> bool:
         ),
         "every replayed answer is right": not any(run.wrong for run in runs),
     }
-    for name, limit in (("useless", MOST_HARM), ("useful", 1.0)):
-        none, wrap = ([r for r in runs if (r.load, r.way) == (name, w)] for w in ("none", "wrap"))
-        ratio = sum(run.seconds for run in wrap) / sum(run.seconds for run in none)
-        seconds = [[round(run.seconds, 2) for run in each] for each in (wrap, none)]
+    for (name, way), limit in LIMITS.items():
+        none, cached = ([r for r in runs if (r.load, r.way) == (name, w)] for w in ("none", way))
+        ratio = sum(run.seconds for run in cached) / sum(run.seconds for run in none)
+        seconds = [[round(run.seconds, 2) for run in each] for each in (cached, none)]
         line = (
-            f"{name} reuse takes {ratio:.3f} of the uncached time ({seconds[0]} s, {seconds[1]} s"
+            f"{way}, {name} load: {ratio:.3f} of the uncached time ({seconds[0]} s, {seconds[1]} s"
         )
-        line += f"; {wrap[0].hits / wrap[0].lookups:.0%} hits, {wrap[0].links:.1f} links a client)"
+        last = cached[-1]
+        line += f"; {last.hits / last.lookups:.0%} hits, {last.links:.1f} links a client)"
         verdicts[line] = ratio <= limit
     for line, met in verdicts.items():
         print("met   " if met else "MISSED", line)
@@ -166,7 +170,7 @@ def main() -> None:
     add("--calls", type=int, default=30, help="recorded lookups of each client in a second")
     add("--repeats", type=int, default=1, help="of each pair of replays")
     add("--clock-port", type=int, default=0, help="where rank 0 tells the time")
-    parser.set_defaults(lookups=None, iterations=40, largest=256 << 10, fault=None, stragglers=30)
+    parser.set_defaults(lookups=None, iterations=80, largest=256 << 10, fault=None, stragglers=30)
     parser.set_defaults(cache_memory=512 << 20, zipf=0)
     options = parser.parse_args()
     options.lookups = options.lookups or 30 * options.clients

@@ -3,8 +3,8 @@
     nearhit cluster up FOLDER --nodes 4
     mpirun -n 4 python -m mpi4py -m benchmarks.cache.mpi_fista FOLDER
 
-It removes a blur from 0.5 MB chunks by FISTA. Each rank keeps its own chunks, and all sum their
-progress in every iteration. A call of the normal operator is padded to `--seconds`.
+It solves parallel-beam tomography of 256 by 256 slices by FISTA, with the normal operator as a
+padded convolution. Each rank keeps its own slices, and all sum their progress in every iteration.
 """
 
 import argparse
@@ -14,28 +14,30 @@ from contextlib import ExitStack
 
 import numpy as np
 from mpi4py import MPI
-from scipy import fft, ndimage
+from scipy import fft
 
 import nearhit
+from examples.radial import blobs
 from nearhit.cluster.handle import Cluster
 
-SHAPE = 256, 512
+N = 256
 WAYS = "none", "alone", "cluster"
 world = MPI.COMM_WORLD
-_FREQUENCY = np.hypot(fft.fftfreq(SHAPE[0])[:, None], fft.rfftfreq(SHAPE[1]))
-_RESPONSE = (1 / (1 + 100 * _FREQUENCY)).astype(np.float32)
+_RESPONSE = 0.25 / np.hypot(
+    0.25, 2 * N * np.hypot(fft.fftfreq(2 * N)[:, None], fft.rfftfreq(2 * N))
+)
 
 
-def blur(x):
-    return fft.irfft2(fft.rfft2(x) * _RESPONSE, SHAPE)
+def normal(x, location):
+    return fft.irfft2(fft.rfft2(x, (2 * N, 2 * N)) * _RESPONSE)[:N, :N].copy()
 
 
-def solve(normal, data, iterations, end_iteration):
+def solve(transform, data, iterations, end_iteration):
     x, ahead = np.zeros_like(data), np.zeros_like(data)
     for i in range(iterations):
         change = 0.0
         for k in range(len(data)):
-            new = ahead[k] - normal(ahead[k], location=(world.rank, k))
+            new = ahead[k] - transform(ahead[k], location=(world.rank, k))
             new += data[k]
             np.maximum(new, 0, out=new)
             step = np.subtract(new, x[k], out=ahead[k])
@@ -48,11 +50,11 @@ def solve(normal, data, iterations, end_iteration):
     return x
 
 
-def timed(way, normal, data, options):
+def timed(way, data, options):
     """The seconds include connecting and closing."""
     job, nodes = world.bcast(str(uuid.uuid4())), Cluster.open(options.cluster).members()
     world.Barrier()
-    began, end_iteration = time.perf_counter(), lambda: None
+    began, transform, end_iteration = time.perf_counter(), normal, lambda: None
     with ExitStack() as stack:
         if way != "none":
             cache = nearhit.connect(
@@ -63,9 +65,9 @@ def timed(way, normal, data, options):
                 iterations=options.iterations,
                 node=nodes[world.rank % len(nodes)].name if way == "cluster" else None,
             )
-            operator = stack.enter_context(cache).operator("blur", True, solver="plain-fista")
-            normal, end_iteration = operator.wrap(normal), cache.next_iteration
-        x = solve(normal, data, options.iterations, end_iteration)
+            operator = stack.enter_context(cache).operator("normal", True, solver="plain-fista")
+            transform, end_iteration = operator.wrap(normal), cache.next_iteration
+        x = solve(transform, data, options.iterations, end_iteration)
     world.Barrier()
     return time.perf_counter() - began, x
 
@@ -75,21 +77,14 @@ def main():
     parser.add_argument("cluster", help="a folder or an etcd URL")
     parser.add_argument("--chunks", type=int, default=16, help="of each rank")
     parser.add_argument("--iterations", type=int, default=80)
-    parser.add_argument("--seconds", type=float, default=0.003, help="of CPU time for one call")
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
 
-    def normal(x, location):
-        until, y = time.thread_time() + options.seconds, blur(x)
-        while time.thread_time() < until:
-            fft.rfft(x[0])
-        return y
-
-    noise = np.random.default_rng(world.rank).standard_normal((options.chunks, *SHAPE))
-    data = np.array([blur(np.float32(ndimage.gaussian_filter(each, 6) > 0.02)) for each in noise])
+    slices = range(world.rank * options.chunks, (world.rank + 1) * options.chunks)
+    data = np.array([normal(blobs(N, z).reshape(N, N), z) for z in slices])
     seconds, drift = {way: [] for way in WAYS}, dict.fromkeys(WAYS, 0.0)
     for way in WAYS * options.repeats:
-        took, x = timed(way, normal, data, options)
+        took, x = timed(way, data, options)
         seconds[way].append(took)
         if way == "none":
             exact = x

@@ -49,9 +49,8 @@ def slow(tmp_path, monkeypatch):
 
 
 def measured(store):
-    hits(store, [999], seconds=DEADLINE, reach="paying")
-    peers = store._remote.placement.peers.values()
-    return all(peer.round_trip.seconds for peer in peers)
+    hits(store, range(900, 920), reach="paying")
+    return all(peer.round_trip.seconds for peer in store._remote.placement.peers.values())
 
 
 def test_no_lookup_waits_for_a_round_trip_that_cannot_pay(slow):
@@ -76,7 +75,6 @@ def test_what_a_lookup_could_not_wait_for_arrives_in_the_background(slow):
 def test_publishing_stays_within_its_budget_unless_flushed(slow):
     cluster, join = slow
     maker, usage = join(0), costing(1e-6)
-    maker._remote.publisher.budget._left = -0.001
     for i in range(100):
         maker.put(scope(i), floats(i), floats(i + 1, COUNT), usage=usage)
         maker.next_iteration()

@@ -16,6 +16,7 @@ import pytest
 import nearhit
 from nearhit.cache.remote import protocol
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.cache.remote.peers import RoundTrip
 from nearhit.cache.store import EntryStore, StoreUsage
 from nearhit.cluster.launch import local
 from nearhit.errors import NearhitError
@@ -114,7 +115,9 @@ def test_a_result_is_reused_on_another_node_but_not_by_another_job_or_geometry(
         look = user.operator("f").lookup
         (result,) = eventually(lambda: [r for r in [look(x * 1.001, location=7)] if r is not None])
         assert np.array_equal(result, y)
-        assert user.stats()["hits_remote"] == 1
+        stats = user.stats()  # a payload that came too late to count is kept, and hits next time
+        assert stats["store"]["hits_remote"] == 1
+        assert stats["hits_remote"] == 1 or (stats["late"] and stats["hits_local"] == 1)
         assert look(x * 1.02, location=7) is None
         assert look(x, location=8) is None
 
@@ -261,7 +264,8 @@ def test_searches_that_find_nothing_dwindle_and_come_back_with_hits(join):
     assert hits(user, range(200), 10, usage=usage, reach="paying") > 150
 
 
-def test_a_fetch_that_costs_more_than_recomputing_is_not_made(join):
+def test_a_fetch_that_costs_more_than_recomputing_is_not_made(join, monkeypatch):
+    monkeypatch.setattr(RoundTrip, "within", lambda *_: True)  # which alone would rule it out
     fill(join(0), range(40), MB)
     user, usage = join(1, memory=0), costing(1e-5)
     fetched = 0

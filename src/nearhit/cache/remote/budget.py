@@ -4,15 +4,16 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-_UNTIMED = 0.1  # seconds that a result is taken to cost if its owner stored it with `put`
+_THRESHOLD = 0.002  # seconds to earn first, since the first requests also pay for connecting
+_UNTIMED = 1.0  # seconds that a result is taken to cost if its owner stored it with `put`
 _REINVESTED = 0.25  # of the time that other clients' entries have saved
 
 
 class Budget:
-    """CPU seconds: an `advance`, a `share` of the time spent computing, and part of any gain."""
+    """CPU seconds: a `share` of the time spent computing, and part of any gain."""
 
-    def __init__(self, advance: float, share: float) -> None:
-        self._left = advance
+    def __init__(self, share: float) -> None:
+        self._left = -_THRESHOLD
         self._share = share
 
     @property

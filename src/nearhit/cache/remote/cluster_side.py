@@ -4,6 +4,7 @@ A lookup is answered from what is here: inherited entries, mirrors, and what has
 It waits for another node only if the measured round trip is short enough for that to pay.
 """
 
+import itertools
 import random
 import threading
 import time
@@ -17,10 +18,10 @@ from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.remote import protocol
 from nearhit.cache.remote.fetch import Fetcher
 from nearhit.cache.remote.mirrors import Mirrors
-from nearhit.cache.remote.peers import Call, exchange
+from nearhit.cache.remote.peers import Call, Peer, exchange
 from nearhit.cache.remote.prefetch import Prefetcher
 from nearhit.cache.remote.publisher import Publisher
-from nearhit.cache.remote.search import Lookups, Search
+from nearhit.cache.remote.search import Lookups, Search, Wait
 from nearhit.cache.remote.shard_ring import ShardRing
 from nearhit.cache.remote.tenancy import Tenancy
 from nearhit.cluster.handle import Cluster
@@ -29,10 +30,11 @@ from nearhit.errors import NearhitError
 _TICK = 0.25
 _SPARE_CANDIDATES = 3  # some may be this client's own, out of reach, or copies of one another
 _MOST_ASIDE = 64 << 20  # for mirrors, and again for prefetched payloads
-_REMEASURED = 2  # round trips in each tick, of those that were too long to wait for
+_MEASURED = 2  # round trips in one tick
+_IDLE_TICKS = 4  # between the reports of a client that has stored nothing new
 _WARM_START = 0.05  # seconds for which a new client waits for what its node has kept
 # Shares of the time that a lookup has left:
-_SEARCH_TIME = 0.7  # after which a search is given up, so that the miss too is prompt
+_SEARCH_TIME = 0.6  # after which a search is given up, so that the miss too is prompt
 _LONGEST_TRIP = 0.5  # of a round trip that is waited for, and also of the recompute time
 _LONGEST_BLIND_TRIP = 0.25  # the same where nobody knows what a hit would save
 
@@ -88,8 +90,9 @@ class Remote:
         rows = [row for row, entries in enumerate(found) if not entries]
         if rows and (costs.searching_pays or not worth):
             longest = _LONGEST_TRIP * min(worth, left) if worth else _LONGEST_BLIND_TRIP * left
+            wait = Wait(longest, guess=not 0 < worth < DEADLINE)  # connecting can cost that much
             until = started + _SEARCH_TIME * left
-            proposed = self.search.propose(lookups.select(rows), asked_for, until, longest)
+            proposed = self.search.propose(lookups.select(rows), asked_for, until, wait)
             for row, entries in zip(rows, proposed, strict=True):
                 found[row] = entries
             costs.record_remote(time.monotonic() - started)
@@ -178,14 +181,17 @@ class Remote:
 
     def _watch(self) -> None:
         """Follow the membership, and this client's share of its node's memory."""
-        while not self._closed.is_set():
+        distant = [peer for peer in self.placement.peers.values() if peer.round_trip.like]
+        _time_round_trips(random.sample(distant, min(len(distant), 1)))
+        for tick in itertools.count(1):
             aside = self._aside() * (self._mirrors.used + self.prefetcher.used)
             self._own_entries.resize(self.tenancy.quota - aside)
             if self._closed.wait(_TICK):
                 break
-            self.tenancy.report(time.monotonic() + 2 * _TICK, self.publisher.published)
+            if tick % _IDLE_TICKS == 0 or not self.tenancy.up_to_date:
+                self.tenancy.report(time.monotonic() + 2 * _TICK, self.publisher.published)
             self.fetcher.forget_departed()
-            self._measure()
+            self._measure_again()
             troubled = self.placement.tend()
             with suppress(NearhitError, OSError):  # the registry is not on the lookup path
                 members = self._cluster.members(self._cluster.poll_interval / (1 + 3 * troubled))
@@ -193,16 +199,19 @@ class Remote:
                     self.placement.follow(members)
                     self._members = members
 
-    def _measure(self) -> None:
-        """Connect, and time round trips, so that no lookup has to."""
-        peers = list(self.placement.peers.values()) if self.search.used else []
-        if (gateway := self.placement.gateway) is not None and peers:
-            peers = [gateway, random.choice(peers)]
-        unknown = [peer for peer in peers if not peer.round_trip.seconds]
-        doubted = [peer for peer in peers if peer.round_trip.doubted]
-        due = unknown + random.sample(doubted, min(len(doubted), _REMEASURED))
-        for _ in range(1 + bool(unknown)):  # a call that has to connect is not timed
-            calls = [Call(peer, protocol.Ping()) for peer in due]
-            exchange(calls, time.monotonic() + _TICK, patient=True)
-        for peer in due:
+    def _measure_again(self) -> None:
+        """Time the round trips that have kept lookups from waiting, as far as the budget goes."""
+        if (budget := self.prefetcher.budget).open:
+            peers = self.placement.peers.values()
+            doubted = [peer for peer in peers if peer.round_trip.doubted]
+            with budget.charged(self.placement.weight):
+                _time_round_trips(random.sample(doubted, min(len(doubted), _MEASURED)))
+
+
+def _time_round_trips(peers: list[Peer]) -> None:
+    for _ in range(2):  # a call that has to connect is not timed
+        calls = [Call(peer, protocol.Ping()) for peer in peers]
+        exchange(calls, time.monotonic() + _TICK, patient=True)
+        for peer in peers:
             peer.round_trip.doubted = False
+        peers = [call.peer for call in calls if call.reply and not call.seconds]

@@ -29,26 +29,38 @@ _SPIN = 0.0004
 _SPARE_LINKS = 4
 _WORTH_DRAINING = 1 << 20
 _RISE = 0.1
+_CONNECTING = 3  # round trips that a first request takes
 _RELAYS_SHARE = 0.8  # of the time left, so that the gateway answers with what it has
 
 
 class RoundTrip:
-    """How long a small request takes. It is 0 until measured, so that one lookup tries it."""
+    """How long a small request takes. Until it is measured, it follows from `like`, or is 0."""
 
-    def __init__(self) -> None:
+    def __init__(self, like: "RoundTrip | None" = None) -> None:
         self.seconds = 0.0
+        self.like = like
         self.doubted = False  # it has kept a lookup from waiting, and is to be measured again
 
     def record(self, seconds: float, patient: bool) -> None:
         """A background thread also waits for the interpreter, so its times are upper bounds."""
+        if self.like is not None:
+            self.like.record(seconds, patient)
         if not self.seconds or (patient and seconds < self.seconds):
             self.seconds = seconds
         elif not patient:
             self.seconds += _RISE * (seconds - self.seconds)
 
-    def within(self, seconds: float) -> bool:
-        self.doubted |= self.seconds > seconds
-        return self.seconds <= seconds
+    def within(self, seconds: float, guess: bool = True) -> bool:
+        """Without `guess`, one that has yet to be measured is too long."""
+        expected = self.seconds or (_CONNECTING * self.like.seconds if self.like else 0.0)
+        short = expected <= seconds and (guess or self.seconds > 0)
+        self.doubted |= not short
+        return short
+
+    def failed_to_connect(self, seconds: float) -> None:
+        """Others like it are then not tried until something has been measured."""
+        if self.like is not None:
+            self.like.seconds = self.like.seconds or seconds
 
 
 class Peer:
@@ -285,6 +297,8 @@ def _exchange(calls: Sequence[Call], deadline: float, patient: bool, grace: floa
     finally:
         for call, link, was_fresh in waiting.values():
             call.seconds = 0.0 if was_fresh else time.monotonic() - started
+            if was_fresh:
+                call.peer.round_trip.failed_to_connect(time.monotonic() - started)
             call.peer.failed(link)
             call.peer.tend()  # the answer may be there, if it was this process that was held up
 

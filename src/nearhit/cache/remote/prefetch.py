@@ -32,7 +32,7 @@ _WIDENING = 1.5  # the next key is only guessed
 _BATCH = 32
 _BATCH_BYTES = 1 << 20
 _PATIENCE = 0.5
-_ADVANCE, _SHARE = 0.005, 0.0025
+_SHARE = 0.0025  # of the time spent computing what this client lacked
 _MOST_DEFERRED = 256
 _SETTLING = 0.02  # seconds in which the caller may compute and store a result itself
 
@@ -56,7 +56,7 @@ class Prefetcher:
     ) -> None:
         self.hits = 0
         self.used = 0  # how many of its two stages have held payloads
-        self.budget = Budget(_ADVANCE, _SHARE)
+        self.budget = Budget(_SHARE)
         self._filled: set[bool] = set()
         self._own = own
         self._placement = placement
@@ -74,7 +74,7 @@ class Prefetcher:
 
     def metadata(self, lookups: Lookups) -> None:
         """Remember these lookups for the next iteration."""
-        if self._schedule.rest < 2 and self.budget.open and len(self._wishes) < _MOST:
+        if self._schedule.rest < 2 and len(self._wishes) < _MOST:
             for i, (bucket,) in enumerate(lookups.probes):
                 if bucket not in self._wishes:
                     key = lookups.keys[i].tobytes()

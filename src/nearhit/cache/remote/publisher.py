@@ -23,7 +23,7 @@ from nearhit.cache.remote.shard_ring import Ring, ShardRing
 _BATCH = 128
 _PATIENCE = 0.5
 _SHORTEST_WAIT, _LONGEST_WAIT = 0.01, 0.25
-_ADVANCE, _SHARE = 0.01, 0.0075
+_SHARE = 0.0075  # of the time that its entries took to compute
 _DUTY = 0.01  # the share of a core that publishing aims to stay under
 
 
@@ -39,7 +39,7 @@ class Publisher:
     ) -> None:
         """`removed` is told of each entry of another client's that has turned out to be gone."""
         self.published = False
-        self.budget = Budget(_ADVANCE, _SHARE)
+        self.budget = Budget(_SHARE)
         self._tell_removed = removed
         self._flushing = 0
         self._job = job

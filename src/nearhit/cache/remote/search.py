@@ -1,9 +1,9 @@
 """Asks the sharded index which entries lie near some keys."""
 
-import math
 import time
 from collections import defaultdict
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -37,24 +37,29 @@ class Lookups:
         return Lookups(scopes, self.keys[rows], probes, radii, self.partitioned)
 
 
+class Wait(NamedTuple):
+    """The longest round trip that a lookup waits for, and whether it tries unmeasured shards."""
+
+    seconds: float
+    guess: bool
+
+
 class Search:
     """Finds candidates for a client's lookups, in its mirrors or else by asking the shards."""
 
     def __init__(self, job: str, placement: ShardRing, mirrors: Mirrors) -> None:
         self.mirrored = 0
-        self.used = False
         self._job = job
         self._placement = placement
         self._mirrors = mirrors
 
     def propose(
-        self, lookups: Lookups, limit: int, deadline: float, longest: float = math.inf
+        self, lookups: Lookups, limit: int, deadline: float, wait: Wait | None = None
     ) -> list[list[Entry] | None]:
         """For each key the entries within its radius, nearest first; None for want of an answer.
 
-        A lookup gives `longest`, and then no shard with a longer round trip is asked.
+        Without a `wait`, the caller is in the background and can bear slow answers.
         """
-        patient = longest == math.inf
         found: list[list[Entry] | None] = [None] * len(lookups.scopes)
         for scope in self._mirrors.scopes.keys() & lookups.scopes:
             rows = [row for row, each in enumerate(lookups.scopes) if each == scope]
@@ -66,19 +71,16 @@ class Search:
         if None in found and (ring := self._placement.ring).peers:
             rows = [row for row, entries in enumerate(found) if entries is None]
             some = lookups.select(rows)
-            for row, answer in zip(
-                rows, self._ask(ring, some, limit, deadline, longest), strict=True
-            ):
+            for row, answer in zip(rows, self._ask(ring, some, limit, deadline, wait), strict=True):
                 found[row] = answer
-            if not patient:
+            if wait:
                 buckets = None if some.partitioned else [probes[0] for probes in some.probes]
                 self._mirrors.note_asked(some.scopes, buckets)
         return found
 
     def _ask(
-        self, ring: Ring, lookups: Lookups, limit: int, deadline: float, longest: float
+        self, ring: Ring, lookups: Lookups, limit: int, deadline: float, wait: Wait | None
     ) -> list[list[Entry] | None]:
-        self.used = True
         owners = iter(ring.owners([bucket for probes in lookups.probes for bucket in probes]))
         parts: dict[tuple[Peer, bytes], dict[int, list[int]]] = defaultdict(dict)
         for row, probes in enumerate(lookups.probes):
@@ -88,7 +90,7 @@ class Search:
         calls, rows_of, unanswered = [], [], set[int]()
         patience = deadline - time.monotonic()
         for (peer, table), wanted in parts.items():
-            if not peer.round_trip.within(longest):
+            if wait and not peer.round_trip.within(*wait):
                 unanswered.update(wanted)
                 continue
             for start in range(0, len(wanted), protocol.MOST_KEYS):
@@ -99,7 +101,7 @@ class Search:
                 calls.append(Call(peer, query, some.keys))
                 rows_of.append(rows)
         if calls:
-            exchange(calls, deadline, patient=longest == math.inf)
+            exchange(calls, deadline, patient=wait is None)
         proposed: list[list[Entry]] = [[] for _ in lookups.scopes]
         for call, rows in zip(calls, rows_of, strict=True):
             if isinstance(call.reply, protocol.Found):

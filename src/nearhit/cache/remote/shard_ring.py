@@ -48,7 +48,8 @@ class ShardRing:
         self.gateway: Peer | None = None  # through which a large cluster is reached
         self._home = home
         self._grid = self._routed = Grid([], {})
-        self._relayed = RoundTrip()  # one for all, since each peer is seldom asked
+        self._distant = RoundTrip()  # typical of nodes on other machines
+        self._relayed = RoundTrip(self._distant)  # one for all, since each peer is seldom asked
         self.ring = Ring([])
         self._secret = secret
         self._addresses = Addresses()
@@ -61,6 +62,7 @@ class ShardRing:
         return 2 + _RELAY_WORK * self._grid.axes * (self.gateway is not None)
 
     def follow(self, members: Sequence[Member]) -> None:
+        here = next((member.host for member in members if member.name == self._home), None)
         peers, lives, new_hosts = {}, dict[str, object](), []
         for member in members:
             if member.up and member.cache is not None:
@@ -70,6 +72,8 @@ class ShardRing:
                     peers[name] = self.peers[name]
                 else:
                     peers[name] = Peer(name, member.cache, self._addresses, self._secret)
+                    if member.host != here:
+                        peers[name].round_trip.like = self._distant
                     new_hosts.append(member.cache[0])
         self._addresses.expect(new_hosts)
         previous, self.peers, self._lives = self.peers, peers, lives
@@ -105,7 +109,7 @@ class ShardRing:
                 if gateway is None or peer is gateway or peer is home:
                     peer.way = None
                     if peer.round_trip is self._relayed:
-                        peer.round_trip = RoundTrip()
+                        peer.round_trip = RoundTrip(self._distant)
                 else:
                     peer.way = Way(gateway, partial(self._grid.route, gateway.name, name))
                     peer.round_trip = self._relayed

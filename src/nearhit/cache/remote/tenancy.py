@@ -39,6 +39,7 @@ class Tenancy:
         self._own_entries = own_entries
         self._holder = own_entries.arena.holder
         self._home: Peer | None = None
+        self._reported = 0  # bytes in use
         self._unlisted: deque[Entry] = deque()
         self._listed: deque[Entry] = deque()
         self._estates: dict[Holder, list[Entry]] = {}  # each in order of where its entries end
@@ -48,7 +49,8 @@ class Tenancy:
 
     @property
     def up_to_date(self) -> bool:
-        return not self._unlisted and self._home is self._placement.peers.get(self._holder.node)
+        known = self._home is self._placement.peers.get(self._holder.node)
+        return known and not self._unlisted and self._reported == self._own_entries.used
 
     def add(self, entries: Sequence[Entry]) -> None:
         if self._holder.node:
@@ -85,7 +87,7 @@ class Tenancy:
             self._job, self._holder, self._wanted, used, published, leaving, counters
         )
         if isinstance(quota := _ask(home, report, deadline), protocol.Quota):
-            self.quota, self._home = max(quota.size, 0), home
+            self.quota, self._home, self._reported = max(quota.size, 0), home, used
             self._inherit(home, {} if leaving else dict(quota.estates), deadline)
 
     def _list(self, home: Peer, deadline: float, thorough: bool) -> None:
