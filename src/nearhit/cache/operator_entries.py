@@ -22,14 +22,19 @@ from nearhit.cache.policy.scope import digest
 _GRACE = 0.02
 _SCOPES_KEPT = 512  # clearing more than this would be a noticeable pause
 _LEAST_INPUT = 16 << 10  # bytes that take as long to encode as any call does
+_CONVERTING = 6
 _HANDING_OVER = 0.0007  # seconds after the deadline, for the last read that began before it
 
 
-def deadline_for(inputs: Sequence[np.ndarray]) -> float:
-    """When a lookup that starts now is due. Each further piece of input gets as long again."""
+def deadline_for(inputs: Sequence[np.ndarray], joined: bool = False) -> float:
+    """When a lookup that starts now is due. Each further piece of input gets as long again.
+
+    Inputs that must first be converted, or `joined` into one, count as larger than they are.
+    """
     size = 0
     for x in inputs:
-        size += max(x.nbytes, 4 * x.size, _LEAST_INPUT)
+        ready = not joined and x.dtype.char in "fdFD" and x.flags.c_contiguous
+        size += max(x.nbytes if ready else _CONVERTING * max(x.nbytes, 4 * x.size), _LEAST_INPUT)
     return time.monotonic() + DEADLINE * max(size / PIECE, 1.0)
 
 

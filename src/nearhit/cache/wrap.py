@@ -180,7 +180,8 @@ class Reuser:
             ):
                 costs.settle()
             allowed = costs.allows(place.position) and self._is_own(call, place)
-        deadline, x = (deadline_for(call.inputs), self._encode(call)) if allowed else (0.0, None)
+        deadline = deadline_for(call.inputs, joined=len(call.inputs) > 1) if allowed else 0.0
+        x = self._encode(call) if allowed else None
         if x is None:
             returned = call.compute()
             if type(returned[0]) is not np.ndarray or returned[0].dtype.kind not in "fc":
