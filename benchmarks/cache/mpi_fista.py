@@ -80,6 +80,8 @@ def main():
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
 
+    # Once a large block has been freed, malloc keeps the transforms' buffers, for every way alike.
+    np.empty(24 << 20, np.uint8)
     slices = range(world.rank * options.chunks, (world.rank + 1) * options.chunks)
     data = np.array([normal(blobs(N, z).reshape(N, N), z) for z in slices])
     seconds, drift = {way: [] for way in WAYS}, dict.fromkeys(WAYS, 0.0)
