@@ -282,3 +282,18 @@ def test_a_save_gives_way_on_a_link_but_not_for_ever(make_rig, hosts, gives_way)
     saver = Saver(rig, JOB, epoch, team[0], team, None, 1 << 20, lambda: not looks.append(1))
     assert rig.save([saver], 1).tiles[0].holders == ("n0", "n1")
     assert (len(looks) > 10) == gives_way
+
+
+def test_loading_uses_both_holders_but_not_one_that_has_left_the_team(make_rig, monkeypatch):
+    rig, asked, session = make_rig("abc"), set(), Peers.session
+    first, _, third = rig.new_epoch()
+    tiles = {"large": np.arange(3 << 20, dtype=np.int32)}
+    manifest = first.commit(1, first.secure(first.stage(1, tiles, None)), b"")
+    monkeypatch.setattr(saver_module, "_BLOCKS_A_READER", 1)
+    monkeypatch.setattr(Peers, "session", lambda self, d: asked.add(d.node) or session(self, d))
+    without_n0 = Saver(rig, JOB, 1, rig.nodes["n2"], [rig.nodes["n1"], rig.nodes["n2"]])
+    for saver, holders in ((third, {"n0", "n1"}), (without_n0, {"n1"})):
+        asked.clear()
+        saver.load(manifest, loaded := {"large": np.zeros(3 << 20, np.int32)})
+        np.testing.assert_equal(loaded, tiles)
+        assert asked == holders

@@ -4,7 +4,7 @@ A disk counts as a copy only for the packs that it reports at the time of asking
 comes back with an empty or an old disk counts for nothing that it has lost.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from functools import cache
 from pathlib import Path
@@ -59,17 +59,20 @@ class Copies:
         }
         return [c.describe() for c in packs if c.pack not in shared and not self.holders(c.pack)]
 
-    def gatherer(self, contents: PackContents, turn: int = 0) -> Gatherer:
+    def gatherer(
+        self, contents: PackContents, turn: int = 0, team: Collection[str] = ()
+    ) -> Gatherer:
         """This disk, the first holders, shared folders, and only then a search of every disk.
 
-        Readers with an odd and an even `turn` start with different holders.
+        Readers with an odd and an even `turn` start with different holders. One outside the `team`
+        comes last, since it may be a lost machine that has yet to be marked down.
         """
 
         def sources() -> Iterator[Source]:
             if self._local:
                 yield self._local
             first = [d for d in self._placement.disks if d.node in contents.tiles[0].holders]
-            yield from reversed(first) if turn % 2 else first
+            yield from sorted(first[:: -1 if turn % 2 else 1], key=lambda d: d.node not in team)
             yield from shared_stores(self._folder, self._peers.run)
             yield from self.holders(contents.pack)
 
@@ -90,14 +93,17 @@ class Copies:
     def ensure_two(self, packs: list[PackContents], *, verify: bool) -> None:
         """Give each pack two independent copies, or raise `SaveDelayed` after doing what can be.
 
-        With `verify`, a copy counts only once its holder has read it through. The error is
-        `StateLost` if some pack has no copy left at all.
+        With `verify`, a copy counts only once its holder has read it through, and packs that lack
+        one go first. The error is `StateLost` if some pack has no copy left at all.
         """
         if not self._listing()[0]:
             self._peers.silent.clear()
             raise SaveDelayed("no node's agent answers")
-        if not verify:
-            packs = [c for c in packs if not self._placement.enough(self.holders(c.pack))]
+
+        def has_two(contents: PackContents) -> bool:
+            return self._placement.enough(self.holders(contents.pack))
+
+        packs = sorted(packs, key=has_two) if verify else [c for c in packs if not has_two(c)]
         problems = parallel_map(lambda contents: self._ensure_two(contents, verify), packs, FAN_OUT)
         for kind in (StateLost, SaveDelayed):
             if error := next((p for p in problems if isinstance(p, kind)), None):

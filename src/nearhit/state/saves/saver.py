@@ -81,6 +81,7 @@ class Saver:
         self._pager = pager
         self._link_is_needed = link_is_needed
         self._snapshots = Snapshots(snapshot_memory)
+        self._team = {member.name for member in team}
         self._placement = Placement(map(disk_of, team))
         self._failures: Counter[str] = Counter()
         self._waits: list[str] = []
@@ -212,7 +213,7 @@ class Saver:
             placed = {tile.offset: targets[tile.name] for tile in contents.tiles if tile.size}
             arrays, buffer = Arrays(placed, self._pager), aligned_buffer()
             try:
-                with copies.gatherer(contents, turn) as gatherer:
+                with copies.gatherer(contents, turn, self._team) as gatherer:
                     for block in parts:
                         arrays.copy(block, gatherer.read(block, buffer), to_arrays=True)
             except StateLost as error:
