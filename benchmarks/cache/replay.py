@@ -19,6 +19,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -44,6 +45,8 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
     load = workload.Workload(options, team.rank)
     how, _, design = way.partition("=")
     connect = lockstep.load(design or "nearhit:connect")
+    if options.announce:
+        connect = partial(connect, iterations=options.iterations)
     job, counts, waits, sticky = f"{name}-{load.job}", Counter[str](), [], []
     extras: dict[bool, list[float]] = {True: [], False: []}  # of hits, and of other calls
     with connect(

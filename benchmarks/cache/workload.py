@@ -33,6 +33,7 @@ def add_options(options: argparse.ArgumentParser) -> None:
     add("--largest", type=parse_size, default="4M")
     add("--recompute", type=float, default=0.002, help="seconds of CPU time")
     add("--follow", action="store_true", help="odd clients repeat even ones, an iteration behind")
+    add("--announce", action="store_true", help="tell the cache the number of iterations")
     add("--seed", type=int, default=0)
 
 

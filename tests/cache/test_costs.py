@@ -47,7 +47,7 @@ def test_a_solve_of_known_length_may_wait_for_its_first_hits(overhead):
     assert run(1, overhead, lambda i: 0, rounds=80, told=True) <= 1.05
 
 
-def lockstep(clients, rounds, told):
+def lockstep(clients, rounds, told, near=True):
     """The slowest client's time in each round, where nothing is ever reused and chunks move."""
     rng = np.random.default_rng(1)
     rules = [CostModel(0.0, range(rounds * told), job=5) for _ in range(clients)]
@@ -57,6 +57,8 @@ def lockstep(clients, rounds, told):
         for c, chunks in enumerate(rng.permutation(positions).reshape(clients, -1).tolist()):
             for position in chunks:
                 spent = rng.uniform(0.2, 0.6) if rules[c].allows(position) else None
+                if spent:
+                    rules[c].record_nearness(near)
                 rules[c].record(1.0, spent)
                 seconds[c] += 1 + (spent or 0)
             rules[c].next_round()
@@ -70,6 +72,11 @@ def test_a_lockstep_job_pays_for_a_probe_once(clients, told):
     longest = lockstep(clients, 80, told)
     assert longest.mean() <= 1.025
     assert (longest[26:] == 1).mean() == pytest.approx(2 / 3)  # three whole cycles
+
+
+@pytest.mark.parametrize("told", [False, True])
+def test_inputs_that_are_never_near_cost_a_short_lockstep_job_one_percent(told):
+    assert lockstep(64, 40, told, near=False).mean() <= 1.012
 
 
 def test_a_client_that_was_idle_or_resumed_probes_with_the_others():

@@ -7,6 +7,7 @@ import pytest
 
 import nearhit
 from nearhit import NearhitError
+from nearhit.cache.policy.key import Sketch
 
 SIZE = 1 << 16
 MEMORY = 16 * 8 * SIZE
@@ -135,3 +136,20 @@ def test_a_hit_that_is_held_up_after_its_read_is_a_miss(cache, monkeypatch, many
     )
     assert (op.lookup_many([x])[0] if many else op.lookup(x)) is None
     assert cache.stats()["late"] == 1
+
+
+@pytest.mark.parametrize(("transposed", "hits"), [(False, False), (True, True)])
+def test_the_deadline_includes_the_key_but_allows_for_converting(monkeypatch, transposed, hits):
+    clock, encode = [time.monotonic() + 60], Sketch.encode
+
+    def slow(*arguments):
+        clock[0] += 0.008
+        return encode(*arguments)
+
+    x = np.ones((1024, 1024), np.float32, order="F" if transposed else "C")
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.01) as cache:
+        op = cache.operator("f")
+        op.put(x, np.ones(3))
+        monkeypatch.setattr(Sketch, "encode", slow)
+        monkeypatch.setattr(time, "monotonic", lambda: clock[0])
+        assert (op.lookup(x) is not None) == hits

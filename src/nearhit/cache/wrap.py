@@ -208,6 +208,9 @@ class Reuser:
             counts.lookups += 1
             place.streak += 1
             counts.near += bool(offer.entries)
+            warming = expected and place.streak <= self._depth
+            if offer.entries or not warming:
+                costs.record_nearness(bool(offer.entries))
         if stored is not None:
             result = call.deliver(stored, offer.described[0].form)
             used = compress(offer.entries, offer.fit.used[0].tolist())
@@ -219,7 +222,6 @@ class Reuser:
                 self._costs.record(worth, time.perf_counter() - started, saved=worth)
             return result
 
-        warming = expected and place.streak <= self._depth
         before = time.perf_counter()
         returned = call.compute()
         place.seconds = seconds = time.perf_counter() - before

@@ -23,6 +23,7 @@ _UNEVEN = 0.6  # of each budget, where clients probe different numbers of locati
 _LOSS_LIMIT = 0.0175  # of the compute time; probes are rarer while more has been lost
 _FADE = 0.9
 _OUTLIER = 3  # times the cheapest miss; a dearer call has met new memory or lost its core
+_ALL_FAR = 8  # lookups in a row that found nothing near, after which little is hoped for
 _SHORT_SOLVE = 40  # rounds that are counted on where the length is not known
 PROBE_ROUNDS = 6
 _PROBE_SPACING = 3  # from the start of one probe to that of the next, in probes
@@ -131,6 +132,7 @@ class CostModel:
         self._gain_on_opening = -math.inf
         self._in_debt = False
         self.settled = True  # whether the inputs have come near enough to try the advance on
+        self._far = 0  # lookups in a row
         self._advanced = 0.0  # seconds of the advance that have been spent
         self._least_spent = math.inf  # on a miss
 
@@ -152,7 +154,7 @@ class CostModel:
             self._least_spent = min(self._least_spent, spent)
         usual = min(spent, _OUTLIER * self._least_spent)
         self._recent_spent = _FADE * self._recent_spent + usual
-        self._advanced += spent * self.settled
+        self._advanced += spent * self._advancing
         self.spent += spent
         self.saved += saved
         if not warming:
@@ -163,6 +165,10 @@ class CostModel:
             elif calls >= 2 * _CONVINCING_CALLS and all_saved < all_spent / 4 and self._owes():
                 self._close()
         self._plan()
+
+    def record_nearness(self, near: bool) -> None:
+        """Count a lookup at a location that has warmed up, and whether any entry was near."""
+        self._far = 0 if near else self._far + 1
 
     def record_recompute(self, seconds: float) -> None:
         self.recompute += (seconds - self.recompute) * (0.1 if self.recompute else 1.0)
@@ -206,14 +212,14 @@ class CostModel:
 
     def settle(self) -> None:
         """The inputs have come near one another, so the advance starts now."""
-        self.settled = True
+        self.settled, self._far = True, 0
         if not self._paying:
             self._probe = 0
         self._plan()
 
     @property
     def _advancing(self) -> bool:
-        return self.settled and self._advanced <= self._advance
+        return self.settled and self._far < _ALL_FAR and self._advanced <= self._advance
 
     def _owes(self) -> bool:
         return self.spent - self.saved > max(self._advance, _LOSS_LIMIT * self._work)
@@ -269,7 +275,7 @@ class CostModel:
             return math.inf
         if self.rounds >= _OPENING and self._iteration // PROBE_ROUNDS % _PROBE_SPACING:
             return 0.0
-        return usual / 3 if self._in_debt else usual
+        return usual / 3 if self._in_debt or self._far >= _ALL_FAR else usual
 
     def _plan(self) -> None:
         """Work out what `allows` needs. Most calls bypass the cache, and have no time for that."""
