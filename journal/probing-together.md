@@ -1,0 +1,39 @@
+# Probing together
+
+## The problem
+
+Each client kept its own losses to 1.5%, yet ten of them in lockstep took 1.04 to 1.09 times the
+uncached time. A round lasts as long as its slowest client. Clients probed the same share of their
+locations, but a share of 3% is one location at one client and seven at another, so the job paid the
+largest number in every round.
+
+The opposite fault showed in an mpi4py FISTA with 8 chunks a rank. It spent its whole advance in
+the first two iterations, when no input is near another, and gained nothing (0.95 times).
+
+## Decision
+
+- Probes take 6 iterations of every 18, at three times the share. Which ones follows from the job
+  and the iteration, counting those in which a client is idle or that came before it resumed.
+- Within a probing round, a client stops once it has lost 1.2 times the round's budget. That, more
+  than the common rounds, is what bounds the slowest client.
+- Where a round has many calls, all budgets are 60% of those for a single location. With the whole
+  advance, a simulated job of 64 clients and known length took 1.028 times before any cost of bypassing.
+- The advance waits until 128 sampled values of an input show steps near the gates' cap. It stops
+  after 8 lookups in a row that found nothing near, since a sample can miss all that changes.
+
+## What failed
+
+| Version | What happened |
+|---|---|
+| A budget of 0.8% for a single location too | In simulation, reuse that began at round 100 of 400 took 0.77 of the time, against 0.69 |
+| Start the advance once steps are within the tolerance | FISTA was within it at iteration 6, but first hit at 13, or at 28 without `iterations` |
+| Close after one round that lost time | FISTA hits in about every other round; a solve that could hit 44% got 11% |
+| Let a first probe take twice the advance | The simulated worst case rose from 1.023 to 1.052, and it did not help. The real cause was that the mean step across bypassed calls looked like a sharp bend, which shut the gates for the whole probe. |
+
+A wrong guess: that this FISTA's lack of hits was all the cost rule's doing. With a true image of
+flat zeros and ones it has none even without that rule, because the contrast rule takes flat areas for a
+bright background. With texture it hits 44%. The contrast rule was left alone: a faint feature on a
+flat area is what it protects.
+
+A call that bypasses the cache is not free. Its Python runs with cold caches, and took 16 µs at best
+and 100 µs on an overloaded machine, which is 0.8 to 5% of a 2 ms computation.
