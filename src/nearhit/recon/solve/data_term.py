@@ -41,6 +41,11 @@ class _Projections:
         self.content: list[np.ndarray] = []
         self._gaps: tuple[Gaps, margin.Coarse] | None = None
 
+    @property
+    def gaps(self) -> Gaps | None:
+        """The gaps that are being filled."""
+        return self._gaps[0] if self._gaps else None
+
     def solve_for_gaps(self, guess: Guess) -> None:
         """Collective. From now on, wide gaps are filled from what other views saw."""
         w, g = self._workspace, self._workspace.geometry
@@ -116,8 +121,7 @@ def compute_data_term(
             for y, row in enumerate(data_term, workspace.rows.start):
                 with workspace.pager.using([row]):
                     fbp.clear_corners(row, y)
-        wanted = workspace.geometry.refilled and workspace.spec.request is not None and not fbp
-        refill = Refill(workspace, detector) if wanted else None
+        refill = None if fbp else Refill.if_needed(workspace, detector, projections.gaps)
     return sum(projections.repaired.values()), refill
 
 

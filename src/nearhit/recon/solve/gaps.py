@@ -18,10 +18,12 @@ from nearhit.scans.mends import numbered
 _LEAST_SHARE = 0.01  # of the pixels; interpolation does for less
 _EFFORT = margin.Effort(columns=96, most_layers=32, views=95, iterations=60, reach=1.0)
 _WIDE_EFFORT = _EFFORT._replace(columns=64)
+_FINE = 128  # columns
 _WHOLE_LINE = 0.9
 _AIR = 0.1  # of the peak
 _MOST_UNSEEN = 0.07  # of the columns
-_MOST_UNSEEN_DISC = 0.16  # its diameter, in detector widths
+_MOST_UNSEEN_DISC = 0.07  # its diameter, in detector widths
+_SMALL_DISC, _SMALL_SHARE = 16, 0.16  # pixels, and widths: this much does no harm either
 
 
 class Gaps:
@@ -37,6 +39,11 @@ class Gaps:
         """Whether interpolation would lose too much."""
         thick = any((lines[1:] & lines[:-1]).any() for lines in (self.rows, self.columns))
         return thick and _LEAST_SHARE < self.mask.mean() < 1
+
+    @property
+    def needs_refill(self) -> bool:
+        """Whether the detector is much finer than the small solve."""
+        return len(self.columns) > _FINE
 
     def solve(
         self,
@@ -71,7 +78,8 @@ class Gaps:
         sample = depth > _AIR * depth.max()
         beside = np.convolve(sample.any(axis=1), [1, 1, 1])[1:-1] > 0
         # Voxels near the axis move up and down too little to leave a gap between rows.
-        thickest = max(_MOST_UNSEEN_DISC * g.width * abs(math.sin(g.tilt)), 1)
+        disc = max(_MOST_UNSEEN_DISC * g.width, min(_SMALL_DISC, _SMALL_SHARE * g.width))
+        thickest = max(disc * abs(math.sin(g.tilt)), 1)
         for run in np.split(np.arange(g.height), np.flatnonzero(np.diff(self.rows)) + 1):
             inner = not g.tilt or (run[0] > 0 and run[-1] < g.height - 1)
             if self.rows[run[0]] and inner and len(run) > thickest and beside[run].any():

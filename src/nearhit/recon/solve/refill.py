@@ -1,58 +1,59 @@
-"""Filling the columns beside the detector again, from a rough solve at full resolution.
+"""Filling what the detector didn't measure again, from a rough solve at full resolution.
 
-With the axis a little off the middle, the coarse fill tells the rim that it has no detail. The data
-term is linear in the fill, so the fill's part is kept aside and then exchanged for a sharp one.
+The first fill of a gap, or of the columns beside the detector, is coarse, and tells the volume that
+it has no detail. The data term is linear in the fill, so the fill can be exchanged for a sharp one.
 """
 
 import numpy as np
 
-from nearhit.lamino.operators.spectra import beside_detector
+from nearhit.lamino.checks.roll import upright
+from nearhit.lamino.operators import spectra
 from nearhit.lamino.solver import step_size
 from nearhit.lamino.solver.fista import Sums
+from nearhit.parallel import parallel_map
 from nearhit.recon.comm.stacks import Stack
+from nearhit.recon.solve.gaps import Gaps
 from nearhit.recon.solve.halos import HaloSwap
 from nearhit.recon.solve.normal import Normal
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
 
 _ROUGH_ITERATIONS = 20
+_GAP_ROUNDS = 2
 _SHORTENINGS = (1.0, 0.5, 0.2, 0.05)
 
 
 class Refill:
-    """The coarse fill's part of this node's data term. Every method is collective."""
+    """The coarse fills in this node's data term. Every method is collective."""
 
-    def __init__(self, workspace: Workspace, detector: Stack) -> None:
-        self._workspace = w = workspace
-        shape = (w.rows.stop - w.rows.start, w.geometry.nz, w.geometry.n)
-        self._coarse = w.local.array("fill", shape, np.float32)
-        w.stacks.each_plane(detector, self._backproject, w.planes)
-        w.local.each_tile(w.z.adjoint, w.planes, [self._coarse], write=False)
+    def __init__(self, workspace: Workspace, fills: "list[_Margin | _InGaps]") -> None:
+        self._workspace, self._fills = workspace, fills
+
+    @classmethod
+    def if_needed(cls, workspace: Workspace, detector: Stack, gaps: Gaps | None) -> "Refill | None":
+        """`detector` holds the filled projections' spectra, and may be overwritten later."""
+        fills: list[_Margin | _InGaps] = []
+        if workspace.geometry.refilled and workspace.spec.request is not None:
+            fills.append(_Margin(workspace, detector))
+        if gaps and gaps.needs_refill:
+            fills += [_InGaps(workspace, detector, gaps)] * _GAP_ROUNDS
+        return cls(workspace, fills) if fills else None
 
     def sharpen(self, solver: Solver, normal: Normal) -> None:
         """Change the solver's data term, and leave its solves at their start."""
         w, solve = self._workspace, solver.solves[0]
         every = np.arange(w.geometry.planes)
-
-        def through_margin(plane: int, content: np.ndarray, _: np.ndarray) -> None:
-            self._backproject(plane, w.operator.project(plane, content), content)
-
-        def exchange(planes: np.ndarray, coarse: np.ndarray, data_term: np.ndarray) -> None:
-            data_term -= coarse
-            w.z.adjoint(planes, coarse)
-            data_term += coarse
-
-        with normal.apart() as rough:
-            solved = any(self._solve_roughly(solver, rough, factor) for factor in _SHORTENINGS)
-        if solved:
-            w.local.each_tile(
-                lambda out, tile: w.z.forward(tile, every, out),
-                w.planes,
-                [solve.volume],
-                write=True,
-            )
-            w.stacks.each_plane(w.planes, through_margin, w.planes)
-            w.local.each_tile(exchange, w.planes, [self._coarse, solver.data_term], write=False)
+        for fill in self._fills:
+            with normal.apart() as rough:
+                solved = any(self._solve_roughly(solver, rough, factor) for factor in _SHORTENINGS)
+            if solved:
+                w.local.each_tile(
+                    lambda out, tile: w.z.forward(tile, every, out),
+                    w.planes,
+                    [solve.volume],
+                    write=True,
+                )
+                fill.exchange(solver.data_term)
         solve.reset()
 
     def _solve_roughly(self, solver: Solver, normal: Normal, shortening: float) -> bool:
@@ -67,6 +68,82 @@ class Refill:
                 return False
         return True
 
+
+class _Margin:
+    """The part of the data term that comes from the columns beside the detector."""
+
+    def __init__(self, workspace: Workspace, detector: Stack) -> None:
+        self._workspace = w = workspace
+        shape = (w.rows.stop - w.rows.start, w.geometry.nz, w.geometry.n)
+        self._coarse = w.local.array("fill", shape, np.float32)
+        w.stacks.each_plane(detector, self._backproject, w.planes)
+        w.local.each_tile(w.z.adjoint, w.planes, [self._coarse], write=False)
+
+    def exchange(self, data_term: np.ndarray) -> None:
+        """Fill with the shadow of the volume whose planes are in the workspace."""
+        w = self._workspace
+
+        def through_margin(plane: int, content: np.ndarray, _: np.ndarray) -> None:
+            self._backproject(plane, w.operator.project(plane, content), content)
+
+        def swap(planes: np.ndarray, coarse: np.ndarray, data_term: np.ndarray) -> None:
+            data_term -= coarse
+            w.z.adjoint(planes, coarse)
+            data_term += coarse
+
+        w.stacks.each_plane(w.planes, through_margin, w.planes)
+        w.local.each_tile(swap, w.planes, [self._coarse, data_term], write=False)
+
     def _backproject(self, plane: int, spectrum: np.ndarray, out: np.ndarray) -> None:
         w = self._workspace
-        w.operator.backproject(plane, beside_detector(w.geometry, spectrum), out)
+        w.operator.backproject(plane, spectra.beside_detector(w.geometry, spectrum), out)
+
+
+class _InGaps:
+    """What the detector's gaps were filled with, in this node's projections."""
+
+    def __init__(self, workspace: Workspace, detector: Stack, gaps: Gaps) -> None:
+        self._workspace, self._detector, g = workspace, detector, workspace.geometry
+        missing = upright(gaps.mask[None].astype(np.float32), g.axis, g.roll)
+        self._mask = spectra.pad(g, missing)[0] > 0.5
+        self._filled = [
+            values
+            for band in detector.bands(read=True, write=False)
+            for values in parallel_map(self._behind_gaps, _views(band), workspace.pool)
+        ]
+
+    def exchange(self, data_term: np.ndarray) -> None:
+        """Fill with the shadow of the volume whose planes are in the workspace."""
+        w, done = self._workspace, 0
+
+        def project(plane: int, content: np.ndarray, out: np.ndarray) -> None:
+            out[...] = w.operator.project(plane, content)
+
+        def keep_the_change(item: tuple[int, np.ndarray]) -> None:
+            angle, view = item
+            change = np.zeros((1, *self._mask.shape), np.float32)
+            sharp = self._behind_gaps(view)
+            change[0, self._mask] = sharp - self._filled[angle]
+            self._filled[angle] = sharp
+            spectra.to_spectra(w.geometry, change, view)
+
+        def add(planes: np.ndarray, data_term: np.ndarray) -> None:
+            change = np.empty_like(data_term)
+            w.z.adjoint(planes, change)
+            data_term += change
+
+        w.stacks.each_plane(w.planes, project, self._detector)
+        for band in self._detector.bands(read=True, write=True):
+            parallel_map(keep_the_change, list(enumerate(_views(band), done)), w.pool)
+            done += band.shape[1]
+        w.stacks.each_plane(self._detector, w.operator.backproject, w.planes)
+        w.local.each_tile(add, w.planes, [data_term], write=False)
+
+    def _behind_gaps(self, view: np.ndarray) -> np.ndarray:
+        self._workspace.mesh.check()
+        return spectra.from_spectra(self._workspace.geometry, view)[0, self._mask]
+
+
+def _views(band: np.ndarray) -> list[np.ndarray]:
+    """Each angle of `[plane, angle, column]` spectra, with all three axes."""
+    return [band[:, angle : angle + 1] for angle in range(band.shape[1])]
