@@ -67,6 +67,7 @@ def checks(seed: int) -> dict[str, bool | float]:
             for count in (end - first, (end - first) // 2)
         )
         result |= {
+            "not a faint sheet, which stops": not found.guessed,
             "slab holds the sample": bottom <= low and high <= bottom + nz,
             "  to within one slice": bottom <= low + 1 and high - 1 <= bottom + nz,
             "slab, over the sample's thickness": min(nz, frames.shape[1]) / (high - low),

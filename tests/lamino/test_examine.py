@@ -194,6 +194,11 @@ def test_shuffled_frames_are_named_through_noise(seed):
     assert verdict(frames, scan.degrees, Given(scan.tilt, scan.axis)).finding.cause == "order"
 
 
+def test_an_untilted_lattice_is_not_taken_for_frames_out_of_order():
+    scan = varied_scans.make(432)
+    assert verdict(scan.attenuation(), scan.degrees, Given(0, scan.axis)).finding is None
+
+
 def test_the_right_geometry_goes_on():
     assert verdict(sheet(), TURN, Given(25, 50.3, 0, (14, 5))).finding is None
     assert verdict(-sheet(), TURN, Given(25, nonnegative=False)).finding is None

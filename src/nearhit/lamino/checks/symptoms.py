@@ -14,6 +14,7 @@ _BROKEN_SHARE = 0.1
 _COARSE_BLOCKS = 8  # across a view; what moves stays within one from a view to the next
 _FEWEST_VIEWS, _PATTERNS = 48, 4
 _STEADY = 3.5  # standard deviations of the correlation between unrelated views
+_SMOOTH = 0.88  # the correlation between neighbours of a pattern that surely is in order
 _ABOVE_NOISE = 1.15  # of the strongest pattern that noise would make
 
 
@@ -90,6 +91,8 @@ def is_shuffled(views: np.ndarray, angles: np.ndarray) -> bool:
 def is_out_of_order(views: np.ndarray, angles: np.ndarray) -> bool:
     """Whether views that are said to be neighbours are much more like views said to be far off."""
     if views[0].size < _LEAST_BLOCKS // 2:
+        return False
+    if _patterns(views, angles)[0] > _SMOOTH:  # a lattice can look more alike from far off
         return False
     order, along = around_the_arc(angles)
     across = max(_BLOCKS, math.isqrt(_LEAST_BLOCKS * views.shape[2] // views.shape[1]))

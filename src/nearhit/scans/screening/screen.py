@@ -197,7 +197,10 @@ class _Screening:
         times, angles = every[self._seen][sound], self._scan.angles[self._seen][sound]
         if (air := undeclared_beam.from_air(attenuation, times)) is not None:
             action, added = "followed the air beside the sample", np.interp(every, times, air)
-        elif rate := undeclared_beam.from_repeats(attenuation, times, angles):
+        elif rate := (
+            undeclared_beam.from_repeats(attenuation, times, angles)
+            or undeclared_beam.from_half_turn(attenuation, times, angles)
+        ):
             action = "followed the decay between like views"
             even = rate * (every - flats_last * len(self._scan.layout.projections))
             straight = -np.log(np.interp(every, every[[0, -1]], np.exp(-even[[0, -1]])))

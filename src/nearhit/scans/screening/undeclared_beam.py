@@ -10,6 +10,8 @@ _LEAST_DECAY = 0.01  # in attenuation
 _AIR = 0.01  # the most attenuation that air shows next to the flats
 _LEAST_AIR_PATCHES = 3
 _LEAST_VIEWS = 12
+_END_VIEWS, _SEAM = 6, np.radians(8)  # at each end of a half turn, and how nearly they must meet
+_UNEVEN = 0.15  # of the range of a view's patches
 _SURE = 8  # standard errors
 
 
@@ -59,3 +61,29 @@ def from_repeats(attenuation: np.ndarray, times: np.ndarray, angles: np.ndarray)
     error = (changed.mean(axis=1) - rates.mean() * late).std() / np.linalg.norm(late)
     agree = np.mean(np.abs(rates - rate) < rate / 2) >= 0.75
     return rate if agree and rate > max(_LEAST_DECAY / np.ptp(times), _SURE * error) else None
+
+
+def from_half_turn(attenuation: np.ndarray, times: np.ndarray, angles: np.ndarray) -> float | None:
+    """What a steady decay adds for each unit of time, from the two ends of an ordered half turn.
+
+    They show the same sample from opposite sides, so their light, middling and dark patches match.
+    """
+    turned = np.abs(angles - angles[0])
+    steps = np.diff(turned)
+    if len(times) < 2 * _LEAST_VIEWS or steps.min() < 0 or abs(turned[-1] - np.pi) > _SEAM:
+        return None
+    ends = np.r_[:_END_VIEWS, -_END_VIEWS:0]
+    late = ends < 0
+    seam = turned[ends] - np.pi * late
+    # Views far from the seam count less, as a plate's absorption bends there.
+    weights = 1 / (1 + (seam / _SEAM) ** 2)
+    model = np.c_[late, np.vander(seam, 3)] * weights[:, None]
+    levels = np.quantile(attenuation[ends], [0.15, 0.5, 0.85], axis=1).T
+    solver = np.linalg.pinv(model)
+    fitted = solver @ (levels * weights[:, None])
+    error = (levels * weights[:, None] - model @ fitted).std() * np.linalg.norm(solver[0])
+    jump = float(fitted[0].mean())
+    # An axis off the middle brings other parts of an uneven sample into view.
+    least = 2 * _LEAST_DECAY + _UNEVEN * np.mean(levels[:, 2] - levels[:, 0])
+    alike = np.ptp(fitted[0]) < jump / 2
+    return jump / np.ptp(times) if alike and jump > max(least, _SURE * error) else None
