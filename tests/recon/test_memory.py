@@ -97,7 +97,7 @@ def test_no_budget_promises_more_than_its_limit(solves):
             held += budget.arrays - (30 << 20)  # the exchange's buffers
             paging = needs.convolving + 4.5 * needs.plane
             gridding = max(setup, misfit) * (paging + needs.setting_up)
-            held += max(5 * budget.window, planes * paging, gridding)
+            held += max(6 * budget.window, planes * paging, gridding)
         else:
             solving = needs.state + budget.snapshot
             held += planes * needs.convolving + max(

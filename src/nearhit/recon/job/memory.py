@@ -32,9 +32,10 @@ _EXCHANGED = 2
 _FROM_DISK = 4.5
 """A plane and its kernel in use, another two being read, and two being written."""
 
-_WINDOWS = 5
-"""Of rows: one being read, one in use and one being written. Two more hold the planes' rows."""
-_PHASE_SHARE = 0.4
+WINDOWS_AHEAD = 2
+_WINDOWS = WINDOWS_AHEAD + 4
+"""Of rows: those being read, one in use and one being written. Two more hold the planes' rows."""
+_PHASE_SHARE = 0.45
 """Of an offloaded job's room, for windows and threads. The rest holds state, to spare the disk."""
 _ROW_THREAD_SHARE = 0.15
 _PADDING = 1.1

@@ -13,7 +13,7 @@ from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.parallel import PhasedPool, parallel_map
 from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.comm.stacks import Stack
-from nearhit.recon.job.memory import Budget, row_bytes
+from nearhit.recon.job.memory import WINDOWS_AHEAD, Budget, row_bytes
 from nearhit.recon.partition import Partition, batches, length, split
 from nearhit.recon.solve.phases import PhaseTimer
 from nearhit.state.offload.pager import Pager
@@ -107,4 +107,4 @@ class NodeRows:
     def _stream(self, views_of: Callable[[slice], list[np.ndarray]]) -> Iterator[slice]:
         if self._budget.window:
             self._plane_pool.renew()  # windows take the memory that its scratch had
-        return self._pager.stream(self.cuts, views_of)
+        return self._pager.stream(self.cuts, views_of, WINDOWS_AHEAD)

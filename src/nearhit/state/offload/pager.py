@@ -21,8 +21,8 @@ from nearhit.state.offload.banded import Banded
 from nearhit.state.offload.mapping import HUGE_PAGE, Mapping
 from nearhit.state.packs import PAGE, aligned_buffer, open_direct
 
-_PAGES_A_TASK = 4
-_QUEUE_DEPTH = 3
+_PAGES_A_TASK = 2
+_QUEUE_DEPTH = 6
 
 Item = TypeVar("Item")
 
@@ -128,11 +128,14 @@ class Pager:
             self._release(used)
 
     def stream(
-        self, items: Sequence[Item], views_of: Callable[[Item], Iterable[np.ndarray]]
+        self,
+        items: Sequence[Item],
+        views_of: Callable[[Item], Iterable[np.ndarray]],
+        ahead: int = 1,
     ) -> Iterator[Item]:
-        """Each item in turn, with its views in use and the next one's being read."""
+        """Each item in turn, with its views in use and those of the next `ahead` being read."""
         for index, item in enumerate(items):
-            upcoming = [view for n in items[index + 1 : index + 2] for view in views_of(n)]
+            upcoming = [view for n in items[index + 1 :][:ahead] for view in views_of(n)]
             with self.using(views_of(item), upcoming):
                 yield item
 
