@@ -246,9 +246,10 @@ def _(module):
 @on_import("nearhit.cache.split")
 def _(module):
     @around(module.SplitOperator, "apply")
-    def _(apply, self, keys, out, compute, pool, stream, stages):
+    def _(apply, self, keys, out, compute, pool=None, stream=0, stages=None):
         """A hit must be an earlier result of its plane, or a blend of the last few."""
-        if RIG not in os.environ:  # the copies suit only small jobs
+        # The copies suit only small jobs, and packed results never pass through `out`.
+        if RIG not in os.environ or not out.size:
             return apply(self, keys, out, compute, pool, stream, stages)
         results = vars(self).setdefault("recorded", [deque(maxlen=6) for _ in out])
         missed = set()
@@ -267,6 +268,27 @@ def _(module):
             results[plane].append(out[plane].astype(float).ravel())
         hits = [plane for plane in range(len(out)) if plane not in missed]
         note("reuse", misfits=[_misfit(out[plane].ravel(), results[plane]) for plane in hits])
+
+
+@on_import("nearhit.cache.local.packed")
+def _(module):
+    @around(module.PackedEntries, "seal")
+    def _(seal, self, place, result, pieces):
+        seal(self, place, result, pieces)
+        if RIG in os.environ:
+            vars(self).setdefault("recorded", {})[place] = list(map(zlib.crc32, pieces)), set()
+
+    @around(module.PackedEntries, "damaged")
+    def _(check, self, number, pieces):
+        """A piece that is accepted again is a hit, and must be as it was made."""
+        damaged, misfits = check(self, number, pieces), []
+        for place, (sums, used) in vars(self).get("recorded", {}).items():
+            if number in used and not damaged[place]:
+                misfits.append(int(zlib.crc32(pieces[place]) != sums[number]))
+            used.add(number)
+        if misfits:
+            note("reuse", misfits=misfits)
+        return damaged
 
 
 def _misfit(answer, results):
