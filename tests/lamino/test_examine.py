@@ -90,8 +90,8 @@ def test_a_faint_sheets_slab_is_only_a_guess_and_its_true_one_goes_on(seed):
     assert (chosen.finding, chosen.slab) == (None, None)
 
 
-@pytest.mark.parametrize("seed", [14, 21, 52, 68, 87])
-def test_a_sheet_full_of_structure_needs_no_thickness(seed):
+@pytest.mark.parametrize("seed", [14, 21, 52, 68, 87, 66, 108, 122])
+def test_a_sheet_full_of_structure_or_a_sample_behind_a_window_needs_no_thickness(seed):
     scan = varied_scans.make(seed)
     assert not verdict(scan.attenuation(), scan.degrees, Given(scan.tilt)).guessed
 

@@ -21,7 +21,7 @@ from nearhit.lamino.checks.agreement import taper
 from nearhit.lamino.checks.sampling import around_the_arc, is_arc, usual_step
 from nearhit.lamino.checks.symptoms import block_means
 from nearhit.lamino.native.fft import fast_length
-from nearhit.lamino.sheets import is_sheet
+from nearhit.lamino.sheets import is_sheet, stands_out
 from nearhit.parallel import parallel_map
 
 _SPACING = 2.0  # pixels between the points at which focus is measured
@@ -84,6 +84,8 @@ def find_depths(
         views = views[:, :rows:2, :cols] + views[:, 1:rows:2, :cols]
         views = views[..., ::2] + views[..., 1::2]
         axis, centre_row, scale = (axis - 0.5) / 2, (centre_row - 0.5) / 2, 2 * scale
+    if found and found.faint and stands_out(views):  # its rim is in view, and shows its faces
+        return found._replace(faint=False)
     return found
 
 
