@@ -80,6 +80,19 @@ Ten rows, and untilted rows, hide voxels from every view, so those stop. The lim
 cases above, and come from this one sample. The fill helps less as scans outgrow the small solve: 12 of
 192 columns gave 0.069 against 0.054.
 
+So above 128 columns the gaps are filled again from a rough solve. With balls at 384 columns, clean 0.037:
+
+| Gap | Small solve | One refill |
+|---|---|---|
+| 12, 24 columns | 0.053, 0.069 | 0.040, 0.047 |
+| 10 columns on the axis | 0.057 | 0.048 |
+| 8, 18 rows | 0.061, 0.103 | 0.044, 0.076 |
+
+Eighteen rows now stop, and the job refills twice. A chip and particles, whose clean errors are 0.28
+and 0.24, hid the fault: the small solve was within 7%. Masking each plane's columns, as the margin's
+refill does, would miss rows and rolled gaps, so the exchange is made in the projections. At 160 columns,
+12 columns and 4 rows together went from 1.48 to 1.11 times the clean error.
+
 ## A decay that nothing recorded
 
 Air gives each frame's beam, whatever the decay's shape. A featureless plate also changes all patches
@@ -88,3 +101,7 @@ itself, and the jump there gives the whole decay if three quarters of the patche
 was straight or exponential is chosen by the unevenness left; always taking an exponential was 0.10
 off in attenuation for a straight fall to 40%. A 20% decay now scores 0.093, as the clean scan does,
 and none of the 200 varied scans is changed.
+
+A half turn closes too, in that its last view has the same levels of absorption as its first. Quantiles
+of the patches need no axis to mirror about. Of 103 varied half turns none is changed, and with a 20%
+decay 100 get their beam to within 0.05. The other three are left as they are.

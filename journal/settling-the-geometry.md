@@ -71,9 +71,32 @@ Sheets of 12 slices with balls got 14 to 16, since the focus blurs. But of the 3
 count as sheets, 17 already have a slab that ends inside the sample, by up to 4.2 slices. Taking off
 half a slice more would cut those further, so the slab was left as it is.
 
-It does harm. Two sheets of tissue, whose features keep away from the faces, had errors of 0.60 and 0.31
-with the found slab, against 0.11 and 0.19 with the true one. Their structure gives no sign of the
-plain layers outside it, and a margin would dilute every other sheet, so this is unsolved.
+## A faint sheet stops
+
+That cut does harm. Two sheets of tissue had errors of 0.60 and 0.31, against 0.11 and 0.19 with the
+true slab. A plain layer's depth lies wholly in the missing cone, and a spare slice harms as much as a
+missing one: from 0.11, one slice less at each face gave 0.29 and 0.31, and one more 0.31 and 0.25.
+
+| Option | Result, solving without the detector's faults |
+|---|---|
+| The slab ends where the structure does | mean error 0.259 on 43 further sheets; 0.131 with true slabs |
+| A skin that grows as the contrast falls, and a smaller margin for noise | 0.246 on those. The two tissues went from 0.58 and 0.28 to 0.44 and 0.08 |
+| Also stop below a contrast of 0.15 | stops 28 of 69 sheets, a wide simulated chip (0.146), and a plain sheet with balls (0.086) |
+| **Also stop below 0.08, or more with noise** | below 0.08, 13 of 13 sheets were tissue, with errors of 0.14 to 0.55 |
+
+We fitted the skin on a formula for the error, over 312 sheets. It promised 0.401 to 0.362, and real
+solves gained less, since a cut through strong structure costs more than it assumed. So less is now
+taken off for blur (0.45 pixels, not 0.7). Sheets above the limit still often have twice the error of
+their true slab. Ghosts of a regular sample can also widen a slab: one chip got 67 slices for 17.
+A small sample behind an absorbing window looked like a faint sheet, until we asked for even views.
+
+## An axis that noise or a lattice hides
+
+We collected 563 scans, rich in lattices with the axis near the edge and in wide untilted half turns.
+On 31 the axis was over a pixel off with no stop, by up to 71. Now 5 are, by at most 1.6, and 58 stop
+instead of 26. Two changes did most of that. The mean view's asymmetry is also measured in broad blocks:
+a false axis of scan 3065 had 1.3 times the true one's by pixels, and 3.9 by blocks. And an arc that
+shows no axis no longer keeps the middle. The measured k11 scan needs the middle, so 32 columns or fewer keep it.
 
 ## Slices that probably cut the sample
 
