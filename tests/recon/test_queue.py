@@ -173,6 +173,20 @@ def test_a_job_whose_workers_are_stuck_gives_way_and_keeps_its_save(
     assert list_jobs(cluster.registry)[stuck].saved.iteration >= saved
 
 
+def test_a_job_starts_although_its_command_ended_before_telling_the_nodes(
+    up, scan, tmp_path, monkeypatch
+):
+    def interrupt(*_, on, off):
+        if on:
+            raise KeyboardInterrupt
+
+    cluster = up()
+    monkeypatch.setattr(jobs, "switch", interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        solve(cluster, scan, tmp_path / "v.h5")
+    wait_for((tmp_path / "v.h5").exists, "the volume")
+
+
 def test_a_job_waits_for_disk_that_another_has_reserved(up, scan, tmp_path, monkeypatch):
     cluster, notices = up(), []
     first = submit_and_leave(cluster, scan, tmp_path / "first.h5", *ENDLESS)

@@ -32,11 +32,15 @@ class _QueueKeeper:
         self._cluster, self._name = cluster, name
         self._record = queue_record.open_record(cluster.registry)
         self._send_back: Callable[[], None] | None = None
+        self._inactive: set[str] = set()
 
     def look(self) -> None:
-        nodes = self._cluster.roster.view.in_order
-        first = next((node.name for node in nodes if node.up and not node.cache_only), None)
-        if first != self._name or not queue_record.has_waiting_job(self._record):
+        view = self._cluster.roster.view
+        first = next((node.name for node in view.in_order if node.up and not node.cache_only), None)
+        admitted = queue_record.admitted(self._record) if first == self._name else {}
+        # A command can end after its job got room, and before it told the nodes.
+        before, self._inactive = self._inactive, admitted.keys() - view.jobs
+        if all(admitted.values()) and not before & self._inactive:
             self._send_back = None
             return
         if self._send_back is None:

@@ -23,6 +23,7 @@ def decode(stored: bytes, kind: type[list[Entry]]) -> list[Entry]:
     return msgspec.json.decode(zlib.decompress(stored), type=kind) if stored else []
 
 
-def has_waiting_job(record: RollingRecord) -> bool:
+def admitted(record: RollingRecord) -> dict[str, bool]:
+    """For each job in the queue, whether it has its room."""
     tickets = decode(record.read(), list[dict[str, Any]])
-    return any(ticket["reservation"] is None for ticket in tickets)
+    return {ticket["job"]: ticket["reservation"] is not None for ticket in tickets}
