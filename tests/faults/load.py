@@ -70,13 +70,14 @@ class LastLook:
 
     def idle_since(self):
         """Seconds since then in which this thread has not run."""
-        used = time.thread_time() - self._used
-        return max(self._clock() - self._now - used, 0.0)
+        passed = self._clock() - self._now
+        return max(passed - (time.thread_time() - self._used), 0.0)
 
     def _look(self):
         if threading.get_ident() != self._thread:
             return self._clock()
-        self._used, self._now = time.thread_time(), self._clock()
+        # In this order: asking for the CPU time invites the kernel to switch to another thread.
+        self._now, self._used = self._clock(), time.thread_time()
         return self._now
 
 
