@@ -83,11 +83,11 @@ class WithoutZeros(InteriorFirst):
 
 
 def seconds(design, rate):
-    queues, barrier = [SimpleQueue(), SimpleQueue()], Barrier(2)
+    queues, barrier = [SimpleQueue(), SimpleQueue()], Barrier(2, timeout=60)
 
     def node(rank):
         domain = Operator(GEOMETRY)
-        domain.rows = slice(rank * ROWS, (rank + 1) * ROWS)
+        domain.rows = slice(0, ROWS)
         solve, planes, times = Fista(domain, 1, 0.01, True), domain.work[:, :ROWS].copy(), []
         solve.dual_before = np.zeros_like(solve.dual[:1]) if rank else None
         data_term = np.ones_like(solve.ahead)
