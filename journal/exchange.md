@@ -54,12 +54,9 @@ Seconds of cached jobs; "waiting" is the halo phase plus the sum that ends an it
 Each is one run, and the two on 8 were on different machines. Trickling in parts matters because
 planes share those connections: one 50 MB frame would hold up a whole group.
 
+That still left a third of the job on 64 machines waiting. [One trial row each way](halos.md) replaced it.
+
 ## What is left
 
-On 64 machines a third of the cached job is still spent waiting for the slowest of 63 links, which
-carries 34 bytes for each boundary voxel. Two stages would need only 8: send back the first row of the
-trial volume, then send forward the last row of the new dual. That puts two transfers on the critical
-path and needs a second form of the TV kernel. It has not been built.
-
 Sending each plane's change since the last time, in 16 bits, should halve the exchange at an error near
-rounding. It needs a second copy of the planes. It has not been built either.
+rounding. It needs a second copy of the planes. It has not been built.
