@@ -5,7 +5,6 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 _THRESHOLD = 0.002  # seconds to earn first, since the first requests also pay for connecting
-_UNTIMED = 1.0  # seconds that a result is taken to cost if its owner stored it with `put`
 _REINVESTED = 0.25  # of the time that other clients' entries have saved
 
 
@@ -21,10 +20,10 @@ class Budget:
         return self._left > 0
 
     def computed(self, seconds: float) -> None:
-        self._left += self._share * (seconds or _UNTIMED)
+        self._left += self._share * seconds
 
     def saved(self, seconds: float) -> None:
-        self._left += _REINVESTED * (seconds or _UNTIMED)
+        self._left += _REINVESTED * seconds
 
     @contextmanager
     def charged(self, weight: float) -> Iterator[None]:

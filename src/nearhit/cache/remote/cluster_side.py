@@ -31,6 +31,7 @@ _TICK = 0.25
 _SPARE_CANDIDATES = 3  # some may be this client's own, out of reach, or copies of one another
 _MOST_ASIDE = 64 << 20  # for mirrors, and again for prefetched payloads
 _MEASURED = 2  # round trips in one tick
+_UNTIMED = 1.0  # seconds
 _IDLE_TICKS = 4  # between the reports of a client that has stored nothing new
 _WARM_START = 0.05  # seconds for which a new client waits for what its node has kept
 # Shares of the time that a lookup has left:
@@ -67,6 +68,8 @@ class Remote:
             self._aside,
             self._worth_staging,
         )
+        self._missed: list[bytes] = []  # the scopes of the last lookups that came here
+        self._missed_at = self._miss_to_put = 0.0
         self._closed = threading.Event()
         self.tenancy.report(time.monotonic() + _WARM_START, False)
         threading.Thread(target=self._watch, name="cache watcher", daemon=True).start()
@@ -86,7 +89,7 @@ class Remote:
             kept = inherited.find(*lookups.query, asked_for)
             found = [first or second for first, second in zip(found, kept, strict=True)]
         costs.record_lookups(len(found))
-        self.prefetcher.budget.computed(costs.recompute)
+        self.prefetcher.budget.computed(self._worth(costs.recompute))
         rows = [row for row, entries in enumerate(found) if not entries]
         if rows and (costs.searching_pays or not worth):
             longest = _LONGEST_TRIP * min(worth, left) if worth else _LONGEST_BLIND_TRIP * left
@@ -112,19 +115,23 @@ class Remote:
                 deferred.append(row)
         if deferred and not frugal:  # a frugal caller is about to store a result of its own
             self.prefetcher.defer(lookups.select(deferred))
+        self._missed, self._missed_at = lookups.scopes, started
         return found
 
     def add(self, entries: Sequence[Entry]) -> None:
         """Make new entries known, to this node and to the index."""
+        if entries[0].scope in self._missed:
+            now = time.monotonic()
+            self._miss_to_put, self._missed_at = now - self._missed_at, now
         for entry in entries:
-            self.publisher.budget.computed(entry.cost)
+            self.publisher.budget.computed(self._worth(entry.cost))
         self.tenancy.add(entries)
         self.publisher.add(entries)
 
     def note_hits(self, count: int, recompute: float) -> None:
         """Other clients' entries were used, so sharing is worth more work."""
         for budget in (self.publisher.budget, self.prefetcher.budget) if count else ():
-            budget.saved(count * recompute)
+            budget.saved(count * self._worth(recompute))
 
     def next_iteration(self) -> None:
         self.publisher.hurry()
@@ -148,6 +155,14 @@ class Remote:
             for part in (self.publisher, self.prefetcher, self._mirrors, self.fetcher):
                 part.close()
             self.placement.close()
+
+    def _worth(self, recompute: float) -> float:
+        """The seconds that a result counts for in the budgets.
+
+        A caller of `put` does not say. Where sharing is cheap it gets all that it asks for. Where
+        it has to be relayed, a result is worth the time from a miss to the put that followed.
+        """
+        return recompute or (self.placement.gateway and self._miss_to_put) or _UNTIMED
 
     def _forget(self, entry: Entry) -> None:
         self.prefetcher.forget(entry)
