@@ -330,3 +330,12 @@ def test_a_restart_must_show_at_more_than_one_of_many_locations(restarting, refu
     assert cache.stats()["hits_local"] > 100
     with pytest.raises(nearhit.NearhitError, match="restarted") if refused else nullcontext():
         cache.close()
+
+
+def test_closing_again_does_not_raise_for_a_second_operator():
+    with connect(iterations=500) as cache:
+        for name in "ab":
+            wrapped = cache.operator(name, linear=True, solver="plain-fista").wrap(normal)
+            fista(wrapped, cache.next_iteration, chunks=1)
+        with pytest.raises(nearhit.NearhitError, match="stopped after"):
+            cache.close()

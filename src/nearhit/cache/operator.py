@@ -1,6 +1,7 @@
 """One named operator of a job: storing its results, and looking them up by tolerance alone."""
 
 import threading
+import time
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
@@ -85,8 +86,9 @@ class Operator:
         With `copy=False` it is read-only, and is not copied if this client holds it. It stays
         as it was verified for as long as it is referred to, and takes that much of `memory`.
         """
+        started = time.monotonic()
         x, store, usage = as_array(x, "the input"), self.context.store, self._entries.usage
-        deadline = deadline_for([x])
+        deadline = deadline_for(started, [x])
         if encoded := self.context.sketch.encode(x, self.context.tolerance, scale):
             scope = self._entries.scope(x, location, encoded.exact)
             for entry in store.find(scope, encoded.key, encoded.radius, 1, deadline, usage):
@@ -106,11 +108,12 @@ class Operator:
         copy: bool = True,
     ) -> list[np.ndarray | None]:
         """`lookup` for many inputs, which share their round trips and one deadline."""
+        started = time.monotonic()
         locations = [None] * len(xs) if locations is None else locations
         if len(locations) != len(xs):
             raise NearhitError(f"{len(xs)} inputs were given with {len(locations)} locations")
         arrays = [as_array(x, "the input") for x in xs]
-        deadline = deadline_for(arrays)
+        deadline = deadline_for(started, arrays)
         encoded = self.context.sketch.encode_many(arrays, self.context.tolerance, scale)
         asked = {
             i: (self._entries.scope(arrays[i], locations[i], x.exact), x)

@@ -26,8 +26,8 @@ _CONVERTING = 6
 _HANDING_OVER = 0.0007  # seconds after the deadline, for the last read that began before it
 
 
-def deadline_for(inputs: Sequence[np.ndarray], joined: bool = False) -> float:
-    """When a lookup that starts now is due. Each further piece of input gets as long again.
+def deadline_for(started: float, inputs: Sequence[np.ndarray], joined: bool = False) -> float:
+    """When a lookup is due. Each further piece of input gets as long again.
 
     Inputs that must first be converted, or `joined` into one, count as larger than they are.
     """
@@ -35,7 +35,7 @@ def deadline_for(inputs: Sequence[np.ndarray], joined: bool = False) -> float:
     for x in inputs:
         ready = not joined and x.dtype.char in "fdFD" and x.flags.c_contiguous
         size += max(x.nbytes if ready else _CONVERTING * max(x.nbytes, 4 * x.size), _LEAST_INPUT)
-    return time.monotonic() + DEADLINE * max(size / PIECE, 1.0)
+    return started + DEADLINE * max(size / PIECE, 1.0)
 
 
 class Declaration(NamedTuple):

@@ -140,7 +140,7 @@ class Reuser:
 
         @functools.wraps(function, updated=())
         def reusing(*args: Any, **kwargs: Any) -> Any:
-            return self._call(Call(described, args, kwargs), copy)
+            return self._call(time.monotonic(), Call(described, args, kwargs), copy)
 
         del reusing.__wrapped__  # its signature is not the function's
         return reusing
@@ -166,7 +166,7 @@ class Reuser:
         with self._lock:
             return self._policy.report() | self._costs.report(self._counts)
 
-    def _call(self, call: Call, copy: bool) -> Any:
+    def _call(self, entered: float, call: Call, copy: bool) -> Any:
         started, counts = time.perf_counter(), self._counts
         with self._lock:
             costs, place = self._costs, self._locations.get(call.site)
@@ -180,7 +180,7 @@ class Reuser:
             ):
                 costs.settle()
             allowed = costs.allows(place.position) and self._is_own(call, place)
-        deadline = deadline_for(call.inputs, joined=len(call.inputs) > 1) if allowed else 0.0
+        deadline = deadline_for(entered, call.inputs, len(call.inputs) > 1) if allowed else 0.0
         x = self._encode(call) if allowed else None
         if x is None:
             returned = call.compute()
@@ -425,7 +425,7 @@ class Reuser:
                 and store.read(
                     entry,
                     stored := self._entries.space_for(entry, False),
-                    deadline_for([y]),
+                    deadline_for(time.monotonic(), [y]),
                 )
             ):
                 across = products[theirs.input_digest] = energy.product(given, stored)
