@@ -1,8 +1,8 @@
-"""An mpi4py FISTA that deblurs a volume, timed with and without a split operator.
+"""An mpi4py FISTA for a stack of radial scans, timed with and without a split operator.
 
 mpirun -n 4 python -m mpi4py examples/mpi_split.py [SIZE]
 
-Each rank holds some rows of every slice, and the blur needs whole slices.
+Each rank holds some rows of every slice, and the transform needs whole slices.
 """
 
 import sys
@@ -10,27 +10,26 @@ import time
 
 import numpy as np
 from mpi4py import MPI
-from radial import blobs
-from scipy import fft
+from radial import blobs, spokes
 
 import nearhit
 
-N = int(sys.argv[1]) if len(sys.argv) > 1 else 384
-SLICES, ITERATIONS = 24, 100
+N = int(sys.argv[1]) if len(sys.argv) > 1 else 192
+SLICES, ITERATIONS = 12, 100
 world = MPI.COMM_WORLD
 N, rows = N - N % world.size, N // world.size
 mine = slice(world.rank * rows, (world.rank + 1) * rows)
-radius = np.hypot(fft.fftfreq(2 * N)[:, None], fft.rfftfreq(2 * N)).astype(np.float32)
-gains = [1 / (1 + (radius * (20 + z)) ** 2) for z in range(SLICES)]
+scans = [spokes(N, turn=z / SLICES) for z in range(SLICES)]
 
 
 def normal(image, z):
-    """The normal operator of slice z: a padded convolution."""
-    return fft.irfft2(fft.rfft2(image, (2 * N, 2 * N)) * gains[z])[:N, :N]
+    """The normal operator of slice z."""
+    product = scans[z].H @ (scans[z] @ image.ravel().astype(float))
+    return product.reshape(N, N).astype(np.float32)
 
 
 def without_cache(x):
-    """Each rank gathers whole slices, convolves them, and hands the rows back."""
+    """Each rank gathers whole slices, transforms them, and hands the rows back."""
     result = np.empty_like(x)
     for first in range(0, SLICES, world.size):
         z, count = first + world.rank, min(world.size, SLICES - first)
@@ -38,7 +37,7 @@ def without_cache(x):
         sent[:count] = x[first : first + count]
         whole = np.empty((N, N), np.float32)
         world.Alltoall(sent, whole)
-        world.Alltoall(np.ascontiguousarray(normal(whole, z)) if z < SLICES else whole, sent)
+        world.Alltoall(normal(whole, z) if z < SLICES else whole, sent)
         result[first : first + count] = sent[:count]
     return result
 
@@ -60,7 +59,7 @@ began = time.perf_counter()
 exact = fista(without_cache)
 between = time.perf_counter()
 with nearhit.connect(
-    None, job="deblur", geometry={"n": N}, tolerance=0.1, iterations=ITERATIONS
+    None, job="radial", geometry={"n": N}, tolerance=0.1, iterations=ITERATIONS
 ) as cache:
     volume = fista(cache.split_operator("normal", world, solver="plain-fista").wrap(normal))
     stats = cache.stats()
