@@ -114,7 +114,7 @@ def solve(method=fista, solver="plain-fista", meddle=lambda *_: None, **options)
                 norm=1.0,
                 blend=False,
                 solver=solver,
-                watch=solver is None,
+                watch=False,
             )
             x = method(normal, DATA[rows], lambda a: float(group.allreduce(a.sum(dtype=float))))
             return x, op.stats(), group.sent / max(len(calls) * out.nbytes, 1)

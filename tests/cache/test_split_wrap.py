@@ -88,8 +88,9 @@ def test_a_changed_layout_and_a_wrong_result_are_refused():
 
 
 @pytest.mark.parametrize("family", SPLIT_FAMILIES)
-def test_an_undeclared_solver_ends_where_it_would_without_the_cache(family):
-    outcome = measure(Setting(family, "ramp-weighted", 3), split=True)
+@pytest.mark.parametrize("kind", ["ramp-weighted", "background"])
+def test_each_solver_ends_where_it_would_without_the_cache(family, kind):
+    outcome = measure(Setting(family, kind, 3), split=True)
     assert outcome.on_course and not outcome.refused, outcome
 
 

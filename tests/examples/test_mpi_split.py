@@ -23,7 +23,7 @@ matrices = rng.standard_normal((7, 20, 20)).astype("f")
 x, step = rng.standard_normal((2, 7, 20, 5, 6), "f").view("F")
 with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False) as cache:
     apply = cache.split_operator("mix", world).wrap(lambda x, p: np.tensordot(matrices[p], x, 1))
-    for _ in range(10):
+    for _ in range(20):
         x = x + 0.01 * step
         exact = np.einsum("pij,pjkl->pikl", matrices, x)
         np.testing.assert_allclose(apply(x[:, mine]), exact[:, mine], atol=1e-3)
@@ -40,4 +40,4 @@ def test_the_example_skips_transforms_within_one_percent_drift():
 
 def test_near_misses_are_right_with_uneven_and_empty_pieces(tmp_path):
     (script := tmp_path / "uneven.py").write_text(UNEVEN)
-    assert number("# near misses", run(script, launcher=THREE_RANKS)) > 40
+    assert number("# near misses", run(script, launcher=THREE_RANKS)) > 70

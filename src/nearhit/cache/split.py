@@ -116,7 +116,8 @@ class SplitOperator:
         self._context, self._group, self._layout = context, group, layout
         self._name, self._warned = name, False
         watches = [
-            SolverWatch(gates, context.iterations) if watch else None for _ in range(layout.streams)
+            SolverWatch(gates, context.iterations, layout.locations) if watch else None
+            for _ in range(layout.streams)
         ]
         self._streams = [
             _Stream(
@@ -314,6 +315,8 @@ class SplitOperator:
         shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
         missing, shrunk, widths = self._any(missing, shrunk, np.equal(rounding.WIDTHS, bits))
         bits = rounding.WIDTHS[np.flatnonzero(widths)[-1]]
+        if solve.watch:
+            shrunk |= solve.watch.due_whole(missing, decision)
         whole = missing & (shrunk | (bits == rounding.WHOLE))
 
         began = time.perf_counter()
@@ -378,6 +381,7 @@ class SplitOperator:
         decide = partial(solve.policy.decide, solve.path, len(solve.hits), travel, size, fit)
         if not watch:
             return decide()
+        watch.contrast = share_of_cap(contrast)
         watch.line_search.judge(retreat)
         decision = decide(again=watch.again, searching=watch.line_search.seen)
         if solve.policy.doubt and not self._warned and self._group.rank == 0:

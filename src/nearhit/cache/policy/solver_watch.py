@@ -1,16 +1,24 @@
 """Watching the solver behind a split operator, as `wrap` watches the one behind a function."""
 
+import numpy as np
+
 from nearhit.cache.policy.declaration import DeclarationCheck
-from nearhit.cache.policy.gates import Gates
+from nearhit.cache.policy.gates import CAUTIOUS, Gates
+from nearhit.cache.policy.reuse import Decision
 from nearhit.cache.policy.solver_path import LineSearchWatch
+
+_MOST_DIFFERENCES = 12
 
 
 class SolverWatch:
     """What one solve's calls have shown of its solver. Every node sees the same."""
 
-    def __init__(self, gates: Gates, iterations: range | None) -> None:
+    def __init__(self, gates: Gates, iterations: range | None, locations: int) -> None:
         self.check = DeclarationCheck(len(iterations or ())) if gates.lag else None
         self.line_search = LineSearchWatch()
+        self.contrast = 1.0
+        """The latest input's `share_of_cap`."""
+        self._differences = np.zeros(locations)  # since each location last travelled whole
         self._iterations = 0
         self._calls = 0  # in this iteration
 
@@ -18,6 +26,20 @@ class SolverWatch:
     def again(self) -> bool:
         """Whether the latest call was not the first of its iteration."""
         return self._iterations > 0 and self._calls > 1
+
+    def due_whole(self, missing: np.ndarray, decision: Decision) -> np.ndarray:
+        """Count these misses, and say which must travel whole.
+
+        A sum of differences keeps single precision's errors, and momentum amplifies an error that
+        lasts. On a bright background they are large beside the sample. And a solver whose steps
+        are each unlike the last may take another course after any rounding.
+        """
+        self._differences += missing
+        due = self._differences > _MOST_DIFFERENCES * self.contrast
+        if not decision.pooled:
+            due |= decision.path.bend > CAUTIOUS.bend
+        self._differences[due] = 0
+        return due
 
     def count_call(self) -> None:
         self._calls += 1
