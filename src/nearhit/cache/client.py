@@ -4,6 +4,7 @@ import math
 import os
 import threading
 from collections.abc import Callable
+from contextlib import ExitStack
 from functools import partial
 from typing import Any, Self, overload
 
@@ -188,8 +189,9 @@ class Cache:
         self._context.store.close()
         while self._groups:
             self._groups.pop().close()
-        for operator in list(self._operators.values()):
-            operator.finish()
+        with ExitStack() as stack:  # all are finished, so that closing again raises nothing
+            for operator in reversed(list(self._operators.values())):
+                stack.callback(operator.finish)
 
     def __enter__(self) -> Self:
         return self
