@@ -1,5 +1,7 @@
 # When asking another node pays, and what prefetching adds
 
+Round trips and background work have since got rules of their own: `not-waiting-for-the-network.md`.
+
 ## The problem
 
 A search and a fetch can take longer than the 2 ms that they are meant to save. Between two virtual
