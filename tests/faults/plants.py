@@ -115,6 +115,6 @@ def loose_tolerance(module):
         return connect(*arguments, tolerance=3 * tolerance, **options)
 
 
-@plant("nearhit.cache.operator")
+@plant("nearhit.cache.operator_entries")
 def no_deadline(module):
     module.DEADLINE = 1.0
