@@ -2,11 +2,11 @@
 
 import os
 
+import h5py
 import numpy as np
 import pytest
 
-from nearhit.cache.local.packed import BITS, PackedEntries
-from nearhit.cache.local.rows import code_bytes, pack_rows, unpack_rows
+from nearhit.cache.local.packed import PackedEntries, Packing
 from nearhit.cache.policy.key import Sketch
 from nearhit.errors import NearhitError
 from tests.recon.jobs import distance, read, simulate
@@ -48,11 +48,18 @@ else:
 """
 
 
-def rounded(values, places):
-    codes = np.zeros((*values.shape[:2], code_bytes(values.shape[2], BITS)), np.uint8)
-    pack_rows(values, codes, BITS, places)
-    unpack_rows(codes, BITS, back := np.empty_like(values))
+def rounded(values, places, damped=True):
+    packing = Packing(values.shape[2], damped)
+    codes = np.zeros((*values.shape[:2], packing.row_bytes), np.uint8)
+    packing.pack(values, codes, places)
+    packing.unpack(codes, back := np.empty_like(values))
     return back
+
+
+def test_nothing_is_rounded_for_a_solve_without_damping():
+    values = np.random.default_rng(0).standard_normal((2, 5, 66), np.float32)
+    back = rounded(values, np.array([1]), damped=False)
+    assert not back[0].any() and (back[1] == values[1]).all()
 
 
 def test_the_chosen_rows_are_each_rounded_to_their_own_size():
@@ -106,3 +113,18 @@ def test_damaged_entries_become_misses_in_the_middle_of_a_step(tmp_path, damaged
 def test_a_disk_that_damages_everything_stops_the_job(damaged_job):
     with pytest.raises(NearhitError, match="keeps changing what is written"):
         damaged_job("always")
+
+
+def test_a_very_faint_sample_is_solved_without_rounding(tmp_path, one_core_a_node):  # noqa: F811
+    simulator = simulate(tmp_path / "scan.h5", size=96, slices=SLICES, sample_width=3.0, dose=1e4)
+    with h5py.File(tmp_path / "scan.h5", "r+") as file:
+        scan = file["exchange"]
+        bright = scan["data_white"][...].mean(0) - (dark := scan["data_dark"][...].mean(0))
+        attenuation = -np.log((scan["data"][...] - dark) / bright)
+        del scan["data"]
+        scan["data"] = (dark + bright * np.exp(-1 - 0.002 * attenuation)).astype(np.float32)
+    job = {"iterations": 12, "no_checks": True, "rotation_axis": 48}
+    solve(tmp_path, "exact.h5", no_cache=True, **job)
+    least = needs_of(simulator, wide=True).least_memory
+    assert not solve(tmp_path, "limited.h5", memory=least, **job).lookups
+    assert distance(read(tmp_path / "limited.h5"), read(tmp_path / "exact.h5")) < 1e-6

@@ -228,6 +228,10 @@ class SplitOperator:
         self._streams[stream].results = results = Packed(self._context, self._layout)
         return results.entries
 
+    def is_too_faint(self) -> bool:
+        """Collective. Whether 16 bits would blur the structure of the last keys' inputs."""
+        return share_of_cap(self._group.allreduce(self._contrast)) < rounding.FAINTEST
+
     def apply_packed(
         self, keys: np.ndarray | None, compute: Callable[[np.ndarray], None], stream: int
     ) -> None:

@@ -1,12 +1,36 @@
-"""The checksums and keys of results that the caller keeps out of memory, rounded to 16 bits."""
+"""Results that the caller keeps out of memory, as bytes: their rounding, checksums and keys."""
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
+from nearhit.cache.local.rows import code_bytes, flat_rows, pack_rows, unpack_rows
 from nearhit.cache.policy.key import Sketch
 
-BITS = 16
-"""For `rows.pack_rows`."""
+_BITS = 16
+
+
+class Packing:
+    """How float32 `[locations, rows, ...]`, with rows of `width` values, become bytes and back.
+
+    They are rounded to 16 bits if the solver is `damped`. If not, the noise would build up wherever
+    the operator is weak, so they stay whole.
+    """
+
+    def __init__(self, width: int, damped: bool) -> None:
+        self._rounds = damped
+        self.row_bytes = code_bytes(width, _BITS) if damped else 4 * width
+
+    def pack(self, values: np.ndarray, codes: np.ndarray, places: np.ndarray) -> None:
+        if self._rounds:
+            pack_rows(values, codes, _BITS, places)
+        else:
+            codes[places] = flat_rows(values)[places].view(np.uint8)
+
+    def unpack(self, codes: np.ndarray, out: np.ndarray) -> None:
+        if self._rounds:
+            unpack_rows(codes, _BITS, out)
+        else:
+            flat_rows(out)[...] = codes.view(np.float32)
 
 
 class PackedEntries:

@@ -6,6 +6,8 @@ WHOLE = 32
 WIDTHS = (4, 8, 16, WHOLE)
 _LOST = 1.4  # rounding to b bits loses about this over 2**b of a difference's norm
 UNDAMPED = 0.1  # of the allowance
+FAINTEST = 0.035
+"""The least `share_of_cap` at which whole inputs may be rounded to 16 bits. Hits are rare below."""
 _SHRINKING = 16.0
 # Rounding, checking and adding up a difference takes about as long as this many reads of it.
 _READS = 8.0

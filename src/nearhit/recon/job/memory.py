@@ -213,7 +213,7 @@ class MemoryNeeds:
     def scratch_disk(self, budget: Budget) -> int:
         if budget.arrays is None:
             return 0
-        entries = self.cached * self.planes // 2  # packed, beside the planes of exact passes
+        entries = self.cached * self.planes  # beside the planes of exact passes
         setup = self.spectra + self.frames - self.kernels
         return int(_PADDING * (self.state + max(entries, setup)))
 

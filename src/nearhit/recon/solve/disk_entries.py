@@ -9,8 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from nearhit.cache.local.packed import BITS, PackedEntries
-from nearhit.cache.local.rows import code_bytes, pack_rows, unpack_rows
+from nearhit.cache.local.packed import PackedEntries, Packing
 from nearhit.errors import NearhitError
 from nearhit.lamino.scratch import scratch
 from nearhit.recon.comm.stacks import OnDisk
@@ -26,10 +25,11 @@ class DiskEntries(OnDisk):
     recompute: Callable[[np.ndarray], None]
     """Collective. Makes these planes again, from the volume as it is in the middle of a step."""
 
-    def __init__(self, workspace: Workspace, entries: PackedEntries) -> None:
+    def __init__(self, workspace: Workspace, entries: PackedEntries, damped: bool) -> None:
         g, cuts = workspace.geometry, workspace.local.cuts
         assert isinstance(workspace.planes, OnDisk)
-        tail = (code_bytes(2 * g.n, BITS),)
+        self._packing = Packing(2 * g.n, damped)
+        tail = (self._packing.row_bytes,)
         array = workspace.stacks.banded("entries", g.planes, cuts, tail, np.uint8)
         super().__init__(array, cuts, workspace.planes.room, workspace.pool)
         self._workspace, self._entries = workspace, entries
@@ -39,7 +39,7 @@ class DiskEntries(OnDisk):
         planes = scratch("unpacked", (self.count, 1, 2, rows.shape[2]))
         for row in range(len(rows)):
             self._workspace.z.forward(rows[row : row + 1], chosen, planes)
-            pack_rows(planes, out[:, row : row + 1], BITS, chosen)
+            self._packing.pack(planes, out[:, row : row + 1], chosen)
 
     def bands(self, *, read: bool, write: bool, only: Sequence[int] | None = None) -> Iterator[Any]:
         """Reading is collective, since every node has to help make a damaged plane again."""
@@ -54,7 +54,9 @@ class DiskEntries(OnDisk):
                     failures += 1
                     break
                 n = self._workspace.geometry.n
-                yield from (_Unpacking(codes, n) for codes in self._cut(number, band))
+                yield from (
+                    _Unpacking(self._packing, codes, n) for codes in self._cut(number, band)
+                )
                 number, failures = number + 1, 0
             if failures == _MOST_FAILURES:
                 raise NearhitError(
@@ -68,11 +70,11 @@ class DiskEntries(OnDisk):
 
     def _load(self, plane: int, pieces: list[np.ndarray], room: np.ndarray) -> None:
         super()._load(plane, pieces, codes := self._codes())
-        unpack_rows(codes[None], BITS, room[None])
+        self._packing.unpack(codes[None], room[None])
 
     def _store(self, plane: int, pieces: list[np.ndarray], room: np.ndarray) -> None:
         codes = self._codes()
-        pack_rows(room[None], codes[None], BITS, np.arange(1))
+        self._packing.pack(room[None], codes[None], np.arange(1))
         super()._store(plane, pieces, codes)
         self._entries.seal(plane, room, pieces)
 
@@ -83,11 +85,11 @@ class DiskEntries(OnDisk):
 class _Unpacking:
     """Packed rows of every plane. `[:, rows]` unpacks some, into the calling thread's scratch."""
 
-    def __init__(self, codes: np.ndarray, n: int) -> None:
-        self._codes, self._n = codes, n
+    def __init__(self, packing: Packing, codes: np.ndarray, n: int) -> None:
+        self._packing, self._codes, self._n = packing, codes, n
 
     def __getitem__(self, index: tuple[slice, slice]) -> np.ndarray:
         codes = self._codes[index]
         planes = scratch("unpacked", (*codes.shape[:2], 2, self._n))
-        unpack_rows(codes, BITS, planes)
+        self._packing.unpack(codes, planes)
         return planes

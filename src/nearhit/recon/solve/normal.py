@@ -53,8 +53,10 @@ class Normal:
         # Results stay where they were computed, so with the cache each solve has its own planes.
         self._planes, self._on_disk = [workspace.planes] * solves, list[DiskEntries]()
         if cache and workspace.budget.window:
-            packed = map(self._split.pack_results, range(solves))
-            self._on_disk = [DiskEntries(workspace, entries) for entries in packed]
+            self._on_disk = [
+                DiskEntries(workspace, self._split.pack_results(solve), self._is_damped(solve))
+                for solve in range(solves)
+            ]
         elif cache:
             self._planes[1:] = [workspace.new_planes() for _ in range(1, solves)]
         with workspace.timer.timed("kernels"):
@@ -81,14 +83,15 @@ class Normal:
 
         if self._on_disk:
             with workspace.timer.timed("cache"):
-                if (keys := self._keys(rows, solve, zero)) is not None:
+                keys = self._keys(rows, solve, zero)
+                if keys is not None and not (self._is_damped(solve) and self._split.is_too_faint()):
                     return self._through_disk(rows, keys, solve)
                 self._split.apply_packed(None, compute, solve)  # exact, beside the entries
         elif self._cache:
             assert isinstance(planes, InMemory)
             with workspace.timer.timed("cache"):
                 keys = self._keys(rows, solve, zero)
-                damped = workspace.spec.problem.tv_weights[solve] >= DAMPING_TV_WEIGHT
+                damped = self._is_damped(solve)
                 stages = Stages(partial(self._make, rows), self._exchange, self._convolve, damped)
                 self._split.apply(
                     keys,
@@ -167,6 +170,9 @@ class Normal:
             solver="plain-fista",
             watch=False,
         )
+
+    def _is_damped(self, solve: int) -> bool:
+        return self._workspace.spec.problem.tv_weights[solve] >= DAMPING_TV_WEIGHT
 
     def _keys(self, rows: np.ndarray, solve: int, zero: bool) -> np.ndarray | None:
         local, known = self._workspace.local, self._sketches.pop(solve, rows)
