@@ -34,27 +34,42 @@ access would be a crash.
 (`experiments/paging_planes.py`, on two cores of a busy machine.) The spectra and sinograms of the
 set-up have the same two access patterns, and use the same code.
 
-Windows of a tenth and of a fifth of the memory gave 3.7 and 4.0 s an iteration at 768²×192: larger
-windows mean fewer calls, but leave less of the planes in memory. A tenth stayed.
+A band on disk is several windows of rows, and a group's short transfers go to the kernel in one call
+(Linux's asynchronous I/O). On a virtual disk that moves about 3 GB/s in long transfers:
 
-## The target is missed
+| Transfers | GB/s | CPU s/GB |
+|---|---|---|
+| 64 KB, a call each, from 8 threads | 0.24–0.58 | 1.8–2.6 |
+| 72 KB, 128 to a call | 2.1–2.3 | 0.11 |
+| 36 KB, 128 to a call | 1.2–1.3 | 0.27 |
 
-The limit holds and the volume is the same to the bit, but the time is over 1.5 times; the figures
-are in `docs/performance/state.md`. The cause is arithmetic. An iteration reads 43 bytes a voxel
-from the disk and by count writes about 35, and computes for 18 to 25 ns a voxel on one core. So **each
-core wants 3 to 4 GB/s**, a whole fast NVMe drive, and the paging's own CPU time comes on top.
+Reading one window ahead moved 2.7 to 3.3 GB/s in a probe of the pager; two ahead, 3.2 to 4.6; one ahead
+with twice the threads, 3.0 to 4.5. It now has both.
 
-Fusing the gradient step with TV would save 8 of those bytes, and fusing the next z transform 4 more.
-Neither changes the picture, so neither was built. Offloading lets a job finish; more nodes make it
-fast.
+## Threads by phase
+
+One number of threads, sized for the set-up's scratch of a dozen planes, left one core for 768²×192 in
+430 MiB. Passes over rows need hardly any scratch, and a convolution a fifth of the set-up's. Each phase
+now has its own count, and an offloaded job ends the plane threads before each pass over rows, so that
+windows and scratch take turns with one share of the memory. Without a limit, the set-up's scratch and a
+staged save are no longer counted together: the everyday slab asks for 27.7 GiB, not 34.5.
+
+## The time is the disk's
+
+An exact iteration moves 73 bytes a voxel by count, so **each core wants a fast NVMe drive of its own**.
+The first target, 1.5 times the time in memory, is missed for that reason. The gradient step and TV share
+one pass. Fusing the next z transform too would save 4 of those bytes in the exact solve, and was not
+built: the cached solve can't know its misses until the pass has ended.
+[Entries on disk](entries-on-disk.md) bring a cached iteration to 46.
 
 ## What went wrong
 
 - The first plan gave every core its scratch whatever the limit. For the everyday slab on 16-core
-  nodes that made the least memory 17.6 GiB, more than the whole state. An offloaded job waits for the
-  disk anyway, so a tight limit now means fewer threads, and the least is 1.5 GiB.
+  nodes that made the least memory 17.6 GiB, more than the whole state.
 - Measured against the plan, a node was 5% over its limit with everything in memory: exchange buffers
   hadn't been counted, and each thread's heap kept 20 MB that it had freed. With stripe removal it was
   up to 27% over, because importing the filters' libraries takes over 100 MB.
-- The cache is off when the planes are on disk. Its hits stay in place in the planes, and checking
-  them would mean reading them once more.
+- The leader was 86 MB above its peer, in the heaps of the threads that had examined the scan. The
+  allocator was told to return freed arrays only afterwards, and `malloc_trim` got back a fifth of it.
+- A test found 22 MB resident where 20 were allowed, once, under load. A read-ahead could end after its
+  rows had been used and dropped, which left them in memory until the next pass. Use now waits for it.
