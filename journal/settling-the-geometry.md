@@ -88,6 +88,7 @@ We fitted the skin on a formula for the error, over 312 sheets. It promised 0.40
 solves gained less, since a cut through strong structure costs more than it assumed. So less is now
 taken off for blur (0.45 pixels, not 0.7). Sheets above the limit still often have twice the error of
 their true slab. Ghosts of a regular sample can also widen a slab: one chip got 67 slices for 17.
+So a sheet with an empty stretch of over a quarter of its slab stops too, which caught 7 of 10 such sheets.
 A small sample behind an absorbing window looked like a faint sheet, until we asked for even views.
 
 ## An axis that noise or a lattice hides

@@ -199,6 +199,22 @@ def test_an_untilted_lattice_is_not_taken_for_frames_out_of_order():
     assert verdict(scan.attenuation(), scan.degrees, Given(0, scan.axis)).finding is None
 
 
+@pytest.mark.parametrize("seed", [1059, 1304, 1976, 5076])
+def test_a_sheets_slab_that_reaches_to_a_ghost_is_only_a_guess(seed):
+    scan = varied_scans.make(seed)
+    assert verdict(scan.attenuation(), scan.degrees, Given(scan.tilt)).guessed
+    nz, z_offset = round(np.ptp(scan.depth)) + 1, round(np.mean(scan.depth))
+    chosen = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt, slab=(nz, z_offset)))
+    assert (chosen.finding, chosen.slab) == (None, None)
+
+
+def test_half_the_slices_of_a_faint_sheet_stop():
+    scan = varied_scans.make(612)
+    half = round(np.ptp(scan.depth) / 2), round(np.mean(scan.depth))
+    found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt, slab=half))
+    assert found.finding.cause == "cut sheet"
+
+
 def test_the_right_geometry_goes_on():
     assert verdict(sheet(), TURN, Given(25, 50.3, 0, (14, 5))).finding is None
     assert verdict(-sheet(), TURN, Given(25, nonnegative=False)).finding is None

@@ -41,6 +41,7 @@ _SKIN, _SKIN_SHARE = (
     0.025,
 )  # the plain skin of a very faint sheet: pixels, and of its thickness
 _HIDDEN, _BLUR = 1.8, 0.45  # pixels that noise as strong as the peak hides, and that blur adds
+_APART = 0.25  # of a sheet's thickness: an empty stretch so long may lie outside it
 _SHEET = 0.4  # of the mean: in the views of a sheet, nearly every block absorbs more than this
 _BLOCKS = 24  # across a view; noise would make single pixels look like air
 
@@ -52,7 +53,7 @@ class Depths(NamedTuple):
     likely: tuple[float, float]
     whole: tuple[float, float]
     faint: bool = False
-    """Whether it is a sheet that is mostly plain, so that `whole` is only a guess."""
+    """Whether it is a sheet that is mostly plain or has ghosts, so that `whole` is only a guess."""
 
     def scaled(self, factor: int) -> "Depths":
         sure, likely, whole = (_union(factor * np.array(part)) for part in self[:3])
@@ -165,13 +166,15 @@ class _Focus:
         held = z[(energy > least) | lone | rim]
         # The faint outskirts of a sample are the first thing that noise hides.
         margin = noise / peak * (4 + 0.2 * np.ptp(held)) + 1 + _MARGIN * np.ptp(held)
-        faint = False
+        faint = ghosts = False
         if snug:
             share = math.sqrt(peak) * np.ptp(held) / self._absorption
             faint = bool(share < _FAINT * (1 + 2 * min(noise / peak, 1)))
             margin = max(
                 _skin(share, np.ptp(held), noise / peak) / scale - _BLUR, -np.ptp(held) / 2
             )
+            # A layer far from the others may be a ghost of a regular sheet.
+            ghosts = bool(np.diff(held).max(initial=0) > _APART * np.ptp(held) + 2)
         best = self._contrast[self.energy.argmax()]
         sure = z[
             (energy > _SURE) & (self._contrast >= min(_GHOST, best - abs(best) / 2))
@@ -183,9 +186,9 @@ class _Focus:
         likely = z[(energy > _CORE) | (rim & (self.round > _SURE * self.round.max()) & (not snug))]
         return Depths(
             (sure[0] + inset, sure[-1] - inset),
-            (likely[0], likely[-1]),
+            (sure[0] + inset, sure[-1] - inset) if ghosts else (likely[0], likely[-1]),
             (held[0] - margin, held[-1] + margin),
-            faint,
+            faint or ghosts,
         )
 
     @cached_property

@@ -112,6 +112,8 @@ def examine(
         wrong = _too_thin(depths, given.slab)
     dense = usual_step(sampling.angles) < _WIDEST_STEP
     needed = depths and (not given.slab or (dense and _may_cut(depths, given.slab)))
+    if depths and depths.faint and given.slab and needed:  # there is no sure slab to solve instead
+        wrong = Finding("cut sheet")
     slab = _slab(depths, sampling.height, given.tilt) if depths and needed else None
     return Verdict(axis, roll, slab, finding or wrong, bool(depths and depths.faint))
 
