@@ -180,10 +180,10 @@ class Mesh:
         return self._outboxes[peer].submit(self.send, peer, tag, *payload)
 
     def expect(self, peer: int, tag: Tag, into: Sequence[np.ndarray]) -> None:
-        """Have a message land in `into`. Call this before the peer can send it."""
+        """Have a message land in `into`, unless it has already begun to arrive."""
         with self._lock:
             self.check()
-            self._slots[peer, tag] = _Slot(into)
+            self._slots.setdefault((peer, tag), _Slot(into))
 
     def receive(self, peer: int, tag: Tag) -> np.ndarray:
         """The message's bytes, or none if they went where `expect` said."""

@@ -4,6 +4,7 @@ An owner takes its planes in groups: it asks every node for its pieces of a grou
 group and sends the pieces back. A few groups are under way at a time, so transfers overlap work, a
 node holds only a few whole planes, and nothing is sent that the receiver has no room for. One
 message carries all of a node's pieces of a group, since a message costs as much as 300 KB.
+Where memory is spare, the first groups are sent unasked, so a node that is ready doesn't wait.
 """
 
 import math
@@ -34,8 +35,11 @@ def group_size(plane_bytes: int, threads: int, nodes: int) -> int:
 class SocketExchange:
     """The `Exchange` for workers that share no memory."""
 
-    def __init__(self, mesh: Mesh, pool: Executor, threads: int, allocate: Allocate) -> None:
-        """`threads` must be the same on every node."""
+    def __init__(
+        self, mesh: Mesh, pool: Executor, threads: int, allocate: Allocate, spare: int = 0
+    ) -> None:
+        """`threads`, and the `spare` bytes for unasked pieces, must be the same on every node."""
+        self._spare = min(spare, 2 * _GROUP_BYTES)
         self._mesh, self._pool, self._threads, self._allocate = mesh, pool, threads, allocate
         self._owners = {n: ThreadPoolExecutor(n, "owner") for n in (_LANES // 2, _LANES)}
         self._offered: dict[tuple[int, int], list[np.ndarray]] = {}
@@ -69,13 +73,19 @@ class SocketExchange:
         for peer, number, group in awaited:
             self._offered[peer, number] = [source.local[plane] for plane in group]
             mesh.expect(peer, ("result", call, number), [target.local[plane] for plane in group])
-        mesh.barrier()
+        # An owner asks for a later group only once it has every node's pieces of an earlier one.
+        unasked = lanes if lanes * most * each <= self._spare else 0
+        if not unasked:
+            mesh.barrier()
+        for peer, number, _ in sorted(awaited, key=lambda each: each[1]):
+            if number < unasked:
+                self._answer(peer, ("want", call, number))
 
         def process(number: int) -> None:
             group = groups[mesh.rank][number]
             sources = _buffer(source, len(group), "source")
             targets = sources if target is source else _buffer(target, len(group), "target")
-            self._pull(("piece", call, number), group, source, sources)
+            self._pull(("piece", call, number), group, source, sources, number >= unasked)
             parallel_map(
                 lambda i: work(group[i], sources[i], targets[i]), range(len(group)), self._pool
             )
@@ -94,15 +104,20 @@ class SocketExchange:
         theirs = owned(planes, rank, self._mesh.size)
         return [theirs[batch] for batch in batches(len(theirs), most)]
 
-    def _pull(self, tag: Tag, group: list[int], source: Spread, wholes: np.ndarray) -> None:
+    def _pull(
+        self, tag: Tag, group: list[int], source: Spread, wholes: np.ndarray, ask: bool
+    ) -> None:
         mesh = self._mesh
         for peer in self._order:
             mesh.expect(peer, tag, list(wholes[:, source.spans[peer]]))
-            mesh.post(peer, ("want", *tag[1:]))
+            if ask:
+                mesh.post(peer, ("want", *tag[1:]))
         for plane, whole in zip(group, wholes, strict=True):
             whole[source.spans[mesh.rank]] = source.local[plane]
         for peer in self._order:
-            mesh.receive(peer, tag)
+            if len(early := mesh.receive(peer, tag)):
+                pieces = wholes[:, source.spans[peer]]
+                pieces[...] = early.view(pieces.dtype).reshape(pieces.shape)
 
     def _push(self, tag: Tag, group: list[int], target: Spread, wholes: np.ndarray) -> None:
         mesh = self._mesh

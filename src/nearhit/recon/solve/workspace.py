@@ -76,4 +76,4 @@ class Workspace:
         if mesh.allreduce(np.array([int(together)]))[0] == mesh.size and shared.start():
             return shared
         threads = min(self.budget.threads.planes, *(member.cores for member in team))
-        return SocketExchange(mesh, self.pool, threads, self.pager.array)
+        return SocketExchange(mesh, self.pool, threads, self.pager.array, self.budget.spare // 8)
