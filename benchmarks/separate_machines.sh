@@ -4,6 +4,7 @@
 #
 #   separate_machines.sh etcd HOST FOLDER               on one machine, HOST, which must not be lost
 #   separate_machines.sh node URL FOLDER                on every machine; URL is etcd://HOST:2379/NAME
+#   separate_machines.sh recipe SIZE RESULTS            on every machine, or HOST makes all frames
 #   separate_machines.sh job URL NODES SIZE RESULTS NAME [OPTION...]      on HOST
 #   separate_machines.sh sketch FOLDER RESULTS NAME     on every machine, for drift_in_place.py
 #
@@ -19,12 +20,13 @@ etcd)
 node)
   exec python -m nearhit node --cluster "$2" --listen 0.0.0.0 --data-dir "$3" "${@:4}"
   ;;
+recipe)
+  echo "{\"phantom\": \"chip\", \"size\": $2, \"slices\": $2, \"tilt\": 20, \"seed\": 7}" >"$3/scan$2.json"
+  ;;
 job)
   url=$2 nodes=$3 size=$4 results=$5 name=$6
   until [ "$(python -m nearhit cluster status "$url" --json | grep -o '"metrics"' | wc -l)" -ge "$nodes" ]
   do [ $SECONDS -lt 120 ] && sleep 1; done
-  echo "{\"phantom\": \"chip\", \"size\": $size, \"slices\": $size, \"tilt\": 20, \"seed\": 7}" \
-    >"$results/scan$size.json"
   time python -m nearhit recon "$results/scan$size.json" --lamino-angle 20 --slices "$size" \
     --cluster "$url" --nodes "$nodes" --out-on-nodes --out "$results/$name.h5" \
     --report "$results/$name.json" "${@:7}"
