@@ -28,7 +28,7 @@ found by comparing its stored problem with the command, and checking that this s
 On one node of 4 busy cores, the stage took 1.4 s for the 1024²×256 chip scan. Set-up took 11.6 s and
 an exact iteration 1.3 to 2.2 s. More nodes share the reading, but not the leader's examination. We
 had planned to start the data term meanwhile on a guess, and dropped that: a wrong guess costs more
-than the stage does.
+than the stage does. It was later built after all: see [The time outside the iterations](solving-on-a-guess.md).
 
 The misfit took 1.4 s in the same run, as much as an iteration. It projects the volume into 13 views
 and compares 32×32 pixels of each. Those pixels are kept from set-up, so that a finished job never
