@@ -4,6 +4,7 @@ A node that shares no file system with the command gets raw frames from it, and 
 """
 
 import os
+import threading
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from typing import Any, Protocol
@@ -12,6 +13,7 @@ import msgspec
 import numpy as np
 
 from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.cluster.resources import machine_cores
 from nearhit.errors import NearhitError
 from nearhit.recon.comm.mesh import PATIENCE, Mesh
 from nearhit.recon.comm.scatter import share_long
@@ -102,6 +104,8 @@ class Relay:
 
     def __init__(self, spec: JobSpec, scan: Scan, stamp: ScanStamp) -> None:
         self._spec, self._scan, self._stamp = spec, scan, stamp
+        # Every thread of every node may ask at once, and each read has its own working memory.
+        self._reading = threading.BoundedSemaphore(2 * machine_cores())
         self.progress: Progress | None = None
         self.report: RunReport | None = None
 
@@ -114,7 +118,8 @@ class Relay:
                 case _References():
                     result = np.frombuffer(msgspec.msgpack.encode(scan.references()), np.uint8)
                 case _Read(start, stop):
-                    result = np.ascontiguousarray(scan.read_raw(start, stop))
+                    with self._reading:
+                        result = np.ascontiguousarray(scan.read_raw(start, stop))
                 case _RenewStamp():
                     result = np.frombuffer(self._stamp.renew(scan).encode(), np.uint8)
                 case _CheckScan(stamp):
