@@ -30,6 +30,7 @@ One node's 59 MB of real solver state in 768 tiles, on two cores of a shared mac
 ## The choice
 
 A snapshot in memory, one direct-I/O pack for each node and generation, a socket, no compression.
+[Between machines](saves-between-machines.md) a large save is several packs.
 
 - **Zeros were a wrong guess.** Non-negativity makes many voxels exactly zero, but noise leaves not
   one page in a hundred wholly zero, and the dual is dense.
