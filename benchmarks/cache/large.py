@@ -15,7 +15,8 @@ Or do all of that on imitation machines:
 
 First every client records its lookups. A third of the way through, the failing machines kill or
 pause their own nodes, which then stay down. After that the users' load is replayed with and without
-the cache, once with inputs that never repeat and once with inputs that do.
+the cache, once with inputs that never repeat, and once with chunks that stay with their client,
+drift slowly and take 5 ms.
 """
 
 import argparse
@@ -36,6 +37,7 @@ from nearhit.cluster.handle import Cluster
 from tests.faults import check, check_cache, clocks, history
 
 PROMPT_SHARE = 0.999
+LOADS = {"useless": {"useless": 1.0}, "useful": {"drift": 0.1, "moves": 0.0, "recompute": 0.005}}
 LIMITS = {("useless", "wrap"): 1.03, ("useful", "wrap"): 1.0, ("useful", "lookup"): 1.0}
 """Of the time over the uncached time, for each load and way to use the cache."""
 
@@ -58,8 +60,8 @@ def client(team: lockstep.Team, options: argparse.Namespace) -> None:
             time.sleep(options.seconds / 3)
             fail(team, options, home.pids, note, stack)
         note("load exited", code=load.returncode)
-        for name, useless in (("useless", 1.0), ("useful", 0.0)):
-            compare(team, argparse.Namespace(**vars(options) | {"useless": useless}), name, note)
+        for name, changes in LOADS.items():
+            compare(team, argparse.Namespace(**vars(options) | changes), name, note)
         clocks.measure((host, int(port)), note)
         team.meet()
 
@@ -167,7 +169,7 @@ def main() -> None:
     add("--judge", metavar="FOLDER", help="only judge the gathered histories")
     add("--failing", type=float, default=0.05, help="share of the nodes")
     add("--seconds", type=float, default=60, help="of recorded lookups")
-    add("--calls", type=int, default=30, help="recorded lookups of each client in a second")
+    add("--calls", type=int, default=42, help="recorded lookups of each client in a second")
     add("--repeats", type=int, default=1, help="of each pair of replays")
     add("--clock-port", type=int, default=0, help="where rank 0 tells the time")
     parser.set_defaults(lookups=None, iterations=80, largest=256 << 10, fault=None, stragglers=30)

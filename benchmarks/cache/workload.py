@@ -29,6 +29,7 @@ def add_options(options: argparse.ArgumentParser) -> None:
     add("--zipf", type=float, default=0.8, help="skew; with 0 each chunk has its own location")
     add("--moves", type=float, default=0.2, help="share of chunks that move in an iteration")
     add("--useless", type=float, default=0.0, help="share of locations whose inputs never repeat")
+    add("--drift", type=float, default=10**0.5, help="the most tolerances in an iteration")
     add("--smallest", type=parse_size, default="64K", help="input and result")
     add("--largest", type=parse_size, default="4M")
     add("--recompute", type=float, default=0.002, help="seconds of CPU time")
@@ -56,8 +57,8 @@ class Workload:
         self._owners = np.arange(chunks) % self._clients
         octaves = (options.largest // options.smallest).bit_length()
         self._floats = (options.smallest << random.integers(0, octaves, count)) // 4
-        # From a hundredth of the tolerance in an iteration to three times the tolerance.
-        self._speeds = TOLERANCE * 10 ** random.uniform(-2, 0.5, count)
+        # From a hundredth of the tolerance in an iteration to `--drift` times the tolerance.
+        self._speeds = TOLERANCE * 10 ** random.uniform(-2, np.log10(options.drift), count)
         self._useless = random.random(count) < options.useless
         self._noise = random.standard_normal(1 << 20, np.float32)
         self._starts = random.integers(0, len(self._noise) - _HEAD, (count, 3)).tolist()

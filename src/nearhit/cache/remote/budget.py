@@ -1,11 +1,24 @@
 """Limits the work that a client does in the background, which takes its solver's cores."""
 
+import _thread
+import os
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 
 _THRESHOLD = 0.002  # seconds to earn first, since the first requests also pay for connecting
 _REINVESTED = 0.25  # of the time that other clients' entries have saved
+
+
+def in_background(task: Callable[[], None]) -> None:
+    """Run it in a thread that, when it wakes, does not take the core from a lookup."""
+
+    def run() -> None:
+        with suppress(OSError):
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        task()
+
+    _thread.start_new_thread(run, ())  # Thread.start would wait for a free core
 
 
 class Budget:

@@ -16,6 +16,7 @@ from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.index import MAX_LIMIT
 from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.remote import protocol
+from nearhit.cache.remote.budget import in_background
 from nearhit.cache.remote.fetch import Fetcher
 from nearhit.cache.remote.mirrors import Mirrors
 from nearhit.cache.remote.peers import Call, Peer, exchange
@@ -72,7 +73,7 @@ class Remote:
         self._missed_at = self._miss_to_put = 0.0
         self._closed = threading.Event()
         self.tenancy.report(time.monotonic() + _WARM_START, False)
-        threading.Thread(target=self._watch, name="cache watcher", daemon=True).start()
+        in_background(self._watch)
 
     def find(
         self, lookups: Lookups, limit: int, deadline: float, usage: StoreUsage, frugal: bool

@@ -9,12 +9,12 @@ the deadline. A guess decides only what is staged: the lookup itself is checked 
 A lookup that could not wait for its answer is also made here, in case the key is asked for again.
 """
 
-import _thread
 import threading
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -22,7 +22,7 @@ import numpy as np
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.index import Index
 from nearhit.cache.policy.costs import PrefetchSchedule
-from nearhit.cache.remote.budget import Budget
+from nearhit.cache.remote.budget import Budget, in_background
 from nearhit.cache.remote.fetch import Fetcher
 from nearhit.cache.remote.search import Lookups, Search
 from nearhit.cache.remote.shard_ring import ShardRing
@@ -96,7 +96,7 @@ class Prefetcher:
         """Look these up in the background, and keep what is found."""
         self._deferred.append(replace(lookups, keys=lookups.keys.copy()))
         if self._catching_up.acquire(blocking=False):
-            _thread.start_new_thread(self._catch_up, ())
+            in_background(self._catch_up)
 
     def forget(self, entry: Entry) -> None:
         self._belated.unstage(entry.id)
@@ -112,7 +112,7 @@ class Prefetcher:
         resting = self._schedule.rest or not self.budget.open
         self._round = _Round({} if resting else self._earlier, earlier)
         if self._round.wishes:
-            _thread.start_new_thread(self._stage, (self._round,))
+            in_background(partial(self._stage, self._round))
 
     def close(self) -> None:
         self._round.end()

@@ -3,7 +3,6 @@
 While its budget lasts, it sends the newest entries. `flush` sends everything, whatever it costs.
 """
 
-import _thread
 import threading
 import time
 from collections import defaultdict, deque
@@ -15,7 +14,7 @@ import msgspec
 from nearhit.cache.local.entry import Entry, spans
 from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.remote import protocol
-from nearhit.cache.remote.budget import Budget
+from nearhit.cache.remote.budget import Budget, in_background
 from nearhit.cache.remote.peers import Call, Peer, exchange
 from nearhit.cache.remote.protocol import INLINE
 from nearhit.cache.remote.shard_ring import Ring, ShardRing
@@ -87,7 +86,7 @@ class Publisher:
             with self._progress:
                 if not self.published:
                     self.published = True
-                    _thread.start_new_thread(self._run, ())  # Thread.start would wait for a core
+                    in_background(self._run)
 
     def _run(self) -> None:
         pause = _SHORTEST_WAIT
