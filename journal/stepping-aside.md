@@ -32,3 +32,10 @@ The price is a slow start: in 12 iterations of the replay on 4 cores, `wrap` ran
 no cache overall, and 1.65 times in the second half. Bare `lookup` and `put`, with no gates and no
 cost rule, ran 2.2 times as fast. But with 20 to 50% of the locations useless they took 1.6 to 1.9
 times the uncached time, where `wrap` took 1.03 to 1.05 (and 1.10 in one run on an overloaded machine).
+
+## Hit rates near break-even
+
+On three cores, 256²×64 had 61.5 to 61.9% hits in every run, on 2 nodes and on 8. At 128²×32 on 8 nodes,
+where reuse about breaks even, five runs had 6, 6, 6, 12 and 33%: the rule stepped aside after losing 0.04
+to 0.06 s. Letting a short solve lose 0.1 s first only moved the edge (10, 23, 28, 37 and 58%), so it was
+not kept.
