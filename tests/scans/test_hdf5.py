@@ -197,6 +197,23 @@ def test_a_virtual_source_that_is_too_short_is_named(exchange, made):
         read(exchange)
 
 
+@pytest.mark.parametrize("name", ["data", "data_white", "theta"])
+def test_a_short_source_that_is_mapped_whole_is_named(exchange, made, name):
+    part = exchange.with_name("part.h5")
+    with h5py.File(exchange, "r+") as file:
+        values = file["exchange"].pop(name)[()]
+        layout = h5py.VirtualLayout(values.shape, values.dtype)
+        layout[:] = h5py.VirtualSource(part, "values", shape=values.shape)
+        file["exchange"].create_virtual_dataset(name, layout)
+    with h5py.File(part, "w") as file:
+        file["values"] = values
+    assert_reads_as(made, exchange)
+    with h5py.File(part, "w") as file:
+        file["values"] = values[:-1]
+    with pytest.raises(NearhitError, match=r"part\.h5, which is too short"):
+        read(exchange)
+
+
 @pytest.mark.parametrize("storage", ["a chunk a frame", "gzip", "gzip in tiles"])
 @pytest.mark.parametrize("name", ["data", "data_white", "data_dark"])
 def test_frames_that_were_never_written_are_refused(tmp_path, made, storage, name):

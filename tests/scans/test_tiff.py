@@ -102,6 +102,12 @@ def test_two_possible_sub_folders_are_not_guessed_between(tmp_path, made):
         read(tmp_path)
 
 
+def test_the_folder_of_an_hdf5_scan_points_to_its_file(tmp_path):
+    (tmp_path / "rock.nxs").touch()
+    with pytest.raises(NearhitError, match=r"name its file, such as .*/rock\.nxs"):
+        read(tmp_path)
+
+
 def test_an_empty_folder(tmp_path):
     with pytest.raises(NearhitError, match="no TIFF projections"):
         read(tmp_path)

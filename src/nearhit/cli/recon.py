@@ -95,7 +95,7 @@ def recon(
         str | None, _option(_NODES, "The part of it for the cache.", metavar="SIZE")
     ] = None,
     save_every: Annotated[
-        int | None, _option(_NODES, "Save every Nth iteration.", show_default="5% of the time")
+        int | None, _option(_NODES, "Save every Nth iteration.", show_default="by cost")
     ] = None,
     work_dir: Annotated[
         str | None, _option(_NODES, "Where a private cluster keeps state.", show_default="OUT.work")

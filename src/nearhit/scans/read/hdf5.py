@@ -137,16 +137,16 @@ def _load_filter(code: int, dataset: h5py.Dataset) -> None:
 
 def _check_virtual_sources(dataset: h5py.Dataset, depth: int) -> list[str]:
     properties, paths = dataset.id.get_create_plist(), []
-    sources: dict[tuple[str, str], int] = {}
+    sources: dict[tuple[str, str], list[int]] = {}
     for index in range(properties.get_virtual_count()):
         source = properties.get_virtual_filename(index), properties.get_virtual_dsetname(index)
-        sources[source] = max(sources.get(source, 0), _frames_needed(properties, index))
-    for (name, path), needed in sources.items():
+        sources.setdefault(source, []).append(index)
+    for (name, path), mappings in sources.items():
         if "%b" in name + path:  # a numbered series, which HDF5 ends at the first missing file
             continue
         with open_file(_source_file(dataset, name.replace("%%", "%"))) as file:
             found = find(file, path.replace("%%", "%"))
-            if found is None or (found.shape and found.shape[0] < needed):
+            if found is None or any(_is_short(found, properties, index) for index in mappings):
                 raise NearhitError(
                     f"the virtual dataset {describe(dataset)} needs {path} in {file.filename}, "
                     f"which is {'missing' if found is None else 'too short'}"
@@ -155,16 +155,18 @@ def _check_virtual_sources(dataset: h5py.Dataset, depth: int) -> list[str]:
     return paths
 
 
-def _frames_needed(properties: h5py.h5p.PropDCID, index: int) -> int:
-    """How long a source must be along its first axis, or 0 if the mapping takes all there is."""
+def _is_short(source: h5py.Dataset, properties: h5py.h5p.PropDCID, index: int) -> bool:
+    """Whether a source holds less than a mapping takes. An unlimited one takes all there is."""
     space = properties.get_virtual_srcspace(index)
+    if space.get_select_type() == h5py.h5s.SEL_ALL:
+        return bool((source.size or 0) < properties.get_virtual_vspace(index).get_select_npoints())
     if space.get_select_type() != h5py.h5s.SEL_HYPERSLABS:
-        return 0
+        return False
     if space.is_regular_hyperslab():
         _, _, count, block = space.get_regular_hyperslab()
         if h5py.h5s.UNLIMITED in (*count, *block):
-            return 0
-    return int(space.get_select_bounds()[1][0]) + 1
+            return False
+    return bool(source.shape) and source.shape[0] <= int(space.get_select_bounds()[1][0])
 
 
 def _source_file(dataset: h5py.Dataset, name: str) -> Path:

@@ -13,6 +13,7 @@ from nearhit.scans.read.layout import Layout
 from nearhit.scans.read.tiff_order import first_missing, in_order_taken
 
 SUFFIXES = (".tif", ".tiff")
+_HDF5_SUFFIXES = (".h5", ".hdf", ".hdf5", ".nx", ".nxs")
 _WORDS = {
     "flat": {"flat", "flatfield", "white", "whitefield", "bright", "ref", "refhst", "ff", "ob"},
     "dark": {"dark", "darkfield", "darkend", "df", "dk", "dc", "darkcurrent"},
@@ -191,7 +192,9 @@ def read_layout(path: Path, angles: Callable[[int], np.ndarray | None]) -> Layou
     files = in_order_taken(roles["projection"], angles(len(roles["projection"])))
     projections = _frames(files)
     if projections is None:
-        raise NearhitError(f"{path} holds no TIFF projections")
+        scans = [file for file in _visible(path) if file.suffix.lower() in _HDF5_SUFFIXES]
+        hint = f"; for an HDF5 scan name its file, such as {scans[0]}" if scans else ""
+        raise NearhitError(f"{path} holds no TIFF projections{hint}")
     reordered = files != roles["projection"]
     return Layout(
         "TIFF",
