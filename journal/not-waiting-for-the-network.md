@@ -60,6 +60,19 @@ Moving the arena into the cache process was ruled out: a put would wait for a pr
 Freeing pages under a client that has closed its cache but still holds results in place would zero them.
 A lock on the arena's file, which the kernel keeps until the last mapping has gone, prevents that.
 
+## What it gives
+
+All on 3 cores of a shared machine, at load averages of 80 to 130 for its 32 cores.
+
+| Case | Result |
+|---|---|
+| `benchmarks.cache.mpi_fista --chunks 8`, 3 ranks, two sets of three runs: alone, and through a cluster | 1.30× and 1.33×; 1.48× and 1.40× |
+| 10 clients of `wrap`, every chunk moving, answers 2 and 20 ms late: time over uncached | 1.02 and 1.10, one run each |
+| 20 imitation machines, sharing the 3 cores | 1.6 to 3.9 links a client; 86% of calls within 5 ms |
+
+Background threads run under `SCHED_BATCH`, so that waking does not take the core from a lookup. In one
+pair of runs, calls within 5 ms went from 99.85% to 99.92%, which is weak evidence.
+
 ## What failed
 
 - **Trying each unmeasured peer once.** Every slow call of a run was in its first second, one for each
