@@ -40,5 +40,11 @@ through `wrap`. Timed on one core, for 4 MB from the last cache level or from me
 
 ## Left
 
+The aims were 0.5 ms for a 4 MB hit, and 1.7 and 2.2 times the uncached speed for `wrap` and `lookup`
+with 8 clients. None was met: a hit took 0.9 ms alone and 1.5 to 1.8 ms among 8 clients, and the
+replay ran at 0.8 to 0.9 times. The key is a third to a half of a lone hit. Why 8 clients double the time
+was not found; memory bandwidth is the guess. Without other clients' entries `wrap` hits 60% of that
+load's calls, so even free hits could not give much more than 2 times.
+
 With cold caches the policy's NumPy calls take about 550 of the 950 µs of a 0.5 MB call. A scalar
 version for one location would save most of that, but would be a second copy of the safety rules.
