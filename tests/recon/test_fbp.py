@@ -67,6 +67,20 @@ def test_tilted_it_is_the_sample_without_its_missing_cone(tmp_path, fields):
         assert distance(volume, truth) < 0.03
 
 
+def test_a_faint_sheet_needs_no_thickness(tmp_path):
+    scan = tmp_path / "scan.h5"
+    simulator = simulate(scan, phantom="tissue", size=128, slices=32, sample_width=2)
+    with pytest.raises(nearhit.NearhitError, match="where its faces are"):
+        nearhit.reconstruct(scan, out=tmp_path / "solved.h5", lamino_angle=TILT, nodes=1)
+    volume = fbp(scan, tmp_path / "v.h5", slices=None)
+    assert volume.any((1, 2)).all()
+    volume = middle(volume[len(volume) // 2 - 16 :][:32])
+    truth = middle(measurable(simulator.truth(), TILT))
+    # The truth holds only the sheet's middle, so its slow changes are no reference.
+    volume, truth = (each - gaussian_filter(each, (0, 4, 4)) for each in (volume, truth))
+    assert np.polyfit(truth.ravel(), volume.ravel(), 1)[0] == pytest.approx(1, abs=0.03)
+
+
 def test_the_measured_tooth_agrees_with_algotom(outside_data, tmp_path):
     reconstruction = pytest.importorskip("algotom.rec.reconstruction")
     with h5py.File(outside_data / "tooth.h5") as file:

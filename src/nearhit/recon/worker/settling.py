@@ -55,7 +55,9 @@ def settle(
         if asked.window and (unknown or (verdict.slab and not cuts_the_sample(asked.window))):
             slab = asked.window
         elif unknown or verdict.guessed:
-            raise NearhitError(Finding("sheet").message())
+            if not spec.problem.direct:
+                raise NearhitError(Finding("sheet").message())
+            slab = g.nz, g.z_offset  # a backprojection lacks a sheet's density in any slab
     return Settled(float(verdict.axis), float(verdict.roll), slab)
 
 
