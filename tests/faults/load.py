@@ -146,8 +146,9 @@ class Client:
     def _lookup(self, operator, asked):
         """Microseconds in all, without a core, and idle after the last look; then the answers."""
         xs = [self._input(a, b) for _, a, b in asked]
+        look, locations = operator.lookup_many, [location for location, _, _ in asked]
         mark, began = self._waiting.mark(), time.perf_counter()
-        results = operator.lookup_many(xs, [location for location, _, _ in asked])
+        results = look(xs, locations)
         seconds = time.perf_counter() - began
         idle = self._last_look.idle_since()
         waited = self._waiting.since(mark) if seconds > 0.002 else 0
