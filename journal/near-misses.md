@@ -52,6 +52,12 @@ values allowed:
 So the finer rounding is the default, and a caller has to say that its solver is damped. `recon` does from a
 TV weight of 0.3.
 
+**Nor are eight bits, in a long solve.** We took the last column for the end of it. At 64 pixels and with no TV,
+a chip drifted 5.2% in 3,000 iterations, and a faint plate 5.4% over the sample in 600; hits alone gave 0.13%
+and 0.26%. A sum of differences keeps single precision's errors, and momentum amplifies an error that lasts.
+Users' operators now resend each location whole now and then. `recon` sends every miss whole under a TV weight
+of 0.3; at that weight, 3,000 iterations drifted under 0.01%.
+
 **The cost rule would have switched it off.** It weighs hits against the cache's time, and a faint plate has
 no hits. While differences pay, the operator now never steps aside.
 

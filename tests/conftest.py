@@ -28,6 +28,16 @@ def outside_data():
     return Path(folder)
 
 
+@pytest.fixture
+def reuse_at_any_cost(tmp_path_factory, monkeypatch):
+    """Keeps the cache on in the jobs that a test starts. On a busy machine it would step aside."""
+    folder = tmp_path_factory.mktemp("site")
+    (folder / "sitecustomize.py").write_text(
+        "from nearhit.cache import split\nsplit._GRACE = float('inf')\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
+
+
 def pytest_xdist_auto_num_workers():
     """Many tests start a cluster, so each test process gets several cores."""
     return max(len(os.sched_getaffinity(0)) // 4, 1)

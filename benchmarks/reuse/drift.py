@@ -74,6 +74,7 @@ def measure(case: Case) -> tuple[list[Outcome], float]:
     trial = Trial(case)
     near, stats = trial.cached(near=True)
     hits, bits = (stats["streams"][0][name] for name in ("hits", "bits"))
+    bits = bits or [32] * len(hits)  # without TV, misses travel whole
     missed = 1 - np.mean(hits, axis=1)[len(hits) - len(bits) :]
     share = missed @ np.minimum(np.add(bits, 0.5), 32) / 32 / len(hits)
     return [trial.cached()[0], near], float(share)

@@ -193,13 +193,15 @@ class Trial:
         def convolve(p: int, plane: np.ndarray) -> None:
             operator.planes.apply(operator.kernels[p], plane)
 
-        return Stages(make, exchange, convolve, self.case.tv >= DAMPING_TV_WEIGHT)
+        return Stages(make, exchange, convolve, True)
 
     def cached(self, near: bool = False, **options: Any) -> tuple[Outcome, dict[str, Any]]:
         """Solve through the cache, with these options of `connect`."""
         cache, split = self.connect(**options)
         with cache:
-            volume, seconds = self.solve(self.stage(cache, split, near=near))
+            volume, seconds = self.solve(
+                self.stage(cache, split, near=near and self.case.tv >= DAMPING_TV_WEIGHT)
+            )
             stats = split.stats()
         hits = float(np.mean(stats["streams"][0]["hits"]))
         return self.judge(volume, hits, seconds), stats

@@ -5,6 +5,7 @@ import pytest
 
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.policy.gates import Gates
+from nearhit.recon.solve.normal import DAMPING_TV_WEIGHT
 
 
 @pytest.fixture(scope="module", params=[Case("tissue", 64), Case("chip", 64, weighting=0)], ids=str)
@@ -33,7 +34,8 @@ def test_near_misses_keep_the_course_and_the_hits(trial):
     assert np.median(stats["streams"][0]["bits"]) == 4
 
 
-def test_without_tv_rounding_does_not_pile_up_in_the_missing_cone():
-    outcome, stats = Trial(Case("chip", 64, tv=0, nonnegative=False, iterations=250)).cached(True)
+def test_a_long_solve_with_the_least_damping_keeps_its_course():
+    case = Case("tissue", 64, tv=DAMPING_TV_WEIGHT, nonnegative=False, iterations=600)
+    outcome, stats = Trial(case).cached(near=True)
     assert outcome.on_course, outcome
     assert stats["near_misses"] > 0

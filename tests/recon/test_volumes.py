@@ -31,7 +31,7 @@ def test_the_exact_volume_is_the_same_on_1_3_and_8_nodes(tmp_path, fields):
     assert distance(eight, one) < 1e-4
 
 
-def test_the_volume_is_the_sample_and_the_cache_keeps_it(tmp_path):
+def test_the_volume_is_the_sample_and_the_cache_keeps_it(tmp_path, reuse_at_any_cost):
     truth = simulate(tmp_path / "scan.h5", size=192, slices=16).truth()
     exact, exact_run = solve(tmp_path / "scan.h5", tmp_path / "exact.h5", no_cache=True, nodes=2)
     cached, run = solve(tmp_path / "scan.h5", tmp_path / "cached.h5", nodes=3)
@@ -46,7 +46,7 @@ def test_the_volume_is_the_sample_and_the_cache_keeps_it(tmp_path):
     assert sorted(path.name for path in tmp_path.iterdir()) == ["cached.h5", "exact.h5", "scan.h5"]
 
 
-def test_a_sweep_gives_each_weight_its_own_volume(tmp_path):
+def test_a_sweep_gives_each_weight_its_own_volume(tmp_path, reuse_at_any_cost):
     simulate(scan := tmp_path / "scan.h5", size=192, slices=16)
     _, sweep = solve(scan, tmp_path / "sweep.h5", tv_weight=[0.3, 1, 3], nodes=2)
     assert sweep.hit_rate > 0.45
@@ -112,3 +112,11 @@ def test_between_machines_misses_travel_as_differences(tmp_path, monkeypatch):
     assert run.near_misses == run.lookups - run.hits_local
     assert run.bytes_sent < 0.2 * exact_run.bytes_sent
     assert distance(cached, exact) <= 0.003
+
+
+def test_without_tv_misses_travel_whole(scan, tmp_path, monkeypatch):
+    """Nothing would remove their rounding errors from the missing cone."""
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
+    _, run = solve(scan, tmp_path / "v.h5", tv_weight=0, iterations=20, nodes=2)
+    assert run.lookups > 0
+    assert run.near_misses == 0

@@ -91,15 +91,14 @@ class Normal:
             assert isinstance(planes, InMemory)
             with workspace.timer.timed("cache"):
                 keys = self._keys(rows, solve, zero)
-                damped = self._is_damped(solve)
-                stages = Stages(partial(self._make, rows), self._exchange, self._convolve, damped)
+                stages = Stages(partial(self._make, rows), self._exchange, self._convolve, True)
                 self._split.apply(
                     keys,
                     planes.spread.local,
                     compute,
                     workspace.pool,
                     solve,
-                    stages if self._differences else None,
+                    stages if self._differences and self._is_damped(solve) else None,
                 )
         else:
             compute(np.arange(workspace.geometry.planes))
