@@ -59,12 +59,12 @@ def _answers(history, figures):
 def _times(history, figures):
     """Time spent waiting for a core is the machine's, and is taken off a miss.
 
-    A hit must be on time by the caller's clock. Only a wait for a core that came after the cache's
-    last look at the clock excuses it, since nothing can prevent that.
+    A hit must be on time by the caller's clock. Only a wait for a core that came before the cache's
+    first look at the clock or after its last excuses it, since the cache can't see those.
     """
     counts = Counter()
     for event in history.of("lookups"):
-        for _, whole, without_core, afterwards, answers in event.calls:
+        for _, whole, without_core, before, afterwards, answers in event.calls:
             own = whole - without_core
             counts["lookup calls"] += 1
             counts["calls over 5 ms by the wall clock"] += whole > DEADLINE
@@ -72,11 +72,14 @@ def _times(history, figures):
             if own > DEADLINE + AROUND_DEADLINE:
                 counts["overdue calls"] += 1
             if whole > DEADLINE + AROUND_DEADLINE and any(answer[-1] for answer in answers):
-                if whole - min(without_core, afterwards) > DEADLINE + AROUND_DEADLINE:
+                late = whole - DEADLINE - AROUND_DEADLINE
+                if late <= min(without_core, afterwards):
+                    counts["late hits, descheduled after the last look at the clock"] += 1
+                elif late <= min(without_core, before + afterwards):
+                    counts["late hits, descheduled before the first look at the clock"] += 1
+                else:
                     what = f"client {event.rank} got a hit after {whole} µs at {event.t:.3f}"
                     yield Violation("deadline", what)
-                else:
-                    counts["late hits, descheduled after the last look at the clock"] += 1
             if own > STALL:
                 yield Violation(
                     "deadline", f"a lookup of client {event.rank} took {own} µs at {event.t:.3f}"

@@ -33,6 +33,7 @@ _SUM = struct.Struct("<I")
 _INPUT_SIZE = 1024
 _TURN = 0.1 * TOLERANCE  # by which the inputs move in each iteration
 _SCATTER = 0.7 * TOLERANCE
+_WORTH_ASKING = 0.0002  # seconds; reading the waits would itself delay a lookup
 
 
 class Waiting:
@@ -60,24 +61,38 @@ class Waiting:
         return sum(now - before[thread] for thread, now in self.mark().items()) / 1e9
 
 
-class LastLook:
-    """Notes this thread's last look at the clock that deadlines are kept by."""
+class Looks:
+    """Notes a call's first and last look at the clock that deadlines are kept by."""
 
-    def __init__(self):
-        self._thread, self._clock = threading.get_ident(), time.monotonic
+    def __init__(self, waiting):
+        self._thread, self._clock, self._waiting = threading.get_ident(), time.monotonic, waiting
+        self._start = None
         time.monotonic = self._look
         self._look()
 
-    def idle_since(self):
-        """Seconds since then in which this thread has not run."""
+    def start(self, mark):
+        """The time at which a call begins. `mark` is a fresh one of `Waiting`."""
+        self.without_core_before = 0.0
+        used, began = time.thread_time(), self._clock()
+        self._start = mark, used, began
+        return began
+
+    def stop(self):
+        """The time at which it ends, and the seconds since the last look without running."""
+        ended, self._start = self._clock(), None
         passed = self._clock() - self._now
-        return max(passed - (time.thread_time() - self._used), 0.0)
+        return ended, max(passed - (time.thread_time() - self._used), 0.0)
 
     def _look(self):
         if threading.get_ident() != self._thread:
             return self._clock()
         # In this order: asking for the CPU time invites the kernel to switch to another thread.
         self._now, self._used = self._clock(), time.thread_time()
+        if self._start:
+            (mark, used, began), self._start = self._start, None
+            # Work is never excused, and idleness only by a wait for a core up to this look.
+            if (idle := self._now - began - (self._used - used)) > _WORTH_ASKING:
+                self.without_core_before = min(idle, self._waiting.since(mark))
         return self._now
 
 
@@ -94,7 +109,8 @@ class Client:
         self._chance = random.Random(f"{options.seed} {options.rank}")
         self._producer = options.rank << 12 | os.getpid() & 0xFFF
         self._numbers = count()
-        self._waiting, self._last_look = Waiting(), LastLook()
+        self._waiting = Waiting()
+        self._looks = Looks(self._waiting)
 
     def iterate(self, iteration):
         """Look up, record, then put what was missed."""
@@ -144,16 +160,20 @@ class Client:
         return y
 
     def _lookup(self, operator, asked):
-        """Microseconds in all, without a core, and idle after the last look; then the answers."""
+        """The call's times in microseconds, then the answers.
+
+        They are the whole, the part without a core, the part of that before the cache's first look
+        at the clock, and the idle time after its last.
+        """
         xs = [self._input(a, b) for _, a, b in asked]
         look, locations = operator.lookup_many, [location for location, _, _ in asked]
-        mark, began = self._waiting.mark(), time.perf_counter()
+        began = self._looks.start(mark := self._waiting.mark())
         results = look(xs, locations)
-        seconds = time.perf_counter() - began
-        idle = self._last_look.idle_since()
+        ended, idle = self._looks.stop()
+        seconds, before = ended - began, self._looks.without_core_before
         waited = self._waiting.since(mark) if seconds > 0.002 else 0
         answers = [[*point, _describe(y)] for point, y in zip(asked, results, strict=True)]
-        return round(seconds * 1e6), round(waited * 1e6), round(idle * 1e6), answers
+        return *(round(each * 1e6) for each in (seconds, waited, before, idle)), answers
 
 
 def _describe(y):

@@ -3,12 +3,14 @@
 import json
 import time
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
 from tests.faults import check_cache, clocks
 from tests.faults.disks import Disks
 from tests.faults.history import Reader, Writer
+from tests.faults.load import Looks
 
 
 def write(folder, *events):
@@ -18,24 +20,46 @@ def write(folder, *events):
 
 
 @pytest.mark.parametrize(
-    ("whole", "without_core", "afterwards", "broken"),
+    ("whole", "without_core", "before", "afterwards", "broken"),
     [
-        (4_000, 0, 0, False),
-        (7_000, 0, 0, True),
-        (20_000, 19_000, 0, True),  # descheduled, but the clock would have shown it
-        (20_000, 19_000, 19_000, False),
-        (20_000, 0, 19_000, True),  # asleep by its own choice
+        (4_000, 0, 0, 0, False),
+        (7_000, 0, 0, 0, True),
+        (20_000, 19_000, 0, 0, True),  # descheduled, but the clock would have shown it
+        (20_000, 19_000, 0, 19_000, False),
+        (20_000, 19_000, 19_000, 0, False),
+        (20_000, 19_000, 9_000, 0, True),
+        (20_000, 0, 0, 19_000, True),  # asleep by its own choice
+        (20_000, 9_000, 9_000, 9_000, True),  # one wait excuses only once
     ],
 )
-def test_one_late_hit_fails_unless_descheduled_after_the_last_look(
-    tmp_path, whole, without_core, afterwards, broken
+def test_one_late_hit_fails_unless_descheduled_where_the_cache_cannot_see(
+    tmp_path, whole, without_core, before, afterwards, broken
 ):
     hit = [[0, 1.0, 0.0, [1, 0, 0, 0, 1.0, 0.0, 5, 5]]]
-    calls = [[0, 100, 0, 0, hit]] * 999 + [[0, whole, without_core, afterwards, hit]]
+    calls = [[0, 100, 0, 0, 0, hit]] * 999 + [[0, whole, without_core, before, afterwards, hit]]
     started = {"kind": "load started", "rank": 0, "tolerance": 0.01}
     write(tmp_path, started, {"kind": "lookups", "rank": 0, "calls": calls})
     found = check_cache.check(Reader(tmp_path).refresh(), Counter())
     assert [violation.rule for violation in found] == ["deadline"] * broken
+
+
+@pytest.mark.parametrize(
+    ("worked", "waited", "excused"),
+    [(0, 20, 20), (20, 20, 0), (15, 20, 5), (0, 0, 0), (0, 5, 5)],
+)
+def test_before_the_first_look_neither_work_nor_sleep_is_excused(
+    monkeypatch, worked, waited, excused
+):
+    so_far = SimpleNamespace(passed=0, worked=0, waited=0)
+    monkeypatch.setattr(time, "monotonic", lambda: so_far.passed)
+    monkeypatch.setattr(time, "thread_time", lambda: so_far.worked)
+    looks = Looks(SimpleNamespace(since=lambda mark: so_far.waited - mark))
+    looks.start(0)
+    so_far.passed, so_far.worked, so_far.waited = 20, worked, waited
+    time.monotonic()
+    so_far.passed, so_far.waited = 70, waited + 50  # which the next look shows
+    time.monotonic()
+    assert (looks.without_core_before, looks.stop()) == (excused, (70, 0))
 
 
 def test_a_measured_offset_is_taken_off_that_machines_times(tmp_path):
