@@ -76,7 +76,7 @@ def conjugate_gradient(normal, data, total):
     return x
 
 
-def solve(method=fista, solver="plain-fista", meddle=lambda *_: None, **options):
+def solve(method=fista, solver="plain-fista", meddle=lambda *_: None, watch=False, **options):
     """The volume, the last node's figures, and its bytes as a share of whole locations'."""
     board, barrier = [None] * (len(CUTS) - 1), threading.Barrier(len(CUTS) - 1, timeout=30)
 
@@ -114,7 +114,7 @@ def solve(method=fista, solver="plain-fista", meddle=lambda *_: None, **options)
                 norm=1.0,
                 blend=False,
                 solver=solver,
-                watch=False,
+                watch=watch,
             )
             x = method(normal, DATA[rows], lambda a: float(group.allreduce(a.sum(dtype=float))))
             return x, op.stats(), group.sent / max(len(calls) * out.nbytes, 1)
@@ -165,6 +165,12 @@ def test_fista_stays_on_course_with_a_fraction_of_the_bytes():
     assert stats["near_misses"] + stats["hits_local"] == stats["lookups"] == 79 * PLANES
     assert stats["hits_local"] > 0.15 * stats["lookups"]
     assert share < 8.5 / 32  # nothing damps this solve, so it takes 8 bits
+
+
+def test_by_default_a_solver_whose_steps_bend_gets_no_rounding():
+    x, stats, _ = solve(conjugate_gradient, solver=None, watch=True)
+    assert distance(x, TRUTH) < 1e-3
+    assert stats["near_misses"] == 0 < stats["lookups"]
 
 
 def test_an_unknown_solver_converges():

@@ -1,6 +1,9 @@
 """An examination that ends only once the job has iterated on its guess and waits for it."""
 
+import os
+import signal
 import threading
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -19,6 +22,9 @@ def worker_with_a_late_verdict():
 
     def checking(self, wait_for):
         if wait_for == Known.EVERYTHING:
+            with suppress(FileNotFoundError):
+                Path(self.spec.source.path).with_name(f"kill-{self._mesh.rank}").unlink()
+                os.kill(os.getpid(), signal.SIGKILL)
             awaited.set()
         check(self, wait_for)
 
@@ -45,6 +51,18 @@ def test_iterations_on_a_guess_count_only_if_it_was_right(cluster, tmp_path, axi
     assert late.misfit == pytest.approx(prompt.misfit, rel=1e-4)
     assert late.change == pytest.approx(prompt.change, rel=1e-3)
     assert len(late.saved) >= 2
+
+
+@pytest.mark.parametrize("rank", [0, 1])
+@pytest.mark.parametrize("axis", [48.0, 50.3])
+def test_a_worker_may_die_while_the_job_runs_on_a_guess(cluster, tmp_path, axis, rank):
+    scan, order = write(tmp_path / "scan.h5", balls(), axis=axis), tmp_path / f"kill-{rank}"
+    order.touch()
+    late = solve(scan, slices=24, cluster=cluster)
+    prompt = solve(scan, name="prompt.h5", slices=24, memory="1G")
+    assert not order.exists()
+    assert distance(read(late.volumes[0]), read(prompt.volumes[0])) < 1e-5
+    assert late.change == pytest.approx(prompt.change, rel=1e-3)
 
 
 @pytest.mark.parametrize("iterations", [1, 80])

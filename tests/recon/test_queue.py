@@ -160,8 +160,9 @@ def test_a_job_whose_workers_are_stuck_gives_way_and_keeps_its_save(
     (tmp_path / "impatient.py").write_text(IMPATIENT)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
     cluster = up(ONE_JOB, programs=Programs(caretaker="impatient:start"))
-    stuck = submit_and_leave(cluster, scan, tmp_path / "stuck.h5", *ENDLESS)
+    stuck = submit_and_leave(cluster, scan, tmp_path / "stuck.h5", *ENDLESS, "--save-every", 50)
     saved = wait_for(lambda: list_jobs(cluster.registry)[stuck].saved, "a save").iteration
+    assert saved > 0
     for node in cluster.members():
         subprocess.run(
             ["kill", "-STOP", str(control.probe(node, cluster.secret).workers[stuck].pid)]
