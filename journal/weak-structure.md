@@ -39,7 +39,13 @@ step is above the cap, the allowance is cut by their ratio to the power `p`. At 
 | Chip | 65%, 0.17%, 1.9% | 64%, 0.16%, 1.6% | 61%, 0.15%, 1.3% |
 | Chip, plain least squares | 69%, 0.36%, 3.1% | 63%, 0.28%, 2.2% | 48%, 0.24%, 2.2% |
 
+## Weak TV
+
+Without TV, noise stays in the volume and passes for structure. Two faint plates then drifted 2.2% and 2.5% over
+the sample. Under a TV weight of 0.3, `recon` now takes 0.3 of the cap, which gives 1.3% and 0.14%. It is a blunt
+remedy: a chip at weight 0.1 falls from 58% to 24% hits, and tissue with no TV from 51% to none.
+
 ## The price
 
 The 34 ordinary scans of the drift benchmark went from 55.8% to 53.9% hits at 128 pixels. Plates with 1%
-structure get no hits at all. `python -m benchmarks.reuse.drift --hard` runs the ten hard scans.
+structure get no hits at all. `python -m benchmarks.reuse.drift --hard` runs the hard scans.

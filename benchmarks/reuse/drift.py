@@ -60,6 +60,7 @@ HARD_CASES = [
     Case("tissue", width=3, contrast=0.01, plate=1.25, dose=1e7),
     Case("particles", width=2, contrast=0.02, dose=1e5, tilt=30),
     Case("chip", width=2.5, contrast=0.03, dose=1e6, weighting=0),
+    Case("tissue", width=3, contrast=0.05, plate=1.25, dose=1e5, tv=0, weighting=0),
     Case("tissue", contrast=0.05, dose=1e5),
     Case("chip", contrast=0.01, dose=1e6),
     Case("chip", angles=3),

@@ -39,3 +39,8 @@ def test_a_long_solve_with_the_least_damping_keeps_its_course():
     outcome, stats = Trial(case).cached(near=True)
     assert outcome.on_course, outcome
     assert stats["near_misses"] > 0
+
+
+def test_noise_that_weak_tv_leaves_does_not_pass_for_structure():
+    outcome, _ = Trial(Case("tissue", 64, tv=0, contrast=0.02, width=3, dose=1e6)).cached()
+    assert outcome.on_course, outcome

@@ -15,6 +15,7 @@ import numpy as np
 
 from nearhit.cache.client import Cache
 from nearhit.cache.near_misses import Stages, Take, memory_needed
+from nearhit.cache.policy.gates import Gates
 from nearhit.cache.policy.row_sketch import RowSketch
 from nearhit.cache.split import SplitOperator
 from nearhit.lamino.scratch import scratch
@@ -39,6 +40,11 @@ _COUNTS = (
 DAMPING_TV_WEIGHT = 0.3
 """The least that keeps the noise of coarse rounding out of the missing cone."""
 _BLOCK_BYTES = 512 << 10  # of new planes' rows, so that they are rounded while in a core's cache
+
+
+def gates_for_tv(weight: float) -> Gates:
+    """Weak TV leaves noise that passes for contrast in a faint sample, so it gets a lower cap."""
+    return Gates() if weight >= DAMPING_TV_WEIGHT else Gates(stride=0.3 * Gates.stride)
 
 
 class Normal:
