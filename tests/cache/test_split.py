@@ -2,6 +2,7 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -46,6 +47,7 @@ def solve(
     shrinks=(0.0,),
     blend=False,
     solver="plain-fista",
+    on_compute=lambda missed: None,
 ):
     """FISTA for each shrinkage. Returns the volumes, each node's misses, and node 0's figures."""
     nodes = len(cuts) - 1
@@ -61,6 +63,7 @@ def solve(
 
         def compute(missed):
             misses.append(missed.tolist())
+            on_compute(missed)
             exact = SPECTRA[rows] * (MATRIX @ v[stream])
             outs[stream, missed, :, 0] = exact.swapaxes(0, 1)[missed]
 
@@ -154,6 +157,25 @@ def test_nodes_step_aside_together_when_reuse_costs_more_than_it_saves(monkeypat
     assert "has lost" in stats["stepped_aside"]
     assert stats["seconds_saved"] < 0
     assert drift(x) < 0.01
+
+
+def test_the_cost_rule_keeps_every_hit_while_reuse_pays(monkeypatch):
+    """On a clock that a busy machine can't disturb: a plane takes 10 ms, and each look 1 ms."""
+    clock = SimpleNamespace(now=0.0)
+
+    def spend(seconds):
+        clock.now += seconds
+        return clock.now
+
+    clock.perf_counter = lambda: spend(0.001)
+    monkeypatch.setattr("nearhit.cache.split.time", clock)
+    _, stats = solve(
+        options=lambda rank: {"cost_rule": True},
+        on_compute=lambda missed: spend(0.01 * len(missed)),
+    )
+    assert stats["bypassed"] == PLANES  # the first input is zero
+    assert stats["hits_local"] == solve()[1]["hits_local"] > 0
+    assert stats["seconds_saved"] > 0
 
 
 def test_each_stream_of_a_sweep_stays_on_its_own_course(blend):
