@@ -333,6 +333,6 @@ class Rig(ExitStack):
 
 def _role(process):
     """None once it is dead."""
-    with suppress(psutil.NoSuchProcess):
+    with suppress(psutil.NoSuchProcess, FileNotFoundError):  # the latter while it is being reaped
         if process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
             return process.name().removeprefix("nearhit-")
