@@ -59,5 +59,10 @@ def return_freed_arrays() -> None:
     _libc.mallopt(_M_MMAP_THRESHOLD, 1 << 20)
 
 
+def trim_heaps() -> None:
+    """Give back the pages of small arrays that have been freed."""
+    _libc.malloc_trim(0)
+
+
 def _last_error() -> OSError:
     return OSError(number := ctypes.get_errno(), os.strerror(number))

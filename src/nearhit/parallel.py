@@ -4,7 +4,7 @@ After a call fails, those that have not started are skipped and those that are r
 for. So nothing still touches the caller's arrays when the first error is raised.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -54,6 +54,15 @@ def parallel_map(
         return [call(item) for item in items]
     with ThreadPoolExecutor(threads) as pool:
         return _run(call, items, pool, here=0)
+
+
+def in_rounds(
+    call: Callable[[Item], Result], items: Sequence[Item], pool: Executor | None
+) -> Iterator[Result]:
+    """Each item's result, in order, holding only one for each of the pool's threads at a time."""
+    threads = getattr(pool, "_max_workers", 1)
+    for start in range(0, len(items), threads):
+        yield from parallel_map(call, items[start : start + threads], pool)
 
 
 def in_runs(work: Callable[[slice], object], count: int, pool: Executor | None) -> None:

@@ -73,6 +73,14 @@ def test_the_cache_stays_on_while_state_is_offloaded(
         assert distance(read(volume), read(expected)) < 0.01
 
 
+@pytest.mark.parametrize("nodes", [1, NODES])
+def test_the_examination_leaves_room_for_the_other_processes(tmp_path, nodes):
+    """On all of the machine's cores. The leader's peak is the highest of the workers'."""
+    simulate(tmp_path / "scan.h5", size=160, slices=SLICES)
+    report = solve(tmp_path, "volume.h5", memory="183M", nodes=nodes, no_cache=True, iterations=2)
+    assert report.peak_memory < 130 << 20
+
+
 def test_too_little_memory_or_disk_is_refused_before_the_solve(tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5")
     with pytest.raises(NearhitError, match=r"at least \d+ MiB on each node.*--memory is 100 MiB"):

@@ -265,7 +265,7 @@ def _without_level(views: np.ndarray) -> np.ndarray:
 def _smooth_power(spectra: np.ndarray) -> np.ndarray:
     """The views' mean power at each frequency, alike for `ku` and `-ku`."""
     some = spectra[:: max(len(spectra) // 48, 1)]
-    power = (some.real**2 + some.imag**2).sum(axis=0)
+    power = sum((each.real**2 + each.imag**2 for each in some), np.zeros(some.shape[1:], "f4"))
     power += np.roll(power[:, ::-1], 1, axis=1)
     level = np.log(power + max(1e-7 * power.max(), 1e-30))
 

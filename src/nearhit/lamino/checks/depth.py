@@ -22,7 +22,7 @@ from nearhit.lamino.checks.sampling import around_the_arc, is_arc, usual_step
 from nearhit.lamino.checks.symptoms import block_means
 from nearhit.lamino.native.fft import fast_length
 from nearhit.lamino.sheets import is_sheet, stands_out
-from nearhit.parallel import parallel_map
+from nearhit.parallel import in_rounds
 
 _SPACING = 2.0  # pixels between the points at which focus is measured
 _RIM = 4  # pixels mirrored around a view before it is filtered
@@ -139,7 +139,7 @@ class _Focus:
                         halves[half] += lines[col, row]
             return halves
 
-        one, other = reduce(operator.iadd, parallel_map(share, range(_TASKS), pool))
+        one, other = reduce(operator.iadd, in_rounds(share, range(_TASKS), pool))
         both, apart = (one + other) ** 2, (one - other) ** 2
         self.noise = apart.mean(axis=0)
         self.energy = both.mean(axis=0) - self.noise

@@ -83,20 +83,25 @@ def examine(
         if plain.best.beats(own.best.misfit):
             misfits = own.unrolled.misfit, plain.best.misfit
             return Verdict(axis, roll, finding=Finding("roll", plain.roll, misfits))
+        del plain
     if rival := _rival(own, sampling, pool):
         return Verdict(axis, roll, finding=rival)
     fit, wrong = own.unrolled, None
     if moved := _rolled_by(own, sampling):
         misfits, better, pivot = (fit.misfit, own.best.misfit), roll + own.roll, own.best.axis
         # The estimate falls short by a few percent, so take a second look at upright views.
+        del own
         nearly = unrolled(sampling.unbinned(pivot), better)
         own = _Explanation(sampling, nearly, given.tilt, sampling.angles, pool)
+        del nearly
         fit, better = own.best, round(better + own.roll, 3)
         if given.roll is None:
             roll = better
         elif moved > _close(sampling):
             wrong = Finding("roll", better, misfits)
+    del own.spectra  # they are four times the size of the copy
     axis, wrong_axis = _settle_axis(fit, own, sampling, given.axis)
+    del own
     wrong = wrong or wrong_axis
     if not (wrong or finding):
         on_axis(float(axis), float(roll))

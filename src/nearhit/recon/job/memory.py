@@ -23,6 +23,8 @@ _ROW_THREAD = 6 << 20
 """A block of a save on its way to or from the disk, and the scratch of TV and the z transform."""
 _FRAMES_PER_THREAD = 6
 _ROWS_OF_HALOS = 6
+_EXAMINING = 64 << 20
+"""The small copy of the scan, and its spectra."""
 
 # In planes, for each thread.
 _CONVOLVING = 2.5
@@ -263,6 +265,14 @@ class MemoryNeeds:
         threads = Threads(others, planes, rows, others)
         window = max(min(phase // _WINDOWS, _LARGEST_WINDOW), self.least_window)
         return Budget(threads, left, window)
+
+
+def examining_threads(geometry: Geometry, cores: int, limit: int | None) -> int:
+    """How many may make the small copy of the scan and examine it, before there is a budget."""
+    if not limit:
+        return cores
+    each = _FRAMES_PER_THREAD * max(4 * geometry.height * geometry.width, BATCH_BYTES)
+    return max(min((limit - _PROCESSES - _EXAMINING) // each, cores), 1)
 
 
 def row_bytes(geometry: Geometry) -> int:

@@ -83,13 +83,14 @@ class Epoch:
         if self._leads:
             threading.Thread(target=self._beat, daemon=True).start()
         with ExitStack() as stack:
+            stack.callback(self._examination.close)
             stack.push(self._end_on_failure)
             self._examination.begin(self._files, self._fail)
-        while True:
-            with suppress(WrongGuess):
-                return self._work(time.perf_counter() - began)
-            del self._workspace, self._solver
-            gc.collect()  # or cycles would keep the wrong guess's arrays
+            while True:
+                with suppress(WrongGuess):
+                    return self._work(time.perf_counter() - began)
+                del self._workspace, self._solver
+                gc.collect()  # or cycles would keep the wrong guess's arrays
 
     def _work(self, examining: float) -> None:
         mesh, self._spec = self._mesh, self._examination.spec

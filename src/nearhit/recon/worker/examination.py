@@ -15,9 +15,11 @@ import numpy as np
 
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.lamino.checks.sampling import Sampling
+from nearhit.libc import trim_heaps
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.mesh import Mesh, Tag
 from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.memory import examining_threads
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.recon.solve.guess import Known, WrongGuess
@@ -62,6 +64,11 @@ class Examination:
         self._answered = threading.Condition()
         self._revision = self._latest_revision = 0
         self._actions: list[Callable[[], object]] = []
+        self._node = node = team[mesh.rank]
+        self._threads = examining_threads(g, node.cores, node.memory)
+        self._pool = ThreadPoolExecutor(self._threads, "examine")
+        self._examiner: threading.Thread | None = None
+        self._closed = False
 
     def begin(self, files: Files, fail: Callable[[BaseException], None]) -> None:
         """Collective. Returns once there is a geometry to work with. `fail` must end the mesh."""
@@ -76,22 +83,36 @@ class Examination:
         mesh.on(_REVISED, self._hear)
         g = asked.problem.geometry
         sampling = Sampling(np.array(g.angles), g.height, g.width)
-        mine = self._shrink(sampling, files)
 
-        def examine() -> None:
+        def examine(copy: np.ndarray) -> None:
             try:
-                self._examine(sampling, mine)
+                self._examine(sampling, copy)
             except BaseException as error:
-                fail(error)
+                if not self._closed:  # else it is only the pool's refusal to go on
+                    fail(error)
 
         if mesh.rank:
-            mesh.post(0, _COPY, mine.reshape(-1))
+            mesh.post(0, _COPY, self._shrink(sampling, files).reshape(-1))
         else:
-            threading.Thread(target=examine, name="examine", daemon=True).start()
+            copy = np.empty((len(sampling.views), sampling.size), np.float32)
+            copy[:: mesh.size] = self._shrink(sampling, files)
+            self._examiner = threading.Thread(None, examine, "examine", [copy], daemon=True)
+            del copy
+            self._examiner.start()
         # A limit on memory leaves no room for the examination beside the solve.
         if asked.slab_is_open or any(member.memory for member in self._team):
             with suppress(WrongGuess):
                 self.check(Known.EVERYTHING)
+        if self._node.memory and not self.pending:
+            self.close()
+            trim_heaps()
+
+    def close(self) -> None:
+        """Stop examining. The answer must be in, or the mesh have ended."""
+        self._closed = True
+        self._pool.shutdown(cancel_futures=True)
+        if self._examiner and self._node.memory:  # or the next epoch would examine beside it
+            self._examiner.join()
 
     @property
     def is_wrong(self) -> bool:
@@ -136,23 +157,23 @@ class Examination:
                 raw = frames.read_raw(views[row], views[row] + 1)
                 rows[row] = sampling.shrink(preparer.prepare(raw, views[row])[0][0])
 
-            parallel_map(shrink, range(len(views)), self._team[mesh.rank].cores)
+            parallel_map(shrink, range(len(views)), self._threads)
         return rows
 
-    def _examine(self, sampling: Sampling, own: np.ndarray) -> None:
-        """The leader's, beside its other work."""
+    def _examine(self, sampling: Sampling, copy: np.ndarray) -> None:
+        """The leader's, beside its other work. `copy` has only its own rows so far."""
         asked, mesh = self._asked, self._mesh
-        copy = np.empty((len(sampling.views), sampling.size), np.float32)
-        for rank in range(mesh.size):
-            rows = mesh.receive(rank, _COPY).view(np.float32) if rank else own
+        for rank in range(1, mesh.size):
+            rows = mesh.receive(rank, _COPY).view(np.float32)
             copy[rank :: mesh.size] = rows.reshape(-1, sampling.size)
+            del rows
 
         def on_axis(axis: float, roll: float) -> None:
             better = Settled(axis, roll, self._answer.settled.slab)
             if asked.settle(better).problem.geometry.n <= asked.problem.geometry.n:  # it has room
                 self._tell(better, Known.AXIS)
 
-        with ThreadPoolExecutor(self._team[0].cores, "examine") as pool:
+        with self._pool as pool:
             settled = settling.settle(asked, sampling, copy, pool, on_axis)
         settling.check_room(self._cluster, self._job, asked, asked.settle(settled), self._team)
         self._tell(self._findings.settled.keep(settled), Known.EVERYTHING)
