@@ -106,3 +106,13 @@ Half the needed slices passed the check on 43 of 179 tilted scans. On three of t
 focused energy lay outside a right slab, and as little as 1% outside a halved one. A wrong guess is cheap
 if it only solves more, so the job solves the found slab and writes the chosen slices, when they are under
 60% of it and miss some structure. That leaves 5 of the 179, and needlessly widens 3 right slabs.
+
+## Examining within `--memory`
+
+The promise tests found a leader over its limit. On a 160² × 40 scan under `--memory 183M` it peaked at
+161 MiB with one core and at 222 with eight. Raising the least limit would have refused jobs that ran
+before, so the examination now needs less. Its 38 MiB of spectra are dropped before the depths are
+found, each task's sums are added as they come (22 MiB, down from 39), and a tight limit leaves it one
+thread. The arithmetic is the same. With six cores the leader now peaks at 115 MiB, at 125 on a 200² scan,
+and at 151 if that scan is rolled. An epoch that ends also stops its examination.
+Not tried: keeping only the compared frequencies, which are about half of the spectra.
