@@ -129,3 +129,16 @@ def test_a_record_in_a_later_format_is_refused(ledger, registry):
     registry.swap("ledger/job", ledger.read().version, json.dumps({"format": 2}).encode())
     with pytest.raises(NearhitError, match="format 2"):
         ledger.read()
+
+
+def test_a_team_records_the_save_that_was_committed_during_its_election(ledger):
+    from nearhit.recon.job.run_report import Recovery
+    from nearhit.recon.worker.team import Team
+
+    ledger.raise_epoch(ledger.read(), b"")
+    commit(ledger, 3, epoch=2)
+    seen = ledger.read()
+    commit(ledger, 6, epoch=2)
+    team = Team([], [], [Recovery(3, "a node was lost")])
+    record = ledger.raise_epoch(seen, team.as_stored_in)
+    assert Team.of(record).recoveries == [Recovery(6, "a node was lost")]

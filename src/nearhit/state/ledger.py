@@ -75,17 +75,21 @@ class Ledger:
         self._persist(store_spec)
         return self._change(start, absent=JobRecord(run))
 
-    def raise_epoch(self, seen: JobRecord, team: bytes) -> JobRecord | None:
+    def raise_epoch(
+        self, seen: JobRecord, team: bytes | Callable[[JobRecord], bytes]
+    ) -> JobRecord | None:
         """Start the epoch after `seen`'s, unless someone else has or the job has ended.
 
-        The result names the last save, which no earlier epoch can change from now on.
+        The result names the last save, which no earlier epoch can change from now on. It may be
+        later than `seen`'s, so a `team` that depends on it can be a function of the record.
         """
         token = os.urandom(8).hex()
 
         def advance(record: JobRecord) -> JobRecord:
             if (record.run, record.epoch, record.status) != (seen.run, seen.epoch, "running"):
                 return record
-            return replace(record, epoch=record.epoch + 1, team=team, raised_by=token)
+            stored = team if isinstance(team, bytes) else team(record)
+            return replace(record, epoch=record.epoch + 1, team=stored, raised_by=token)
 
         record = self._change(advance)
         if record.raised_by != token:

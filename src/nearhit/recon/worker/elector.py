@@ -5,8 +5,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-import msgspec
-
 from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership import control
@@ -82,7 +80,7 @@ class Elector:
                 return election.SaveChecked(available(self._cluster, self._job, record, reachable))
             case election.Propose(record, team, futile):
                 log.info("proposing epoch %d with %d nodes", record.epoch + 1, len(team.endpoints))
-                self._ledger.raise_epoch(record, msgspec.msgpack.encode(team))
+                self._ledger.raise_epoch(record, team.as_stored_in)
                 if futile:
                     self._fail(record.epoch + 1, futile)
             case election.ReportLoss(record, text, final=True):

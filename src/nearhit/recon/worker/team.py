@@ -20,3 +20,10 @@ class Team(msgspec.Struct):
         if not record.team:
             return cls([], [], [])
         return msgspec.msgpack.decode(record.team, type=cls)
+
+    def as_stored_in(self, record: JobRecord) -> bytes:
+        """A save may have been committed since this team was chosen. It resumes from that one."""
+        recoveries = list(self.recoveries)
+        if len(recoveries) > len(Team.of(record).recoveries) and record.saved:
+            recoveries[-1] = Recovery(record.saved.iteration, recoveries[-1].reason)
+        return msgspec.msgpack.encode(Team(self.members, self.endpoints, recoveries))
