@@ -23,7 +23,7 @@ _GRACE = 0.02
 _SCOPES_KEPT = 512  # clearing more than this would be a noticeable pause
 _LEAST_INPUT = 16 << 10  # bytes that take as long to encode as any call does
 _CONVERTING = 6
-_HANDING_OVER = 0.0007  # seconds after the deadline, for the last read that began before it
+_HANDING_OVER = 0.0002  # seconds after the deadline, for the last read that began before it
 
 
 def deadline_for(started: float, inputs: Sequence[np.ndarray], joined: bool = False) -> float:
