@@ -25,13 +25,14 @@ def tables(page):
 def main():
     figure = Figure(figsize=(6.5, 4), layout="constrained")
     axes = figure.subplots()
-    names = ["512²×128, one machine", "1024²×256, one machine", "8 and 64 machines"]
+    names = ["imitation machines", "one machine", "separate machines"]
     for name, points in zip(names, [*tables("README.md"), *tables("machines.md")], strict=True):
         axes.scatter(*zip(*points, strict=True), label=name)
     published = [(100 * (1 - accuracy), ratio) for accuracy, ratio in PUBLISHED]
     axes.plot(*zip(*published, strict=True), "s--", color="gray", label="mLR, as published")
     axes.axvline(1, color="black", linewidth=0.8, label="drift limit")
-    axes.set(xscale="log", xlabel="Drift, %", ylabel="Speed-up over the exact solve", ylim=(1, 3))
+    axes.set(xscale="log", xlabel="Drift, %", ylabel="Speed-up over the exact solve")
+    axes.set_ylim(bottom=0)
     axes.legend(loc="upper right")
     figure.savefig(PAGES / "speed-up-against-drift.png", dpi=100)
 
