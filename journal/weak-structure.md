@@ -45,6 +45,10 @@ Without TV, noise stays in the volume and passes for structure. Two faint plates
 the sample. Under a TV weight of 0.3, `recon` now takes 0.3 of the cap, which gives 1.3% and 0.14%. It is a blunt
 remedy: a chip at weight 0.1 falls from 58% to 24% hits, and tissue with no TV from 51% to none.
 
+Fresh seeds at 256 pixels then put a faint feature's contrast 11% off with plain least squares, and 13% off at a TV
+weight of 0.3. Settings weaker than the defaults now take 0.75 of the cap, which gives 8.9% and 3.8%. Plain least
+squares on that chip falls from 60% to 52% hits; 0.6 of the cap would give 4.5% and 41%.
+
 ## The price
 
 The 34 ordinary scans of the drift benchmark went from 55.8% to 53.9% hits at 128 pixels. Plates with 1%

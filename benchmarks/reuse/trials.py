@@ -20,7 +20,7 @@ from nearhit.lamino.simulation import phantoms, projector
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.solver import serial, survey
 from nearhit.parallel import parallel_map
-from nearhit.recon.solve.normal import DAMPING_TV_WEIGHT, gates_for_tv
+from nearhit.recon.solve.normal import DAMPING_TV_WEIGHT, cap_share
 from nearhit.scans.volumes.drift import (
     CONTRAST_LIMIT,
     DRIFT_LIMIT,
@@ -146,7 +146,6 @@ class Trial:
             "tolerance": DEFAULT_TOLERANCE,
             "iterations": self.case.iterations,
             "cost_rule": False,
-            "gates": gates_for_tv(self.case.tv),
             "memory": 10 * streams * self.operator.work.nbytes + (1 << 24),
         }
         cache = nearhit.connect(None, job="trial", geometry=str(self.case), **defaults | options)
@@ -162,6 +161,8 @@ class Trial:
             solver="plain-fista",
             watch=False,
         )
+        for stream in range(streams):
+            split.lower_cap(stream, cap_share(self.case.tv, self.case.weighting))
         return cache, split
 
     def stage(

@@ -68,7 +68,8 @@ def test_the_cache_stays_on_while_state_is_offloaded(
     job = {"iterations": 40, "tv_weight": [1, 0]}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
     limited = solve(tmp_path, "limited.h5", memory=limit, **job)
-    assert limited.hits_local > 0.2 * limited.lookups > 0
+    first = "".join(limited.hits)  # the solve without TV has too low a cap on errors for hits
+    assert first.count("1") > 0.2 * len(first) > 0
     for volume, expected in zip(limited.volumes, exact.volumes, strict=True):
         assert distance(read(volume), read(expected)) < 0.01
 

@@ -72,6 +72,7 @@ class _Stream:
     results: SplitResults
     watch: SolverWatch | None
     hits: list[np.ndarray] = field(default_factory=list)
+    cap: float = 1.0  # the share of the cap on errors that it gets
     near: NearMisses | None = None
     bits: list[int] = field(default_factory=list)  # of each call's near misses
 
@@ -244,6 +245,10 @@ class SplitOperator:
         self.counts.hits_local -= int(hit[places].sum())
         hit[places] = False
 
+    def lower_cap(self, stream: int, share: float) -> None:
+        """Give a solve that removes errors slowly only this share of the cap on them."""
+        self._streams[stream].cap = share
+
     def next_iteration(self) -> None:
         self._costs.next_round()
         for solve in self._streams:
@@ -381,7 +386,7 @@ class SplitOperator:
         scale = math.sqrt(squares.mean())
         radius = accepted_distance(self._context.tolerance * scale, scale)
         fit = fit_blends(gram, radius, linear=solve.results.blends)
-        size = fit.norm * share_of_cap(contrast)
+        size = fit.norm * share_of_cap(contrast) * solve.cap
         decide = partial(solve.policy.decide, solve.path, len(solve.hits), travel, size, fit)
         if not watch:
             return decide()

@@ -15,10 +15,10 @@ import numpy as np
 
 from nearhit.cache.client import Cache
 from nearhit.cache.near_misses import Stages, Take, memory_needed
-from nearhit.cache.policy.gates import Gates
 from nearhit.cache.policy.row_sketch import RowSketch
 from nearhit.cache.split import SplitOperator
 from nearhit.lamino.scratch import scratch
+from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.exchange import Spread, Work
 from nearhit.recon.comm.socket_exchange import SocketExchange
@@ -42,9 +42,15 @@ DAMPING_TV_WEIGHT = 0.3
 _BLOCK_BYTES = 512 << 10  # of new planes' rows, so that they are rounded while in a core's cache
 
 
-def gates_for_tv(weight: float) -> Gates:
-    """Weak TV leaves noise that passes for contrast in a faint sample, so it gets a lower cap."""
-    return Gates() if weight >= DAMPING_TV_WEIGHT else Gates(stride=0.3 * Gates.stride)
+def cap_share(tv_weight: float, weighting: float) -> float:
+    """The cap on errors suits the default settings. Weaker TV or weighting gets this share of it.
+
+    Both remove errors more slowly, and noise that TV leaves passes for contrast in a faint sample.
+    """
+    if tv_weight < DAMPING_TV_WEIGHT:
+        return 0.3
+    usual = tv_weight >= DEFAULT_TV_WEIGHT and weighting >= DEFAULT_WEIGHTING
+    return 1.0 if usual else 0.75
 
 
 class Normal:
@@ -164,7 +170,7 @@ class Normal:
 
     def _declare(self, cache: Cache, name: str, solves: int) -> SplitOperator:
         workspace, geometry = self._workspace, self._workspace.geometry
-        return cache.split_operator(
+        split = cache.split_operator(
             name,
             workspace.mesh,
             locations=geometry.planes,
@@ -175,6 +181,9 @@ class Normal:
             solver="plain-fista",
             watch=False,
         )
+        for solve, weight in enumerate(workspace.spec.problem.tv_weights[:solves]):
+            split.lower_cap(solve, cap_share(weight, geometry.weighting))
+        return split
 
     def _is_damped(self, solve: int) -> bool:
         return self._workspace.spec.problem.tv_weights[solve] >= DAMPING_TV_WEIGHT

@@ -27,7 +27,7 @@ from nearhit.recon.job.run_report import RunReport, Tally
 from nearhit.recon.job.spec import JobSpec, read_spec
 from nearhit.recon.solve.data_term import compute_data_term
 from nearhit.recon.solve.guess import Known, WrongGuess
-from nearhit.recon.solve.normal import Normal, gates_for_tv
+from nearhit.recon.solve.normal import Normal
 from nearhit.recon.solve.output import write_and_measure
 from nearhit.recon.solve.refill import Refill
 from nearhit.recon.solve.solver import Solver
@@ -121,7 +121,6 @@ class Epoch:
                         node=self._node.name,
                         memory=workspace.budget.spare,
                         iterations=range(self._first - 1, problem.iterations),
-                        gates=gates_for_tv(min(problem.tv_weights)),
                     )
                 )
             # Again, to unblock every thread before the callbacks above wait for them.
