@@ -129,3 +129,49 @@ with these gaps:
 Seeds 239 and 243 to 318 ran once on `ac2899b`, seven at a time on seven cores of a busy machine. All 77
 passed, in 656 s, with 231 faults, 4,661 commits and 181 resumes. The 53 `--no-cache` volumes equalled the
 uninterrupted one, and the 24 cached ones were at most 0.00059 from it.
+
+## A second independent check
+
+This too is a model's work, by one that wrote neither the system nor its tests. It followed near misses,
+spread saves, the save of iteration 0, solving on a guess, entries on disk and relayed lookups. Each seed
+ran once on each commit listed, on 26 cores of the shared machine, at a load of up to 184.
+
+| Commit | Suite | Seeds | Failed |
+|---|---|---|---|
+| `351aded` | `tests.promises` | 0 to 59 | 1 of 60: seed 10 |
+| `e004e5e` | campaign | 0 to 318 | 4 of 319: seeds 52, 141, 145, 207 |
+| `d08c827` | `tests.promises` | The ten with the least `--memory`: 5, 10, 17, 22, 29, 34, 41, 46, 53, 58 | none |
+| `d08c827` | campaign | 37, 52, 141, 145, 207 | 1 of 5: seed 37 |
+
+The 60 runs had 185 faults, 246 volumes and 192 recoveries. The 319 took 604 s. Without seed 141, they had
+944 faults, 15,050 commits, 649 resumes and 1,153,092 lookups with 469,689 hits. All 153 `--no-cache`
+volumes were exact, and the 165 cached ones were within 0.06%. No hit was wrong and no save was lost.
+
+| Seed | Rule | What happened | State |
+|---|---|---|---|
+| 10 | memory | A leader took 188 MiB of 183. Its examination was outside the budget: with no fault it took 161 MiB on one core and 222 on eight. The cache was blamed first, since the exact job's first leader had been killed and so reported no peak | Changed in `23eec55` |
+| 207 | honest progress | A save committed 97 ms before the epoch was raised. The job resumed from iteration 6 and reported 3 | Changed in `469b964` |
+| 145 | deadline | A hit came after 6,045 µs that no wait explains. Hits were accepted until 5.7 ms | `f9aa928` makes that 5.2 ms |
+| 52 | deadline | After the last look at the clock the caller was idle for 16.0 ms, and the run queue explains 8.5. A background thread may have held the interpreter | Open |
+| 37 | second copies | The leader of a team of two was muted, and 10 s later began an epoch alone. It kept the job through the folder registry and could save nothing, while two healthy nodes idled. The last save stayed on two disks. Why the other two did not propose first is not known | Open |
+| 141 | the rig | Cleaning up tripped over a process that was being reaped. The history breaks no promise; the verdict on the volume was lost | Changed in `793645d` |
+
+A seed doesn't fix the timing, so one later pass proves little: seed 37 passed on `e004e5e`.
+
+**A pause before the cache's first look at the clock.** The rule for late hits excused only a wait after
+the last look. But the cache can't tell a pause before its first statement from a later call, so no code
+could pass. Excusing all time before the first look was rejected: work done there would be hidden whenever
+any thread waited for a core during the call. The rule now excuses that span less its CPU time, and only
+as far as the run queue shows a wait by then. Of 706,443 calls, 754 were late hits that the old rule
+excused, 26 more needed the new one, and 2 failed.
+
+**Tests that had become weaker.**
+
+- The stuck job's first save had become iteration 0, which any later save matches. It now saves a real one.
+- The rig switches off solving on a guess. A test now kills each worker while the job runs on one.
+- Jobs that assert a hit rate switch off the cost rule. A test on a made-up clock now shows that the rule
+  keeps every hit while reuse pays.
+- An undeclared solver's near misses were tested only without the default watch. Both are tested now.
+
+The recorder takes a near miss's result as computed, so only the drift rule judges it. A sheet's slab may
+now be two slices short. That applies to three of the 17 good scans, and one of them is cut, by 1.6 slices.

@@ -82,7 +82,7 @@ pair of runs, calls within 5 ms went from 99.85% to 99.92%, which is weak eviden
 - **Serving trimmed entries.** Sending from a freed page brings it back, and a 64 MB node held 76 MB.
 - **The checker caused what it measured.** It read the thread's CPU time before the clock, which invites
   the kernel to switch threads just before a deadline begins. That gave late hits in every loaded run.
-- **A pause before the first look still fails the checker.** With 9 clients on 3 cores, 82 of 24,615 calls
+- **A pause before the first look failed the checker.** With 9 clients on 3 cores, 82 of 24,615 calls
   were late hits that a pause after the last look explained, and 4 were not. In all four the pause fell
   between the caller's clock and the lookup's first statement, which no code in the cache can see.
 - **A FISTA benchmark on flat 0/1 masks** got no hits at all, with or without a cluster. The benchmark now
