@@ -88,6 +88,8 @@ def test_the_measured_tooth_agrees_with_algotom(outside_data, tmp_path):
             file["exchange"][name][...] for name in ("data", "data_white", "data_dark", "theta")
         )
     sinogram = ((data - darks.mean(0)) / (flats.mean(0) - darks.mean(0)))[:, 0]
+    # On several threads algotom loses some of its additions, and a different few each time.
+    pytest.importorskip("numba").set_num_threads(1)
     theirs = reconstruction.fbp_reconstruction(sinogram, 295.6, np.radians(theta), gpu=False)
     options = {"lamino_angle": 0, "slices": None, "rotation_axis": 295.6}
     ours = fbp(outside_data / "tooth.h5", tmp_path / "v.h5", **options)[0]
