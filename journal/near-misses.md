@@ -71,10 +71,24 @@ a time, so it received, convolved and sent in turn. Groups are now as small as g
 each message 256 KB, with four under way. On 8 real machines the plane stage took 28.0 s against 31.4 s, but
 other phases of those two runs differed by more, so the gain is not established.
 
+## On 64 machines
+
+A 2048³ job took 194 s against 418 s before, at 0.26% drift. We had hoped for a third of the time. Bytes fell
+fourfold and the plane stage threefold, but the leader computes for only about a third of the job, and waits
+in every collective step for whichever link or processor is slowest just then.
+
+The first groups of an exchange are now sent unasked, which saves a barrier and a round trip. It made no
+difference that we could measure: the 512²×128 job on imitation links took 10.4 to 11.1 s before, and 10.8 to
+11.8 s with it and other changes.
+
+Our first runs were spoilt by our own script. Only one machine had the scan's recipe, so the command made every
+frame for all 64, and held 10 GB doing so. Its reads for nodes are now bounded.
+
 ## Not built
 
 - Two bits for the input alone. Its error passes through the operator, so the missing cone doesn't see it.
   By count it would save 22% of what is left.
 - Sending rows while the z transform makes the rest, and descending while answers arrive.
+- Giving slower processors fewer rows, and routing round a slow link.
 - Evening out the misses among owners. Dealt to 32 owners, the misses of a 1024³ job were 5.7 each on
   average and 8.7 for the busiest.
