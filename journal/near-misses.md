@@ -74,7 +74,7 @@ other phases of those two runs differed by more, so the gain is not established.
 ## On 64 machines
 
 A 2048³ job took 194 s against 418 s before, at 0.26% drift. We had hoped for a third of the time. Bytes fell
-fourfold and the plane stage threefold, but the leader computes for only about a third of the job, and waits
+fourfold and the plane stage threefold, but the leader spends only 33 s in the z transforms and TV, and waits
 in every collective step for whichever link or processor is slowest just then.
 
 The first groups of an exchange are now sent unasked, which saves a barrier and a round trip. It made no
