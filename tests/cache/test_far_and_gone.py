@@ -13,8 +13,8 @@ import numpy as np
 import pytest
 
 from benchmarks.cache import slow_nodes
-from nearhit.cache.remote import routes
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.cache.remote.transport import routes
 from nearhit.cache.store import DEADLINE, EntryStore
 from nearhit.cluster.launch import local
 from nearhit.cluster.options import Programs

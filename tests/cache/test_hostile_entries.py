@@ -8,9 +8,9 @@ import pytest
 
 import nearhit
 from nearhit.cache.local.entry import EXTENT, Holder
-from nearhit.cache.remote import protocol
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
-from nearhit.cache.remote.peers import Call, exchange
+from nearhit.cache.remote.transport import protocol
+from nearhit.cache.remote.transport.peers import Call, exchange
 from nearhit.cache.store import EntryStore
 from nearhit.cluster.launch import local
 from tests.cache.storage_rig import floats, scope, soon

@@ -11,9 +11,9 @@ import pytest
 from nearhit.cache.local import cells
 from nearhit.cache.local.entry import Entry, Holder
 from nearhit.cache.local.index import Index
-from nearhit.cache.remote.addresses import Addresses
-from nearhit.cache.remote.peers import Peer
 from nearhit.cache.remote.shard_ring import Ring
+from nearhit.cache.remote.transport.addresses import Addresses
+from nearhit.cache.remote.transport.peers import Peer
 from nearhit.cache.server.quotas import fair_level
 from nearhit.cache.server.scheduler import FairScheduler
 from nearhit.cache.server.shard import Shard

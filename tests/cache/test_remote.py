@@ -14,9 +14,9 @@ import psutil
 import pytest
 
 import nearhit
-from nearhit.cache.remote import protocol
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
-from nearhit.cache.remote.peers import RoundTrip
+from nearhit.cache.remote.transport import protocol
+from nearhit.cache.remote.transport.peers import RoundTrip
 from nearhit.cache.store import EntryStore, StoreUsage
 from nearhit.cluster.launch import local
 from nearhit.errors import NearhitError

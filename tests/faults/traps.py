@@ -109,7 +109,7 @@ def _keep_other_threads_from_running(seconds):
 
 def _add_steps(rig, reach, note):
     """Steps beyond those that the product announces."""
-    link = existing("nearhit.cache.remote.link")
+    link = existing("nearhit.cache.remote.transport.link")
     protocol = existing("nearhit.state.disks.protocol")
 
     def caller():

@@ -13,7 +13,7 @@ from nearhit.cache.local.entry import DEADLINE, PIECE, Entry, StoreUsage
 from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.local.payloads import CORRUPT, GOOD, LATE, Source, read_payloads, read_piece
 from nearhit.cache.remote.cluster_side import Remote
-from nearhit.cache.remote.protocol import INLINE
+from nearhit.cache.remote.transport.protocol import INLINE
 from nearhit.parallel import parallel_map
 
 _TASK = 4 << 20  # bytes of output for each task given to a pool

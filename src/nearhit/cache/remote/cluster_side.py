@@ -15,16 +15,16 @@ from contextlib import suppress
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.index import MAX_LIMIT
 from nearhit.cache.local.own_entries import OwnEntries
-from nearhit.cache.remote import protocol
 from nearhit.cache.remote.budget import in_background
 from nearhit.cache.remote.fetch import Fetcher
 from nearhit.cache.remote.mirrors import Mirrors
-from nearhit.cache.remote.peers import Call, Peer, exchange
 from nearhit.cache.remote.prefetch import Prefetcher
 from nearhit.cache.remote.publisher import Publisher
 from nearhit.cache.remote.search import Lookups, Search, Wait
 from nearhit.cache.remote.shard_ring import ShardRing
 from nearhit.cache.remote.tenancy import Tenancy
+from nearhit.cache.remote.transport import protocol
+from nearhit.cache.remote.transport.peers import Call, Peer, exchange
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 

@@ -13,9 +13,9 @@ from functools import partial
 from nearhit.cache.local.arena import is_open_here, view_arena
 from nearhit.cache.local.entry import DEADLINE, Entry, Holder
 from nearhit.cache.policy.costs import FetchTimes
-from nearhit.cache.remote import protocol
-from nearhit.cache.remote.peers import Call, Peer, exchange
 from nearhit.cache.remote.shard_ring import ShardRing
+from nearhit.cache.remote.transport import protocol
+from nearhit.cache.remote.transport.peers import Call, Peer, exchange
 
 SOCKETS_ONLY_VARIABLE = "NEARHIT_SOCKETS_ONLY"
 _VERIFY_RATE = 8e9  # bytes a second; time is left for it before the deadline

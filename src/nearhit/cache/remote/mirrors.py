@@ -12,11 +12,11 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from nearhit.cache.local.index import Index
-from nearhit.cache.remote import link as links
-from nearhit.cache.remote import protocol
-from nearhit.cache.remote.link import Link
-from nearhit.cache.remote.peers import Peer
 from nearhit.cache.remote.shard_ring import ShardRing
+from nearhit.cache.remote.transport import link as links
+from nearhit.cache.remote.transport import protocol
+from nearhit.cache.remote.transport.link import Link
+from nearhit.cache.remote.transport.peers import Peer
 
 _HOT = 16  # lookups of one scope that went to the index within a second
 _MOST = 64

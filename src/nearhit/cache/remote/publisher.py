@@ -13,11 +13,11 @@ import msgspec
 
 from nearhit.cache.local.entry import Entry, spans
 from nearhit.cache.local.own_entries import OwnEntries
-from nearhit.cache.remote import protocol
 from nearhit.cache.remote.budget import Budget, in_background
-from nearhit.cache.remote.peers import Call, Peer, exchange
-from nearhit.cache.remote.protocol import INLINE
 from nearhit.cache.remote.shard_ring import Ring, ShardRing
+from nearhit.cache.remote.transport import protocol
+from nearhit.cache.remote.transport.peers import Call, Peer, exchange
+from nearhit.cache.remote.transport.protocol import INLINE
 
 _BATCH = 128
 _PATIENCE = 0.5

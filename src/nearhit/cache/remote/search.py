@@ -9,10 +9,10 @@ import numpy as np
 
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.native._scan import distance
-from nearhit.cache.remote import protocol
 from nearhit.cache.remote.mirrors import Mirrors
-from nearhit.cache.remote.peers import Call, Peer, exchange
 from nearhit.cache.remote.shard_ring import Ring, ShardRing
+from nearhit.cache.remote.transport import protocol
+from nearhit.cache.remote.transport.peers import Call, Peer, exchange
 
 
 @dataclass(slots=True)

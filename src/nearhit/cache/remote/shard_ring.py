@@ -8,9 +8,9 @@ from functools import partial
 import numpy as np
 import xxhash
 
-from nearhit.cache.remote.addresses import Addresses
-from nearhit.cache.remote.peers import Peer, RoundTrip, Way
-from nearhit.cache.remote.routes import Grid
+from nearhit.cache.remote.transport.addresses import Addresses
+from nearhit.cache.remote.transport.peers import Peer, RoundTrip, Way
+from nearhit.cache.remote.transport.routes import Grid
 from nearhit.cluster.membership.member import Member
 
 _POINTS = 64  # on the ring, for each shard

@@ -13,10 +13,10 @@ from collections.abc import Callable, Sequence
 from nearhit.cache.local.entry import Entry, Holder
 from nearhit.cache.local.index import Index
 from nearhit.cache.local.own_entries import OwnEntries
-from nearhit.cache.remote import protocol
-from nearhit.cache.remote.peers import Call, Peer, exchange
-from nearhit.cache.remote.protocol import end_of
 from nearhit.cache.remote.shard_ring import ShardRing
+from nearhit.cache.remote.transport import protocol
+from nearhit.cache.remote.transport.peers import Call, Peer, exchange
+from nearhit.cache.remote.transport.protocol import end_of
 
 _REVIEWED = 256  # listed entries that each report checks, beyond twice the number that it adds
 

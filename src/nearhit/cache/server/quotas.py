@@ -11,7 +11,14 @@ from contextlib import suppress
 
 from nearhit.cache.local.arena import HUGE_PAGE, is_open_here, view_arena
 from nearhit.cache.local.entry import EXTENT, Entry, Holder, spans
-from nearhit.cache.remote.protocol import MOST_KEYS, Inherit, Listing, Quota, Report, end_of
+from nearhit.cache.remote.transport.protocol import (
+    MOST_KEYS,
+    Inherit,
+    Listing,
+    Quota,
+    Report,
+    end_of,
+)
 
 _LINGER = 600.0  # seconds for which the arena of a client that has left is still served
 _MOST_LEFT = 128  # such arenas; each takes a mapping and a huge page, however little it holds

@@ -1,6 +1,6 @@
 """Passes requests on towards the nodes that they are for, and gathers the answers.
 
-Clients choose the routes (`remote/routes.py`). What is passed on is whole frames, unread.
+Clients choose the routes (`remote/transport/routes.py`). What is passed on is whole frames, unread.
 """
 
 import asyncio
@@ -10,7 +10,7 @@ from collections.abc import Callable
 from functools import partial
 from itertools import accumulate, count, pairwise
 
-from nearhit.cache.remote import protocol
+from nearhit.cache.remote.transport import protocol
 from nearhit.wire import Address, WireError
 from nearhit.wire.stream import FrameProtocol
 

@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator
 import uvloop
 
 from nearhit.cache.local.entry import Entry
-from nearhit.cache.remote import protocol
+from nearhit.cache.remote.transport import protocol
 from nearhit.cache.server.quotas import Tenants
 from nearhit.cache.server.relay import Frame, Relay
 from nearhit.cache.server.scheduler import FairScheduler

@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable, Iterable
 from typing import TypeVar
 
-from nearhit.cache.remote import protocol
+from nearhit.cache.remote.transport import protocol
 from nearhit.wire import Address, Buffer, WireError, frames
 from nearhit.wire.handshake import Handshake
 

@@ -15,10 +15,10 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from nearhit.cache.local.entry import DEADLINE, PIECE
-from nearhit.cache.remote import link as links
-from nearhit.cache.remote import protocol
-from nearhit.cache.remote.addresses import Addresses
-from nearhit.cache.remote.link import Link, Sinks
+from nearhit.cache.remote.transport import link as links
+from nearhit.cache.remote.transport import protocol
+from nearhit.cache.remote.transport.addresses import Addresses
+from nearhit.cache.remote.transport.link import Link, Sinks
 from nearhit.wire import Address, Buffer, WireError, frames
 
 _FORGIVEN = 3  # late answers in a row before a pause

@@ -1,0 +1,1 @@
+"""Messages to cache processes, and the connections and routes that carry them."""
