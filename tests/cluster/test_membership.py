@@ -52,7 +52,10 @@ def test_verdicts(votes, gone, rounds, accuser_up, dead):
 def test_returns():
     assert watch.may_return([])
     assert watch.may_return([Vote.GONE, Vote.GONE, Vote.REACHED])
-    assert not watch.may_return([Vote.REACHED, Vote.SILENT])
+    assert watch.may_return([Vote.REACHED, Vote.SILENT])  # two nodes against one
+    assert not watch.may_return([Vote.SILENT])
+    assert not watch.may_return([Vote.MISSED])
+    assert not watch.may_return([Vote.REACHED, Vote.SILENT, Vote.SILENT])  # two against two
 
 
 def test_sizes():

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.membership import roster
 from tests.cluster.network import machines
 from tests.cluster.rig import NEARHIT, eventually, up_names
 
@@ -39,6 +40,18 @@ def test_only_the_smaller_side_is_found_dead_and_it_returns(tmp_path, start, cut
         assert {m.name for m in cluster.members() if m.life != before[m.name].life} == names(
             cut_off
         )
+
+
+def test_a_node_that_is_cut_off_cannot_keep_out_those_that_it_accused_first(tmp_path, start):
+    cluster = Cluster.open(tmp_path / "cluster", create=True)
+    command = [*NEARHIT, "node", "--cluster", cluster.spec, "--listen", "0.0.0.0", "--cache-only"]
+    with machines(3, tmp_path) as network:
+        for index in range(3):
+            start(network.on(index) + command)
+        eventually(lambda: up_names(cluster) == names(range(3)))
+        network.partition([0], [1, 2], one_way=True)
+        cluster.registry.publish(roster.found_dead(cluster.members()[1:]))
+        eventually(lambda: up_names(cluster) == names([1, 2]))
 
 
 def test_a_node_on_loopback_cannot_join_other_machines(tmp_path, start):

@@ -51,9 +51,9 @@ def is_dead(votes: list[Vote], *, gone: bool, rounds: int, accuser_up: bool) -> 
 
 
 def may_return(votes: list[Vote]) -> bool:
-    """A node that was found dead returns once most of the witnesses that exist reach it."""
+    """A node that was found dead returns once it and those that reach it outnumber the rest."""
     living = len(votes) - votes.count(Vote.GONE)
-    return living == 0 or 2 * votes.count(Vote.REACHED) > living
+    return 2 * votes.count(Vote.REACHED) >= living
 
 
 def neighbours(view: roster.View, name: str, direction: int) -> list[Member]:
@@ -96,6 +96,11 @@ class Watch:
             threading.Thread(target=self._watch, args=(wanted[life], stop), daemon=True).start()
 
     def poll_witnesses(self, subject: Member) -> list[Vote]:
+        """A node that asks about itself, and hears no node that is up, also asks those found dead.
+
+        Otherwise the last node that is up would keep all others out, though it is the one cut off.
+        """
+
         def vote(witness: Member) -> Vote:
             check, secret = control.Check(subject), self._cluster.secret
             try:
@@ -106,9 +111,16 @@ class Watch:
                 return Vote.SILENT
             return Vote.REACHED if reached else Vote.MISSED
 
-        members = self._cluster.roster.view.members.values()
-        others = [m for m in members if m.up and m.name not in (self._name, subject.name)]
-        return control.for_each(random.sample(others, min(_WITNESSES, len(others))), vote)
+        def poll(members: list[Member]) -> list[Vote]:
+            return control.for_each(random.sample(members, min(_WITNESSES, len(members))), vote)
+
+        view = self._cluster.roster.view
+        others = [m for m in view.members.values() if m.name not in (self._name, subject.name)]
+        votes = poll([member for member in others if member.up])
+        if subject.name == self._name and set(votes) == {Vote.SILENT} and len(votes) < _WITNESSES:
+            outcasts = [m for m in others if not m.up and m.life not in view.stopped]
+            votes += [each for each in poll(outcasts) if each is Vote.REACHED]
+        return votes
 
     def _watch(self, member: Member, stop: threading.Event) -> None:
         rounds = 0
