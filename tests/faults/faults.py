@@ -5,6 +5,8 @@ import time
 
 import psutil
 
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.membership import roster
 from tests.faults.disks import Disks
 from tests.faults.pacing import (
     TWO_SAVES,
@@ -173,6 +175,48 @@ def partition(rig, chance, how, who):
     rig.release(4)
     rig.network.heal()
     rig.advance(2)
+
+
+def silent_link(rig, chance):
+    """Two workers hear nothing of each other for longer than a lost one is waited for."""
+    ends = [[rig.names.index(name)] for name in chance.sample(rig.team(), 2)]
+    with no_rollback(rig, "one silent link"):
+        in_flight(rig, chance)
+        rig.network.partition(*ends)
+        time.sleep(7)
+        rig.network.heal()
+        goes_on(rig)
+
+
+def outvoted(rig, chance):
+    """The leader is muted, and its verdict on all the others comes before theirs on it."""
+    with_a_save(rig)
+    name, cluster = victim(rig, chance, "leader"), Cluster.open(rig.cluster)
+    side = [rig.names.index(name)]
+    others = [index for index in range(len(rig.names) + 1) if index not in side]
+    rig.network.partition(side, others, one_way=True)
+    cluster.registry.publish(roster.found_dead(m for m in cluster.members() if m.name != name))
+    goes_on(rig, without=[name])
+    rig.network.heal()
+    rig.advance(2)
+
+
+def regrow(rig, chance):
+    """All nodes but one go, in turn, and come back. The job must not stay on that one."""
+    gone = rig.team()[1:]
+    for name in gone:
+        with_a_save(rig)
+        rig.kill(name)
+        rig.advance(6)
+    rig.start_nodes(*gone)
+
+    def whole():
+        rig.advance(1)
+        time.sleep(0.3)
+        return len(rig.team()) == len(gone) + 1
+
+    rig.wait(whole, "the team to take the nodes back")
+    goes_on(rig)
 
 
 def fail_etcd(rig, chance, how, members):

@@ -51,6 +51,9 @@ SHORT = {
         (("crash_at_the_end", "volume.finished", "worker"),), clients=0
     ),
     "one link cut": Scenario((("partition", "link", "leader"),), venue="machines", clients=0),
+    "one link silent": Scenario((("silent_link",),), venue="machines", sockets=True, clients=0),
+    "outvoted by a muted leader": Scenario((("outvoted",),), venue="machines", clients=0),
+    "nodes return": Scenario((("regrow",),), clients=0),
     "flipped messages": Scenario((("flip_wire", "epoch"), ("flip_wire", "keep")), clients=0),
     "stalled disk": Scenario((("stalled_first_save", "member"),), save_every=None, clients=0),
     "both copies damaged": Scenario((("lose_both_copies", "damaged"),), clients=0),

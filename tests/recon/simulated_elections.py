@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.comm.mesh import SILENCE
+from nearhit.recon.comm.silence import SILENCE
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.worker import election
 from nearhit.recon.worker.election import Election, State, Worker
@@ -27,10 +27,12 @@ class Node:
     endpoint: Endpoint | None = None
     """Of its living worker."""
     up: bool = True
+    """As the roster has it."""
     paused_until: float = 0.0
     starved_until: float = 0.0
     epoch: int = 0
     serving: bool = False
+    dismissed_from: int = 0
     unreached: set = field(default_factory=set)
 
 
@@ -82,8 +84,20 @@ class World:
     def crash(self, name):
         self.nodes[name].up, self.nodes[name].endpoint = False, None
 
+    def isolate(self, *names):
+        """Cut these off from the rest, which find them dead. They still reach the registry."""
+        self.cut |= {frozenset((a, b)) for a in names for b in self.nodes if b not in names}
+        for name in names:
+            self.nodes[name].up = False
+
+    def heal(self):
+        self.cut.clear()
+        for node in self.nodes.values():
+            node.up = node.endpoint is not None
+
     def save(self, holders):
-        saved = Saved(len(self.raised_at), self.record.epoch, Tile("manifest", 0, "pack", 0, ()))
+        iteration = self.record.saved.iteration + 1 if self.record.saved else 1
+        saved = Saved(iteration, self.record.epoch, Tile("manifest", 0, "pack", 0, ()))
         self.record, self.holders = replace(self.record, saved=saved), set(holders)
 
     def _later(self, delay, steps, node):
@@ -134,6 +148,8 @@ class World:
         while silence < SILENCE and epoch == self.record.epoch and self.record.status == "running":
             if any(p.endpoint != s or (p.epoch == epoch and not p.serving) for p, s in peers):
                 break
+            if node.dismissed_from == epoch:
+                break
             unheard = {p.member.name for p, _ in peers if not self._hears(name, p.member.name)}
             silence = silence + 0.5 if unheard else 0.0
             node.unreached = unheard
@@ -167,6 +183,8 @@ class World:
                     self.record = replace(self.record, epoch=record.epoch + 1, team=encoded)
                     self.team = team
                     self.raised_at.append(self.now)
+            case election.Dismiss(epoch, leader, _):
+                self.nodes[leader.address[0]].dismissed_from = epoch
             case election.ReportLoss(record, _, True) if record.epoch == self.record.epoch:
                 self.record = replace(self.record, status="failed")
                 self.failed_at = self.failed_at or self.now

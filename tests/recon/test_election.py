@@ -107,11 +107,62 @@ def test_a_node_that_is_cut_off_yields_to_the_majority():
             assert name not in [member.name for member in world.team.members], seed
 
 
+def names_in(team):
+    return {member.name for member in team.members}
+
+
+@pytest.mark.parametrize("save_in_reach", [True, False])
+def test_a_team_that_the_cluster_has_lost_gives_way_though_it_still_beats(save_in_reach):
+    for seed in range(400):
+        world = running(seed)
+        lost = names_in(world.team)
+        if len(spares := set(world.nodes) - lost) < 2:
+            continue
+        world.save({min(lost), min(spares)} if save_in_reach else lost)
+        world.isolate(*lost)
+        if save_in_reach:
+            assert world.run(15, lambda: len(world.raised_at) == 2 and world.works()), seed  # noqa: B023
+            assert names_in(world.team) <= spares, seed
+        world.run(2 * LOST_AFTER)
+        assert world.works() and len(world.raised_at) == 1 + save_in_reach, seed
+        assert world.record.status == "running", seed
+
+
+def test_spares_that_are_cut_off_leave_the_team_alone():
+    for seed in range(100):
+        world = running(seed)
+        world.isolate(*set(world.nodes) - names_in(world.team))
+        world.run(40)
+        assert world.works() and len(world.raised_at) == 1, seed
+
+
+def test_a_minority_takes_on_the_others_after_its_next_save_and_no_other_team_does():
+    for seed in range(400):
+        world = running(seed)
+        whole = len(world.team.members)
+        away = world.chance.sample(sorted(world.nodes), world.chance.randrange(len(world.nodes)))
+        world.save(set(world.nodes) - set(away))
+        for name in away:
+            world.crash(name)
+        world.run(30)
+        size, epochs = len(world.team.members), len(world.raised_at)
+        for name in away:
+            world.start(name, 1)
+        world.run(10)
+        assert world.works() and len(world.raised_at) == epochs, seed
+        for _ in range(2):
+            world.save(world.nodes)
+            world.run(10)
+            grows = 2 * size < whole
+            assert world.works() and len(world.raised_at) == epochs + grows, seed
+            assert len(world.team.members) == (whole if grows else size), seed
+
+
 def strike(world):
     chance = world.chance
     name, other = chance.sample(sorted(world.nodes), 2)
     node, until = world.nodes[name], world.now + chance.uniform(0, 15)
-    match chance.randrange(7):
+    match chance.randrange(9):
         case 0 if name not in world.holders:
             world.crash(name)
         case 0 | 1:
@@ -126,6 +177,10 @@ def strike(world):
             world.cut |= {frozenset((name, each)) for each in world.nodes if each != name}
         case 6:
             world.registry_away_until = until
+        case 7:
+            world.isolate(name)
+        case 8 if any(world.nodes[holder].endpoint for holder in world.holders):
+            world.save(world.holders)
 
 
 def test_after_any_faults_a_team_forms_and_lasts():
@@ -134,7 +189,7 @@ def test_after_any_faults_a_team_forms_and_lasts():
         for _ in range(world.chance.randint(2, 6)):
             strike(world)
             world.run(world.chance.uniform(0, 4))
-        world.cut.clear()
+        world.heal()
         world.run(world.chance.uniform(15, 16))
         assert world.run(20, world.works), seed
         epochs = len(world.raised_at)

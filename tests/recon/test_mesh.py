@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from nearhit.recon.comm import mesh as meshes
+from nearhit.recon.comm import silence
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
 from nearhit.recon.comm.scatter import share_long
 from nearhit.recon.worker.listener import Listener
@@ -70,17 +70,52 @@ def test_a_lost_peer_ends_the_wait_and_is_named():
 
 @pytest.mark.parametrize("starved", [False, True])
 def test_a_silent_peer_is_lost_unless_it_only_lacks_a_core(monkeypatch, starved):
-    monkeypatch.setattr(meshes, "PULSE", 1000)
-    monkeypatch.setattr(meshes, "SILENCE", 0.6)
+    monkeypatch.setattr(silence, "PULSE", 1000)
+    monkeypatch.setattr(silence, "SILENCE", 0.6)
     task = lambda mesh: mesh.ended.wait(2.5 if starved else 60)  # noqa: E731
     assert on_each_rank(2, task, lambda *_: starved) == [not starved] * 2
 
 
 def test_starvation_is_not_excused_for_ever(monkeypatch):
-    monkeypatch.setattr(meshes, "PULSE", 1000)
-    monkeypatch.setattr(meshes, "SILENCE", 0.6)
-    monkeypatch.setattr(meshes, "LONGEST_STARVATION", 1.5)
+    monkeypatch.setattr(silence, "PULSE", 1000)
+    monkeypatch.setattr(silence, "SILENCE", 0.6)
+    monkeypatch.setattr(silence, "LONGEST_STARVATION", 1.5)
     assert on_each_rank(2, lambda mesh: mesh.ended.wait(60), lambda *_: True) == [True] * 2
+
+
+@pytest.fixture
+def quick(monkeypatch):
+    """A fifth of the real times."""
+    for name in ("PULSE", "SILENCE", "LONGEST_WITNESSED", "LONGEST_BACK_OFF", "_LOOK"):
+        monkeypatch.setattr(silence, name, getattr(silence, name) / 5)
+
+
+def hold_back(mesh, peers, seconds):
+    """As TCP does while it backs off: what is sent to `peers` waits. True if the mesh lasts."""
+    mesh.silence.trust_links_to(())
+    mesh.barrier()
+    for peer in peers:
+        mesh._outboxes[peer].submit(mesh.ended.wait, seconds)
+    return not mesh.ended.wait(seconds + 0.5)
+
+
+@pytest.mark.parametrize(("seconds", "lasts"), [(2, True), (60, False)])
+def test_one_silent_link_is_borne_for_a_while_if_others_hear_the_peer(quick, seconds, lasts):
+    task = lambda mesh: hold_back(mesh, [1 - mesh.rank] * (mesh.rank < 2), seconds)  # noqa: E731
+    assert on_each_rank(3, task) == [lasts] * 3
+
+
+@pytest.mark.parametrize("serving", [False, True])
+def test_a_silent_link_is_borne_if_the_peer_answers_on_a_new_one(quick, serving):
+    task = lambda mesh: hold_back(mesh, mesh.peers, 2)  # noqa: E731
+    assert on_each_rank(2, task, lambda *_: False, lambda _: serving) == [serving] * 2
+
+
+def test_a_peer_that_falls_silent_to_all_gets_no_more_time_from_witnesses(quick):
+    def task(mesh):
+        return hold_back(mesh, mesh.peers * (mesh.rank == 2), 2)
+
+    assert on_each_rank(3, task) == [False] * 3
 
 
 def test_a_message_that_cannot_be_handled_ends_the_mesh(monkeypatch):

@@ -5,9 +5,8 @@ connections tells the other workers at once. The next epoch builds a new mesh, s
 old epoch has nowhere to arrive.
 """
 
-import select
 import threading
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from itertools import count
@@ -16,26 +15,17 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from nearhit.clock import awake
+from nearhit.recon.comm.silence import PULSE, Silence
 from nearhit.wire.connection import Connection
 from nearhit.wire.frames import byte_views
 
-PULSE = 1.0
-SILENCE = 5.0
-"""Seconds without a frame after which a peer counts as lost."""
-LONGEST_STARVATION = 120.0
-"""The same, for a peer whose agent says that it is running or waiting for a core."""
 PATIENCE = 3600.0
 """The longest wait for a peer that still answers."""
 _FAN_OUT = 8
-_LOOK = 0.25
 _NAP = 60.0
 _PART_BYTES = 2 << 20
-_SECONDS_PER_PEER = 0.1
-"""Allowed for connecting, on top of `SILENCE`."""
 
 Tag = tuple[str, int, int]
-_PULSE_TAG: Tag = ("pulse", 0, 0)
 _LEAVING = "leaving: "
 """Starts the tag of a last message. The rest of the tag is the reason."""
 
@@ -76,8 +66,7 @@ def _parts(buffers: Sequence[np.ndarray]) -> Iterator[list[memoryview]]:
 class Mesh:
     """One worker's connections to the others of its epoch, which are named in order of rank.
 
-    It also finds lost peers. Silence is measured on the `awake` clock, and is excused while
-    `is_starved(peer, timeout)` says that the peer only lacks a core.
+    Its `silence` finds lost peers, with the help of `is_starved` and `is_serving`.
     """
 
     def __init__(
@@ -85,6 +74,7 @@ class Mesh:
         rank: int,
         names: Sequence[str],
         is_starved: Callable[[int, float], bool] = lambda *_: False,
+        is_serving: Callable[[int], bool] = lambda _: False,
     ) -> None:
         self.rank, self.size, self.names = rank, len(names), names
         self.peers = [peer for peer in range(self.size) if peer != rank]
@@ -98,37 +88,23 @@ class Mesh:
         self._lock = threading.Lock()
         self._links: dict[int, Connection] = {}
         self._outboxes = {peer: ThreadPoolExecutor(1, "outbox") for peer in self.peers}
-        self._is_starved = is_starved
-        self._heard = dict.fromkeys(self.peers, awake() + _SECONDS_PER_PEER * self.size)
-        self._watched = self.peers
-        self._suspects: set[int] = set()
         self._slots: dict[tuple[int, Tag], _Slot] = {}
         self._handlers: dict[str, Callable[[int, Tag], None]] = {}
         self._calls = count()
         self._joined = threading.Semaphore(0)
-        for task in (self._pulse, self._watch):
-            threading.Thread(target=task, daemon=True).start()
-
-    def trust_links_to(self, alongside: Collection[int]) -> None:
-        """Of the ranks on this machine, whose links can't be cut, watch only the two neighbours.
-
-        Pulses between all of 64 workers would take several cores.
-        """
-        self._watched = [p for p in self.peers if p not in alongside or abs(p - self.rank) == 1]
+        self.silence = Silence(self, self._links, is_starved, is_serving)
 
     def serve(self, peer: int, link: Connection) -> None:
         """Read from a peer until the mesh ends. Never waits on anything but the peer."""
         link.settimeout(None)
         with self._lock:
             self._links[peer] = link
-            now = self._heard[peer] = awake()
-            for absent in self._absent():  # it may be waiting its turn
-                self._heard[absent] = max(self._heard[absent], now)
+            self.silence.connected(peer)
         self._joined.release()
         try:
             while not self.ended.is_set():
                 header, size = link.receive(_Header)
-                self._heard[peer] = awake()
+                self.silence.heard(peer)
                 self._deliver(peer, header.tag, size, link)
         except OSError as error:
             self.end(f"lost node {self.names[peer]}: {error}")
@@ -265,8 +241,6 @@ class Mesh:
         return range(first, min(first + _FAN_OUT, self.size))
 
     def _deliver(self, peer: int, tag: Tag, size: int, link: Connection) -> None:
-        if tag == _PULSE_TAG:
-            return
         if tag[0].startswith(_LEAVING):
             self._parting = tag[0].removeprefix(_LEAVING)
             return
@@ -278,51 +252,7 @@ class Mesh:
         message = np.empty(0 if slot.into else size, np.uint8)
         for part in _parts(slot.into or [message]):
             link.receive_into(*part)
-            self._heard[peer] = awake()
+            self.silence.heard(peer)
         with self._lock:
             if not slot.filled.done():
                 slot.filled.set_result(message)
-
-    def _pulse(self) -> None:
-        while not self.ended.wait(PULSE):
-            for peer in self._watched:
-                if peer in self._links:
-                    self.post(peer, _PULSE_TAG)
-
-    def _absent(self) -> list[int]:
-        return [peer for peer in self.peers if peer not in self._links]
-
-    def _watch(self) -> None:
-        while not self.ended.wait(_LOOK):
-            since = awake() - SILENCE / 2
-            judged = [peer for peer in self._watched if peer in self._links] + self._absent()[:1]
-            for peer in {peer for peer in judged if self._heard[peer] < since} - self._suspects:
-                self._suspects.add(peer)
-                threading.Thread(target=self._judge, args=(peer, since), daemon=True).start()
-
-    def _judge(self, peer: int, since: float) -> None:
-        """Use the second half of a silence to ask for its cause, so that no verdict is late."""
-        heard = excused = self._heard[peer]
-        while heard < since and self._heard[peer] == heard and not self.ended.is_set():
-            if self._is_starved(peer, max(excused + SILENCE - awake(), _LOOK)):
-                excused = min(awake(), heard + LONGEST_STARVATION - SILENCE)
-                self.ended.wait(SILENCE / 2)
-            if awake() < excused + SILENCE or self._has_unread(peer):
-                self.ended.wait(_LOOK)
-            elif self._heard[peer] == heard:
-                self._give_up(peer, awake() - heard)
-        self._suspects.discard(peer)
-
-    def _has_unread(self, peer: int) -> bool:
-        """Whether the peer has spoken, and it is this worker's reader that is behind."""
-        arrived = select.poll()
-        if (link := self._links.get(peer)) and (descriptor := link.fileno()) >= 0:
-            arrived.register(descriptor, select.POLLIN)
-        return bool(arrived.poll(0))
-
-    def _give_up(self, peer: int, seconds: float) -> None:
-        if peer in self._links:
-            self.end(f"node {self.names[peer]} was silent for {seconds:.0f} s")
-        else:
-            self.unreached.add(self.names[peer])
-            self.end(f"no connection from {self.names[peer]}")

@@ -15,7 +15,7 @@ from enum import Enum
 from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.comm.mesh import LONGEST_STARVATION
+from nearhit.recon.comm.silence import LONGEST_STARVATION
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.job.run_report import Recovery
 from nearhit.recon.worker.team import Team
@@ -134,6 +134,15 @@ class Propose:
 
 
 @dataclass(frozen=True)
+class Dismiss:
+    """Ask the leader to end its epoch, so that a larger team can be chosen."""
+
+    epoch: int
+    leader: Endpoint
+    reason: str
+
+
+@dataclass(frozen=True)
 class ReportLoss:
     """Tell the user that saved tiles are out of reach. If it is `final`, stop the job."""
 
@@ -155,7 +164,9 @@ class Leave:
     """The job has ended."""
 
 
-Instruction = ReadRegistry | ProbeTeam | ProbeAll | CheckSave | Propose | ReportLoss | Join | Leave
+Instruction = (
+    ReadRegistry | ProbeTeam | ProbeAll | CheckSave | Propose | Dismiss | ReportLoss | Join | Leave
+)
 
 
 class Election:
@@ -183,6 +194,8 @@ class Election:
                 self._last = self._on_read(event)
             case Probed() if isinstance(self._last, ProbeTeam):
                 self._last = self._on_team_probed(event.workers)
+            case Probed() if self._over_at is None:
+                self._last = self._on_spares_counted(event)
             case Probed():
                 self._last = self._on_all_probed(event)
             case SaveChecked():
@@ -204,6 +217,10 @@ class Election:
         self._over_at: float | None = None
         self._turn_from = -math.inf
         self._missing_at: float | None = None
+        self._outcast = False
+        """Whether the team may be at work, but out of the cluster's reach and so unable to save."""
+        self._counted_at = record.saved
+        self._room = self._most
 
     def _on_read(self, read: RegistryRead) -> Instruction:
         record = read.record
@@ -221,10 +238,11 @@ class Election:
         if read.beat and read.beat != self._beat:
             self._beat, self._beat_at = read.beat, self._now
         workers = list(zip(team.members, team.endpoints, strict=True))
-        return ProbeTeam(record.epoch, workers if self._leader_is_silent() else workers[:1])
+        doubtful = self._leader_is_silent() or self._team_is_down()
+        return ProbeTeam(record.epoch, workers if doubtful else workers[:1])
 
     def _on_team_probed(self, workers: list[Worker]) -> Instruction:
-        """A spare steps in only if no worker of the team is left to carry on."""
+        """A spare steps in if no worker of the team is left, or the cluster has lost them all."""
         states, team = {worker.state for worker in workers}, self._team
         whole_team = len(workers) == len(team.endpoints)
         if states == {State.GONE} and not whole_team:
@@ -235,10 +253,31 @@ class Election:
         working = State.SERVING in states or (
             State.STARVED in states and unheard < LONGEST_STARVATION
         )
-        if whole_team and (states == {State.GONE} or (self._leader_is_silent() and not working)):
+        stopped = states == {State.GONE} or (self._leader_is_silent() and not working)
+        self._outcast = not stopped and states == {State.SILENT} and self._team_is_down()
+        if whole_team and (stopped or self._outcast):
             return self._take_turn()
         self._over_at = None
+        fresh, self._counted_at = self._counted_at != self._record.saved, self._record.saved
+        if fresh and State.SERVING in states and self._should_count_spares():
+            return ProbeAll(self._record.epoch)
         return self._look_again()
+
+    def _should_count_spares(self) -> bool:
+        """The first spare does so just after a save, when a new epoch costs least."""
+        in_team = {node.name for node in self._team.members}
+        spares = [name for name in self._candidates if name not in in_team]
+        possible = min(len(self._candidates), self._room)
+        return spares[:1] == [self._name] and 2 * len(in_team) < possible
+
+    def _on_spares_counted(self, probed: Probed) -> Instruction:
+        self._room = min(self._most, probed.wanted or self._most)
+        ready = {worker.node.name: worker.unreached for worker in probed.workers if worker.endpoint}
+        size, possible = len(self._team.members), min(len(fully_connected(ready)), self._room)
+        if 2 * size >= possible:
+            return self._look_again()
+        reason = f"the job ran on {size} of {possible} nodes, and took on the others"
+        return Dismiss(self._record.epoch, self._team.endpoints[0], reason)
 
     def _take_turn(self) -> Instruction:
         if self._over_at is None:
@@ -263,6 +302,8 @@ class Election:
         minority = 2 * len(free) < before or (len(free) == 1 and before > 1)
         if not free or (minority and waited < MINORITY_DELAY):
             return self._look_again()
+        if self._outcast and (len(free) < 2 or waited < MINORITY_DELAY):
+            return self._look_again()
         self._probed = Probed(free, probed.wanted)
         if self._record.saved:
             return CheckSave(self._record, [worker.node for worker in free])
@@ -272,6 +313,8 @@ class Election:
         if not missing:
             self._missing_at = None
             return self._propose()
+        if self._outcast:  # it still has everything in memory, and may come back
+            return ReadRegistry(MINORITY_DELAY)
         if self._missing_at is None:
             self._missing_at = self._now
         iteration = _saved_iteration(self._record)
@@ -291,6 +334,8 @@ class Election:
         chosen = found[: min(self._most, self._probed.wanted or self._most)]
         chosen.sort(key=lambda pair: (pair[0].host, len(pair[0].name), pair[0].name))
         reason = self._reason or "the job's workers had stopped"
+        if self._outcast:
+            reason = "the job's workers were cut off from the other nodes"
         recovery = Recovery(_saved_iteration(self._record), reason)
         recoveries = [*old.recoveries, recovery] if old.endpoints else []
         team = Team([node for node, _ in chosen], [endpoint for _, endpoint in chosen], recoveries)
@@ -298,6 +343,9 @@ class Election:
             futile = f"the job failed {FUTILE} times without a new save, last because {reason}"
             return Propose(self._record, team, futile)
         return Propose(self._record, team)
+
+    def _team_is_down(self) -> bool:
+        return {node.name for node in self._team.members}.isdisjoint(self._candidates)
 
     def _leader_is_silent(self) -> bool:
         return self._now - self._beat_at > LEADER_SILENCE

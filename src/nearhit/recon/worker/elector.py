@@ -83,6 +83,14 @@ class Elector:
                 self._ledger.raise_epoch(record, team.as_stored_in)
                 if futile:
                     self._fail(record.epoch + 1, futile)
+            case election.Dismiss(epoch, leader, reason):
+                progress, orders = (
+                    self._job_records.progress.peek(),
+                    self._job_records.orders.peek(),
+                )
+                solving = progress and progress.iteration < progress.iterations
+                if solving and not (orders and orders.suspend):
+                    self._listener.probe(leader, epoch + 1, reason)
             case election.ReportLoss(record, text, final=True):
                 self.refuse(record.epoch, text)
             case election.ReportLoss(record, text):

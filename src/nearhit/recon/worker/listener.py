@@ -6,7 +6,8 @@ from collections.abc import Sequence
 
 import msgspec
 
-from nearhit.recon.comm.mesh import PATIENCE, SILENCE, Mesh
+from nearhit.recon.comm.mesh import PATIENCE, Mesh
+from nearhit.recon.comm.silence import SILENCE
 from nearhit.recon.job.records import Endpoint
 from nearhit.wire import NotListening
 from nearhit.wire.connection import Connection
@@ -23,6 +24,8 @@ class _Knock(msgspec.Struct):
     """The latest that the caller knows of."""
     rank: int | None = None
     """None for a probe."""
+    reason: str = ""
+    """Why a worker that is in an earlier epoch is to leave it."""
 
 
 class Answer(msgspec.Struct):
@@ -34,6 +37,7 @@ class Answer(msgspec.Struct):
     """Whether it is still in an epoch, or on its way out of one."""
     unreached: set[str] = set()
     """The nodes with which it could not connect in its last epoch."""
+    epoch: int = 0
 
 
 class Listener:
@@ -53,12 +57,12 @@ class Listener:
         """From now on the other workers take this one for gone."""
         self._server.close()
 
-    def probe(self, endpoint: Endpoint, epoch: int) -> Answer | None:
+    def probe(self, endpoint: Endpoint, epoch: int, reason: str = "") -> Answer | None:
         """None if that worker is silent. If it is in an earlier epoch than this, it leaves."""
         try:
             link = Connection.open(endpoint.address, self._secret, PROBE_SECONDS)
             try:
-                link.send(_Knock(endpoint.incarnation, epoch))
+                link.send(_Knock(endpoint.incarnation, epoch, reason=reason))
                 answer: Answer = link.receive(Answer)[0]
                 return answer
             finally:
@@ -69,7 +73,7 @@ class Listener:
     def open_mesh(self, epoch: int, mesh: Mesh, endpoints: Sequence[Endpoint]) -> None:
         """Call the lower ranks, and wait for the higher ones to call."""
         here = self.endpoint.address[0]
-        mesh.trust_links_to(
+        mesh.silence.trust_links_to(
             {rank for rank, endpoint in enumerate(endpoints) if endpoint.address[0] == here}
         )
         with self._changed:
@@ -102,11 +106,13 @@ class Listener:
             return
         with self._changed:
             if self._mesh and self._epoch < knock.epoch:
+                if knock.reason:
+                    self._mesh.leave(knock.reason)
                 self._mesh.end(f"epoch {knock.epoch} has begun")
             if knock.rank is not None:
                 self._changed.wait_for(lambda: self._epoch >= knock.epoch, PATIENCE)
             epoch, mesh = self._epoch, self._mesh
         if knock.rank is None:
-            link.send(Answer(True, self.serving, set(mesh.unreached if mesh else ())))
+            link.send(Answer(True, self.serving, set(mesh.unreached if mesh else ()), epoch))
         elif mesh and epoch == knock.epoch:
             mesh.serve(knock.rank, link)

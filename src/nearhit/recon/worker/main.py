@@ -58,7 +58,7 @@ def serve(assignment: jobs.Assignment) -> None:
     reason, lost = "", None
     while elected := elector.next_epoch(reason):
         record, team = elected.record, elected.team
-        mesh = _mesh_of(cluster, job, team, team.endpoints.index(listener.endpoint))
+        mesh = _mesh_of(cluster, job, record.epoch, team, listener)
         log.info("epoch %d: rank %d of %d", record.epoch, mesh.rank, mesh.size)
         try:
             step_out = partial(_step_out, node, mesh, listener, job_records)
@@ -83,11 +83,16 @@ def serve(assignment: jobs.Assignment) -> None:
     jobs.deactivate(cluster, job)
 
 
-def _mesh_of(cluster: Cluster, job: str, team: Team, rank: int) -> Mesh:
+def _mesh_of(cluster: Cluster, job: str, epoch: int, team: Team, listener: Listener) -> Mesh:
     def is_starved(peer: int, timeout: float) -> bool:
         return control.is_runnable(team.members[peer], cluster.secret, job, timeout)
 
-    return Mesh(rank, [member.name for member in team.members], is_starved)
+    def is_serving(peer: int) -> bool:
+        answer = listener.probe(team.endpoints[peer], epoch)
+        return bool(answer and answer.serving and answer.epoch == epoch)
+
+    rank = team.endpoints.index(listener.endpoint)
+    return Mesh(rank, [member.name for member in team.members], is_starved, is_serving)
 
 
 def _step_out(node: Member, mesh: Mesh, listener: Listener, job_records: JobRecords) -> None:
