@@ -15,7 +15,7 @@ import numpy as np
 from nearhit.cache.context import Context
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.packed import PackedEntries
-from nearhit.cache.local.rows import SealedRows
+from nearhit.cache.local.rows import SealedRows, flat_rows
 from nearhit.cache.policy.gates import Fit, compare_results
 from nearhit.cache.policy.scope import digest
 from nearhit.parallel import in_runs
@@ -90,11 +90,13 @@ class SplitResults:
 
     def _seal(self, places: np.ndarray, out: np.ndarray, pool: Executor | None) -> np.ndarray:
         """Returns the results' keys."""
-        gauge = self._context.gauge
+        gauge, rows = self._context.gauge, flat_rows(out)
         result_keys = np.empty((len(places), gauge.size), np.float32)
 
         def seal(part: slice) -> None:
-            result_keys[part] = self.sums.seal(out, places[part], gauge=gauge)
+            for i in range(len(places))[part]:  # each is read again while the CPU has it
+                self.sums.seal(out, places[i : i + 1])
+                result_keys[i] = gauge.of_rows(rows[places[i], :, None], 0)
 
         self._in_runs(seal, len(places), pool)
         return result_keys

@@ -15,9 +15,9 @@ import numpy as np
 
 from nearhit.cache.local import cells
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
+from nearhit.cache.local.index import within
 from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.local.payloads import write_payloads
-from nearhit.cache.native._scan import distance
 from nearhit.cache.reader import Reader, in_tasks
 from nearhit.cache.remote.cluster_side import Remote
 from nearhit.cache.remote.search import Lookups
@@ -338,7 +338,7 @@ def _home(cluster: Cluster, node: str | None) -> Member | None:
 def _merged(own: list[Entry], others: list[Entry], key: np.ndarray, limit: int) -> list[Entry]:
     held = {entry.key_bytes for entry in own}
     entries = own + [entry for entry in others if entry.key_bytes not in held]
-    return sorted(entries, key=lambda entry: distance(key, entry.key_bytes))[:limit]
+    return within(entries, key, np.inf, limit)
 
 
 def _listed(values: float | Sequence[float] | np.ndarray, count: int) -> list[float]:

@@ -12,6 +12,7 @@ from itertools import chain, islice
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.native._scan import nearest
@@ -139,7 +140,17 @@ class Index:
         self, probes: list[list[int]], keys: Any, radii: list[float], limit: int
     ) -> list[list[Entry]]:
         """For each key, its buckets' entries within its radius: nearest, then newest, first."""
-        return nearest(self._buckets, probes, keys, radii, limit)
+        if not probes:
+            return []
+        parts, found, flat = self._buckets, [], memoryview(keys).cast("B")
+        size = len(flat) // len(probes)
+        for row, (names, radius) in enumerate(zip(probes, radii, strict=True)):
+            searched = []
+            for name in names:
+                if bucket := parts[name % _PARTS].get(name):
+                    searched.append(bucket.searched)
+            found.append(nearest(searched, flat[row * size : (row + 1) * size], radius, limit))
+        return found
 
     def items(self, bucket: int | None, most: int) -> list[Entry]:
         """Up to `most` entries of one bucket, or the oldest of all."""
@@ -149,6 +160,11 @@ class Index:
             )
         held = self._buckets[bucket % _PARTS].get(bucket)
         return [] if held is None else list(islice(held.entries(), most))
+
+
+def within(entries: Iterable[Entry], key: np.ndarray, radius: float, limit: int) -> list[Entry]:
+    """`Index.find` among entries that are not in an index."""
+    return nearest([tuple(entries)], key, radius, limit)
 
 
 def _many(entries: Iterable[Entry]) -> _Many:

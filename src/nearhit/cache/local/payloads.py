@@ -4,7 +4,6 @@ A payload has one checksum for each piece, seeded with its entry's description. 
 taken from the very bytes that are copied or blended, so the source may change at any moment.
 """
 
-import math
 import time
 from collections.abc import Sequence
 from typing import Any
@@ -23,30 +22,27 @@ _UNCACHED_WRITE = 16 << 10
 
 def write_payloads(arena: Arena, entries: Sequence[Entry], payloads: Sequence[Any]) -> list[bytes]:
     """Copy each payload to its entry's extents. Returns each entry's checksums."""
-    for entry in entries:
+    sums, bypass = [], entries[0].size >= _UNCACHED_WRITE
+    for entry, payload in zip(entries, payloads, strict=True):
         arena.make_resident(entry.extents)
-    sums = [b""] * len(entries)
-    rows, start, bypass = list(range(len(entries))), 0, entries[0].size >= _UNCACHED_WRITE
-    while rows:
-        tasks = [(arena.memory, entries[i].extents, [(i, payloads[i], None)], None) for i in rows]
-        seeds = [entries[i].description_sum() for i in rows]
-        results = _copy.run(tasks, seeds, start, start + PIECE, math.inf, bypass)
-        for i, (checksum, _) in zip(rows, results, strict=True):
-            sums[i] += checksum
-        start += PIECE
-        rows = [i for i in rows if entries[i].size > start]
+        task = arena.memory, entry.extents, [(entry, payload, None)], [entry.description_sum()]
+        own = b""
+        for start in range(0, entry.size or 1, PIECE):
+            own += _copy.run(*task, None, start, start + PIECE, bypass)
+        sums.append(own)
     return sums
 
 
 def read_piece(source: Source, out: Any, deadline: float) -> int:
     """Copy a payload of one piece to `out`. Returns the outcome."""
-    task, seed = (out, None, [source], None), source[0].description_sum()
-    ((sums, finished),) = _copy.run([task], [seed], 0, PIECE, deadline, False)
-    return outcome_of(sums, source[0].sums, finished, deadline)
+    if time.monotonic() > deadline:
+        return LATE
+    sums = _copy.run(out, None, [source], [source[0].description_sum()], None, 0, PIECE, False)
+    return outcome_of(sums, source[0].sums, time.monotonic(), deadline)
 
 
 def outcome_of(sums: bytes, expected: bytes, finished: float, due: float) -> int:
-    if finished < math.inf and (not sums or sums != expected):
+    if not sums or sums != expected:
         return CORRUPT
     return LATE if finished > due else GOOD
 
@@ -65,22 +61,23 @@ def read_payloads(
     a deadline, every piece of every entry has the allowance from when its turn comes.
     """
     outcomes = [GOOD] * len(sets)
-    rows, piece = list(range(len(sets))), 0
+    rows, start, now = list(range(len(sets))), 0, time.monotonic()
     while rows:
-        tasks = [(outs[i], None, sets[i], weights[i]) for i in rows]
-        seeds = [source[0].description_sum() for i in rows for source in sets[i]]
-        due = math.inf if deadline is None else deadline + piece * allowance
-        turn, stop, own = time.monotonic(), (piece + 1) * PIECE, slice(8 * piece, 8 * piece + 8)
-        results = _copy.run(tasks, seeds, stop - PIECE, stop, due, bypass_caches)
-        unfinished = []
-        for i, (sums, finished) in zip(rows, results, strict=True):
-            expected = b""
-            for entry, _, _ in sets[i]:
+        piece, stop, unfinished = start // PIECE, start + PIECE, []
+        own = slice(8 * piece, 8 * piece + 8)
+        for i in rows:
+            sources, seeds, expected = sets[i], [], b""
+            due = now + len(sources) * allowance if deadline is None else deadline
+            if now > due:
+                outcomes[i] = LATE
+                continue
+            for entry, _, _ in sources:
+                seeds.append(entry.description_sum())
                 expected += entry.sums[own]
-            if deadline is None:
-                due, turn = turn + len(sets[i]) * allowance, finished
-            outcomes[i] = outcome_of(sums, expected, finished, due)
+            sums = _copy.run(outs[i], None, sources, seeds, weights[i], start, stop, bypass_caches)
+            outcomes[i] = outcome_of(sums, expected, now := time.monotonic(), due)
             if outcomes[i] == GOOD and entry.size > stop:
                 unfinished.append(i)
-        rows, piece = unfinished, piece + 1
+        rows, start = unfinished, stop
+        deadline = None if deadline is None else deadline + allowance
     return outcomes

@@ -10,12 +10,10 @@ from typing import NamedTuple
 import numpy as np
 
 from nearhit.cache.native import _rows
-from nearhit.cache.policy.key import Sketch
 
 _SEAL, _CHECK, _SEND, _OPEN, _ANSWER, _TAKE, _CLOSE = range(7)
 _BLOCK = 32
 OWED_BITS = 16
-_NOTHING = np.empty(0, np.float32)
 _FIRST = np.zeros(1, np.int64)
 
 
@@ -47,17 +45,9 @@ class SealedRows:
         self._sums = np.zeros((locations, rows, 1), np.uint64)
         self._width = width
 
-    def seal(
-        self,
-        kept: np.ndarray,
-        places: np.ndarray,
-        rows: slice = slice(None),
-        gauge: Sketch | None = None,
-    ) -> np.ndarray:
-        """Accept `kept[places]`, which are these `rows`. With a `gauge`, returns their keys."""
-        keys = np.zeros((len(places), gauge.size), np.float32) if gauge else _NOTHING
-        _run(_SEAL, 0, self._width, kept, self._sums[:, rows], None, None, places, gauge, keys)
-        return keys
+    def seal(self, kept: np.ndarray, places: np.ndarray, rows: slice = slice(None)) -> None:
+        """Accept `kept[places]`, which are these `rows`."""
+        _run(_SEAL, 0, self._width, kept, self._sums[:, rows], None, None, places)
 
     def check(self, kept: np.ndarray, places: np.ndarray, rows: slice = slice(None)) -> Found:
         return _run(_CHECK, 0, self._width, kept, self._sums[:, rows], None, None, places)
@@ -118,12 +108,9 @@ def _run(
     given: np.ndarray | None,
     codes: np.ndarray | None,
     places: np.ndarray,
-    gauge: Sketch | None = None,
-    keys: np.ndarray = _NOTHING,
 ) -> Found:
     found = np.zeros((len(places), len(Found._fields)))
-    signs, seed = (gauge.signs, gauge.seed) if gauge else (_NOTHING, 0)
     arrays = flat_rows(kept), sums, None if given is None else flat_rows(given), codes
     chosen = np.ascontiguousarray(places, np.int64)
-    _rows.run(action, bits, width, *arrays, chosen, found, signs, seed, keys)
+    _rows.run(action, bits, width, *arrays, chosen, found)
     return Found(*found.T)

@@ -1,12 +1,19 @@
 from typing import Any
 
 def run(
-    tasks: list[Any], seeds: list[int], start: int, stop: int, until: float, bypass_caches: bool, /
-) -> list[tuple[bytes, float]]:
-    """Do each task's bytes from `start` to `stop`. Returns its checksums and when it was done.
+    memory: Any,
+    extents: bytes | None,
+    sources: list[Any],
+    seeds: list[int],
+    weights: list[float] | None,
+    start: int,
+    stop: int,
+    bypass_caches: bool,
+    /,
+) -> bytes:
+    """Blend the sources' bytes from `start` to `stop` into `memory`. Returns their checksums.
 
-    A task is (memory, extents, sources, weights), and a source is (anything, memory, extents).
-    Extents of None stand for all the memory, and weights of None for a copy bit for bit. There is
-    a seed for each source. A task that would go out of bounds has no checksums, and one that was
-    not begun by the time `until` has an infinite time.
+    A source is (anything, memory, extents), and has a seed. Extents of None stand for all the
+    memory, and weights of None for a copy bit for bit. A pass that would go out of bounds is not
+    made, and has no checksums.
     """

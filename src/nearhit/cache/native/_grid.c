@@ -1,8 +1,6 @@
 /* The arithmetic of finding a key's cell and its likely neighbours. `cells.py` defines the grid. */
 #include "native.h"
 
-#include <math.h>
-
 enum { AXES = 8, MOST = 64 };
 
 /* As `_GRID` in cells.py. The axis after the last is the logarithm of the key's length. */
@@ -10,21 +8,6 @@ typedef struct {
     double size[AXES + 1], deviations[AXES + 1], offset[AXES + 1], negligible;
     uint64_t stride[AXES + 1], most;
 } Grid;
-
-/* Returns the key's length. */
-ALSO_FOR("fma") static double project(const float *key, size_t width, const float *axes,
-                                      double *along) {
-    for (int axis = 0; axis <= AXES; axis++) {
-        const float *other = axis < AXES ? axes + axis * width : key;
-        double sums[16] = {0};
-        size_t i = 0;
-        for (; i + 16 <= width; i += 16)
-            for (int c = 0; c < 16; c++) sums[c] += (double)key[i + c] * other[i + c];
-        for (along[axis] = 0; i < width; i++) along[axis] += (double)key[i] * other[i];
-        for (int c = 0; c < 8; c++) along[axis] += sums[c] + sums[8 + c];
-    }
-    return sqrt(along[AXES]);
-}
 
 /* Turns `names[0]` into the key's cell, and appends the neighbours that may hold a match. */
 static size_t probe(const Grid *grid, const double *along, double norm, double spread,
@@ -54,19 +37,20 @@ static size_t probe(const Grid *grid, const double *along, double norm, double s
 }
 
 static PyObject *cells(PyObject *self, PyObject *args) {
-    Py_buffer grid, axes, key;
+    Py_buffer BORROWED(grid), BORROWED(axes), BORROWED(key);
     unsigned long long scope;
-    double spread, radius, along[AXES + 1];
+    double spread, radius, along[AXES];
     if (!PyArg_ParseTuple(args, "y*y*dKy*d", &grid, &axes, &spread, &scope, &key, &radius))
         return NULL;
+    if (grid.len != sizeof(Grid) || axes.len != AXES * key.len)
+        return PyErr_Format(PyExc_ValueError, "not a grid for this key");
+    for (int axis = 0; axis < AXES; axis++)
+        along[axis] = dot(key.buf, (float *)axes.buf + axis * (key.len / 4), key.len / 4);
+    double norm = sqrt(dot(key.buf, key.buf, key.len / 4));
     uint64_t names[MOST] = {scope};
-    int usable = grid.len == sizeof(Grid) && axes.len == AXES * key.len;
-    double norm = usable ? project(key.buf, key.len / 4, axes.buf, along) : 0;
     size_t count =
         norm > 0 && norm < INFINITY ? probe(grid.buf, along, norm, spread, radius, names) : 1;
-    PyBuffer_Release(&grid), PyBuffer_Release(&axes), PyBuffer_Release(&key);
-    PyObject *result =
-        usable ? PyList_New(count) : PyErr_Format(PyExc_ValueError, "not a grid for this key");
+    PyObject *result = PyList_New(count);
     for (size_t i = 0; result && i < count; i++) {
         PyObject *name = PyLong_FromUnsignedLongLong(names[i] & INT64_MAX);
         if (!name || PyList_SetItem(result, i, name)) Py_CLEAR(result);
@@ -74,7 +58,4 @@ static PyObject *cells(PyObject *self, PyObject *args) {
     return result;
 }
 
-static PyMethodDef methods[] = {{"cells", cells, METH_VARARGS, NULL}, {NULL}};
-static PyModuleDef module = {PyModuleDef_HEAD_INIT, "_grid", NULL, 0, methods};
-
-PyMODINIT_FUNC PyInit__grid(void) { return PyModuleDef_Init(&module); }
+MODULE(_grid, METHOD(cells))

@@ -1,53 +1,81 @@
-/* The two hot loops of deciding: folding an input into its key, and inner products of keys. */
+/* The hot loops of deciding: folding an input into its key, and inner products. */
 #include "fold.h"
 
 static PyObject *fold(PyObject *self, PyObject *args) {
-    PyObject *source, *result = NULL;
-    Py_buffer data, signs, keys;
+    PyObject *source;
+    Py_buffer BORROWED(data), BORROWED(signs), BORROWED(keys);
     unsigned long long seed, first_line;
     int digesting = 0;
-    if (!PyArg_ParseTuple(args, "OKy*Kw*|p", &source, &first_line, &signs, &seed, &keys, &digesting))
+    if (!PyArg_ParseTuple(args, "OKy*Kw*|p", &source, &first_line, &signs, &seed, &keys, &digesting) ||
+        PyObject_GetBuffer(source, &data, PyBUF_RECORDS_RO))
         return NULL;
-    if (PyObject_GetBuffer(source, &data, PyBUF_RECORDS_RO) == 0) {
-        int usable = data.ndim == 3 && (!strcmp(data.format, "f") || !strcmp(data.format, "d")) &&
-                     data.shape[1] > 0 && data.shape[2] > 0 &&
-                     (data.shape[2] == 1 || data.strides[2] == data.itemsize) &&
-                     signs.len == SIGN_BYTES && (!digesting || data.shape[0] == 1);
-        Py_ssize_t unit = usable ? data.shape[1] * WIDTH * sizeof(float) : 0;
-        if (!usable || keys.len % unit || keys.len / unit > MAX_FOLDS) {
-            PyErr_SetString(PyExc_ValueError, "fold needs float lines [r, m, n] and keys [m, K]");
-        } else {
-            Sketch sketch = {signs.buf, seed, keys.len / unit};
-            double squares = 0;
-            Checksum checksum;
-            checksum_start(&checksum, seed);
-            Py_BEGIN_ALLOW_THREADS
-            /* A few rows at a time, so that memory is read nearly in order. */
-            Py_ssize_t segments = (data.shape[2] + WIDTH - 1) / WIDTH;
-            Py_ssize_t rows = (BATCH + segments - 1) / segments;
-            for (Py_ssize_t y = 0; y < data.shape[0]; y += rows)
-                for (Py_ssize_t m = 0; m < data.shape[1]; m++)
-                    squares += fold_lines(
-                        &sketch, (char *)data.buf + y * data.strides[0] + m * data.strides[1],
-                        Py_MIN(rows, data.shape[0] - y), data.strides[0], data.shape[2],
-                        data.itemsize, (first_line + y) * segments,
-                        (float *)keys.buf + m * sketch.folds * WIDTH, digesting ? &checksum : NULL);
-            Py_END_ALLOW_THREADS
-            result = Py_BuildValue("dK", squares, checksum_end(&checksum, data.len));
-        }
-        PyBuffer_Release(&data);
-    }
-    PyBuffer_Release(&signs);
-    PyBuffer_Release(&keys);
-    return result;
+    int usable = data.ndim == 3 && (!strcmp(data.format, "f") || !strcmp(data.format, "d")) &&
+                 data.shape[1] > 0 && data.shape[2] > 0 &&
+                 (data.shape[2] == 1 || data.strides[2] == data.itemsize) &&
+                 signs.len == SIGN_BYTES && (!digesting || data.shape[0] == 1);
+    Py_ssize_t unit = usable ? data.shape[1] * WIDTH * sizeof(float) : 0;
+    if (!usable || keys.len % unit || keys.len / unit > MAX_FOLDS)
+        return PyErr_Format(PyExc_ValueError, "fold needs float lines [r, m, n] and keys [m, K]");
+    Sketch sketch = {signs.buf, seed, keys.len / unit};
+    double squares = 0;
+    Checksum checksum;
+    checksum_start(&checksum, seed);
+    Py_BEGIN_ALLOW_THREADS
+    /* A few rows at a time, so that memory is read nearly in order. */
+    Py_ssize_t segments = (data.shape[2] + WIDTH - 1) / WIDTH;
+    Py_ssize_t rows = (BATCH + segments - 1) / segments;
+    for (Py_ssize_t y = 0; y < data.shape[0]; y += rows)
+        for (Py_ssize_t m = 0; m < data.shape[1]; m++)
+            squares += fold_lines(
+                &sketch, (char *)data.buf + y * data.strides[0] + m * data.strides[1],
+                Py_MIN(rows, data.shape[0] - y), data.strides[0], data.shape[2],
+                data.itemsize, (first_line + y) * segments,
+                (float *)keys.buf + m * sketch.folds * WIDTH, digesting ? &checksum : NULL);
+    Py_END_ALLOW_THREADS
+    return Py_BuildValue("dK", squares, checksum_end(&checksum, data.len));
 }
 
-ALSO_FOR("fma") static double dot(const float *a, const float *b, Py_ssize_t size) {
-    double lanes[32] = {0}, sum = 0;
-    for (Py_ssize_t i = 0; i < size; i += 32)
-        for (int c = 0; c < 32; c++) lanes[c] += (double)a[i + c] * b[i + c];
-    for (int c = 0; c < 8; c++) sum += (lanes[c] + lanes[8 + c]) + (lanes[16 + c] + lanes[24 + c]);
-    return sum;
+/* Another module's loop can have lines folded while they are in the CPU's cache. It gets a capsule
+ * that points at a function, which is to be called with the same pointer. */
+#define NAME "nearhit.line_reader"
+typedef struct Folder {
+    void (*read)(const struct Folder *, Py_ssize_t y, Py_ssize_t m, const float *, Py_ssize_t n);
+    Sketch sketch;
+    unsigned long long first_row;
+    Py_buffer signs, keys;
+} Folder;
+
+static void fold_line(const Folder *f, Py_ssize_t y, Py_ssize_t m, const float *line, Py_ssize_t n) {
+    Py_ssize_t size = f->sketch.folds * WIDTH, segments = (n + WIDTH - 1) / WIDTH;
+    if ((m + 1) * size * (Py_ssize_t)sizeof(float) <= f->keys.len)
+        fold_lines(&f->sketch, (const char *)line, 1, 0, n, sizeof(float),
+                   (f->first_row + y) * segments, (float *)f->keys.buf + m * size, NULL);
+}
+
+static void release(PyObject *capsule) {
+    Folder *f = PyCapsule_GetPointer(capsule, NAME);
+    PyBuffer_Release(&f->signs), PyBuffer_Release(&f->keys), PyMem_Free(f);
+}
+
+static PyObject *folder(PyObject *self, PyObject *args) {
+    Folder *f = PyMem_Calloc(1, sizeof(Folder));
+    PyObject *capsule = f ? PyCapsule_New(f, NAME, release) : PyErr_NoMemory();
+    unsigned long long seed;
+    int folds;
+    if (capsule &&
+        PyArg_ParseTuple(args, "Ky*Kiw*", &f->first_row, &f->signs, &seed, &folds, &f->keys)) {
+        f->read = fold_line, f->sketch = (Sketch){f->signs.buf, seed, folds};
+        if (f->signs.len == SIGN_BYTES && folds > 0 && folds <= MAX_FOLDS) return capsule;
+        PyErr_SetString(PyExc_ValueError, "folder was given a sketch that it can't use");
+    }
+    Py_XDECREF(capsule);
+    return NULL;
+}
+
+static PyObject *product(PyObject *self, PyObject *args) {
+    Py_buffer BORROWED(a), BORROWED(b);
+    if (!PyArg_ParseTuple(args, "y*y*", &a, &b)) return NULL;
+    return PyFloat_FromDouble(dot(a.buf, b.buf, Py_MIN(a.len, b.len) / sizeof(float)));
 }
 
 static PyObject *gram(PyObject *self, PyObject *args) {
@@ -74,30 +102,4 @@ static PyObject *gram(PyObject *self, PyObject *args) {
     return Py_NewRef(Py_None);
 }
 
-static PyObject *product(PyObject *self, PyObject *args) {
-    Py_buffer a, b;
-    if (!PyArg_ParseTuple(args, "y*y*", &a, &b)) return NULL;
-    Py_ssize_t size = Py_MIN(a.len, b.len) / sizeof(float), i = size / 32 * 32;
-    double sum = dot(a.buf, b.buf, i);
-    for (; i < size; i++) sum += (double)((float *)a.buf)[i] * ((float *)b.buf)[i];
-    PyBuffer_Release(&a);
-    PyBuffer_Release(&b);
-    return PyFloat_FromDouble(sum);
-}
-
-static PyMethodDef methods[] = {
-    {"fold", fold, METH_VARARGS, NULL},
-    {"gram", gram, METH_VARARGS, NULL},
-    {"product", product, METH_VARARGS, NULL},
-    {NULL, NULL, 0, NULL},
-};
-
-static struct PyModuleDef module = {PyModuleDef_HEAD_INIT, "_key", NULL, -1, methods};
-
-PyMODINIT_FUNC PyInit__key(void) {
-    PyObject *made = PyModule_Create(&module);
-    if (made && (PyModule_AddIntConstant(made, "WIDTH", WIDTH) ||
-                 PyModule_AddIntConstant(made, "OFFSETS", OFFSETS)))
-        Py_CLEAR(made);
-    return made;
-}
+MODULE(_key, METHOD(fold), METHOD(folder), METHOD(product), METHOD(gram))

@@ -1,8 +1,5 @@
 import numpy as np
 
-WIDTH: int
-OFFSETS: int
-
 def fold(
     lines: np.ndarray,
     first_line: int,
@@ -16,6 +13,9 @@ def fold(
 
     Returns the sum of all squares and, if `digesting` one line, a checksum of its bytes.
     """
+
+def folder(first_row: int, signs: np.ndarray, seed: int, folds: int, keys: np.ndarray, /) -> object:
+    """A native line reader that adds the folds of line `[y, m]` to `keys[m]`."""
 
 def product(a: np.ndarray, b: np.ndarray, /) -> float:
     """The inner product of two float32 vectors, summed in double precision."""

@@ -1,6 +1,6 @@
 /* Passes over the rows of a split operator's pieces, each row with a checksum of its own: sealing,
  * verifying, and rounding differences to a few bits. `local/rows.py` describes the calls. */
-#include "fold.h"
+#include "checksum.h"
 
 #include <time.h>
 
@@ -25,61 +25,49 @@ INLINE size_t block_bytes(int bits) { return 2 + BLOCK * bits / 8; }
 
 /* Adding SHIFT to a float leaves its nearest integer in the low bits. */
 #define SHIFT 12582912.0f
-enum { SHIFT_BITS = 0x4B400000, TINY = 0x05000000, PARTS = BLOCK / VECTOR, STRIP = 16 };
-typedef uint32_t Words __attribute__((vector_size(32), aligned(1), may_alias));
-typedef uint32_t Half __attribute__((vector_size(16), aligned(1), may_alias));
-typedef int32_t Signed __attribute__((vector_size(32)));
-#define LARGER(a, b) ((a) ^ (((a) ^ (b)) & (Words)((Signed)(b) > (Signed)(a))))
+#define CONVERT __builtin_convertvector
+enum { TINY = 0x05000000, STRIP = 16, PARTS = BLOCK / VECTOR };
+typedef int32_t Word __attribute__((may_alias)); /* a float's bits */
+typedef int32_t Words __attribute__((vector_size(4 * VECTOR)));
+typedef uint16_t Shorts __attribute__((vector_size(2 * VECTOR), aligned(1), may_alias));
 
 /* Rounds `values` into blocks, and leaves in them what the rounding lost. Each lane's four integers
  * lie side by side, so that none moves between lanes. Separate loops keep dependent chains short. */
 INLINE void pack(Vector *values, uint8_t *block, int blocks, const int bits) {
-    union { float value[STRIP]; int32_t word[STRIP]; } unit = {{0}};
     const float half = 1 << (bits - 1);
-    float inverse[STRIP];
+    float unit[STRIP] = {0}, inverse[STRIP];
+    Word *word = (Word *)unit;
     for (int b = 0; b < blocks; b++) { /* magnitudes are ordered as their bits are */
-        const Words *w = (Words *)values + b * PARTS;
-        Words m = LARGER(w[0] & INT32_MAX, w[1] & INT32_MAX);
-        Words n = LARGER(w[2] & INT32_MAX, w[3] & INT32_MAX);
-        m = LARGER(m, n);
-        m = LARGER(m, ((Words){m[4], m[5], m[6], m[7], m[0], m[1], m[2], m[3]}));
-        m = LARGER(m, ((Words){m[2], m[3], m[0], m[1], m[6], m[7], m[4], m[5]}));
-        unit.word[b] = Py_MAX(m[0], m[1]);
+        int32_t top = 0;
+#pragma omp simd reduction(max : top)
+        for (int i = 0; i < BLOCK; i++) top = Py_MAX(top, ((Word *)values)[b * BLOCK + i] & INT32_MAX);
+        word[b] = top;
     }
-    for (int b = 0; b < STRIP; b++) unit.value[b] *= 1.001f / half;
+    for (int b = 0; b < STRIP; b++) unit[b] *= 1.001f / half;
     for (int b = 0; b < STRIP; b++) {
-        int32_t top = (Py_MIN(unit.word[b], 0x7FC00000) + 0xFFFF) & 0x7FFF0000;
-        unit.word[b] = top < TINY ? 0 : top;
+        int32_t top = (Py_MIN(word[b], 0x7FC00000) + 0xFFFF) & 0x7FFF0000;
+        word[b] = top < TINY ? 0 : top;
     }
-    for (int b = 0; b < STRIP; b++) inverse[b] = unit.value[b] == 0 ? 0 : 1 / unit.value[b];
+    for (int b = 0; b < STRIP; b++) inverse[b] = unit[b] == 0 ? 0 : 1 / unit[b];
     for (int b = 0; b < blocks; b++, values += PARTS, block += block_bytes(bits)) {
-        Words packed[2] = {{0}, {0}};
-        const float step = unit.value[b], over = inverse[b];
+        Words packed[PARTS] = {0};
+        const float step = unit[b], over = inverse[b];
         UNROLLED for (int p = 0; p < PARTS; p++) {
             Vector level = (values[p] * over + (half - 0.5f)) + SHIFT;
             values[p] -= ((level - SHIFT) - (half - 0.5f)) * step;
-            packed[p * bits / 32] |= ((Words)level & ((1 << bits) - 1)) << p * bits % 32;
+            packed[p * bits / 16] |= ((Words)level & ((1 << bits) - 1)) << p * bits % 16;
         }
-        block[0] = unit.word[b] >> 16, block[1] = unit.word[b] >> 24;
-        Words w = packed[0];
-        if (bits == 4)
-            *(Half *)(block + 2) = (Half){w[0], w[1], w[2], w[3]} | (Half){w[4], w[5], w[6], w[7]} << 16;
-        for (int i = 0; i < bits / 8; i++) ((Words *)(block + 2))[i] = packed[i];
+        block[0] = word[b] >> 16, block[1] = word[b] >> 24;
+        for (int i = 0; i < bits / 4; i++) ((Shorts *)(block + 2))[i] = CONVERT(packed[i], Shorts);
     }
 }
 
 INLINE void unpack(const uint8_t *block, Vector values[PARTS], const int bits) {
     union { uint32_t word; float value; } unit = {(uint32_t)(block[0] | block[1] << 8) << 16};
-    Words packed[2];
-    if (bits == 4) {
-        Half h = *(Half *)(block + 2);
-        packed[0] = (Words){h[0], h[1], h[2], h[3], h[0], h[1], h[2], h[3]} >>
-                    (Words){0, 0, 0, 0, 16, 16, 16, 16};
-    }
-    for (int i = 0; i < bits / 8; i++) packed[i] = ((Words *)(block + 2))[i];
     UNROLLED for (int p = 0; p < PARTS; p++) {
-        Words level = (packed[p * bits / 32] >> p * bits % 32 & ((1 << bits) - 1)) | SHIFT_BITS;
-        values[p] = (((Vector)level - SHIFT) - ((1 << (bits - 1)) - 0.5f)) * unit.value;
+        Words packed = CONVERT(((Shorts *)(block + 2))[p * bits / 16], Words);
+        Vector level = CONVERT(packed >> p * bits % 16 & ((1 << bits) - 1), Vector);
+        values[p] = (level - ((1 << (bits - 1)) - 0.5f)) * unit.value;
     }
 }
 
@@ -140,15 +128,13 @@ static int fits(const Py_buffer *view, const Py_buffer *like, size_t bytes) {
 static PyObject *run(PyObject *self, PyObject *args) {
     enum { KEPT, SUMS, GIVEN, CODES, ARRAYS };
     PyObject *arrays[ARRAYS];
-    Py_buffer views[ARRAYS] = {0}, places, found, signs, keys;
+    Py_buffer views[ARRAYS] = {0}, BORROWED(places), BORROWED(found);
     Py_ssize_t width;
-    unsigned long long seed;
     int action, bits, usable = 1;
-    if (!PyArg_ParseTuple(args, "iinOOOOy*w*y*Kw*", &action, &bits, &width, arrays, arrays + 1,
-                          arrays + 2, arrays + 3, &places, &found, &signs, &seed, &keys))
+    if (!PyArg_ParseTuple(args, "iinOOOOy*w*", &action, &bits, &width, arrays, arrays + 1,
+                          arrays + 2, arrays + 3, &places, &found))
         return NULL;
     Py_ssize_t count = places.len / 8, blocks = (width + BLOCK - 1) / BLOCK;
-    Py_ssize_t segments = (width + WIDTH - 1) / WIDTH;
     size_t size = 4 * (action == ANSWER ? (blocks * block_bytes(OWED_BITS) + 3) / 4 : (size_t)width);
     size_t bytes[ARRAYS] = {size, 8, 4 * width, blocks * block_bytes(bits)};
     int used[ARRAYS] = {1, action != OPEN && action != CLOSE, action == SEND || action == ANSWER, action >= SEND};
@@ -157,9 +143,7 @@ static PyObject *run(PyObject *self, PyObject *args) {
                                   ? PyBUF_STRIDED_RO : PyBUF_STRIDED) && fits(views + i, views, bytes[i]));
     const int64_t *place = places.buf;
     for (Py_ssize_t i = 0; i < count && usable; i++) usable = (uint64_t)place[i] < (uint64_t)views->shape[0];
-    Sketch sketch = {signs.buf, seed, 1};
-    usable = usable && width > 0 && found.len == count * 4 * 8 &&
-             (!keys.len || (action == SEAL && keys.len == count * WIDTH * 4 && signs.len == SIGN_BYTES));
+    usable = usable && width > 0 && found.len == count * 4 * 8;
     Py_BEGIN_ALLOW_THREADS
     for (Py_ssize_t i = 0; i < count && usable; i++) {
         double *figures = (double *)found.buf + 4 * i, began = now(); /* as `rows.Found` */
@@ -171,9 +155,6 @@ static PyObject *run(PyObject *self, PyObject *args) {
             if (action >= SEND)
                 code_row(action, bits, width, (float *)row[GIVEN], row[KEPT], (uint8_t *)row[CODES], figures + 2);
             if (action != CHECK && used[SUMS]) *sum = sum_of(row[KEPT], size);
-            if (keys.len)
-                fold_lines(&sketch, row[KEPT], 1, 0, width, 4, r * segments,
-                           (float *)keys.buf + i * WIDTH, NULL);
             if (r + 1 < rows && (r + 1) * size / PIECE == r * size / PIECE) continue;
             double ended = now();
             figures[1] = Py_MAX(figures[1], ended - began), began = ended;
@@ -181,12 +162,8 @@ static PyObject *run(PyObject *self, PyObject *args) {
     }
     Py_END_ALLOW_THREADS
     for (int i = 0; i < ARRAYS; i++) PyBuffer_Release(views + i);
-    PyBuffer_Release(&places), PyBuffer_Release(&found), PyBuffer_Release(&signs), PyBuffer_Release(&keys);
     if (usable) return Py_NewRef(Py_None);
     return PyErr_Occurred() ? NULL : PyErr_Format(PyExc_ValueError, "the rows' arrays do not match");
 }
 
-static PyMethodDef methods[] = {{"run", run, METH_VARARGS, NULL}, {NULL}};
-static PyModuleDef module = {PyModuleDef_HEAD_INIT, "_rows", NULL, 0, methods};
-
-PyMODINIT_FUNC PyInit__rows(void) { return PyModuleDef_Init(&module); }
+MODULE(_rows, METHOD(run))

@@ -10,9 +10,6 @@ def run(
     codes: np.ndarray | None,
     places: np.ndarray,
     found: np.ndarray,
-    signs: np.ndarray,
-    seed: int,
-    keys: np.ndarray,
     /,
 ) -> None:
     """Act on every row of `places`. `local/rows.py` describes the actions."""

@@ -1,10 +1,8 @@
 /* The exact search for the nearest keys. `index.py` describes the buckets that it reads. */
 #include "native.h"
 
-#include <math.h>
-
 enum { HEAD = 16, BLOCK = 64, MAX_LIMIT = 64 };
-static PyObject *key_name, *order_name, *searched_name;
+static PyObject *key_name, *order_name;
 
 /* One search: the best matches so far, in order, and the square that another must be within. */
 typedef struct {
@@ -22,16 +20,11 @@ typedef struct {
 
 /* Stops early once it is past `bound`. In doubles, squares of floats never overflow or vanish. */
 ALSO_FOR("avx2") static double squared(const float *a, const float *b, size_t n, double bound) {
-    double lanes[16] = {0}, sum = 0;
-    size_t i = 0;
-    while (i + BLOCK <= n && sum <= bound) {
-        for (size_t stop = i + BLOCK; i < stop; i += 16)
-            for (int c = 0; c < 16; c++) lanes[c] += square((double)a[i + c] - b[i + c]);
-        sum = 0;
-        for (int c = 0; c < 4; c++)
-            sum += (lanes[c] + lanes[4 + c]) + (lanes[8 + c] + lanes[12 + c]);
+    double sum = 0;
+    for (size_t start = 0; start < n && sum <= bound; start += BLOCK) {
+#pragma omp simd reduction(+ : sum)
+        for (size_t i = start; i < Py_MIN(start + BLOCK, n); i++) sum += square((double)a[i] - b[i]);
     }
-    for (; i < n && sum <= bound; i++) sum += square((double)a[i] - b[i]);
     return sum;
 }
 
@@ -80,67 +73,33 @@ ALSO_FOR("avx2") static void scan(Search *search, PyObject *entries, const float
     }
 }
 
-static PyObject *search_buckets(Search *search, PyObject *parts, PyObject *names) {
-    for (Py_ssize_t i = 0; i < PyList_Size(names) && !PyErr_Occurred(); i++) {
-        PyObject *name = PyList_GetItem(names, i), *entries, *heads;
-        size_t part = PyLong_AsUnsignedLongLongMask(name) % PyList_Size(parts);
-        PyObject *bucket = PyDict_GetItem(PyList_GetItem(parts, part), name);
-        if (!bucket || !(bucket = PyObject_GetAttr(bucket, searched_name))) continue;
-        if (!(entries = PyTuple_GetItem(bucket, 0)) || !PyDict_Check(entries))
-            for (Py_ssize_t j = 0; j < PyTuple_Size(bucket); j++)
-                consider(search, PyTuple_GetItem(bucket, j));
-        else if (PyArg_ParseTuple(bucket, "OY", &entries, &heads))
-            scan(search, entries, (float *)PyByteArray_AsString(heads),
-                 PyByteArray_Size(heads) / (4 * HEAD * BLOCK));
-        Py_DECREF(bucket);
-    }
-    PyObject *result = PyErr_Occurred() ? NULL : PyList_New(search->found);
-    for (Py_ssize_t i = 0; i < search->found; i++)
-        if (result) PyList_SetItem(result, i, search->best[i].entry);
-        else Py_DECREF(search->best[i].entry);
-    return result;
-}
-
 static PyObject *nearest(PyObject *self, PyObject *args) {
-    PyObject *parts, *probes, *radii, *result = NULL;
-    Py_buffer keys;
+    PyObject *buckets, *entries, *heads;
+    Py_buffer BORROWED(key);
     Search search;
-    if (!PyArg_ParseTuple(args, "O!O!y*O!n", &PyList_Type, &parts, &PyList_Type, &probes, &keys,
-                          &PyList_Type, &radii, &search.limit))
+    double radius;
+    if (!PyArg_ParseTuple(args, "Oy*dn", &buckets, &key, &radius, &search.limit)) return NULL;
+    if (search.limit < 1 || search.limit > MAX_LIMIT)
+        return PyErr_Format(PyExc_ValueError, "a search needs a limit of 1 to %d", MAX_LIMIT);
+    if ((!key_name && !(key_name = PyUnicode_InternFromString("key_bytes"))) ||
+        (!order_name && !(order_name = PyUnicode_InternFromString("order"))))
         return NULL;
-    Py_ssize_t count = PyList_Size(probes);
-    search.width = count ? keys.len / 4 / count : 0;
-    if (search.limit < 1 || search.limit > MAX_LIMIT || PyList_Size(radii) != count ||
-        !PyList_Size(parts))
-        PyErr_Format(PyExc_ValueError, "a search needs radii, and a limit of 1 to %d", MAX_LIMIT);
-    else result = PyList_New(count);
-    for (Py_ssize_t i = 0; result && i < count; i++) {
-        double radius = PyFloat_AsDouble(PyList_GetItem(radii, i));
-        search.key = (float *)keys.buf + i * search.width;
-        search.bound = copysign(radius * radius, radius), search.found = 0;
-        PyObject *found = search_buckets(&search, parts, PyList_GetItem(probes, i));
-        if (!found || PyList_SetItem(result, i, found)) Py_CLEAR(result);
+    search.key = key.buf, search.width = key.len / 4;
+    search.bound = copysign(radius * radius, radius), search.found = 0;
+    for (Py_ssize_t i = 0; i < PyList_Size(buckets) && !PyErr_Occurred(); i++) {
+        PyObject *bucket = PyList_GetItem(buckets, i);
+        if (PyTuple_Size(bucket) != 2 || !PyDict_Check(PyTuple_GetItem(bucket, 0)))
+            for (Py_ssize_t j = 0; j < PyTuple_Size(bucket); j++)
+                consider(&search, PyTuple_GetItem(bucket, j));
+        else if (PyArg_ParseTuple(bucket, "OY", &entries, &heads))
+            scan(&search, entries, (float *)PyByteArray_AsString(heads),
+                 PyByteArray_Size(heads) / (4 * HEAD * BLOCK));
     }
-    PyBuffer_Release(&keys);
+    PyObject *result = PyErr_Occurred() ? NULL : PyList_New(search.found);
+    for (Py_ssize_t i = 0; i < search.found; i++)
+        if (result) PyList_SetItem(result, i, search.best[i].entry);
+        else Py_DECREF(search.best[i].entry);
     return result;
 }
 
-static PyObject *distance(PyObject *self, PyObject *args) {
-    Py_buffer a, b;
-    if (!PyArg_ParseTuple(args, "y*y*", &a, &b)) return NULL;
-    double result = a.len == b.len ? sqrt(squared(a.buf, b.buf, a.len / 4, INFINITY)) : NAN;
-    PyBuffer_Release(&a);
-    PyBuffer_Release(&b);
-    return PyFloat_FromDouble(result);
-}
-
-static PyMethodDef methods[] = {
-    {"nearest", nearest, METH_VARARGS, NULL}, {"distance", distance, METH_VARARGS, NULL}, {NULL}};
-static PyModuleDef module = {PyModuleDef_HEAD_INIT, "_scan", NULL, 0, methods};
-
-PyMODINIT_FUNC PyInit__scan(void) {
-    key_name = PyUnicode_InternFromString("key_bytes"),
-    order_name = PyUnicode_InternFromString("order");
-    searched_name = PyUnicode_InternFromString("searched");
-    return key_name && order_name && searched_name ? PyModuleDef_Init(&module) : NULL;
-}
+MODULE(_scan, METHOD(nearest))

@@ -9,10 +9,6 @@
  */
 #include "native.h"
 
-#if defined(__x86_64__)
-#include <immintrin.h>
-#endif
-
 enum { STRIPE = 64, LANES = 8 };
 
 typedef struct {
@@ -42,6 +38,7 @@ static inline uint64_t checksum_end(const Checksum *checksum, uint64_t size)
 #define TARGET
 #define BYTES 16
 #if defined(__x86_64__)
+#include <immintrin.h>
 #define MULTIPLY(a, b) (words) _mm_mul_epu32((__m128i)(a), (__m128i)(b))
 #define STREAM(to, value) _mm_stream_si128((__m128i *)(to), (__m128i)(value))
 #include "stripes.h"
@@ -50,12 +47,9 @@ static inline uint64_t checksum_end(const Checksum *checksum, uint64_t size)
 #define TARGET __attribute__((target("avx2")))
 #define BYTES 32
 #define MULTIPLY(a, b) (words) _mm256_mul_epu32((__m256i)(a), (__m256i)(b))
-#define STREAM(to, value) stream_halves((__m128i *)(to), (__m256i)(value))
-TARGET INLINE void stream_halves(__m128i *to, __m256i value) /* needs only 16-byte alignment */
-{
-    _mm_stream_si128(to, _mm256_castsi256_si128(value));
-    _mm_stream_si128(to + 1, _mm256_extracti128_si256(value, 1));
-}
+#define STREAM(to, value) /* in halves, which need only 16-byte alignment */     \
+    _mm_stream_si128((__m128i *)(to), _mm256_castsi256_si128((__m256i)(value))), \
+    _mm_stream_si128((__m128i *)(to) + 1, _mm256_extracti128_si256((__m256i)(value), 1))
 #include "stripes.h"
 
 #define NAME avx512_stripes
@@ -63,21 +57,18 @@ TARGET INLINE void stream_halves(__m128i *to, __m256i value) /* needs only 16-by
 #define BYTES 64
 #define MULTIPLY(a, b) (words) _mm512_mul_epu32((__m512i)(a), (__m512i)(b))
 #define STREAM(to, value) _mm512_stream_si512((void *)(to), (__m512i)(value))
-#include "stripes.h"
-
 /* The widest store past the caches needs a whole cache line, and is slow across two anyway. */
 #define whole_stripes                                                                   \
     (__builtin_cpu_supports("avx512f") && (uintptr_t)to % STRIPE == 0 ? avx512_stripes  \
      : __builtin_cpu_supports("avx2") ? avx2_stripes : baseline_stripes)
-INLINE void finish_stores(void) { _mm_sfence(); }
+#define finish_stores _mm_sfence
 #else
 #define MULTIPLY(a, b) (((a) & 0xffffffffu) * (b))
 #define STREAM(to, value) (*(words *)(to) = (value))
-#include "stripes.h"
-
 #define whole_stripes baseline_stripes
-INLINE void finish_stores(void) {}
+#define finish_stores()
 #endif
+#include "stripes.h"
 
 /* Add `from` to the checksum and, unless verifying, set to = weight * from + base (if any).
  * With `bypass`, writes go past the CPU caches, which saves reading the lines that they replace.

@@ -6,10 +6,7 @@ enum {
     OFFSETS = 1024, /* places in the table where a segment's run of signs may start */
     BATCH = 16,     /* segments gathered before they are folded */
     MAX_FOLDS = 8,
-    VECTOR = 8,
 };
-
-typedef float Vector __attribute__((vector_size(4 * VECTOR), aligned(4), may_alias));
 
 typedef struct {
     const float *signs; /* OFFSETS + WIDTH random signs */

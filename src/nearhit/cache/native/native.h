@@ -1,6 +1,7 @@
 /* What the native modules of the cache share. */
 #pragma once
 #include <Python.h>
+#include <math.h>
 #include <stdint.h>
 #include <string.h>
 
@@ -12,8 +13,31 @@
 #define INLINE static inline __attribute__((always_inline))
 #define UNROLLED _Pragma("GCC unroll 16")
 
+/* Names a `Py_buffer` that is given back when its block ends. */
+#define BORROWED(name) name __attribute__((cleanup(PyBuffer_Release))) = {0}
+
+#define METHOD(name) {#name, name, METH_VARARGS, NULL}
+#define MODULE(name, ...)                                                          \
+    static PyMethodDef methods[] = {__VA_ARGS__, {NULL}};                          \
+    static PyModuleDef module = {PyModuleDef_HEAD_INIT, #name, NULL, -1, methods}; \
+    PyMODINIT_FUNC PyInit_##name(void) { return PyModule_Create(&module); }
+
+enum { VECTOR = 8 };
+typedef float Vector __attribute__((vector_size(4 * VECTOR), aligned(4), may_alias));
+
 INLINE uint64_t mix(uint64_t z) {
     z = (z ^ (z >> 30)) * 0xBF58476D1CE4E5B9u;
     z = (z ^ (z >> 27)) * 0x94D049BB133111EBu;
     return z ^ (z >> 31);
+}
+
+/* The inner product, summed in double precision. */
+ALSO_FOR("fma") __attribute__((unused)) static double dot(const float *a, const float *b, size_t n) {
+    double lanes[32] = {0}, sum = 0;
+    size_t i = 0;
+    for (; i + 32 <= n; i += 32)
+        for (int c = 0; c < 32; c++) lanes[c] += (double)a[i + c] * b[i + c];
+    for (int c = 0; c < 8; c++) sum += (lanes[c] + lanes[8 + c]) + (lanes[16 + c] + lanes[24 + c]);
+    for (; i < n; i++) sum += (double)a[i] * b[i];
+    return sum;
 }

@@ -9,22 +9,16 @@ TARGET static void NAME(Checksum *checksum, const char *from, size_t size, Actio
     typedef float singles __attribute__((vector_size(BYTES), aligned(1), may_alias));
     typedef double doubles __attribute__((vector_size(BYTES), aligned(1), may_alias));
     enum { PARTS = STRIPE / BYTES };
-    words mask[PARTS], step[PARTS], sum[PARTS], products[PARTS];
-    for (int part = 0; part < PARTS; part++) {
-        mask[part] = ((words *)checksum->mask)[part];
-        step[part] = ((words *)checksum->step)[part];
-        sum[part] = ((words *)checksum->sum)[part];
-        products[part] = ((words *)checksum->products)[part];
-    }
+    struct { words mask[PARTS], step[PARTS], sum[PARTS], products[PARTS]; } lanes; /* in registers */
+    memcpy(&lanes, checksum, sizeof lanes);
     for (size_t stripe = 0; stripe < size; stripe += STRIPE) {
         __builtin_prefetch(from + stripe + 2048);
-#pragma GCC unroll 4
-        for (int part = 0; part < PARTS; part++) {
+        UNROLLED for (int part = 0; part < PARTS; part++) {
             size_t at = stripe + part * BYTES;
-            words value = *(const volatile words *)(from + at), masked = value ^ mask[part];
-            sum[part] += value;
-            products[part] += MULTIPLY(masked, masked >> 32);
-            mask[part] += step[part];
+            words value = *(const volatile words *)(from + at), masked = value ^ lanes.mask[part];
+            lanes.sum[part] += value;
+            lanes.products[part] += MULTIPLY(masked, masked >> 32);
+            lanes.mask[part] += lanes.step[part];
             if (action == VERIFY)
                 continue;
             if (action == SINGLES) {
@@ -44,11 +38,7 @@ TARGET static void NAME(Checksum *checksum, const char *from, size_t size, Actio
                 *(words *)(to + at) = value;
         }
     }
-    for (int part = 0; part < PARTS; part++) {
-        ((words *)checksum->mask)[part] = mask[part];
-        ((words *)checksum->sum)[part] = sum[part];
-        ((words *)checksum->products)[part] = products[part];
-    }
+    memcpy(checksum, &lanes, sizeof lanes);
 }
 
 #undef NAME

@@ -20,6 +20,7 @@ from nearhit.cache.native import _key
 from nearhit.errors import NearhitError
 from nearhit.parallel import in_runs
 
+WIDTH, _OFFSETS = 128, 1024  # as in fold.h
 FOLDS = 4
 MARGIN = 0.7
 # Rounding moves a key by less than this share of its input's norm.
@@ -45,10 +46,10 @@ class Sketch:
     """One seeded linear map from arrays to keys."""
 
     def __init__(self, seed: int, folds: int = FOLDS) -> None:
-        self.size = folds * _key.WIDTH
+        self.size = folds * WIDTH
         self.seed = seed
         # Hashed rather than drawn, so that nodes with different NumPy versions agree.
-        count = _key.OFFSETS + _key.WIDTH
+        count = _OFFSETS + WIDTH
         noise = b"".join(xxhash.xxh3_128_digest(b"%d" % i, seed) for i in range(count // 128))
         signs = 2.0 * np.unpackbits(np.frombuffer(noise, np.uint8)) - 1
         self.signs = (signs / math.sqrt(folds)).astype(np.float32)

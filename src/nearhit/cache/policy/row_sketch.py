@@ -4,9 +4,9 @@ from concurrent.futures import Executor
 
 import numpy as np
 
-from nearhit.cache.native import _key, _lines
+from nearhit.cache.native import _key
 from nearhit.cache.policy.contrast import contrast_of_rows
-from nearhit.cache.policy.key import Sketch
+from nearhit.cache.policy.key import WIDTH, Sketch
 
 
 class RowSketch:
@@ -30,8 +30,8 @@ class RowSketch:
         """A native reader for a block's lines. Threads that share it must differ in `m`."""
         sketch, keys = self._sketch, np.zeros_like(self.keys)
         self._parts.append(keys)
-        folds = sketch.size // _key.WIDTH
-        return _lines.folder(self._first_row + start, sketch.signs, sketch.seed, folds, keys)
+        folds = sketch.size // WIDTH
+        return _key.folder(self._first_row + start, sketch.signs, sketch.seed, folds, keys)
 
     def finished(self, rows: np.ndarray, start: int) -> None:
         """End a block, whose every line the readers have had."""

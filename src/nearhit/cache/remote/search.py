@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from nearhit.cache.local.entry import Entry
-from nearhit.cache.native._scan import distance
+from nearhit.cache.local.index import MAX_LIMIT, within
 from nearhit.cache.remote.mirrors import Mirrors
 from nearhit.cache.remote.shard_ring import Ring, ShardRing
 from nearhit.cache.remote.transport import protocol
@@ -118,5 +118,4 @@ class Search:
 
 def _within(entries: list[Entry], key: np.ndarray, radius: float) -> list[Entry]:
     """A shard only proposes: the distance is measured again here."""
-    ranked = sorted((distance(key, entry.key_bytes), i) for i, entry in enumerate(entries))
-    return [entries[i] for apart, i in ranked if apart <= radius and entries[i].is_intact()]
+    return [entry for entry in within(entries, key, radius, MAX_LIMIT) if entry.is_intact()]
