@@ -25,7 +25,7 @@ from threadpoolctl import threadpool_limits
 import nearhit
 from benchmarks.truth import Case, Errors
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
-from nearhit.cache.split import Alone
+from nearhit.cache.split.group import Alone
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.solver import fista, serial, survey, tv
 

@@ -33,7 +33,7 @@ def reuse_at_any_cost(tmp_path_factory, monkeypatch):
     """Keeps the cache on in the jobs that a test starts. On a busy machine it would step aside."""
     folder = tmp_path_factory.mktemp("site")
     (folder / "sitecustomize.py").write_text(
-        "from nearhit.cache import split\nsplit._GRACE = float('inf')\n"
+        "from nearhit.cache.split import operator\noperator._GRACE = float('inf')\n"
     )
     monkeypatch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
 

@@ -13,7 +13,7 @@ import time
 import numpy as np
 
 import nearhit
-from nearhit.cache.split import Alone
+from nearhit.cache.split.group import Alone
 
 LIMIT = 1.05
 COMPUTE_SECONDS = 0.002

@@ -13,9 +13,9 @@ from threadpoolctl import threadpool_limits
 
 import nearhit
 from benchmarks.truth import Case as PreparedScan
-from nearhit.cache.near_misses import Stages, Take, Work
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
-from nearhit.cache.split import Alone
+from nearhit.cache.split.group import Alone
+from nearhit.cache.split.near_misses import Stages, Take, Work
 from nearhit.lamino.simulation import phantoms, projector
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.solver import serial, survey

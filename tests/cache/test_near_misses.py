@@ -8,7 +8,7 @@ import pytest
 
 import nearhit
 from nearhit.cache.local.rows import SealedRows, code_bytes, unpack
-from nearhit.cache.near_misses import Stages
+from nearhit.cache.split.near_misses import Stages
 from tests.cache.test_split import Threads
 
 PLANES, NY, NX = 9, 20, 70
@@ -130,7 +130,7 @@ def distance(a, b):
 
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
-    monkeypatch.setattr("nearhit.cache.split_results.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.split.results.DEADLINE", 10.0)
 
 
 @pytest.mark.parametrize("bits", [4, 8, 16])

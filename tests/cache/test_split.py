@@ -32,7 +32,7 @@ class Threads:
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
     monkeypatch.setattr("nearhit.cache.reader.DEADLINE", 10.0)
-    monkeypatch.setattr("nearhit.cache.split_results.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.split.results.DEADLINE", 10.0)
 
 
 @pytest.fixture(params=[False, True], ids=["in place", "blending"])
@@ -151,7 +151,7 @@ def test_if_one_node_is_short_of_memory_all_reuse_in_place():
 
 
 def test_nodes_step_aside_together_when_reuse_costs_more_than_it_saves(monkeypatch):
-    monkeypatch.setattr("nearhit.cache.split._GRACE", 0.0)
+    monkeypatch.setattr("nearhit.cache.split.operator._GRACE", 0.0)
     x, stats = solve((0, 9, NY), lambda rank: {"cost_rule": True})
     assert stats["bypassed"] > stats["lookups"]
     assert "has lost" in stats["stepped_aside"]
@@ -168,7 +168,8 @@ def test_the_cost_rule_keeps_every_hit_while_reuse_pays(monkeypatch):
         return clock.now
 
     clock.perf_counter = lambda: spend(0.001)
-    monkeypatch.setattr("nearhit.cache.split.time", clock)
+    monkeypatch.setattr("nearhit.cache.split.operator.time", clock)
+    monkeypatch.setattr("nearhit.cache.split.stream.time", clock)
     _, stats = solve(
         options=lambda rank: {"cost_rule": True},
         on_compute=lambda missed: spend(0.01 * len(missed)),

@@ -16,7 +16,7 @@ TRUTH = np.random.default_rng(2).random((PLANES, NY, NX // 2, 2), np.float32).vi
 @pytest.fixture(autouse=True)
 def patient(monkeypatch):
     monkeypatch.setattr("nearhit.cache.reader.DEADLINE", 10.0)
-    monkeypatch.setattr("nearhit.cache.split_results.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.split.results.DEADLINE", 10.0)
 
 
 def operate(whole, location):

@@ -80,7 +80,7 @@ def older_save_resumed(module):
         return advance(self, seen, team)
 
 
-@plant("nearhit.cache.split_results")
+@plant("nearhit.cache.split.results")
 def skipped_plane_checksum(module):
     module.InPlace.fetch = lambda self, places, *_: places >= 0
 

@@ -243,7 +243,7 @@ def _(module):
         start(self, recorded)
 
 
-@on_import("nearhit.cache.split")
+@on_import("nearhit.cache.split.operator")
 def _(module):
     @around(module.SplitOperator, "apply")
     def _(apply, self, keys, out, compute, pool=None, stream=0, stages=None):

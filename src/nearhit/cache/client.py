@@ -19,9 +19,10 @@ from nearhit.cache.policy.gates import Gates
 from nearhit.cache.policy.key import FOLDS, Sketch
 from nearhit.cache.policy.reuse import gates_for
 from nearhit.cache.policy.scope import digest
-from nearhit.cache.split import Group, SplitOperator
-from nearhit.cache.split_results import SplitLayout
-from nearhit.cache.split_wrap import OneNode, SplitFunction
+from nearhit.cache.split.function import SplitFunction
+from nearhit.cache.split.group import Group, OneNode
+from nearhit.cache.split.operator import SplitOperator
+from nearhit.cache.split.results import SplitLayout
 from nearhit.cache.store import EntryStore
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError

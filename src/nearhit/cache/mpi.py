@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from nearhit.cache.near_misses import Work
+from nearhit.cache.split.near_misses import Work
 
 
 def is_communicator(group: object) -> bool:

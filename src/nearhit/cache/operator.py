@@ -14,7 +14,7 @@ from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Metadata
 from nearhit.cache.operator_entries import Declaration, OperatorEntries, deadline_for
 from nearhit.cache.values import as_array, read_only
-from nearhit.cache.wrap import Reuser
+from nearhit.cache.wrap.reuser import Reuser
 from nearhit.errors import NearhitError
 
 

@@ -14,9 +14,9 @@ import msgspec
 import numpy as np
 
 from nearhit.cache.client import Cache
-from nearhit.cache.near_misses import Stages, Take, memory_needed
 from nearhit.cache.policy.row_sketch import RowSketch
-from nearhit.cache.split import SplitOperator
+from nearhit.cache.split.near_misses import Stages, Take, memory_needed
+from nearhit.cache.split.operator import SplitOperator
 from nearhit.lamino.scratch import scratch
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING
 from nearhit.parallel import parallel_map

@@ -3,10 +3,6 @@
 Keys are linear, so each node can work out the keys of its own rows of every input before any input
 has been made, and inner products of keys add up over nodes. One small sum therefore decides every
 location. Each node keeps its own rows of every result, so a hit moves no data between nodes.
-
-Each node plans and verifies by itself, then votes. A location hits only if all nodes vote for the
-same entries, so a lost piece, a late piece or different rounding on another CPU is just a miss.
-Where misses cross a slow link, they travel as differences: see `near_misses`.
 """
 
 import logging
@@ -14,15 +10,13 @@ import math
 import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import Executor
-from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from nearhit.cache.context import Context
 from nearhit.cache.local.packed import PackedEntries
-from nearhit.cache.near_misses import NearMisses, Stages, time_link
 from nearhit.cache.policy import rounding
 from nearhit.cache.policy.contrast import contrast_of_array, share_of_cap
 from nearhit.cache.policy.costs import CostModel
@@ -33,7 +27,10 @@ from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.row_sketch import RowSketch
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.policy.solver_watch import SolverWatch
-from nearhit.cache.split_results import InPlace, Packed, SplitLayout, SplitResults, Stored
+from nearhit.cache.split.group import Group, sums
+from nearhit.cache.split.near_misses import NearMisses, Stages, time_link
+from nearhit.cache.split.results import InPlace, Packed, SplitLayout, Stored
+from nearhit.cache.split.stream import Stream
 
 log = logging.getLogger("nearhit.cache")
 
@@ -41,59 +38,14 @@ _GRACE = 0.05
 _WARM_UP = 0.15  # a solve's first steps are too long for hits, so they say nothing of the rest
 
 
-class Group(Protocol):
-    """The nodes of a job. Every node makes the same calls in the same order."""
-
-    @property
-    def rank(self) -> int: ...
-
-    @property
-    def size(self) -> int: ...
-
-    def allreduce(self, values: np.ndarray, /) -> np.ndarray:
-        """The sum over nodes, with the same bits on each."""
-
-
-class Alone:
-    """The group of a solver that runs in one process."""
-
-    rank, size = 0, 1
-
-    def allreduce(self, values: np.ndarray, /) -> np.ndarray:
-        return values
-
-
-@dataclass
-class _Stream:
-    """One of the solves that run in lockstep."""
-
-    policy: ReusePolicy
-    path: SolverPath
-    results: SplitResults
-    watch: SolverWatch | None
-    hits: list[np.ndarray] = field(default_factory=list)
-    cap: float = 1.0  # the share of the cap on errors that it gets
-    near: NearMisses | None = None
-    bits: list[int] = field(default_factory=list)  # of each call's near misses
-
-
 class _Measurements(NamedTuple):
     """What one call measured on this node. They are summed along with the next call's keys."""
 
-    stream: _Stream
+    stream: Stream
     decision: Decision
     missed: np.ndarray
     squares: np.ndarray  # `compare_results` of the missed locations
     seconds: np.ndarray  # computing, and in the cache
-
-
-class _Outcome(NamedTuple):
-    """What one call did."""
-
-    hit: np.ndarray
-    measured: np.ndarray  # the misses whose stored results could be compared with the new ones
-    squares: np.ndarray  # `compare_results` of those
-    computing: float  # seconds
 
 
 class SplitOperator:
@@ -121,7 +73,8 @@ class SplitOperator:
             for _ in range(layout.streams)
         ]
         self._streams = [
-            _Stream(
+            Stream(
+                group,
                 ReusePolicy(gates, context.iterations, norm, each.check if each else None),
                 SolverPath(layout.locations),
                 InPlace(context, layout),
@@ -212,9 +165,10 @@ class SplitOperator:
             return
 
         if solve.near and stages:
-            done = self._by_differences(solve, solve.near, decision, keys, out, stages, pool)
+            done = solve.by_differences(solve.near, decision, keys, out, stages, pool)
+            self.counts.near_misses += len(done.measured)
         else:
-            done = self._by_computing(solve, decision, keys, out, compute, pool)
+            done = solve.by_computing(decision, keys, out, compute, pool)
         hit, measured, squares, computing = done
         solve.hits.append(hit)
         self.counts.lookups += count
@@ -282,70 +236,8 @@ class SplitOperator:
         )
         return self.wants_keys
 
-    def _by_computing(
-        self,
-        solve: _Stream,
-        decision: Decision,
-        keys: np.ndarray,
-        out: np.ndarray,
-        compute: Callable[[np.ndarray], None],
-        pool: Executor | None,
-    ) -> _Outcome:
-        fit, wanted = decision.fit, np.flatnonzero(decision.reuse)
-        verified = np.zeros(len(out), bool)
-        verified[wanted] = solve.results.fetch(wanted, fit, out, pool)
-        votes = self._group.allreduce(np.column_stack([verified, fit.used]).astype(np.float32))
-        hit = (votes[:, 0] > 0) & (votes % self._group.size == 0).all(1)
-        missed, began = np.flatnonzero(~hit), time.perf_counter()
-        if len(missed):
-            compute(missed)
-        computing = time.perf_counter() - began
-        return _Outcome(hit, missed, solve.results.keep(missed, keys, fit, out, pool), computing)
-
-    def _by_differences(
-        self,
-        solve: _Stream,
-        near: NearMisses,
-        decision: Decision,
-        keys: np.ndarray,
-        out: np.ndarray,
-        stages: Stages,
-        pool: Executor | None,
-    ) -> _Outcome:
-        """The nodes vote on what to send, and afterwards on whether all they used was sound."""
-        fit, wanted = decision.fit, np.flatnonzero(decision.reuse)
-        missing = np.ones(len(out), bool)
-        missing[wanted] = ~solve.results.fetch(wanted, fit, out, pool)
-        # Without an entry, the difference is from zero.
-        distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * missing
-        undamped = decision.pooled and not stages.damped
-        allowed = decision.allowed_rounding * (rounding.UNDAMPED if undamped else 1)
-        bits = rounding.bits_for(distance, allowed, decision.pooled)
-        shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
-        missing, shrunk, widths = self._any(missing, shrunk, np.equal(rounding.WIDTHS, bits))
-        bits = rounding.WIDTHS[np.flatnonzero(widths)[-1]]
-        if solve.watch:
-            shrunk |= solve.watch.due_whole(missing, decision)
-        whole = missing & (shrunk | (bits == rounding.WHOLE))
-
-        began = time.perf_counter()
-        sent, squares = np.flatnonzero(missing & ~whole), np.zeros((3, 0))
-        if len(sent):
-            damaged, squares = near.send(sent, bits, out, stages, pool)
-            whole |= self._any(damaged)[0]
-            sent, squares = sent[~whole[sent]], squares[:, ~whole[sent]]
-        if whole.any():
-            near.send_whole(np.flatnonzero(whole), out, stages)
-        near.largest = np.where(whole, fit.norm, np.maximum(near.largest, fit.norm))
-        solve.results.keys[missing, 0] = keys[missing]
-        solve.bits.append(bits)
-        if solve.watch and decision.pooled and len(sent):
-            solve.path.has_reused = True  # coarse rounding can upset a solver as a hit can
-        self.counts.near_misses += len(sent)
-        return _Outcome(~missing, sent, squares, time.perf_counter() - began)
-
     def _start_near_misses(
-        self, solve: _Stream, out: np.ndarray, stages: Stages, pool: Executor | None
+        self, solve: Stream, out: np.ndarray, stages: Stages, pool: Executor | None
     ) -> None:
         """Unless the link is so fast that rounding would cost more than it saves."""
         if not isinstance(solve.results, InPlace):
@@ -358,18 +250,19 @@ class SplitOperator:
         if self._travelling:
             solve.near = NearMisses(self._layout, solve.results, out, pool)
 
-    def _bypass(self, solve: _Stream, count: int) -> None:
+    def _bypass(self, solve: Stream, count: int) -> None:
         self.counts.bypassed += count
         solve.hits.append(np.zeros(count, bool))
         solve.path.interrupt()
         solve.near = None  # its results are about to be overwritten
         self._costs.record(self._costs.recompute, None)
 
-    def _decide(self, solve: _Stream, keys: np.ndarray) -> Decision | None:
+    def _decide(self, solve: Stream, keys: np.ndarray) -> Decision | None:
         """Sum what the nodes know, and ask the policy. None if the keys are out of range."""
         last, self._unsummed = self._unsummed, None
         watch = solve.watch
-        gram, travel, contrast, retreat, *measured = self._sum(
+        gram, travel, contrast, retreat, *measured = sums(
+            self._group,
             inner_products(keys, solve.results.keys),
             solve.path.follow(2 * keys[:, ::4]),  # a sample of each key is enough
             self._contrast,
@@ -408,15 +301,6 @@ class SplitOperator:
             costs.recompute = min(costs.recompute or math.inf, whole)
         gain = costs.recompute - computing if last.stream.near else costs.recompute * (1 - missed)
         costs.record(costs.recompute, spent, gain)
-
-    def _sum(self, *arrays: np.ndarray) -> list[np.ndarray]:
-        total = self._group.allreduce(np.concatenate([array.ravel() for array in arrays]))
-        parts = np.split(total, np.cumsum([array.size for array in arrays[:-1]]))
-        return [part.reshape(array.shape) for part, array in zip(parts, arrays, strict=True)]
-
-    def _any(self, *flags: np.ndarray) -> list[np.ndarray]:
-        """Where any node has set each of these flags."""
-        return [votes > 0 for votes in self._sum(*(each.astype(np.float32) for each in flags))]
 
     def _start_blending(self) -> None:
         """Move to the store, if every node has room."""

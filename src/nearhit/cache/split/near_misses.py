@@ -20,7 +20,7 @@ from typing import NamedTuple
 import numpy as np
 
 from nearhit.cache.local.rows import OWED_BITS, Owed, SealedRows, code_bytes, unpack
-from nearhit.cache.split_results import InPlace, SplitLayout
+from nearhit.cache.split.results import InPlace, SplitLayout
 from nearhit.parallel import in_runs
 
 Take = Callable[[slice, np.ndarray], None]

@@ -1,37 +1,19 @@
 """The simple use of a split operator: wrap a function of one whole location."""
 
 from collections.abc import Callable
-from typing import Any, Protocol
+from typing import Any
 
 import numpy as np
 
-from nearhit.cache.near_misses import Stages, Take, Work
 from nearhit.cache.policy.counts import Counts
-from nearhit.cache.split import Alone, Group, SplitOperator
+from nearhit.cache.split.group import ExchangingGroup
+from nearhit.cache.split.near_misses import Stages, Take
+from nearhit.cache.split.operator import SplitOperator
 from nearhit.cache.values import as_array
 from nearhit.errors import NearhitError
 
 _DTYPES = (np.dtype(np.float32), np.dtype(np.complex64))
 _MOST_AXES = 8
-
-
-class ExchangingGroup(Group, Protocol):
-    """A group that can also bring the pieces of each location together."""
-
-    def exchange(
-        self, locations: list[int], source: np.ndarray, work: Work, target: np.ndarray
-    ) -> None:
-        """See `Stages.exchange`."""
-
-
-class OneNode(Alone):
-    """The group of a solver that runs in one process, with its exchange."""
-
-    def exchange(
-        self, locations: list[int], source: np.ndarray, work: Work, target: np.ndarray
-    ) -> None:
-        for location in locations:
-            work(location, source[location].copy(), target[location])
 
 
 class SplitFunction:

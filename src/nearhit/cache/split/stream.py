@@ -1,0 +1,107 @@
+"""How the nodes turn one call's decision into results.
+
+Each node plans and verifies by itself, then votes. A location hits only if all nodes vote for the
+same entries, so a lost piece, a late piece or different rounding on another CPU is just a miss.
+Where misses cross a slow link, they travel as differences: see `near_misses`.
+"""
+
+import time
+from collections.abc import Callable
+from concurrent.futures import Executor
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from nearhit.cache.policy import rounding
+from nearhit.cache.policy.reuse import Decision, ReusePolicy
+from nearhit.cache.policy.solver_path import SolverPath
+from nearhit.cache.policy.solver_watch import SolverWatch
+from nearhit.cache.split.group import Group, any_node
+from nearhit.cache.split.near_misses import NearMisses, Stages
+from nearhit.cache.split.results import SplitResults
+
+
+class Outcome(NamedTuple):
+    """What one call did."""
+
+    hit: np.ndarray
+    measured: np.ndarray  # the misses whose stored results could be compared with the new ones
+    squares: np.ndarray  # `compare_results` of those
+    computing: float  # seconds
+
+
+@dataclass
+class Stream:
+    """One of the solves that run in lockstep."""
+
+    group: Group
+    policy: ReusePolicy
+    path: SolverPath
+    results: SplitResults
+    watch: SolverWatch | None
+    hits: list[np.ndarray] = field(default_factory=list)
+    cap: float = 1.0  # the share of the cap on errors that it gets
+    near: NearMisses | None = None
+    bits: list[int] = field(default_factory=list)  # of each call's near misses
+
+    def by_computing(
+        self,
+        decision: Decision,
+        keys: np.ndarray,
+        out: np.ndarray,
+        compute: Callable[[np.ndarray], None],
+        pool: Executor | None,
+    ) -> Outcome:
+        fit, wanted = decision.fit, np.flatnonzero(decision.reuse)
+        verified = np.zeros(len(out), bool)
+        verified[wanted] = self.results.fetch(wanted, fit, out, pool)
+        votes = self.group.allreduce(np.column_stack([verified, fit.used]).astype(np.float32))
+        hit = (votes[:, 0] > 0) & (votes % self.group.size == 0).all(1)
+        missed, began = np.flatnonzero(~hit), time.perf_counter()
+        if len(missed):
+            compute(missed)
+        computing = time.perf_counter() - began
+        return Outcome(hit, missed, self.results.keep(missed, keys, fit, out, pool), computing)
+
+    def by_differences(
+        self,
+        near: NearMisses,
+        decision: Decision,
+        keys: np.ndarray,
+        out: np.ndarray,
+        stages: Stages,
+        pool: Executor | None,
+    ) -> Outcome:
+        """The nodes vote on what to send, and afterwards on whether all they used was sound."""
+        fit, wanted = decision.fit, np.flatnonzero(decision.reuse)
+        missing = np.ones(len(out), bool)
+        missing[wanted] = ~self.results.fetch(wanted, fit, out, pool)
+        # Without an entry, the difference is from zero.
+        distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * missing
+        undamped = decision.pooled and not stages.damped
+        allowed = decision.allowed_rounding * (rounding.UNDAMPED if undamped else 1)
+        bits = rounding.bits_for(distance, allowed, decision.pooled)
+        shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
+        missing, shrunk, widths = any_node(
+            self.group, missing, shrunk, np.equal(rounding.WIDTHS, bits)
+        )
+        bits = rounding.WIDTHS[np.flatnonzero(widths)[-1]]
+        if self.watch:
+            shrunk |= self.watch.due_whole(missing, decision)
+        whole = missing & (shrunk | (bits == rounding.WHOLE))
+
+        began = time.perf_counter()
+        sent, squares = np.flatnonzero(missing & ~whole), np.zeros((3, 0))
+        if len(sent):
+            damaged, squares = near.send(sent, bits, out, stages, pool)
+            whole |= any_node(self.group, damaged)[0]
+            sent, squares = sent[~whole[sent]], squares[:, ~whole[sent]]
+        if whole.any():
+            near.send_whole(np.flatnonzero(whole), out, stages)
+        near.largest = np.where(whole, fit.norm, np.maximum(near.largest, fit.norm))
+        self.results.keys[missing, 0] = keys[missing]
+        self.bits.append(bits)
+        if self.watch and decision.pooled and len(sent):
+            self.path.has_reused = True  # coarse rounding can upset a solver as a hit can
+        return Outcome(~missing, sent, squares, time.perf_counter() - began)

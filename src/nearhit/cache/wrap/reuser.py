@@ -1,0 +1,223 @@
+"""`Operator.wrap`: the reuse policy and the cost model around a user's function."""
+
+import functools
+import logging
+import time
+from collections import OrderedDict
+from collections.abc import Callable, Hashable
+from itertools import compress
+from typing import Any
+
+import numpy as np
+
+from nearhit.cache import values
+from nearhit.cache.operator_entries import OperatorEntries, deadline_for
+from nearhit.cache.policy.contrast import contrast_of_array, share_of_cap
+from nearhit.cache.policy.costs import PROBE_ROUNDS
+from nearhit.cache.policy.declaration import DeclarationCheck
+from nearhit.cache.policy.reuse import Decision, ReusePolicy
+from nearhit.cache.policy.scope import digest
+from nearhit.cache.policy.settling import SettlingWatch
+from nearhit.cache.wrap.calls import Call, Function
+from nearhit.cache.wrap.keeping import Keeper
+from nearhit.cache.wrap.locations import MAX_LOCATIONS, Input, Location
+from nearhit.cache.wrap.offers import Offer, Offers
+
+log = logging.getLogger("nearhit.cache")
+
+_SETTLING_CALLS = 2  # these also pay, once, for connections and first use of memory
+_LONG_GAP = 4  # bypassed calls, whose mean step would make the next look like a sharp bend
+
+
+class Reuser:
+    """Answers the calls of one operator's wrapped functions, from the cache or by computing."""
+
+    def __init__(self, entries: OperatorEntries) -> None:
+        self._entries, self._declared, self._counts = entries, entries.declared, entries.counts
+        self._context = context = entries.context
+        self._lock = entries.lock
+        gates, announced = self._declared.gates, len(context.iterations or ())
+        self._check = DeclarationCheck(announced) if gates.lag else None
+        self._policy = ReusePolicy(gates, context.iterations, check=self._check)
+        self._costs = entries.costs
+        self._costs.settled = False
+        self._settling = SettlingWatch(context.tolerance, gates, context.iterations)
+        self._offers = Offers(entries, gates)
+        self._keeper = Keeper(entries, self._offers, self._policy)
+        self._locations: OrderedDict[Hashable, Location] = OrderedDict()
+        self._idle_iterations = 0  # without a call
+        self._calls = 0  # in this round
+        self._warnings: set[str] = set()
+
+    def wrap(self, function: Callable[..., Any], copy: bool) -> Callable[..., Any]:
+        described = Function(function, self._declared.name)
+
+        @functools.wraps(function, updated=())
+        def reusing(*args: Any, **kwargs: Any) -> Any:
+            return self._call(time.monotonic(), Call(described, args, kwargs), copy)
+
+        del reusing.__wrapped__  # its signature is not the function's
+        return reusing
+
+    def next_iteration(self) -> None:
+        with self._lock:
+            self._offers.told_of_iterations = True
+            if self._calls:
+                self._next_round()
+            else:
+                self._idle_iterations += 1
+                self._costs.skip_round()
+
+    def finish(self) -> None:
+        """Raise if a false declaration may have sent the solve off course."""
+        done = self._costs.rounds + self._idle_iterations + bool(self._calls)
+        # Otherwise the rounds are just an estimate.
+        counted = self._offers.told_of_iterations or len(self._locations) == 1
+        check, self._check = self._check, None
+        if check:
+            check.finish(self._declared.name, done if counted else None)
+
+    def report(self) -> dict[str, Any]:
+        with self._lock:
+            return self._policy.report() | self._costs.report(self._counts)
+
+    def _call(self, entered: float, call: Call, copy: bool) -> Any:
+        started, counts = time.perf_counter(), self._counts
+        with self._lock:
+            costs, place = self._costs, self._locations.get(call.site)
+            expected = place is not None or not costs.rounds
+            if not self._offers.told_of_iterations:
+                self._guess_round(place)
+            self._calls += 1
+            place = place or self._new_location(call)
+            if not costs.settled and self._settling.has_settled(
+                place, call.inputs[0], costs.rounds
+            ):
+                costs.settle()
+            allowed = costs.allows(place.position) and self._is_own(call, place)
+        deadline = deadline_for(entered, call.inputs, len(call.inputs) > 1) if allowed else 0.0
+        x = Input.of(call, self._entries) if allowed else None
+        if x is None:
+            returned = call.compute()
+            if type(returned[0]) is not np.ndarray or returned[0].dtype.kind not in "fc":
+                call.result(returned[0])  # refuses the same results as when the cache is in use
+            with self._lock:
+                counts.bypassed += 1
+                place.bypassed += 1
+                place.streak = 0
+                self._offers.forget(place)
+                costs.record(time.perf_counter() - started, None)
+            return values.private(returned) if call.out is None else returned[0]
+
+        offer = self._offers.repeated(place, x)
+        stored = self._offers.read(call, place, x, offer, deadline, copy) if offer else None
+        if offer is None or stored is None:
+            # A location that was elsewhere last round has newer entries there than here.
+            offer = self._offers.find(x, deadline, moved=self._costs.rounds - place.round > 1)
+            with self._lock:
+                decision = self._decide(place, x, offer)
+            if decision.reuse[0]:
+                stored = self._offers.read(call, place, x, offer, deadline, copy)
+            self._offers.remember(place, x, None if stored is None else offer)
+        with self._lock:
+            counts.lookups += 1
+            place.streak += 1
+            counts.near += bool(offer.entries)
+            warming = expected and place.streak <= self._offers.depth
+            if offer.entries or not warming:
+                costs.record_nearness(bool(offer.entries))
+        if stored is not None:
+            result = call.deliver(stored, offer.described[0].form)
+            used = compress(offer.entries, offer.fit.used[0].tolist())
+            remote = any(entry.node != self._context.store.node for entry in used)
+            worth = place.seconds or self._costs.recompute or offer.entries[0].cost
+            with self._lock:
+                counts.hits_remote += remote
+                counts.hits_local += not remote
+                self._costs.record(worth, time.perf_counter() - started, saved=worth)
+            return result
+
+        before = time.perf_counter()
+        returned = call.compute()
+        place.seconds = seconds = time.perf_counter() - before
+        self._costs.record_recompute(seconds)
+        self._keep(call, returned[0], place, x, offer, decision)
+        result = values.private(returned) if call.out is None else returned[0]
+        with self._lock:
+            spent = time.perf_counter() - started - seconds
+            if counts.lookups <= _SETTLING_CALLS:
+                spent = min(spent, seconds)
+            self._costs.record(seconds, spent, 0.0, warming)
+        return result
+
+    def _guess_round(self, place: Location | None) -> None:
+        """Count the rounds of a caller who doesn't."""
+        if place and self._calls >= min(len(self._locations), MAX_LOCATIONS // 8):
+            self._next_round()
+
+    def _new_location(self, call: Call) -> Location:
+        position = int.from_bytes(digest(*call.site)[:4], "little") / 2**32
+        # A solve with one location must not wait for its first probe.
+        place = Location(position if self._locations else 0.0, call.function.run, call.unplaced)
+        if not self._declared.per_location and self._locations:
+            place.function = next(iter(self._locations.values())).function
+        self._locations[call.site] = place
+        if len(self._locations) > MAX_LOCATIONS:
+            self._locations.popitem(last=False)
+        return place
+
+    def _is_own(self, call: Call, place: Location) -> bool:
+        """Whether the entries at the call's location are those of its function."""
+        if place.function == call.function.run:
+            return True
+        self._warn("a second function is called under this name, and will never be cached")
+        return False
+
+    def _next_round(self) -> None:
+        self._calls = 0
+        self._offers.next_round()
+        self._costs.next_round()
+        probes, rest = divmod(self._costs.rounds, PROBE_ROUNDS)
+        if probes >= 3 and rest == 1 and (why := self._costs.why_aside(self._counts)):
+            self._warn("%s", why, about="the cache is stepping aside for")
+
+    def _warn(self, message: str, *details: object, about: str = "the operator") -> None:
+        if message not in self._warnings:
+            self._warnings.add(message)
+            log.warning(f"{about} %s: {message}", self._declared.name, *details)
+
+    def _decide(self, place: Location, x: Input, offer: Offer) -> Decision:
+        sequence = place.sequence_of(x)
+        now = self._costs.rounds
+        # Calls may have gone to other clients, or past the cache.
+        calls = max(now - sequence.round, place.bypassed - sequence.unseen + 1)
+        if place.bypassed - sequence.unseen >= _LONG_GAP:
+            sequence.path.interrupt()
+        again = self._offers.told_of_iterations and sequence.round == now
+        place.round = sequence.round = now
+        sequence.unseen = place.bypassed
+        travel = sequence.path.follow(x.encoded.key[None], calls)
+        # A digest is no position, but an input that needs one is most often the zero at the start.
+        place.search.follow(x.encoded.key * (not x.encoded.exact))
+        size = np.zeros(1)  # its norm, less where most of that is background
+        if offer.entries and not (offer.identical or x.encoded.exact):
+            size[0] = x.encoded.norm * share_of_cap(contrast_of_array(x.array))
+        decision = self._policy.decide(
+            sequence.path, now, travel, size, offer.fit, offer.identical, again, place.search.seen
+        )
+        if self._policy.doubt:
+            self._warn("less is reused, since %s", self._policy.doubt)
+        return decision
+
+    def _keep(
+        self, call: Call, returned: Any, place: Location, x: Input, offer: Offer, decision: Decision
+    ) -> None:
+        def input_changed() -> bool:
+            now = Input.of(call, self._entries)
+            return not now or now.encoded.digest != x.encoded.digest
+
+        result = call.result(returned)
+        if result is None or call.wrote_to_arguments(result[0], input_changed):
+            self._warn("it has effects beyond its result, so it is not cached")
+        else:
+            self._keeper.keep(call, result, place, x, offer, decision)
