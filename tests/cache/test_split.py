@@ -137,7 +137,7 @@ def test_a_piece_that_one_node_has_damaged_is_a_miss_for_all(blend):
 
 
 def test_a_late_piece_is_a_miss(blend, monkeypatch):
-    monkeypatch.setattr(f"nearhit.cache.{'reader' if blend else 'split_results'}.DEADLINE", 1e-12)
+    monkeypatch.setattr(f"nearhit.cache.{'reader' if blend else 'split.results'}.DEADLINE", 1e-12)
     x, stats = solve((0, 9, NY), blend=blend)
     assert stats["hits_local"] == 0
     assert drift(x) < 1e-5

@@ -12,7 +12,6 @@ from itertools import chain, islice
 from typing import Any
 
 import msgspec
-import numpy as np
 
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.native._scan import nearest
@@ -162,7 +161,7 @@ class Index:
         return [] if held is None else list(islice(held.entries(), most))
 
 
-def within(entries: Iterable[Entry], key: np.ndarray, radius: float, limit: int) -> list[Entry]:
+def within(entries: Iterable[Entry], key: Any, radius: float, limit: int) -> list[Entry]:
     """`Index.find` among entries that are not in an index."""
     return nearest([tuple(entries)], key, radius, limit)
 
