@@ -116,7 +116,7 @@ def test_a_result_is_reused_on_another_node_but_not_by_another_job_or_geometry(
         (result,) = eventually(lambda: [r for r in [look(x * 1.001, location=7)] if r is not None])
         assert np.array_equal(result, y)
         stats = user.stats()  # a payload that came too late to count is kept, and hits next time
-        assert stats["store"]["hits_remote"] == 1
+        assert stats["store"]["hits_remote"] == stats["hits_remote"]
         assert stats["hits_remote"] == 1 or (stats["late"] and stats["hits_local"] == 1)
         assert look(x * 1.02, location=7) is None
         assert look(x, location=8) is None

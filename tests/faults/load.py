@@ -65,7 +65,7 @@ class Looks:
     """Notes a call's first and last look at the clock that deadlines are kept by."""
 
     def __init__(self, waiting):
-        self._thread, self._clock, self._waiting = threading.get_ident(), time.monotonic, waiting
+        self._thread, self.clock, self._waiting = threading.get_ident(), time.monotonic, waiting
         self._start = None
         time.monotonic = self._look
         self._look()
@@ -73,21 +73,24 @@ class Looks:
     def start(self, mark):
         """The time at which a call begins. `mark` is a fresh one of `Waiting`."""
         self.without_core_before = 0.0
-        used, began = time.thread_time(), self._clock()
+        used, began = time.thread_time(), self.clock()
         self._start = mark, used, began
         return began
 
     def stop(self):
-        """The time at which it ends, and the seconds since the last look without running."""
-        ended, self._start = self._clock(), None
-        passed = self._clock() - self._now
-        return ended, max(passed - (time.thread_time() - self._used), 0.0)
+        """The seconds since the last look without running."""
+        self._start = None
+        passed = self.clock() - self._now
+        return max(passed - (time.thread_time() - self._used), 0.0)
 
     def _look(self):
         if threading.get_ident() != self._thread:
-            return self._clock()
+            return self.clock()
         # In this order: asking for the CPU time invites the kernel to switch to another thread.
-        self._now, self._used = self._clock(), time.thread_time()
+        # Without a call, after which Python could switch threads where the cache's look does not.
+        for both in zip(iter(self.clock, None), iter(time.thread_time, None), strict=True):
+            self._now, self._used = both
+            break
         if self._start:
             (mark, used, began), self._start = self._start, None
             # Work is never excused, and idleness only by a wait for a core up to this look.
@@ -169,7 +172,8 @@ class Client:
         look, locations = operator.lookup_many, [location for location, _, _ in asked]
         began = self._looks.start(mark := self._waiting.mark())
         results = look(xs, locations)
-        ended, idle = self._looks.stop()
+        ended = self._looks.clock()  # at once: a function could begin by yielding to a thread
+        idle = self._looks.stop()
         seconds, before = ended - began, self._looks.without_core_before
         waited = self._waiting.since(mark) if seconds > 0.002 else 0
         answers = [[*point, _describe(y)] for point, y in zip(asked, results, strict=True)]

@@ -59,7 +59,7 @@ def test_before_the_first_look_neither_work_nor_sleep_is_excused(
     time.monotonic()
     so_far.passed, so_far.waited = 70, waited + 50  # which the next look shows
     time.monotonic()
-    assert (looks.without_core_before, looks.stop()) == (excused, (70, 0))
+    assert (looks.without_core_before, looks.stop()) == (excused, 0)
 
 
 def test_a_measured_offset_is_taken_off_that_machines_times(tmp_path):

@@ -12,7 +12,7 @@ from numpy.typing import ArrayLike, DTypeLike
 from nearhit.cache.context import Context
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Metadata
-from nearhit.cache.operator_entries import Declaration, OperatorEntries, deadline_for
+from nearhit.cache.operator_entries import Declaration, Hits, OperatorEntries, deadline_for, is_past
 from nearhit.cache.values import as_array, read_only
 from nearhit.cache.wrap.reuser import Reuser
 from nearhit.errors import NearhitError
@@ -87,18 +87,11 @@ class Operator:
         as it was verified for as long as it is referred to, and takes that much of `memory`.
         """
         started = time.monotonic()
-        x, store, usage = as_array(x, "the input"), self.context.store, self._entries.usage
-        deadline = deadline_for(started, [x])
-        if encoded := self.context.sketch.encode(x, self.context.tolerance, scale):
-            scope = self._entries.scope(x, location, encoded.exact)
-            for entry in store.find(scope, encoded.key, encoded.radius, 1, deadline, usage):
-                out = self._entries.space_for(entry, copy)
-                good = store.read(entry, out, deadline, usage)
-                good = good and self._entries.in_time([entry], deadline)
-                self._count(1, 1, good, good and entry.node != store.node)
-                return None if not good else out if copy else read_only(out)
-        self._count(1, 0, 0, 0)
-        return None
+        result, hits, due = self._look_up(started, x, location, scale, copy)
+        if hits and is_past(due):
+            self._entries.withdraw(hits)
+            return None
+        return result
 
     def lookup_many(
         self,
@@ -109,6 +102,37 @@ class Operator:
     ) -> list[np.ndarray | None]:
         """`lookup` for many inputs, which share their round trips and one deadline."""
         started = time.monotonic()
+        results, hits, due = self._look_up_many(started, xs, locations, scale, copy)
+        if hits and is_past(due):
+            self._entries.withdraw(hits)
+            return [None] * len(xs)
+        return results
+
+    def _look_up(
+        self, started: float, x: ArrayLike, location: Hashable, scale: float | None, copy: bool
+    ) -> tuple[np.ndarray | None, Hits, float]:
+        """All of `lookup` but its looks at the clock. Also gives the hit, and when it is due."""
+        x, store, usage = as_array(x, "the input"), self.context.store, self._entries.usage
+        deadline = deadline_for(started, [x])
+        near: list[Entry] = []
+        if encoded := self.context.sketch.encode(x, self.context.tolerance, scale):
+            scope = self._entries.scope(x, location, encoded.exact)
+            near = store.find(scope, encoded.key, encoded.radius, 1, deadline, usage)
+        for entry in near:
+            if store.read(entry, out := self._entries.space_for(entry, copy), deadline, usage):
+                self._count(1, 1, hits := [[entry]])
+                return out if copy else read_only(out), hits, deadline + entry.grace
+        self._count(1, len(near), [])
+        return None, [], deadline
+
+    def _look_up_many(
+        self,
+        started: float,
+        xs: Sequence[ArrayLike] | np.ndarray,
+        locations: Sequence[Hashable] | None,
+        scale: float | None,
+        copy: bool,
+    ) -> tuple[list[np.ndarray | None], Hits, float]:
         locations = [None] * len(xs) if locations is None else locations
         if len(locations) != len(xs):
             raise NearhitError(f"{len(xs)} inputs were given with {len(locations)} locations")
@@ -122,7 +146,7 @@ class Operator:
         }
         results: list[np.ndarray | None] = [None] * len(xs)
         store, usage = self.context.store, self._entries.usage
-        hits: list[Entry] = []
+        hits: Hits = []
         near: dict[int, Entry] = {}
         if asked:
             scopes, inputs = zip(*asked.values(), strict=True)
@@ -135,19 +159,16 @@ class Operator:
             for i, out, good in zip(near, outs, verified, strict=True):
                 if good:
                     results[i] = out if copy else read_only(out)
-                    hits.append(near[i])
-        if hits and not self._entries.in_time(hits, deadline):
-            results, hits = [None] * len(xs), []
-        self._count(len(xs), len(near), len(hits), sum(entry.node != store.node for entry in hits))
-        return results
+                    hits.append([near[i]])
+        self._count(len(xs), len(near), hits)
+        return results, hits, deadline + max([entry.grace for (entry,) in hits], default=0.0)
 
-    def _count(self, lookups: int, near: int, hits: int, remote: int) -> None:
+    def _count(self, lookups: int, near: int, hits: Hits) -> None:
         counts = self._entries.counts
         with self._entries.lock:
             counts.lookups += lookups
             counts.near += near
-            counts.hits_remote += remote
-            counts.hits_local += hits - remote
+            self._entries.count_hits(hits)
 
     def next_iteration(self) -> None:
         if self._wrapped:

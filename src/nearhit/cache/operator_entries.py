@@ -23,7 +23,9 @@ _GRACE = 0.02
 _SCOPES_KEPT = 512  # clearing more than this would be a noticeable pause
 _LEAST_INPUT = 16 << 10  # bytes that take as long to encode as any call does
 _CONVERTING = 6
-_HANDING_OVER = 0.0002  # seconds after the deadline, for the last read that began before it
+
+Hits = list[list[Entry]]
+"""For each hit, the entries that it is made of."""
 
 
 def deadline_for(started: float, inputs: Sequence[np.ndarray], joined: bool = False) -> float:
@@ -36,6 +38,17 @@ def deadline_for(started: float, inputs: Sequence[np.ndarray], joined: bool = Fa
         ready = not joined and x.dtype.char in "fdFD" and x.flags.c_contiguous
         size += max(x.nbytes if ready else _CONVERTING * max(x.nbytes, 4 * x.size), _LEAST_INPUT)
     return started + DEADLINE * max(size / PIECE, 1.0)
+
+
+def is_past(due: float) -> bool:
+    """A look at the clock that can be the last: return the hit without calling anything more.
+
+    Python may hand the interpreter to another thread after any call, the clock's included, but not
+    after a step of an iterator or a return.
+    """
+    for now in iter(time.monotonic, None):
+        return now > due
+    return True
 
 
 class Declaration(NamedTuple):
@@ -85,15 +98,20 @@ class OperatorEntries:
         packed = msgspec.msgpack.encode(metadata)
         return self.context.store.putting(scope, key, size, packed, self.usage)
 
-    def in_time(self, hits: Sequence[Entry], deadline: float) -> bool:
-        """The last look at the clock before these hits are handed over. Counts them if late."""
-        overdue = time.monotonic() - deadline - _HANDING_OVER
-        # A large entry's grace may be needed once to fetch it, and again to verify it.
-        if overdue <= 0 or any(overdue <= 2 * entry.grace for entry in hits):
-            return True
+    def count_hits(self, hits: Hits, sign: int = 1) -> None:
+        """Count hits, before the last look at the clock. Hold `lock`."""
+        node, remote = self.context.store.node, 0
+        for used in hits:
+            remote += {entry.node for entry in used} != {node}
+        self.counts.hits_remote += sign * remote
+        self.counts.hits_local += sign * (len(hits) - remote)
+
+    def withdraw(self, hits: Hits) -> None:
+        """Count as late the hits that the last look at the clock has refused."""
         with self.lock:
+            self.count_hits(hits, -1)
             self.counts.late += len(hits)
-        return False
+            self.context.store.withdraw([used[0] for used in hits])
 
     def space_for(self, entry: Entry, copy: bool) -> np.ndarray:
         """Where to read the entry to. Reading it to where it already lies only verifies it."""

@@ -221,6 +221,11 @@ class EntryStore:
             self._reader.read(sets, rows, list(outs), pool, deadline, usage or self._plain), bool
         )
 
+    def withdraw(self, hits: Sequence[Entry]) -> None:
+        """Take back the count of hits that were read in time, but not handed over in time."""
+        for entry in hits:
+            self._reader.counts["hits_local" if entry.node == self.node else "hits_remote"] -= 1
+
     def supersede(self, entry: Entry) -> None:
         """Free the entry, if it is this client's. The next put reuses its memory."""
         self._own_entries.drop(entry)

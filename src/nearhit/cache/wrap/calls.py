@@ -2,7 +2,7 @@
 
 import inspect
 import math
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterator
 from itertools import chain, count
 from typing import Any
 
@@ -110,6 +110,10 @@ class Call:
         """The function's result, in a list that is the only reference to it."""
         return [self.function.run(self._x, *self._args, **self._kwargs)]
 
+    def private(self, returned: list[Any]) -> Any:
+        """What `compute` gave, as the caller may have it."""
+        return values.private(returned) if self.out is None else returned[0]
+
     def result(self, returned: Any) -> tuple[list[np.ndarray], Form] | None:
         """The arrays that the function made. None if a hit could not repeat all that it did."""
         what = self.function.result_label
@@ -127,13 +131,17 @@ class Call:
         """Whether the result `arrays` were made in place of the input or of another argument."""
         if self.out is not None:
             return False
-        others = [
-            v for v in self._others.values() if isinstance(v, np.ndarray) or values.is_tensor(v)
-        ]
-        if any(np.may_share_memory(y, np.asarray(v)) for y in arrays for v in others):
+        if any(np.may_share_memory(y, v) for y in arrays for v in _arrays_in(self._others)):
             return True
         shared = any(np.may_share_memory(y, x) for y in arrays for x in self.inputs)
         return shared and input_changed()
+
+    def endangered(self) -> list[tuple[np.ndarray, np.ndarray]]:
+        """The parts of `out` that the function may also read, each with a copy as it is now."""
+        if self.out is None:
+            return []
+        read = [*self.inputs, *_arrays_in(self._others)]
+        return [(y, y.copy()) for y in self._outs() if any(np.may_share_memory(y, x) for x in read)]
 
     def deliver(self, stored: np.ndarray, form: Form) -> Any:
         """Return, and write to `out`, what the function would have."""
@@ -185,6 +193,14 @@ class Call:
                     "calls: pass numbers, text or plain arrays, or bind it with functools.partial"
                 ) from error
         return digest(form, parts)
+
+
+def _arrays_in(value: Any) -> Iterator[np.ndarray]:
+    if isinstance(value, np.ndarray) or values.is_tensor(value):
+        yield np.asarray(value)
+    elif isinstance(value, list | tuple | dict):
+        for each in value.values() if isinstance(value, dict) else value:
+            yield from _arrays_in(each)
 
 
 def _described(value: Any, what: str) -> Any:

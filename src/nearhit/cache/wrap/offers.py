@@ -151,7 +151,6 @@ class Offers:
             good = store.read(entries[0], out, deadline, usage=usage)
         else:
             good = store.blend(entries, weights, out, deadline, usage=usage)
-        good = good and self._entries.in_time(entries[:1], deadline)
         if good and corrected:
             norm = x.encoded.norm if given is x.array else math.sqrt(energy.product(given, given))
             energy.correct(out, given, norm, blend_energy)

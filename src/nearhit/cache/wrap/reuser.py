@@ -6,12 +6,12 @@ import time
 from collections import OrderedDict
 from collections.abc import Callable, Hashable
 from itertools import compress
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from nearhit.cache import values
-from nearhit.cache.operator_entries import OperatorEntries, deadline_for
+from nearhit.cache.local.entry import Entry
+from nearhit.cache.operator_entries import OperatorEntries, deadline_for, is_past
 from nearhit.cache.policy.contrast import contrast_of_array, share_of_cap
 from nearhit.cache.policy.costs import PROBE_ROUNDS
 from nearhit.cache.policy.declaration import DeclarationCheck
@@ -27,6 +27,17 @@ log = logging.getLogger("nearhit.cache")
 
 _SETTLING_CALLS = 2  # these also pay, once, for connections and first use of memory
 _LONG_GAP = 4  # bypassed calls, whose mean step would make the next look like a sharp bend
+
+
+class _Hit(NamedTuple):
+    """What it takes to withdraw a hit, should the last look at the clock find it late."""
+
+    due: float
+    place: Location
+    used: list[Entry]
+    worth: float
+    counted: float  # when, by `perf_counter`
+    overwritten: list[tuple[np.ndarray, np.ndarray]]  # `Call.endangered`
 
 
 class Reuser:
@@ -54,7 +65,11 @@ class Reuser:
 
         @functools.wraps(function, updated=())
         def reusing(*args: Any, **kwargs: Any) -> Any:
-            return self._call(time.monotonic(), Call(described, args, kwargs), copy)
+            entered = time.monotonic()
+            result, hit = self._call(entered, call := Call(described, args, kwargs), copy)
+            if hit and is_past(hit.due):
+                return self._withdraw(call, hit)
+            return result
 
         del reusing.__wrapped__  # its signature is not the function's
         return reusing
@@ -81,7 +96,7 @@ class Reuser:
         with self._lock:
             return self._policy.report() | self._costs.report(self._counts)
 
-    def _call(self, entered: float, call: Call, copy: bool) -> Any:
+    def _call(self, entered: float, call: Call, copy: bool) -> tuple[Any, _Hit | None]:
         started, counts = time.perf_counter(), self._counts
         with self._lock:
             costs, place = self._costs, self._locations.get(call.site)
@@ -107,16 +122,17 @@ class Reuser:
                 place.streak = 0
                 self._offers.forget(place)
                 costs.record(time.perf_counter() - started, None)
-            return values.private(returned) if call.out is None else returned[0]
+            return call.private(returned), None
 
         offer = self._offers.repeated(place, x)
         stored = self._offers.read(call, place, x, offer, deadline, copy) if offer else None
         if offer is None or stored is None:
+            too_late = offer is not None and is_past(deadline)
             # A location that was elsewhere last round has newer entries there than here.
             offer = self._offers.find(x, deadline, moved=self._costs.rounds - place.round > 1)
             with self._lock:
                 decision = self._decide(place, x, offer)
-            if decision.reuse[0]:
+            if decision.reuse[0] and not too_late:
                 stored = self._offers.read(call, place, x, offer, deadline, copy)
             self._offers.remember(place, x, None if stored is None else offer)
         with self._lock:
@@ -127,28 +143,37 @@ class Reuser:
             if offer.entries or not warming:
                 costs.record_nearness(bool(offer.entries))
         if stored is not None:
+            overwritten = call.endangered()
             result = call.deliver(stored, offer.described[0].form)
-            used = compress(offer.entries, offer.fit.used[0].tolist())
-            remote = any(entry.node != self._context.store.node for entry in used)
+            used = list(compress(offer.entries, offer.fit.used[0].tolist()))
             worth = place.seconds or self._costs.recompute or offer.entries[0].cost
             with self._lock:
-                counts.hits_remote += remote
-                counts.hits_local += not remote
-                self._costs.record(worth, time.perf_counter() - started, saved=worth)
-            return result
+                self._entries.count_hits([used])
+                self._costs.record(worth, (now := time.perf_counter()) - started, saved=worth)
+            return result, _Hit(deadline + used[0].grace, place, used, worth, now, overwritten)
 
         before = time.perf_counter()
         returned = call.compute()
         place.seconds = seconds = time.perf_counter() - before
         self._costs.record_recompute(seconds)
         self._keep(call, returned[0], place, x, offer, decision)
-        result = values.private(returned) if call.out is None else returned[0]
+        result = call.private(returned)
         with self._lock:
             spent = time.perf_counter() - started - seconds
             if counts.lookups <= _SETTLING_CALLS:
                 spent = min(spent, seconds)
             self._costs.record(seconds, spent, 0.0, warming)
-        return result
+        return result, None
+
+    def _withdraw(self, call: Call, hit: _Hit) -> Any:
+        """Undo a late hit and compute. The policy still counts it as reused, which errs safely."""
+        for array, before in hit.overwritten:
+            np.copyto(array, before)
+        self._entries.withdraw([hit.used])
+        with self._lock:
+            self._offers.forget(hit.place)
+            self._costs.record(0.0, time.perf_counter() - hit.counted, saved=-hit.worth)
+        return call.private(call.compute())
 
     def _guess_round(self, place: Location | None) -> None:
         """Count the rounds of a caller who doesn't."""

@@ -1,0 +1,119 @@
+"""Promise 3: wherever a call is held up, it is not a hit."""
+
+import sys
+import time
+from functools import partial
+from itertools import count
+
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit.cache.local.entry import DEADLINE, PIECE
+
+X = np.linspace(1, 2, 600)
+ONE_MORE = 1e-6
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    """Stands still until it is set. Like the real one, it is read by a built-in function."""
+    now = np.zeros(())
+    monkeypatch.setattr(time, "monotonic", now.item)
+    return now
+
+
+@pytest.fixture
+def cache():
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.01, cost_rule=False) as made:
+        yield made
+
+
+def held_up(call, clock, point, seconds=DEADLINE + ONE_MORE):
+    """`call()`, with a pause at one of the points where Python may run another thread or collect.
+
+    Those are the starts of functions and both ends of built-in ones. Returns the result, whether
+    the point was reached, and the points that came before the clock was first read.
+    """
+    points, early = [], []
+
+    def watch(frame, event, argument):
+        if event == "return" or frame.f_code is held_up.__code__:
+            return
+        if points or (event == "c_return" and argument == time.monotonic):
+            points.append(event)
+            if len(points) == point + 1:
+                clock[...] += seconds
+        else:
+            early.append(event)
+
+    sys.setprofile(watch)
+    try:
+        result = call()
+    finally:
+        sys.setprofile(None)
+    return result, len(points) > point, early
+
+
+def double(x, out=None):
+    return np.multiply(x, 2, out=out)
+
+
+def stored(operator, method, x, **options):
+    operator.put(X, 2 * X)
+    return partial(getattr(operator, method), x, **options)
+
+
+def wrapped(operator, copy=True, out=None):
+    function, x = operator.wrap(double, copy), X.copy()
+    options = {"out": np.empty_like(x) if out == "apart" else x} if out else {}
+    function(x, **options)
+    x[:] = X
+    return partial(function, x, **options)
+
+
+PATHS = {
+    "lookup": partial(stored, method="lookup", x=X),
+    "lookup without a copy": partial(stored, method="lookup", x=X, copy=False),
+    "lookup_many": partial(stored, method="lookup_many", x=[X]),
+    "lookup_many without a copy": partial(stored, method="lookup_many", x=[X], copy=False),
+    "wrap": wrapped,
+    "wrap without a copy": partial(wrapped, copy=False),
+    "wrap into out": partial(wrapped, out="apart"),
+    "wrap in place": partial(wrapped, out="input"),
+}
+
+
+@pytest.mark.parametrize("told_of_iterations", [False, True])
+@pytest.mark.parametrize("path", PATHS)
+def test_a_pause_at_any_point_makes_a_miss(cache, clock, path, told_of_iterations):
+    """Nothing comes before the first look at the clock, or after the last."""
+    for point in count():
+        operator = cache.operator(f"f{point}")
+        if told_of_iterations:  # then `wrap` repeats its last answer
+            operator.wrap(double)
+            operator.next_iteration()
+        result, paused, early = held_up(PATHS[path](operator), clock, point)
+        assert early == ["call", "c_call"]
+        counts = operator.stats()
+        assert counts["hits_local"] == (not paused), point
+        if paused and path.startswith("lookup"):
+            assert result in (None, [None])
+        else:
+            np.testing.assert_array_equal(np.ravel(result), 2 * X)
+        if not paused:
+            break
+        assert counts.get("seconds_saved", 0) <= 0
+    totals = cache.stats()
+    assert point > 20
+    assert (totals["hits_local"], totals["store"]["hits_local"], totals["late"]) == (1, 1, point)
+
+
+@pytest.mark.parametrize(("over", "hit"), [(-ONE_MORE, True), (ONE_MORE, False)])
+def test_each_piece_of_a_result_gets_the_deadline_once(cache, clock, monkeypatch, over, hit):
+    operator = cache.operator("f")
+    operator.put(X, np.zeros(2 * PIECE, np.uint8))
+    monkeypatch.setattr(
+        operator.context.store._own_entries, "note_hits", lambda _: clock.fill(2 * DEADLINE + over)
+    )
+    assert (operator.lookup(X) is not None) == hit
