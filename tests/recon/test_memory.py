@@ -12,7 +12,7 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver.survey import wide_grid
 from nearhit.recon.job import capacity
-from nearhit.recon.job.memory import MemoryNeeds
+from nearhit.recon.job.memory import MemoryNeeds, size_text
 from nearhit.state.disks.protocol import Space
 from tests.recon.jobs import TILT, command, distance, read, simulate
 
@@ -80,6 +80,24 @@ def test_the_examination_leaves_room_for_the_other_processes(tmp_path, nodes):
     simulate(tmp_path / "scan.h5", size=160, slices=SLICES)
     report = solve(tmp_path, "volume.h5", memory="183M", nodes=nodes, no_cache=True, iterations=2)
     assert report.peak_memory < 130 << 20
+
+
+def test_the_least_memory_holds_the_largest_examination_of_a_small_job(tmp_path):
+    needs = needs_of(simulate(tmp_path / "scan.h5", size=160, slices=SLICES, angles=256))
+    report = solve(tmp_path, "volume.h5", memory=needs.least_memory, iterations=2)
+    assert report.peak_memory + (53 << 20) < needs.least_memory  # the agent and the cache process
+
+
+def test_a_backprojection_needs_no_room_for_a_solve(tmp_path):
+    geometry = make_geometry(np.linspace(0, 6, 1500), 20, 1000, 2048, slices=600, grid=2560)
+    solved, direct = (MemoryNeeds.of(geometry, 4, 16, solves, False) for solves in (1, 0))
+    assert direct.state == direct.volume + direct.planes
+    assert direct.useful_memory < 0.6 * solved.useful_memory and direct.saves_disk == 0
+    needs = needs_of(simulate(tmp_path / "scan.h5", size=66, slices=SLICES), solves=0, cached=False)
+    job = {"reconstruction_type": "fbp", "lamino_angle": TILT, "slices": SLICES, "nodes": NODES}
+    for name, limit in (("free.h5", {}), ("least.h5", {"memory": size_text(needs.least_memory)})):
+        nearhit.reconstruct(tmp_path / "scan.h5", out=tmp_path / name, **job, **limit)
+    assert distance(read(tmp_path / "least.h5"), read(tmp_path / "free.h5")) < 1e-5
 
 
 def test_too_little_memory_or_disk_is_refused_before_the_solve(tmp_path, monkeypatch):

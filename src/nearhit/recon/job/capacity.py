@@ -76,7 +76,7 @@ def needs_of(spec: JobSpec, team: list[Member]) -> MemoryNeeds:
         spec.problem.geometry,
         len(team),
         max(node.cores for node in team),
-        len(spec.problem.tv_weights),
+        0 if spec.problem.direct else len(spec.problem.tv_weights),
         spec.problem.tolerance is not None,
         spec.source.remove_stripe_method != "none",
     )

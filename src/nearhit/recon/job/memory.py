@@ -4,7 +4,10 @@ import math
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import numpy as np
+
 from nearhit.errors import NearhitError
+from nearhit.lamino.checks.sampling import Sampling
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.solver import tv
@@ -23,8 +26,10 @@ _ROW_THREAD = 6 << 20
 """A block of a save on its way to or from the disk, and the scratch of TV and the z transform."""
 _FRAMES_PER_THREAD = 6
 _ROWS_OF_HALOS = 6
-_EXAMINING = 64 << 20
-"""The small copy of the scan, and its spectra."""
+_BEFORE_THE_SOLVE = 125 << 20
+"""The same three processes while the scan is examined, before there is an exchange or a solver."""
+_EXAMINING = 5.5
+"""The leader's peak while it examines the small copy of the scan, in such copies."""
 
 # In planes, for each thread.
 _CONVOLVING = 2.5
@@ -85,6 +90,7 @@ class MemoryNeeds:
     frames: int
     """The prepared projections, which are held only to remove stripes."""
     solves: int
+    """0 for a filtered backprojection, which has no kernels, state or saves."""
     saves: bool
     cached: bool
     cores: int
@@ -97,6 +103,8 @@ class MemoryNeeds:
     plane: int
     """The largest thing that one thread of an exchange works on."""
     row: int
+    examining: int
+    """What the leader needs for that, which it gives back before the solve."""
     fill: int = 0
     """One more volume, if the columns beside the detector are filled again."""
 
@@ -116,6 +124,7 @@ class MemoryNeeds:
         rows = max(sum(map(length, bounds[share])) for share in split(tiles, nodes))
         angles = math.ceil(len(g.angles) / nodes)
         row, plane = 4 * g.nz * g.n, 8 * g.n**2
+        kernel = 4 * math.prod(Planes(g).kernel_shape)
         spectrum = 8 * len(g.angles) * g.padded_width
         frame = 4 * max(g.height, g.padded_height) * max(g.width, g.padded_width)
         filtering = 48 * g.width * (len(g.angles) + g.width)
@@ -128,11 +137,11 @@ class MemoryNeeds:
         return cls(
             volume=rows * row,
             planes=g.planes * rows * 8 * g.n,
-            kernels=math.ceil(g.planes / nodes) * 4 * math.prod(Planes(g).kernel_shape),
+            kernels=bool(solves) * math.ceil(g.planes / nodes) * kernel,
             spectra=g.planes * angles * 8 * g.padded_width,
             frames=stripes * angles * 4 * g.height * g.width,
             solves=solves,
-            saves=nodes > 1,
+            saves=nodes > 1 and solves > 0,
             cached=cached,
             cores=cores,
             fixed=_PROCESSES + libraries + _ROWS_OF_HALOS * state_bytes(row),
@@ -141,7 +150,8 @@ class MemoryNeeds:
             setting_up=setup - convolving,
             plane=max(plane, spectrum, frame),
             row=row_bytes(g),
-            fill=g.refilled * rows * row,
+            examining=_examining(g),
+            fill=bool(solves) * g.refilled * rows * row,
         )
 
     @property
@@ -192,7 +202,8 @@ class MemoryNeeds:
     def least_memory(self) -> int:
         in_memory = self._per_core + self.setting_up + self.arrays
         offloaded = self.row_thread + _EXCHANGED * self.plane + self._least_phase
-        return self.fixed + min(in_memory, offloaded - _IDLE_BUFFERS)
+        solving = self.fixed + min(in_memory, offloaded - _IDLE_BUFFERS)
+        return max(solving, _BEFORE_THE_SOLVE + self.examining)
 
     @property
     def _cache_extra(self) -> int:
@@ -272,7 +283,12 @@ def examining_threads(geometry: Geometry, cores: int, limit: int | None) -> int:
     if not limit:
         return cores
     each = _FRAMES_PER_THREAD * max(4 * geometry.height * geometry.width, BATCH_BYTES)
-    return max(min((limit - _PROCESSES - _EXAMINING) // each, cores), 1)
+    return max(min((limit - _PROCESSES - _examining(geometry)) // each, cores), 1)
+
+
+def _examining(geometry: Geometry) -> int:
+    sampling = Sampling(np.array(geometry.angles), geometry.height, geometry.width)
+    return int(_EXAMINING * 4 * len(sampling.views) * sampling.size)
 
 
 def row_bytes(geometry: Geometry) -> int:

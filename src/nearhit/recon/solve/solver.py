@@ -6,6 +6,7 @@ from nearhit.lamino.solver import step_size
 from nearhit.lamino.solver.fista import Fista, Sums
 from nearhit.lamino.solver.survey import tv_threshold
 from nearhit.recon.job.run_report import Tally
+from nearhit.recon.partition import length
 from nearhit.recon.solve.halos import HaloSwap
 from nearhit.recon.solve.normal import Normal
 from nearhit.recon.solve.workspace import Workspace
@@ -29,9 +30,15 @@ class Solver:
                 problem.nonnegative,
                 str(number),
             )
-            for number, weight in enumerate(problem.tv_weights)
+            for number, weight in enumerate(() if problem.direct else problem.tv_weights)
         ]
-        self.data_term = workspace.local.array("data", self.solves[0].volume.shape, np.float32)
+        shape = length(workspace.rows), geometry.nz, geometry.n
+        self.data_term = workspace.local.array("data", shape, np.float32)
+
+    @property
+    def volumes(self) -> list[np.ndarray]:
+        """The results. A filtered backprojection has no solve, and is held as the data term."""
+        return [solve.volume for solve in self.solves] or [self.data_term]
 
     def arrays(self) -> dict[str, np.ndarray]:
         """The state that changes, by name."""

@@ -10,10 +10,12 @@ import traceback
 from contextlib import suppress
 from pathlib import Path
 
+from nearhit.recon.job.file_waits import READERS, threads_by_id
+
 STALL_SECONDS = 60.0
 _SOLVING = ("MainThread", "solver", "halo", "prefetch", "write-behind")
 """Not the threads that save: they turn to other disks, and the solve goes on."""
-_SHARED_FILES = ("nearhit.scans.", "nearhit.cluster.registry.")
+_SHARED_FILES = (*READERS, "nearhit.cluster.registry.")
 """Every node would wait for the scan, the volume or the registry, so leaving would gain nothing."""
 
 
@@ -26,10 +28,10 @@ class DiskWaits:
     def stalled(self, now: float) -> bool:
         """Whether a thread has not run at all since a call `STALL_SECONDS` ago."""
         waits = [
-            (thread.native_id, switches)
-            for thread in threading.enumerate()
-            if thread.native_id and thread.name.startswith(_SOLVING)
-            if (switches := _switches_if_waiting(thread.native_id))
+            (number, switches)
+            for number, thread in threads_by_id().items()
+            if thread.name.startswith(_SOLVING)
+            if (switches := _switches_if_waiting(number))
             if not _uses_shared_files(thread)
         ]
         self._since = {wait: self._since.get(wait, now) for wait in waits}

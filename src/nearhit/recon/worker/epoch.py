@@ -33,6 +33,7 @@ from nearhit.recon.solve.refill import Refill
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.worker.examination import Examination
+from nearhit.recon.worker.file_stalls import FileStalls
 from nearhit.recon.worker.previews import Previews
 from nearhit.recon.worker.saving import CONSTANT, Order, Saving
 from nearhit.recon.worker.team import Team
@@ -74,6 +75,7 @@ class Epoch:
         self._progress = Progress(job, spec.problem.iterations, nodes=mesh.size, epoch=record.epoch)
         self._posting, self._started = threading.Lock(), False
         self._previews = Previews(cluster.registry, self._progress, mesh)
+        self._stalls = FileStalls(spec, team.members, mesh, self._fail)
 
     def run(self) -> None:
         """Returns once the job is done or suspended. Raises if the epoch ends first."""
@@ -126,7 +128,7 @@ class Epoch:
             # Again, to unblock every thread before the callbacks above wait for them.
             stack.push(self._end_on_failure)
             self._solver = Solver(workspace)
-            self._previews.show(workspace, self._solver.solves[0].volume)
+            self._previews.show(workspace, self._solver.volumes[0])
             stack.callback(self._previews.hide)
             self._saving = Saving(
                 saver,
@@ -256,10 +258,8 @@ class Epoch:
             latest = read_spec(self._ledger.spec()) if self._leads else None
             self._spec = mesh.share(latest, JobSpec).settle(self._spec.settled)
             self._files = Files(self._spec, self._job_records, self._cluster.secret, mesh)
-            solved = [each.volume for each in self._solver.solves]
-            solved = [self._solver.data_term] if self._spec.problem.direct else solved
             parts, misfit = write_and_measure(
-                workspace, self._spec, self._files, self._findings, solved
+                workspace, self._spec, self._files, self._findings, self._solver.volumes
             )
             peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
             usage = mesh.gather((peak, mesh.bytes_sent, parts), _Usage)
@@ -313,7 +313,7 @@ class Epoch:
         with self._posting:
             progress.state = state or progress.state
             progress.saved_iteration = saved[-1] if saved else None
-            progress.notice = self._files.notice
+            progress.notice = self._stalls.notice or self._files.notice
             if self._started and not progress.notice:
                 progress.notice = self._saving.notice
             progress.beat += 1

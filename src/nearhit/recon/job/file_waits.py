@@ -1,0 +1,97 @@
+"""Finding a thread that is kept waiting for the scan or the volume.
+
+Such a thread raises nothing and can't be interrupted. Every node needs these files, so another team
+would wait as well: the user is told, and in the end the job stops.
+"""
+
+import os
+import sys
+import threading
+import traceback
+from collections.abc import Callable
+from contextlib import suppress
+from enum import IntEnum
+from pathlib import Path
+from types import FrameType
+
+from nearhit.clock import awake
+
+NOTICE_SECONDS = 30.0
+LONGEST = 600.0
+_LOOK = 1.0
+READERS = ("nearhit.scans.", "nearhit.recon.job.scan_stamp", "nearhit.recon.job.synthetic")
+"""The modules that touch the scan or the volume."""
+
+
+class Stalled(IntEnum):
+    """Which file doesn't answer."""
+
+    NOTHING = 0
+    SCAN = 1
+    VOLUME = 2
+
+
+def notice(path: str, who: str) -> str:
+    return f"the disk of {path} has not answered {who} for {NOTICE_SECONDS:.0f} s"
+
+
+def failure(path: str, who: str) -> str:
+    return (
+        f"the disk of {path} has not answered {who} for {LONGEST:.0f} s. "
+        "Whatever was saved is kept; run the command again once the disk answers."
+    )
+
+
+def watch_files(
+    ended: threading.Event, tell: Callable[[Stalled], None], give_up: Callable[[Stalled], None]
+) -> None:
+    """Until `ended`, `tell` when a stall begins or ends, and `give_up` if it lasts too long.
+
+    A thread has stalled if it stays in the code of a file and uses no processor time. Its state in
+    the kernel would not do: network file systems wait in several, and wake now and then to retry.
+    """
+
+    def watch() -> None:
+        since: dict[tuple[Stalled, int, str], float] = {}
+        told = Stalled.NOTHING
+        while not ended.wait(_LOOK):
+            now = awake()
+            since = {wait: since.get(wait, now) for wait in _threads_in_files()}
+            waits = ((now - began, wait[0]) for wait, began in since.items())
+            seconds, which = max(waits, default=(0.0, Stalled.NOTHING))
+            if seconds >= LONGEST:
+                return give_up(which)
+            if told != (stalled := which if seconds >= NOTICE_SECONDS else Stalled.NOTHING):
+                tell(told := stalled)
+
+    threading.Thread(target=watch, name="file waits", daemon=True).start()
+
+
+def threads_by_id() -> dict[int, threading.Thread]:
+    """By the kernel's ids. Python keeps the parent's for the main thread of a forked worker."""
+    main = threading.main_thread()
+    found = {t.native_id: t for t in threading.enumerate() if t.native_id and t is not main}
+    return found | {os.getpid(): main}
+
+
+def _threads_in_files() -> list[tuple[Stalled, int, str]]:
+    """Each with its file, its id and the processor time that it has had."""
+    tops, found = sys._current_frames(), []
+    for number, thread in threads_by_id().items():
+        if (top := tops.get(thread.ident or 0)) and (which := _file_of(top)):
+            with suppress(OSError):
+                stat = Path(f"/proc/self/task/{number}/stat").read_text(errors="replace")
+                ticks = " ".join(stat.rpartition(")")[2].split()[11:13])
+                found.append((which, number, ticks))
+    return found
+
+
+def _file_of(top: FrameType) -> Stalled:
+    modules = [frame.f_globals.get("__name__", "") for frame, _ in traceback.walk_stack(top)]
+    if modules[0] == "threading":  # it waits for other threads, which are judged themselves
+        return Stalled.NOTHING
+    if any(name.startswith("nearhit.scans.volumes.") for name in modules):
+        return Stalled.VOLUME
+    if any(name.startswith(READERS) for name in modules):
+        return Stalled.SCAN
+    return Stalled.NOTHING

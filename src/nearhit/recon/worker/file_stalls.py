@@ -1,0 +1,46 @@
+"""Bringing any worker's wait for the scan or the volume to the leader, and so to the user."""
+
+from collections.abc import Callable
+
+from nearhit.cluster.membership.member import Member
+from nearhit.errors import NearhitError
+from nearhit.recon.comm.mesh import Mesh
+from nearhit.recon.job import file_waits
+from nearhit.recon.job.file_waits import Stalled
+from nearhit.recon.job.spec import JobSpec
+
+_STALLED = "stalled"
+
+
+class FileStalls:
+    """Watches this worker's use of the job's files while the mesh lasts. `fail` stops the job."""
+
+    def __init__(
+        self, spec: JobSpec, team: list[Member], mesh: Mesh, fail: Callable[[Exception], None]
+    ) -> None:
+        self._spec, self._team, self._mesh = spec, team, mesh
+        self._stalled = [Stalled.NOTHING] * mesh.size
+
+        def give_up(which: Stalled) -> None:
+            fail(NearhitError(file_waits.failure(*self._describe(mesh.rank, which))))
+
+        mesh.on(_STALLED, lambda peer, tag: self._stalled.__setitem__(peer, Stalled(tag[1])))
+        file_waits.watch_files(mesh.ended, self._tell, give_up)
+
+    @property
+    def notice(self) -> str:
+        """The leader's: what the user should know, if anything."""
+        for rank, which in enumerate(self._stalled):
+            if which:
+                return file_waits.notice(*self._describe(rank, which))
+        return ""
+
+    def _tell(self, which: Stalled) -> None:
+        self._stalled[self._mesh.rank] = which
+        if self._mesh.rank:
+            self._mesh.post(0, (_STALLED, int(which), 0))
+
+    def _describe(self, rank: int, which: Stalled) -> tuple[str, str]:
+        spec, node = self._spec, self._team[rank]
+        volume = f"{node.data_dir}/volumes" if spec.out_on_nodes else spec.volumes[0].path
+        return spec.source.path if which is Stalled.SCAN else volume, f"node {node.name}"
