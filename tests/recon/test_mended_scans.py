@@ -34,7 +34,7 @@ def test_mends_are_listed_and_do_not_depend_on_the_nodes(tmp_path, clean):
     output = run.communicate(timeout=300)[0]
     assert run.returncode == 0, output
     for line in ("left out projections 40 to 42: no beam", "left out dark 0", "between flats"):
-        assert line in output
+        assert output.count(line) == 1
     assert json.loads((tmp_path / "run.json").read_text())["left_out"] == [
         *({"kind": "projection", "index": index, "reason": "no beam"} for index in (40, 41, 42)),
         {"kind": "dark", "index": 0, "reason": "saw light"},

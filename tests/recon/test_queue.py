@@ -143,7 +143,7 @@ def test_queued_jobs_are_listed_and_run_without_their_commands(up, scan, tmp_pat
     later = [submit_and_leave(cluster, scan, tmp_path / f"{n}.h5", "--iterations", 3) for n in "ab"]
     rows = subprocess.check_output(command("jobs", "list", cluster.spec), text=True).splitlines()
     listed = dict(row.split()[:2] for row in rows[1:])
-    assert listed == {first: "unfinished"} | dict.fromkeys(later, "queued")
+    assert listed == {first: "running"} | dict.fromkeys(later, "queued")
     status = json.loads(
         subprocess.check_output(command("cluster", "status", cluster.spec, "--json"))
     )

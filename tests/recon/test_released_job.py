@@ -50,7 +50,7 @@ def run(folder, line):
 
 def test_a_job_saved_by_the_released_version_resumes(saved_job):
     row = run(saved_job, "jobs list volume.h5.work").splitlines()[1].split()
-    assert (row[0], row[1], row[3]) == (JOB, "unfinished", "100")
+    assert (row[0], row[1], row[3]) == (JOB, "interrupted", "100")
 
     run(saved_job, f"{COMMAND} --report run.json")
     report = json.loads((saved_job / "run.json").read_text())

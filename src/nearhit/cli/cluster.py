@@ -65,19 +65,18 @@ def _nodes(count: int) -> str:
 
 def _jobs(cluster: "Cluster") -> list[dict[str, Any]]:
     """Progress is only what a leader last posted, so the ledger has the last word."""
-    from nearhit.recon.job.admission import Queue
+    from nearhit.recon.job.liveness import statuses
     from nearhit.state.ledger import list_jobs
 
-    jobs, queued = [], Queue(cluster).waiting()
+    jobs, found = [], statuses(cluster)
     for name, record in list_jobs(cluster.registry).items():
         saved = record.saved.iteration if record.saved else None
         job = json.loads(cluster.registry.peek(f"progress/{name}") or "{}")
         job |= {"id": name, "saved_iteration": saved, "epoch": record.epoch}
         job["iteration"] = max(job.get("iteration") or 0, saved or 0)
-        if record.status != "running" or "state" not in job:
-            job["state"] = record.status
-        if record.status == "running" and name in queued:
-            job["state"] = "queued"
+        status = found.get(name, record.status) if record.status == "running" else record.status
+        if status != "running" or "state" not in job:
+            job["state"] = status
         jobs.append(job)
     return jobs
 

@@ -17,20 +17,18 @@ _Job = Annotated[str, typer.Argument(help="The job's id.")]
 def list_(cluster: _Place) -> None:
     """Show each job with its state, its last save and its output."""
     from nearhit.cluster.handle import Cluster
-    from nearhit.recon.job.admission import Queue
+    from nearhit.recon.job.liveness import statuses
     from nearhit.recon.job.records import JobRecords
     from nearhit.recon.job.spec import read_spec
     from nearhit.state.ledger import Ledger, list_jobs
 
     handle = Cluster.open(cluster)
-    queued = Queue(handle).waiting()
+    found = statuses(handle)
     print(f"{'JOB':<17} {'STATUS':<11} {'ITERATION':<10} {'SAVED':<6} OUTPUT")
     for job, record in list_jobs(handle.registry).items():
         spec = read_spec(Ledger(handle.registry, job).spec())
         progress = JobRecords(handle.registry, job).progress.peek()
-        status: str = record.status
-        if status == "running":
-            status = "queued" if job in queued else "unfinished"
+        status = found.get(job, record.status)
         reached = f"{progress.iteration if progress else 0}/{spec.problem.iterations}"
         saved = record.saved.iteration if record.saved else "-"
         outputs = ", ".join(volume.path for volume in spec.volumes)

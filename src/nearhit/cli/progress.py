@@ -3,7 +3,7 @@
 import shlex
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from contextlib import contextmanager
 
 from nearhit.recon.job.records import Progress
@@ -19,18 +19,19 @@ def _figures(progress: Progress) -> str:
 
 @contextmanager
 def progress_bar(
-    label: str = "", cluster: str | None = None
+    label: str = "", cluster: str | None = None, noticed: set[str] | None = None
 ) -> Iterator[Callable[[Progress], None]]:
     """A bar on a terminal, and a line every few seconds in a log. Notices are printed once.
 
+    Those that have been printed are added to `noticed`.
     After Ctrl-C it says what became of the job, which goes on if it is on a standing `cluster`.
     """
-    noticed, job = {""}, ""
+    noticed, job = set() if noticed is None else noticed, ""
 
     def watch(progress: Progress) -> None:
         nonlocal job
         job = progress.id
-        if progress.notice not in noticed:
+        if progress.notice and progress.notice not in noticed:
             noticed.add(progress.notice)
             print(f"note: {progress.notice}", file=sys.stderr)
         show(progress)
@@ -110,7 +111,8 @@ def _fit(report: RunReport) -> Iterator[str]:
             yield f"solved {slab[1] - slab[0]} slices and wrote the {used['slices']} chosen"
 
 
-def summary(report: RunReport) -> str:
+def summary(report: RunReport, noticed: Container[str] = ()) -> str:
+    """The closing lines, with the notices that have not been printed yet."""
     nodes = f"{report.nodes} node" + "s" * (report.nodes != 1)
     work = f"{report.iterations} iterations" if report.iterations else "filtered backprojection"
     parts = [f"{work} on {nodes} in {report.seconds:.1f} s"]
@@ -126,4 +128,4 @@ def summary(report: RunReport) -> str:
         parts.append(f"{report.repaired_pixels} bad pixels repaired")
     lines = [f"wrote {path}" for path in report.volumes]
     lines += [", ".join(parts), ", ".join(_fit(report))]
-    return "\n".join([*lines, *(f"note: {n}" for n in report.notices)])
+    return "\n".join([*lines, *(f"note: {n}" for n in report.notices if n not in noticed)])

@@ -123,10 +123,11 @@ def recon(
     from nearhit.recon.api import parse_options, run
 
     options = parse_options(given)
-    with progress_bar(cluster=options.cluster) as watcher:
+    noticed: set[str] = set()
+    with progress_bar(cluster=options.cluster, noticed=noticed) as watcher:
         result = run(source, options, watcher, began)
     if result:
-        print(summary(result))
+        print(summary(result, noticed))
 
 
 def _weights(text: str) -> list[float]:

@@ -1,0 +1,35 @@
+"""Telling the jobs that are running from those that only have not ended."""
+
+import time
+
+from nearhit.cluster import jobs
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.membership import control
+from nearhit.recon.job.admission import Queue
+from nearhit.recon.job.capacity import solving_nodes
+from nearhit.recon.job.records import JobRecords
+from nearhit.state.ledger import list_jobs
+
+_FOR_A_BEAT = 1.0
+
+
+def statuses(cluster: Cluster) -> dict[str, str]:
+    """Each job's status in the ledger, or `queued` or `interrupted` if it is not really running."""
+    found: dict[str, str] = {job: each.status for job, each in list_jobs(cluster.registry).items()}
+    unended = {job for job, status in found.items() if status == "running"}
+    queued = unended.intersection(Queue(cluster).waiting())
+    idle = unended - _alive(cluster, unended.intersection(jobs.active(cluster)))
+    return found | dict.fromkeys(idle, "interrupted") | dict.fromkeys(queued, "queued")
+
+
+def _alive(cluster: Cluster, active: set[str]) -> set[str]:
+    """Agents keep workers for every active job. If none is in reach, the leader's beat shows."""
+    if not active:
+        return active
+    posts = {job: JobRecords(cluster.registry, job).progress for job in active}
+    before = {job: post.peek() for job, post in posts.items()}
+    nodes = solving_nodes(cluster)
+    if any(control.for_each(nodes, lambda node: control.probe(node, cluster.secret))):
+        return active
+    time.sleep(_FOR_A_BEAT)
+    return {job for job, post in posts.items() if post.peek() != before[job]}
