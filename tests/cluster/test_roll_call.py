@@ -6,10 +6,17 @@ import pty
 import select
 import subprocess
 import sys
+from contextlib import suppress
+from functools import partial
 
 import pytest
 
+from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local, tasks
+from nearhit.errors import NearhitError
+from nearhit.recon.job.records import JobRecords
+from nearhit.recon.worker.team import Team
+from nearhit.state.ledger import list_jobs
 from tests.cluster.rig import eventually
 from tests.cluster.slurm import running_slurm
 from tests.recon.jobs import TILT, command, read, simulate
@@ -22,8 +29,8 @@ folder, name, together, wait = sys.argv[1:]
 roll_call._WAIT_ALONE = roll_call._WAIT_IN_COMPANY = roll_call._SILENCE = float(wait)
 print(flush=True)
 input()
-with roll_call.group_for(name, pathlib.Path(folder), together=together == "True") as place:
-    print(json.dumps(place), flush=True)
+with roll_call.group_for(name, pathlib.Path(folder), together=together == "True") as group:
+    print(json.dumps(group.place), flush=True)
     sys.stdin.read()
 """
 SMALL = ("--lamino-angle", TILT, "--slices", 8, "--iterations", 2)
@@ -196,3 +203,34 @@ def test_slurm_says_when_it_started_nearhit_itself(srun, tmp_path):
     assert run(tmp_path, *srun, program).split() == ["True"] * 2
     assert run(tmp_path, *srun, "--multi-prog", "farm").split() == ["False"] * 2
     assert run(tmp_path, *srun, "sh", "-c", f"exec {program}").split() == ["False"] * 2
+
+
+HASTY = """
+from nearhit.cluster.launch import roll_call
+roll_call._WAIT_ALONE = 1.0
+import runpy
+runpy.run_module("nearhit", run_name="__main__")
+"""
+
+
+def test_tasks_that_come_late_join_the_solve(folder, start):
+    words = ["recon", "scan.h5", "--out", "v.h5", "--restart", *SMALL, "--iterations", 10_000]
+    started = []
+
+    def solving_on(nodes):
+        with suppress(NearhitError):
+            registry = Cluster.open(folder / "v.h5.work").registry
+            for job, record in list_jobs(registry).items():
+                progress, team = JobRecords(registry, job).progress.peek(), Team.of(record)
+                solving = progress and progress.state == "solving" and progress.iteration
+                resumes = [recovery.iteration > 0 for recovery in team.recoveries]
+                return solving and (progress.nodes, resumes) == (nodes, [True] * (len(started) - 1))
+
+    for rank, nodes in ((2, 3), (0, 2), (1, 3)):  # alone, a task starts all three nodes itself
+        line = [sys.executable, "-c", HASTY, *words, "--nodes", 3]
+        started.append(start(line, cwd=folder, env=os.environ | slurm_task(rank, 3)))
+        eventually(partial(solving_on, nodes))
+    started[0].terminate()
+    assert [task.wait(60) for task in started[1:]] == [0, 0]
+    started[0].wait(60)
+    assert not list(folder.glob(".nearhit*"))

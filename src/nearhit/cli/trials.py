@@ -34,8 +34,8 @@ def with_trials(command: Command) -> Command:
             command(**{name: value for name, value in given.items() if name not in own})
         else:
             options = TrialOptions(**{name: given[name] for name in TrialOptions.__struct_fields__})
-            with task_group(given["source"], options, given["out"], together=False) as leads:
-                if leads:
+            with task_group(given["source"], options, given["out"], together=False) as group:
+                if group.place:
                     _try(given["source"], options, given["out"])
 
     return extend(command, run, added)

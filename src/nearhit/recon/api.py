@@ -3,7 +3,6 @@
 import os
 import time
 from collections.abc import Callable
-from contextlib import nullcontext
 from typing import Any
 
 import msgspec
@@ -43,14 +42,22 @@ def reconstruct(
 def run(
     source: ScanSource, options: Options, watcher: Callable[[Progress], None], began: float
 ) -> RunReport | None:
-    group = task_group(source, options, options.out, options.work_dir, together=not options.cluster)
-    with group as place, cluster_for(options, place) if place else nullcontext() as ready:
-        if ready is None:
-            return None
-        # Imported only now, so that the workers import NumPy at the same time.
-        from nearhit.recon.driver import drive
+    """Tasks that come late are taken in by stopping at a save, and resuming with them."""
+    together = not options.cluster
+    with task_group(source, options, options.out, options.work_dir, together=together) as group:
+        while group.place:
+            with cluster_for(options, group.place) as ready:
+                if ready:
+                    # Imported only now, so that the workers import NumPy at the same time.
+                    from nearhit.recon.driver import drive
 
-        return drive(ready, source, options, watcher, began)
+                    if report := drive(
+                        ready, source, options, watcher, began, group.has_latecomers
+                    ):
+                        return report
+            options = msgspec.structs.replace(options, restart=False)
+            group.regroup()
+    return None
 
 
 def parse_options(given: dict[str, Any]) -> Options:

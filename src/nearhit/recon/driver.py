@@ -19,7 +19,7 @@ from nearhit.errors import NearhitError
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.released import released_job
 from nearhit.recon.command.same_scan import job_for_content
-from nearhit.recon.command.watching import Watch, Watcher
+from nearhit.recon.command.watching import StallWatch, Watch, Watcher
 from nearhit.recon.job import endings, relay
 from nearhit.recon.job.admission import OutputTaken, Queue, Ticket
 from nearhit.recon.job.capacity import OutputDisk, check_nodes, check_thickness, solving_nodes
@@ -45,10 +45,13 @@ def drive(
     options: Options,
     watcher: Watcher,
     began: float,
-) -> RunReport:
+    has_latecomers: Callable[[], bool],
+) -> RunReport | None:
+    """None if the job has been stopped at a save, so that it can take in late tasks."""
     if options.report:
         _check_report(Path(options.report), [*source.files, *map(str, options.outputs)])
     with ExitStack() as stack:
+        stalls = stack.enter_context(StallWatch(source.path, options, watcher))
         scan = stack.enter_context(open_any(source))
         stamp = ScanStamp(scan)
         with stamp.unchanged():
@@ -83,10 +86,12 @@ def drive(
             stopping = stack.enter_context(_on_sigterm(catch=not options.cluster))
             orders = Orders(Settings(options.save_every, options.nodes), server.address)
             watch = Watch(cluster, job, run.ticket(), served, watcher)
+            stalls.follow(watch)
             run.submit(orders, watch)
             for notice in [*mends.describe(), *notices]:
                 watcher(Progress(job, options.iterations, notice=notice))
-            report = watch.until_done(orders, stopping)
+            if not (report := watch.until_done(orders, stopping, has_latecomers)):
+                return None
             if served.report:
                 run.record_done(report)
             report.notices += notices

@@ -4,6 +4,7 @@ A launcher's variables do not say: its tasks may be a farm with a scan each, or 
 nearhit. So each task signs a roll, a small registry in a hidden folder that is named after the
 launch and the command. The roll closes when all have signed, or when nobody has for a while. Those
 on it are the group, and the lowest leads. The leader posts a beat, and removes the roll at the end.
+Tasks that come later say so on the roll, and the leader may then call the group again with them.
 """
 
 import hashlib
@@ -22,7 +23,7 @@ from nearhit.cluster.disk import nfs
 from nearhit.cluster.launch import tasks
 from nearhit.cluster.launch.tasks import Ranks
 from nearhit.cluster.registry import etcd_url
-from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.cluster.registry.base import Record, RegistryUnavailable
 from nearhit.cluster.registry.folder import FolderRegistry
 from nearhit.errors import NearhitError
 
@@ -36,20 +37,20 @@ _log = logging.getLogger(__name__)
 
 
 @contextmanager
-def group_for(command: object, folder: Path, *, together: bool) -> Iterator[Ranks | None]:
-    """This process's place among the tasks that run `command`, or None if it has nothing to do.
+def group_for(command: object, folder: Path, *, together: bool) -> Iterator["Group"]:
+    """This process's place among the tasks that run `command`.
 
     `command` is plain data, and `folder` is one that those tasks share. With `together` they all
-    work. Without it the leader is `ALONE`, and the others get None once it has finished.
+    work. Without it the leader is `ALONE`, and the others have no place once it has finished.
     """
     me, mode = tasks.detect(), os.environ.get(RANKS_VARIABLE) or "auto"
     if mode not in ("auto", "all", "none"):
         raise NearhitError(f"{RANKS_VARIABLE} must be auto, all or none, not {mode!r}")
     if me is None or mode == "none" or tasks.typed_in_shell():
-        yield ALONE
+        yield Group(ALONE)
         return
     if mode == "all" and me.size != tasks.UNKNOWN:
-        yield me if together else None if me.rank else ALONE
+        yield Group(me if together else None if me.rank else ALONE)
         return
     described = msgspec.json.encode((tasks.launch_identity(), me.size, command), order="sorted")
     roll = _Roll(folder / f".nearhit-ranks-{hashlib.sha256(described).hexdigest()[:16]}", me)
@@ -58,18 +59,40 @@ def group_for(command: object, folder: Path, *, together: bool) -> Iterator[Rank
         if len(group) < me.size:
             _log.warning(
                 f"note: {len(group)} of the launcher's {me.size} tasks came with this command, and "
-                f"it goes on without the others ({RANKS_VARIABLE}=none skips the wait, and "
+                f"it starts without the others ({RANKS_VARIABLE}=none skips the wait, and "
                 f"{RANKS_VARIABLE}=all insists on every task)"
             )
         with roll.leading(until_read=together and len(group) == me.size):
-            yield Ranks(0, len(group)) if together else ALONE
-    elif together and me.rank in group:
-        yield Ranks(group.index(me.rank), len(group))
-    else:
-        if together and group:
-            _log.warning(f"note: task {me.rank} came late; task {group[0]} runs this command")
+            yield Group(Ranks(0, len(group)), roll) if together else Group(ALONE)
+    elif not together:
         roll.outlast_leader()
-        yield None
+        yield Group(None)
+    elif me.rank in group:
+        yield Group(Ranks(group.index(me.rank), len(group)), roll)
+    else:
+        if group:
+            _log.warning(
+                f"note: task {me.rank} came late, and waits for task {group[0]} to take it"
+            )
+        yield Group(roll.await_place(), roll)
+
+
+class Group:
+    """One task's `place` among those that run its command, or None if it has nothing to do."""
+
+    def __init__(self, place: Ranks | None, roll: "_Roll | None" = None) -> None:
+        self.place, self._roll = place, roll
+
+    def has_latecomers(self) -> bool:
+        """The leader's: whether more tasks have come, and no others seem to be on their way."""
+        return bool(self._roll and self._roll.has_latecomers())
+
+    def regroup(self) -> None:
+        """Once their cluster has stopped: the leader calls everyone, and the others wait for it."""
+        if self._roll and self.place:
+            self.place = self._roll.await_place() if self.place.rank else self._roll.call_again()
+        else:
+            self.place = None
 
 
 def as_on_any_machine(path: str | os.PathLike[str]) -> str:
@@ -88,6 +111,11 @@ class _Roll:
         self._me = me
         self._signature = f"signed/{me.rank}/"
         self._registry: FolderRegistry | None = None
+        self._group: list[int] = []
+        self._version = 0
+        """Of `_group`, the last that this task has seen."""
+        self._outgrown: int | None = None
+        """The version of a group for which latecomers wait."""
 
     def sign(self) -> list[int]:
         """The group's ranks in order, or none if it has finished already."""
@@ -98,7 +126,7 @@ class _Roll:
             earlier = registry.get("group")
             if earlier and self._beats(registry):
                 self._registry = registry
-                return msgspec.json.decode(earlier.value, type=list[int])
+                return self._read(earlier)
             registry.post(self._signature, b"")
         except (OSError, RegistryUnavailable):
             return self._present_or_all([self._me.rank])
@@ -120,11 +148,18 @@ class _Roll:
         ended = threading.Event()
 
         def beat(registry: FolderRegistry) -> None:
+            late, arrived = 0, time.monotonic()
             while True:
                 with suppress(RegistryUnavailable):
                     registry.post("beat", os.urandom(8))
                     if until_read and not registry.keys("signed/"):
                         return self._remove()
+                    version = self._version
+                    if late != (late := len(registry.keys(f"waiting/{version}/"))):
+                        arrived = time.monotonic()
+                    everyone = len(self._group) + late == self._me.size
+                    if late and (everyone or time.monotonic() - arrived > _WAIT_ALONE):
+                        self._outgrown = version
                 if ended.wait(_BEAT):
                     return None
 
@@ -144,6 +179,44 @@ class _Roll:
         while self._registry and self._beats(self._registry):
             time.sleep(_BEAT)
 
+    def has_latecomers(self) -> bool:
+        return self._outgrown == self._version
+
+    def await_place(self) -> Ranks | None:
+        """A place in the leader's next group, or None if it ends without one."""
+        registry, me = self._registry, self._me.rank
+        while registry and len(self._group) != self._me.size and self._beats(registry):
+            with suppress(RegistryUnavailable):
+                if (found := registry.get("group")) and found.version != self._version:
+                    if me in (group := self._read(found)):
+                        return Ranks(group.index(me), len(group))
+                elif registry.peek("again") == b"%d" % self._version:
+                    registry.post(f"present/{self._version}/{me}/", b"")
+                elif me not in self._group:
+                    registry.post(f"waiting/{self._version}/{me}/", b"")
+        return None
+
+    def call_again(self) -> Ranks:
+        """The leader's. Only tasks that answer now are counted, since some may have ended."""
+        registry, version = self._registry, self._version
+        assert registry
+        registry.post("again", b"%d" % version)
+        expected = len(self._group) - 1 + len(registry.keys(f"waiting/{version}/"))
+        deadline = time.monotonic() + _WAIT_ALONE
+        while len(keys := registry.keys(f"present/{version}/")) < expected:
+            if time.monotonic() > deadline:
+                break
+            time.sleep(0.1)
+        group = [self._me.rank, *sorted(int(key.split("/")[2]) for key in keys)]
+        registry.swap("group", version, msgspec.json.encode(group))
+        if found := registry.get("group"):
+            self._read(found)
+        return Ranks(0, len(group))
+
+    def _read(self, found: Record) -> list[int]:
+        self._group, self._version = msgspec.json.decode(found.value, type=list[int]), found.version
+        return self._group
+
     def _await_group(self, registry: FolderRegistry, version: int) -> list[int]:
         present: list[int] = []
         began = arrived = time.monotonic()
@@ -161,7 +234,7 @@ class _Roll:
                 registry.swap("group", version, msgspec.json.encode(ranks))
             else:
                 time.sleep(min(0.25, 0.01 + (time.monotonic() - began) / 10))
-        return msgspec.json.decode(group.value, type=list[int])
+        return self._read(group)
 
     def _present_or_all(self, present: list[int]) -> list[int]:
         """Absent tasks are still counted in if they are sure to be on their way."""

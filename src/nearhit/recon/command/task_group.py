@@ -8,7 +8,6 @@ import msgspec
 
 from nearhit.cluster.disk.files import make_folder
 from nearhit.cluster.launch import roll_call, tasks
-from nearhit.cluster.launch.tasks import Ranks
 from nearhit.scans.source import ScanSource
 
 _MAY_DIFFER = ("report", "memory", "cache_memory")
@@ -21,7 +20,7 @@ def task_group(
     work_dir: str | None = None,
     *,
     together: bool,
-) -> AbstractContextManager[Ranks | None]:
+) -> AbstractContextManager[roll_call.Group]:
     """`roll_call.group_for` a command, beside its work folder or else beside its output."""
     folder = Path(work_dir or f"{out}.work").expanduser().resolve()
     if work_dir and tasks.detect():

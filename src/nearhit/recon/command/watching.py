@@ -14,11 +14,14 @@ from nearhit.cluster.launch.local import NodesFailed
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon.job import endings, relay
+from nearhit.recon.job import endings, file_waits, relay
 from nearhit.recon.job.admission import Queue, Ticket
 from nearhit.recon.job.capacity import solving_nodes
+from nearhit.recon.job.file_waits import Stalled
+from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords, Orders, Progress
 from nearhit.recon.job.run_report import RunReport
+from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger
 
 _POLL = 0.01
@@ -61,6 +64,10 @@ class Watch:
         self._trouble = ""
         """Why the registry takes no writes."""
 
+    @property
+    def job(self) -> str:
+        return self._job
+
     def start(self) -> None:
         """Have the job run, or wait its turn. Harmless if that is so already."""
         if self._ticket is None:
@@ -70,12 +77,33 @@ class Watch:
         tickets = self._queue.advance(self._ticket)
         self._queued = any(t.job == self._job and t.reservation is None for t in tickets)
 
-    def until_done(self, orders: Orders, stopping: threading.Event) -> RunReport:
+    def fail(self, cause: str) -> None:
+        with suppress(RegistryUnavailable, Fenced):
+            self._ledger.set_status(None, "failed", cause)
+
+    def until_done(
+        self, orders: Orders, stopping: threading.Event, has_latecomers: Callable[[], bool]
+    ) -> RunReport | None:
+        """None once the job has stopped for latecomers, which it does only in its first half."""
+
+        def should_stop() -> bool:
+            early = self._posted and 2 * self._posted.iteration < self._posted.iterations
+            return stopping.is_set() or bool(early and has_latecomers())
+
+        try:
+            return self._wait(orders, should_stop)
+        except Suspended:
+            if stopping.is_set() or not self._posted or self._posted.state != "suspended":
+                raise
+        self._tell(notice="more of the launcher's tasks have come, and the job goes on with them")
+        return None
+
+    def _wait(self, orders: Orders, should_stop: Callable[[], bool]) -> RunReport:
         began = time.monotonic()
         while awake() - self._heard_at < SILENCE:
             if self._relay.report:
                 return self._relay.report
-            if stopping.is_set() and not orders.suspend:
+            if should_stop() and not orders.suspend:
                 orders.suspend = True
                 try:
                     self._job_records.orders.post(orders)
@@ -168,6 +196,39 @@ class Watch:
     def _a_log_folder(self) -> str:
         nodes = [node for node in self._cluster.roster.view.in_order if not node.cache_only]
         return f", such as {nodes[0].data_dir}/logs" if nodes else ""
+
+
+class StallWatch:
+    """Names a file for which the command itself is kept waiting, within a `with` block.
+
+    Once it follows a job, it stops that job if the wait lasts too long.
+    """
+
+    def __init__(self, scan: str, options: Options, watcher: Watcher) -> None:
+        self._paths = {Stalled.SCAN: scan, Stalled.VOLUME: options.out}
+        self._iterations, self._watcher = options.iterations, watcher
+        self._ended = threading.Event()
+        self._watch: Watch | None = None
+
+    def __enter__(self) -> "StallWatch":
+        file_waits.watch_files(self._ended, self._tell, self._give_up)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._ended.set()
+
+    def follow(self, watch: Watch) -> None:
+        self._watch = watch
+
+    def _tell(self, which: Stalled) -> None:
+        if which:
+            notice = file_waits.notice(self._paths[which], "this command")
+            job = self._watch.job if self._watch else ""
+            self._watcher(Progress(job, self._iterations, "waiting", notice=notice))
+
+    def _give_up(self, which: Stalled) -> None:
+        if self._watch:
+            self._watch.fail(file_waits.failure(self._paths[which], "the command"))
 
 
 def _stopped(progress: Progress) -> str:

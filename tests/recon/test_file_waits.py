@@ -1,0 +1,75 @@
+"""A disk that stalls under the scan or the volume is named, and in the end stops the job."""
+
+import os
+import threading
+import time
+
+import pytest
+
+from nearhit.recon.job import file_waits
+from tests.recon.jobs import read, start_recon
+
+# Every process of the job runs this first. Opening a file then waits while `stall` exists.
+STALLER = """
+import os, sys, time
+from nearhit.recon.job import file_waits
+file_waits.NOTICE_SECONDS, file_waits.LONGEST, file_waits._LOOK = 1, {longest}, 0.1
+
+def hook(event, arguments):
+    if event == "open" and {name!r} in str(arguments[0]):
+        if {where!r} in os.readlink("/proc/self/fd/2") and os.path.exists({stall!r}):
+            open({stall!r}).close()
+
+sys.addaudithook(hook)
+"""
+
+
+@pytest.fixture
+def stalling(tmp_path, monkeypatch):
+    def stalling(name, where, longest):
+        os.mkfifo(stall := tmp_path / "stall")
+        text = STALLER.format(name=name, where=where, longest=longest, stall=str(stall))
+        (tmp_path / "sitecustomize.py").write_text(text)
+        monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+        return stall
+
+    return stalling
+
+
+def test_a_stalled_volume_is_named_and_the_job_resumes_from_its_save(scan, tmp_path, stalling):
+    stall, out = stalling(".result.h5", "node1", 3), tmp_path / "result.h5"
+    words = "--nodes", 2, "--iterations", 8, "--save-every", 4
+    recon = start_recon(scan, out, *words)
+    said = recon.communicate(timeout=100)[0]
+    assert f"note: the disk of {out} has not answered node node1 for 1 s" in said
+    assert f"error: the disk of {out} has not answered node node1 for 3 s" in said
+    assert recon.returncode == 1
+    stall.unlink()
+    assert "resumed from iteration" in start_recon(scan, out, *words).communicate(timeout=100)[0]
+    assert read(out).any()
+
+
+@pytest.mark.parametrize(("where", "who"), [("node1", "node node1"), ("pipe:", "this command")])
+def test_a_stalled_scan_is_named_and_the_job_goes_on_once_it_answers(
+    scan, tmp_path, stalling, where, who
+):
+    stall = stalling(str(scan), where, 100)
+    recon = start_recon(scan, tmp_path / "result.h5", "--nodes", 2, "--iterations", 2)
+    first = next(line for line in recon.stdout if line.startswith("note: "))
+    answering = os.open(stall, os.O_RDWR)
+    stall.unlink()
+    recon.communicate(timeout=100)
+    os.close(answering)
+    assert f"the disk of {scan} has not answered {who}" in first
+    assert recon.returncode == 0
+
+
+def test_long_work_on_a_file_is_no_stall(monkeypatch):
+    monkeypatch.setattr(file_waits, "NOTICE_SECONDS", 1)
+    monkeypatch.setattr(file_waits, "_LOOK", 0.1)
+    ended, told = threading.Event(), []
+    file_waits.watch_files(ended, told.append, told.append)
+    work = "until = time.monotonic() + 2\nwhile time.monotonic() < until: pass"
+    exec(work, {"__name__": "nearhit.scans.busy", "time": time})
+    ended.set()
+    assert told == []
