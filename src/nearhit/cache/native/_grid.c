@@ -1,5 +1,5 @@
 /* The arithmetic of finding a key's cell and its likely neighbours. `cells.py` defines the grid. */
-#include "native.h"
+#include "dot.h"
 
 enum { AXES = 8, MOST = 64 };
 

@@ -1,4 +1,5 @@
 /* The hot loops of deciding: folding an input into its key, and inner products. */
+#include "dot.h"
 #include "fold.h"
 
 static PyObject *fold(PyObject *self, PyObject *args) {

@@ -25,7 +25,7 @@ INLINE size_t block_bytes(int bits) { return 2 + BLOCK * bits / 8; }
 
 /* Adding SHIFT to a float leaves its nearest integer in the low bits. */
 #define SHIFT 12582912.0f
-#define CONVERT __builtin_convertvector
+#define CONVERT(v, Type) (Type){v[0], v[1], v[2], v[3], v[4], v[5], v[6], v[7]}
 enum { TINY = 0x05000000, STRIP = 16, PARTS = BLOCK / VECTOR };
 typedef int32_t Word __attribute__((may_alias)); /* a float's bits */
 typedef int32_t Words __attribute__((vector_size(4 * VECTOR)));
@@ -66,8 +66,8 @@ INLINE void unpack(const uint8_t *block, Vector values[PARTS], const int bits) {
     union { uint32_t word; float value; } unit = {(uint32_t)(block[0] | block[1] << 8) << 16};
     UNROLLED for (int p = 0; p < PARTS; p++) {
         Words packed = CONVERT(((Shorts *)(block + 2))[p * bits / 16], Words);
-        Vector level = CONVERT(packed >> p * bits % 16 & ((1 << bits) - 1), Vector);
-        values[p] = (level - ((1 << (bits - 1)) - 0.5f)) * unit.value;
+        packed = packed >> p * bits % 16 & ((1 << bits) - 1);
+        values[p] = (CONVERT(packed, Vector) - ((1 << (bits - 1)) - 0.5f)) * unit.value;
     }
 }
 
