@@ -94,6 +94,8 @@ def tilt(seed: int) -> dict[str, bool | float]:
     error = abs(found.suggestion - scan.tilt)
     sharpest = max(found.trials, key=lambda trial: trial.sharpness).value
     dose = "25" if "25 photons" in scan.kinds else "300 or more"
+    if error > 0.2:
+        print(f"scan {seed}: {error:.2f} off; {found.doubt}; {', '.join(scan.kinds)}", flush=True)
     return {
         "tilt error, degrees": error,
         "tilt within 0.2 degrees": error <= 0.2,

@@ -130,6 +130,16 @@ def test_the_tilt_of_interlaced_scans_and_aligned_cells_is_found_to_a_fifth_of_a
     assert found.suggestion in slices_of(found)
 
 
+@pytest.mark.parametrize("seed, doubt", [(42, "settles it only to about ±"), (126, "only the rim")])
+def test_a_tilt_that_the_scan_cannot_settle_comes_with_its_uncertainty(tmp_path, seed, doubt):
+    scan = varied_scans.make(seed)
+    scan.write(tmp_path / "s.h5")
+    options = TrialOptions("try_lamino", scan.tilt - 3, scan.axis, lamino_search_step=0.5)
+    found = run_trials(ScanSource(str(tmp_path / "s.h5")), options, tmp_path / "out")
+    assert doubt in found.doubt
+    assert abs(found.suggestion - scan.tilt) <= float(found.doubt.split("±")[1][:3])
+
+
 def test_the_roll_is_found_and_its_slice_is_that_of_an_upright_scan(tmp_path):
     scan = varied_scans.make(73, roll=-3)
     scan.write(tmp_path / "s.h5")
@@ -173,6 +183,8 @@ def test_a_peak_outside_the_range_or_no_peak_is_doubted(tmp_path):
     noise = np.random.default_rng(0).normal(size=(60, 8, 200)).astype("f4")
     write_exchange(source.path, Made(noise, noise, noise, np.arange(60) * 6, None))
     assert "no candidate" in run_trials(source, options, tmp_path / "out").doubt
+    tilts = TrialOptions("try_lamino", 20, lamino_search_step=1)
+    assert "show no tilt" in run_trials(source, tilts, tmp_path / "out").doubt
 
 
 @pytest.mark.parametrize(

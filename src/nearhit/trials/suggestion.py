@@ -14,8 +14,8 @@ from nearhit.trials.folder import Trial
 from nearhit.trials.options import TrialOptions
 from nearhit.trials.sharpness import stands_out
 
-_LEAST_REFINEMENT = 0.06  # degrees; a candidate this near the best value is kept in its place
-_LOOSE_DEGREES, _LOOSE_COLUMNS = 0.15, 0.5  # standard errors worth a warning
+_LEAST_REFINEMENT = 0.02  # degrees; a candidate this near the best value is kept in its place
+_LOOSE_DEGREES, _LOOSE_COLUMNS = 0.1, 0.5  # standard errors worth a warning
 
 
 def rank(scan: Scan, options: TrialOptions, values: list[float], pool: Executor) -> Ranking | None:
@@ -36,7 +36,7 @@ def rank(scan: Scan, options: TrialOptions, values: list[float], pool: Executor)
             return found._replace(elsewhere=scan.column(found.elsewhere))
         return found
     if options.reconstruction_type == "try_lamino":
-        return ranker.tilts(values, axis, roll)
+        return ranker.tilts(values, axis, options.rotation_axis is not None, roll)
     return ranker.rolls(values, axis, options.lamino_angle)
 
 
@@ -62,10 +62,14 @@ def suggest(
         doubt = "there are too few candidates to compare"
     elif ranking and ranking.elsewhere is not None:
         doubt = f"{ranking.elsewhere:.2f} fits far better; search again around it"
+    elif not ranking and options.reconstruction_type == "try_lamino":
+        doubt = "the views show no tilt in this range, and the sharpest slice may be degrees off"
     elif not ranking and not stands_out(sharpness):
         doubt = "no candidate is clearly better; try --binning, or another slice with --nsino"
     elif best in (0, len(trials) - 1):
         doubt = "it is at the end of the range; search again around it"
+    elif ranking and not ranking.signed:
+        doubt = f"only the rim shows it, to about ±{2 * ranking.error:.1f}, and not its sign"
     elif ranking and ranking.error > loose:
         doubt = f"the scan settles it only to about ±{2 * ranking.error:.1f}"
     return trials[best].value, doubt

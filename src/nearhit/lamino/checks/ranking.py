@@ -10,6 +10,7 @@ import numpy as np
 from nearhit.lamino.checks.agreement import Agreement, Fit, Pairs, lowest
 from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.checks.sampling import Sampling
+from nearhit.lamino.checks.tilt.curve import tilt_misfits
 from nearhit.parallel import parallel_map
 
 EFFORT = 4  # a trial's copy of the scan, in units of the one that a job examines
@@ -17,6 +18,9 @@ EFFORT = 4  # a trial's copy of the scan, in units of the one that a job examine
 _ROUGH_PAIRS, _PAIRS, _ALL_PAIRS = 40_000, 200_000, 10_000_000
 _GROUPS = 8  # of pairs, whose separate answers show how sure the whole is
 _LEAST_TILT = 4.0  # degrees; nearer to plain tomography, views share too little to show the tilt
+_FEWEST_PIXELS, _MOST_PIXELS = 16, 192  # across the views from which two volumes are made
+_SURE = 0.03  # degrees; in a larger copy, pairs of views that are this sure are enough
+_NEAR = 2.0  # columns
 
 
 class Ranking(NamedTuple):
@@ -29,6 +33,8 @@ class Ranking(NamedTuple):
     """The standard error of the best value."""
     elsewhere: float | None = None
     """A distant axis, or a tilt of the other sign, that fits far better than any candidate."""
+    signed: bool = True
+    """Whether the scan shows the sign of the best value."""
 
 
 class Ranker:
@@ -37,6 +43,7 @@ class Ranker:
     def __init__(self, sampling: Sampling, copy: np.ndarray, pool: Executor | None = None) -> None:
         self._sampling, self._pool = sampling, pool
         self._views = copy.reshape(-1, *sampling.shape)
+        self._factor = math.ceil(max(sampling.shape) / _MOST_PIXELS)
 
     def axes(self, axes: Sequence[float], tilt: float, roll: float) -> Ranking | None:
         spectra = self._spectra(bool(tilt), float(np.median(axes)), roll)
@@ -49,19 +56,33 @@ class Ranker:
         distant = not min(axes) <= axis <= max(axes) and fit.beats(misfits.min())
         return Ranking(misfits, axis, error, axis if distant else None)
 
-    def tilts(self, tilts: Sequence[float], axis: float, roll: float) -> Ranking | None:
-        """`axis` is only what the roll turns about: a slightly wrong one can't bias the tilt."""
+    def tilts(
+        self, tilts: Sequence[float], axis: float, known: bool, roll: float
+    ) -> Ranking | None:
+        """The views' own axis is used where they show one. `known` is whether `axis` was given."""
         spectra = self._spectra(True, axis, roll)
         middle = max(tilts[0], tilts[-1], tilts[len(tilts) // 2], key=abs)
         pairs = spectra.pairs(math.radians(middle), _ROUGH_PAIRS)
-        tilt, _, fit = self._best(spectra, pairs, [(each, 0.0) for each in tilts])
+        _, _, fit = self._best(spectra, pairs, [(each, 0.0) for each in tilts])
         mirrored, _, rival = self._best(spectra, pairs, [(-each, 0.0) for each in tilts[::2]])
         other_sign = mirrored if rival.beats(fit.misfit) and abs(mirrored) >= _LEAST_TILT else None
-        if other_sign is None and (not fit.is_clear or abs(tilt) < _LEAST_TILT):
-            return None
         column = fit.axis if other_sign is None else rival.axis
-        ranking = self._rank(spectra, [(each, 0.0) for each in tilts], column, tilts)
-        return ranking._replace(elsewhere=other_sign)
+        ranking = None
+        if other_sign is not None or (fit.is_clear and self._factor > 1):
+            ranking = self._rank(spectra, [(each, 0.0) for each in tilts], column, tilts)
+            if other_sign is not None:
+                return ranking._replace(elsewhere=other_sign)
+        if not ranking or ranking.error > _SURE:
+            # A faint or regular sample can show a false axis, which must not replace a known one.
+            given = self._sampling.binned(axis)
+            moved = not known or abs(column - given) < _NEAR or fit.beats(fit.at(given))
+            column = column if fit.is_clear and moved else given
+            ranking = self._by_halves(tilts, column, roll) or ranking
+        if not ranking and fit.is_clear:
+            ranking = self._rank(spectra, [(each, 0.0) for each in tilts], column, tilts)
+        if ranking and abs(tilts[int(ranking.misfits.argmin())]) < _LEAST_TILT:
+            return None
+        return ranking
 
     def rolls(self, rolls: Sequence[float], axis: float, tilt: float) -> Ranking | None:
         spectra = self._spectra(bool(tilt), axis, 0.0)
@@ -72,6 +93,17 @@ class Ranker:
         # Views that lean make the estimate fall short, so rank on nearly upright ones.
         spectra = self._spectra(bool(tilt), self._sampling.unbinned(fit.axis), roll)
         return self._rank(spectra, [(tilt, each - roll) for each in rolls], fit.axis, rolls)
+
+    def _by_halves(self, tilts: Sequence[float], column: float, roll: float) -> Ranking | None:
+        """Slower than pairs of views, but far less disturbed by noise and the detector's edges."""
+        s, f = self._sampling, self._factor
+        rows, cols = (size // f for size in s.shape)
+        if min(rows, cols) < _FEWEST_PIXELS:
+            return None
+        views = upright(self._views, column, math.radians(roll))[:, : rows * f, : cols * f]
+        views = views.reshape(-1, rows, f, cols, f).mean(axis=(2, 4))
+        found = tilt_misfits(views, s.angles, (column + 0.5) / f - 0.5, tilts, self._pool)
+        return found and Ranking(found.misfits, s.unbinned(column), found.error, None, found.signed)
 
     def _spectra(self, tilted: bool, axis: float, roll: float) -> Agreement:
         s = self._sampling
