@@ -1,6 +1,8 @@
 """How often the checks and the tilt trial are right, on the varied scans, and what they cost.
 
     python -m benchmarks.geometry_checks checks [FIRST STOP]    right and wrong geometries
+    python -m benchmarks.geometry_checks volumes [FIRST STOP]   wrong volumes that nothing stops
+    python -m benchmarks.geometry_checks lattices [FIRST STOP]  the axis of the chips of cells
     python -m benchmarks.geometry_checks tilt [FIRST STOP]      the tilt, from 3 degrees away
     python -m benchmarks.geometry_checks cost                   on the 1024 x 1024 x 256 job
 
@@ -12,7 +14,9 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import cache
 from unittest import mock
 
 import numpy as np
@@ -21,9 +25,17 @@ from threadpoolctl import threadpool_limits
 import nearhit
 from benchmarks import varied_scans
 from nearhit.lamino.checks.examine import Given, Verdict, examine
+from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.checks.sampling import Sampling
+from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.solver import margin, serial, survey
 from nearhit.trials import folder as trial_folder
+
+WRONG = 1.3  # times the error with the right geometry
+ITERATIONS = 40
 
 
 def verdict(frames: np.ndarray, degrees: np.ndarray, given: Given) -> Verdict:
@@ -31,12 +43,16 @@ def verdict(frames: np.ndarray, degrees: np.ndarray, given: Given) -> Verdict:
     return examine(sampling, np.array([sampling.shrink(frames[i]) for i in sampling.views]), given)
 
 
+def right_geometry(scan: varied_scans.VariedScan) -> Given:
+    first, end = int(np.floor(scan.depth[0] + 0.5)), int(np.ceil(scan.depth[1] + 0.5))
+    return Given(scan.tilt, scan.axis, scan.roll, (end - first, first + (end - first) // 2))
+
+
 def checks(seed: int) -> dict[str, bool | float]:
     scan = varied_scans.make(seed)
     frames, degrees, tilt, axis = scan.attenuation(), scan.degrees, scan.tilt, scan.axis
     low, high = scan.depth
-    first, end = int(np.floor(low + 0.5)), int(np.ceil(high + 0.5))
-    right = Given(tilt, axis, 0.0, (end - first, first + (end - first) // 2))
+    right = right_geometry(scan)
 
     def cause(frames=frames, degrees=degrees, **wrong) -> str | None:
         finding = verdict(frames, degrees, right._replace(**wrong)).finding
@@ -61,10 +77,11 @@ def checks(seed: int) -> dict[str, bool | float]:
     if tilt:
         nz, z_offset = found.slab or (10_000, 0)
         bottom = z_offset - nz // 2 - 0.5
-        rolled = verdict(varied_scans.make(seed, roll=3).attenuation(), degrees, Given(tilt))
+        leaning = varied_scans.make(seed, roll=3).attenuation()
+        rolled = verdict(leaning, degrees, Given(tilt))
         whole, half = (
             verdict(frames, degrees, right._replace(slab=(count, right.slab[1])))
-            for count in (end - first, (end - first) // 2)
+            for count in (right.slab[0], right.slab[0] // 2)
         )
         result |= {
             "not a faint sheet, which stops": not found.guessed,
@@ -77,8 +94,83 @@ def checks(seed: int) -> dict[str, bool | float]:
             "  or solves the whole sample": bool(half.finding or half.slab),
             "the right slices are solved as given": not whole.slab,
             "a roll of 3 degrees found to 0.5": abs(rolled.roll - 3) <= 0.5,
+            "  and goes on if it is given": not cause(leaning, roll=3.0),
         }
     return result
+
+
+def volume_error(
+    scan: varied_scans.VariedScan, frames: np.ndarray, degrees: np.ndarray, given: Given
+) -> float:
+    """The relative error of a solve in this process, within the detector's width of the axis."""
+    angles, (_, height, width), (nz, z_offset) = np.radians(degrees), frames.shape, given.slab
+    seen = survey.survey(frames[:: max(len(frames) // survey.SURVEY_FRAMES, 1)], given.tilt)
+    grid, offset = survey.choose_grid(seen, angles, given.tilt, width, given.axis)
+    shape = height, width, given.axis, nz, survey.DEFAULT_WEIGHTING, grid, z_offset
+    g = make_geometry(angles, given.tilt, *shape, given.roll, offset)
+    frames = upright(frames, g.axis, g.roll)
+    padded = margin.fill(g, margin.solve_coarse(g, frames), frames) if g.wide else None
+    operator = serial.Operator(g)
+    data_term = operator.backproject(spectra.pad(g, frames) if padded is None else padded)
+    threshold = survey.tv_threshold(g, seen, operator.planes.lipschitz, survey.DEFAULT_TV_WEIGHT)
+    volume = serial.Solver(operator, data_term, threshold).run(ITERATIONS)
+    n = width - width % 2
+    middle = slice((g.n - n) // 2, (g.n + n) // 2)
+    shapes = scan.shapes.copy()
+    shapes[:, 3] -= z_offset
+    truth = projector.sample_rows(shapes, n, nz)
+    return float(np.linalg.norm(volume[middle, :, middle] - truth) / np.linalg.norm(truth))
+
+
+def mistakes(seed: int) -> Iterator[tuple[str, np.ndarray, np.ndarray, Given]]:
+    """The name, frames, angles and options of each run. All are given the sample's slices."""
+    scan = varied_scans.make(seed)
+    frames, degrees, right = scan.attenuation(), scan.degrees, right_geometry(scan)
+    yield "no axis given", frames, degrees, right._replace(axis=None, roll=None)
+    yield "axis 1.5 pixels off", frames, degrees, right._replace(axis=scan.axis + 1.5)
+    yield "axis 6 pixels off", frames, degrees, right._replace(axis=scan.axis - 6)
+    yield "radians", frames, np.radians(degrees), right
+    yield "degrees", frames, np.degrees(degrees), right
+    yield "negative", -frames, degrees, right
+    yield "order", np.random.default_rng(0).permutation(frames), degrees, right
+    if scan.tilt:
+        yield "other sign", frames, degrees, right._replace(tilt=-scan.tilt)
+    rolled = varied_scans.make(seed, roll=3).attenuation()
+    yield "a roll of 3 degrees", rolled, degrees, right._replace(axis=None, roll=None)
+
+
+def volumes(seed: int) -> dict[str, bool | float]:
+    """Whether each run stops, or else has at most 1.3 times the error of the right geometry."""
+    scan = varied_scans.make(seed)
+    clean = cache(
+        lambda: volume_error(scan, scan.attenuation(), scan.degrees, right_geometry(scan))
+    )
+    result = {}
+    for name, frames, degrees, given in mistakes(seed):
+        found = verdict(frames, degrees, given)
+        roll = 3 * ("roll" in name)
+        near = abs(found.axis - scan.axis) <= 0.1 and abs(found.roll - roll) <= 0.1
+        solved = given._replace(axis=found.axis, roll=found.roll)
+        result[name] = bool(
+            found.finding
+            or (given.axis is None and near)
+            or volume_error(scan, frames, degrees, solved) <= WRONG * clean()
+        )
+    return result | {"no wrong volume exits 0": all(result.values())}
+
+
+def lattices(seed: int) -> dict[str, bool | float]:
+    scan = varied_scans.make(seed)
+    if "cells" not in scan.kinds:
+        return {}
+    frames, right = scan.attenuation(), right_geometry(scan)
+    found = verdict(frames, scan.degrees, right._replace(axis=None, roll=None))
+    return {
+        "the axis is within a pixel, or stops": bool(found.finding)
+        or abs(found.axis - scan.axis) <= 1,
+        "goes on without an axis": not found.finding,
+        "goes on with the right axis": not verdict(frames, scan.degrees, right).finding,
+    }
 
 
 def tilt(seed: int) -> dict[str, bool | float]:
@@ -143,4 +235,5 @@ if __name__ == "__main__":
         cost()
     else:
         seeds = range(*map(int, sys.argv[2:])) if sys.argv[2:] else range(varied_scans.COUNT)
-        tabulate({"checks": checks, "tilt": tilt}[sys.argv[1]], seeds)
+        measures = {each.__name__: each for each in (checks, volumes, lattices, tilt)}
+        tabulate(measures[sys.argv[1]], seeds)

@@ -34,6 +34,8 @@ _AXIS_STEPS = 8  # of the search for the axis, in a pixel
 _LEAST_OVERLAP = 0.3
 _SEAM_STEPS = 4  # a half turn may fall short by so many of its steps
 _VIEWS_PER_TASK = 8
+_BEYOND_DOUBT = 6.0  # times the agreement that wrong axes have by chance
+_STRONG = 3.0  # times the median power: a frequency above this may be a lattice's
 
 
 class Pairs(NamedTuple):
@@ -83,11 +85,22 @@ class Fit(NamedTuple):
         return self.agreement > min(4.5 * self.chance, max(2 * self.chance, 6.5 * self.noise))
 
     @property
+    def clarity(self) -> float:
+        """How many times better the best axis fits than a wrong one does by chance."""
+        return self.agreement / self.chance
+
+    @property
+    def is_beyond_doubt(self) -> bool:
+        """Whether no other axis comes near, as many do for a lattice."""
+        return self.clarity > _BEYOND_DOUBT
+
+    @property
     def peaks(self) -> np.ndarray:
         """The axes that fit better than their neighbours, and than noise would."""
         before, middle, after = self.misfits[:-2], self.misfits[1:-1], self.misfits[2:]
-        dips = (middle < before) & (middle <= after) & (middle < 1 - 2 * self.noise)
-        return (np.flatnonzero(dips) + 1) / _AXIS_STEPS
+        dips = (middle < before) & (middle <= after) & (middle < 1 - self.noise)
+        around = (np.arange(dip, dip + 3) for dip in np.flatnonzero(dips))
+        return np.array([lowest(near / _AXIS_STEPS, self.misfits[near]) for near in around])
 
     def beats(self, misfit: float) -> bool:
         """Whether this surely explains twice as much as a rival with that misfit."""
@@ -143,7 +156,10 @@ class Agreement:
         self._frequencies = np.add.outer(1j * kv, 2 * np.pi * ku).astype(np.complex64)
         power = _smooth_power(self._spectra)
         self._spectra *= power**-0.5
-        self._worth = _worth(power, self._frequencies, self._width, height)
+        coherence = _coherence(power, self._frequencies, self._width, height)
+        self._worth = coherence / (1 - coherence**2)  # what a frequency says about the geometry
+        self.expected = float(np.sum(coherence * self._worth) / max(self._worth.sum(), 1e-30))
+        """The agreement that the noise would allow, if all the sample stayed in view."""
         # Views that don't quite face each other see far features shifted, either way.
         self._worth *= np.exp(-((self._frequencies.real * (askew * self._width / 2)) ** 2))
         # The spectra have four cells for each frequency, and a pair uses up two frequencies.
@@ -172,12 +188,20 @@ class Agreement:
         across = abs(_lines(pairs, tilt).real) * self._width / (2 * np.pi)
         return pairs.take((off <= usual_step(angles)) & (across >= _FEWEST_CYCLES / 2))
 
-    def fit(self, pairs: Pairs, tilt: float, roll: float = 0.0) -> Fit:
-        """Compare the pairs under a tilt and a roll, for every axis at once."""
+    def fit(self, pairs: Pairs, tilt: float, roll: float = 0.0, irregular: bool = False) -> Fit:
+        """Compare the pairs under a tilt and a roll, for every axis at once.
+
+        A lattice puts its power in a few frequencies, which agree about many axes. `irregular`
+        plays those down, and leaves the lattice's flaws and everything else, which agree about one.
+        """
         length = self._width * _AXIS_STEPS
         line, lean = _lines(pairs, tilt), np.complex64(np.exp(1j * roll))
         one, other = line * lean, -line.conj() * lean
         first, second = self._read(pairs.first, one), self._read(pairs.second, other)
+        if irregular and len(first):
+            both = abs(first) ** 2 + abs(second) ** 2
+            weight = (1 + (both / (_STRONG * np.median(both) + 1e-30)) ** 2) ** -0.5
+            first, second = first * weight, second * weight
         power = float(np.vdot(first, first).real + np.vdot(second, second).real) / 2
         if not power:
             return Fit(np.ones(length), self._width / 2, 1.0, 1.0, 0.0)
@@ -278,14 +302,14 @@ def _smooth_power(spectra: np.ndarray) -> np.ndarray:
     return np.exp(bell(len(power)) @ level @ bell(power.shape[1]).T)
 
 
-def _worth(power: np.ndarray, frequencies: np.ndarray, width: int, height: int) -> np.ndarray:
-    """How much each frequency says about the geometry, given the noise at the highest ones."""
+def _coherence(power: np.ndarray, frequencies: np.ndarray, width: int, height: int) -> np.ndarray:
+    """How well each frequency can agree, given the noise at the highest ones; 0 if unusable."""
     noise = np.median(power[abs(frequencies.real) > 0.75 * np.pi])
     coherence = _COHERENCE * np.clip(1 - 1.15 * noise / power, 0.002, 1)
     cycles = abs(frequencies.real) * width / (2 * np.pi)
     usable = (cycles >= _FEWEST_CYCLES / 2) & (abs(frequencies) <= _HIGHEST)
     usable &= np.hypot(cycles, frequencies.imag * height / (2 * np.pi)) >= _FEWEST_CYCLES
-    return usable * coherence / (1 - coherence**2)
+    return usable * coherence
 
 
 def _stripes(mean_view: np.ndarray) -> np.ndarray:

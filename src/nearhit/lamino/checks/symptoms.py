@@ -1,6 +1,7 @@
 """Mistakes that show in a scan's views under any tilt and axis."""
 
 import math
+from statistics import NormalDist
 
 import numpy as np
 
@@ -15,6 +16,13 @@ _COARSE_BLOCKS = 8  # across a view; what moves stays within one from a view to 
 _FEWEST_VIEWS, _PATTERNS = 48, 4
 _STEADY = 3.5  # standard deviations of the correlation between unrelated views
 _SMOOTH = 0.88  # the correlation between neighbours of a pattern that surely is in order
+_FLARE = 4.5  # noise exceeds the logarithm of its count by this much once in 90 scans
+_SCALES = 8, 16, 32, 64  # blocks across a view
+_SPIKE = 3.0  # standard deviations of a view's blocks
+_SMOOTHER = 4.0  # standard deviations of chance
+_REGULAR = 2.0  # standard deviations of chance
+_TWINS = 3  # pairs that may be of one view taken twice
+_STANDS_OUT = 1.1  # of the likeness that the closest pairs have by chance
 _ABOVE_NOISE = 1.15  # of the strongest pattern that noise would make
 
 
@@ -80,12 +88,68 @@ def shows_turning(views: np.ndarray, angles: np.ndarray) -> bool:
     return _patterns(views, angles)[0] > _STEADY / math.sqrt(len(views))
 
 
+def shows_a_lattice(views: np.ndarray) -> bool:
+    """Whether a frequency flares up in a few views, as it does when a lattice lines up."""
+    mean = views.mean(axis=0)
+    power = np.array([abs(np.fft.rfft2(view - mean)[:, 2:]) ** 2 for view in views])
+    power /= power.mean(axis=0) + 1e-30
+    power /= power.mean(axis=(1, 2), keepdims=True) + 1e-30
+    return bool(power.max() > math.log(power.size) + _FLARE)
+
+
 def is_shuffled(views: np.ndarray, angles: np.ndarray) -> bool:
     """Whether the views' strongest patterns all come and go at random as the angle grows."""
     if len(views) < _FEWEST_VIEWS:
         return False
     steadiness, strong = _patterns(views, angles)
     return strong and steadiness < _STEADY / math.sqrt(max(len(views), 100))
+
+
+def _likeness(views: np.ndarray, blocks: int) -> np.ndarray:
+    """`[view, view]`: the correlation of what moves, in standard deviations among all pairs."""
+    moving = block_means(views, blocks)[0].reshape(len(views), -1)
+    moving -= moving.mean(axis=0)
+    moving -= moving.mean(axis=1, keepdims=True)
+    moving /= moving.std(axis=1, keepdims=True) + 1e-20
+    moving = moving.clip(-_SPIKE, _SPIKE)
+    products = moving @ moving.T
+    pairs = products[np.triu_indices(len(views), 1)]
+    return (products - pairs.mean()) / (pairs.std() + 1e-20)
+
+
+def _continuity(likeness: np.ndarray, angles: np.ndarray) -> float:
+    """How alike the views at neighbouring angles are, in standard deviations of chance."""
+    order = around_the_arc(angles)[0]
+    return float(likeness[order[:-1], order[1:]].sum() / math.sqrt(len(order) - 1))
+
+
+def runs_smoother(views: np.ndarray, rival: np.ndarray, angles: np.ndarray) -> bool:
+    """Whether the neighbours under the `rival` angles are surely more alike than under `angles`."""
+    scales = (_likeness(views, blocks) for blocks in _SCALES)
+    gains = [_continuity(each, rival) - _continuity(each, angles) for each in scales]
+    return max(gains) > _SMOOTHER
+
+
+def has_lost_its_neighbours(views: np.ndarray, angles: np.ndarray) -> bool:
+    """Whether each view is like a few others, which are not those at the next angles.
+
+    Noise, and a beam that flickers, make no few pairs stand out from the rest.
+    """
+    count = len(views)
+    if count < _FEWEST_VIEWS:
+        return False
+    scales = [_likeness(views, blocks) for blocks in _SCALES]
+    if max(_continuity(each, angles) for each in scales) > _STEADY:
+        return False
+    first, second = np.triu_indices(count, 1)
+    ranks = np.arange(_TWINS, count // 2)
+    by_chance = np.mean([NormalDist().inv_cdf(1 - (rank + 1) / len(first)) for rank in ranks])
+    pairs = max((each[first, second] for each in scales), key=lambda x: np.sort(x)[~ranks].mean())
+    closest = np.argsort(-pairs)[: count // 2]
+    # A lattice in the right order looks the same again after a multiple of 30 degrees.
+    turned = np.cos(12 * (angles[first] - angles[second])[closest])
+    regular = turned.sum() > _REGULAR * math.sqrt(len(closest) / 2)
+    return bool(pairs[closest[ranks]].mean() > _STANDS_OUT * by_chance and not regular)
 
 
 def is_out_of_order(views: np.ndarray, angles: np.ndarray) -> bool:

@@ -1,0 +1,87 @@
+"""Scans that mislead the views' plain agreement: lattices, round rims, corners and noise."""
+
+import numpy as np
+import pytest
+
+from benchmarks import geometry_checks, varied_scans
+from benchmarks.geometry_checks import verdict
+from nearhit.lamino.checks.examine import Given
+from nearhit.lamino.simulation import projector
+from nearhit.lamino.simulation.projector import Kind, shapes
+
+
+def examined(seed, roll=0):
+    scan = varied_scans.make(seed, roll)
+    frames = scan.attenuation()
+    right = verdict(frames, scan.degrees, Given(scan.tilt, scan.axis, roll))
+    assert right.finding is None
+    return scan, verdict(frames, scan.degrees, Given(scan.tilt))
+
+
+@pytest.mark.parametrize("seed", [106, 614, 695, 3065, 10514, 11077, 13667])
+def test_a_lattices_flaws_show_its_axis(seed):
+    scan, found = examined(seed)
+    assert (found.finding, found.axis) == (None, pytest.approx(scan.axis, abs=0.5))
+
+
+@pytest.mark.parametrize("seed", [10375, 10597, 10887])
+def test_the_rim_of_an_untilted_disc_is_not_taken_for_its_axis(seed):
+    scan, found = examined(seed)
+    assert (found.finding, found.axis) == (None, pytest.approx(scan.axis, abs=0.5))
+
+
+@pytest.mark.parametrize("seed", [10021, 10366, 11925, 12419])
+def test_a_lattice_that_fits_several_axes_asks_for_one(seed):
+    assert examined(seed)[1].finding.cause == "no axis"
+
+
+@pytest.mark.parametrize(
+    "half, tilt, arc, axis",
+    [(50, 0, 180, 50.3), (50, 25, 180, 41), (50, 40, 360, 41), (60, 40, 180, 41)],
+)
+def test_a_corner_that_leaves_the_views_is_not_taken_for_the_axis(half, tilt, arc, axis):
+    degrees, plate = np.arange(120) * arc / 120, shapes(Kind.BOX, [0, 0, 0], [half, half, 9], 0.02)
+    frames = projector.project(plate, np.radians(degrees), np.radians(tilt), 56, 96, axis)
+    frames += np.random.default_rng(0).normal(0, 0.005, frames.shape)
+    found = verdict(frames, degrees, Given(tilt))
+    assert found.finding.cause == "no axis" if found.finding else abs(found.axis - axis) < 1
+    assert verdict(frames, degrees, Given(tilt, axis)).finding is None
+
+
+@pytest.mark.parametrize("seed", [602, 604, 610, 630, 635, 642])
+def test_the_roll_of_a_lattice_or_of_a_plain_outline_is_found(seed):
+    assert examined(seed, roll=3)[1].roll == pytest.approx(3, abs=0.5)
+
+
+@pytest.mark.parametrize("seed", [625, 10416, 11186])
+def test_a_lattices_mean_view_invents_no_roll(seed):
+    assert examined(seed)[1].roll == 0
+
+
+@pytest.mark.parametrize(
+    "seed, mistake, cause",
+    [
+        (610, "other sign", "tilt"),
+        (610, "radians", "radians"),
+        (10366, "radians", "radians"),
+        (664, "degrees", "degrees"),
+        (669, "degrees", "degrees"),
+        (669, "order", "order"),
+        (602, "order", "order"),
+    ],
+)
+def test_a_mistake_is_named_where_the_views_agree_in_spite_of_it(seed, mistake, cause):
+    run = next(run for name, *run in geometry_checks.mistakes(seed) if name == mistake)
+    assert verdict(*run).finding.cause == cause
+
+
+@pytest.mark.parametrize("patterns", [1, 3, 8])
+def test_a_beam_that_flickers_over_a_round_sample_is_not_taken_for_shuffled_frames(patterns):
+    rng, degrees = np.random.default_rng(patterns), np.arange(120) * 3.0
+    rod = shapes(Kind.CYLINDER, [0, 0, 0], [30, 30, 12], 0.02)
+    frames = projector.project(rod, np.radians(degrees), 0, 32, 96, 50.3)
+    stripes = np.cos(np.outer(rng.uniform(0.1, 1, patterns), np.arange(32)))
+    frames += (rng.normal(0, 0.02, (120, patterns)) @ stripes)[..., None]
+    frames += rng.normal(0, 0.005, frames.shape)
+    found = verdict(frames, degrees, Given(0))
+    assert (found.finding, found.axis) == (None, pytest.approx(50.3, abs=0.25))
