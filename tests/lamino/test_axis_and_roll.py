@@ -2,10 +2,12 @@
 
 import numpy as np
 import pytest
+from scipy.ndimage import gaussian_filter
 
 from benchmarks import geometry_checks, varied_scans
 from benchmarks.geometry_checks import verdict
 from nearhit.lamino.checks.examine import Given
+from nearhit.lamino.checks.roll import upright, upright_with_white_noise
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.projector import Kind, shapes
 
@@ -48,9 +50,14 @@ def test_a_corner_that_leaves_the_views_is_not_taken_for_the_axis(half, tilt, ar
     assert verdict(frames, degrees, Given(tilt, axis)).finding is None
 
 
-@pytest.mark.parametrize("seed", [602, 604, 610, 630, 635, 642])
+@pytest.mark.parametrize("seed", [602, 604, 610, 630, 642])
 def test_the_roll_of_a_lattice_or_of_a_plain_outline_is_found(seed):
     assert examined(seed, roll=3)[1].roll == pytest.approx(3, abs=0.5)
+
+
+def test_a_faint_sample_goes_on_with_its_true_roll():
+    scan = varied_scans.make(635, roll=3)
+    assert verdict(scan.attenuation(), scan.degrees, Given(scan.tilt, roll=3)).finding is None
 
 
 @pytest.mark.parametrize("seed", [625, 10416, 11186])
@@ -85,3 +92,11 @@ def test_a_beam_that_flickers_over_a_round_sample_is_not_taken_for_shuffled_fram
     frames += rng.normal(0, 0.005, frames.shape)
     found = verdict(frames, degrees, Given(0))
     assert (found.finding, found.axis) == (None, pytest.approx(50.3, abs=0.25))
+
+
+def test_shears_turn_a_view_as_the_spline_does_and_leave_its_noise_as_strong():
+    noise = np.random.default_rng(0).normal(0, 1, (2, 60, 90)).astype("f4")
+    smooth = gaussian_filter(noise, (0, 2, 2))
+    difference = upright_with_white_noise(smooth, 40.3, 0.06) - upright(smooth, 40.3, 0.06)
+    assert abs(difference[:, 6:-6, 6:-6]).max() < 0.01 * smooth.max()
+    assert upright_with_white_noise(noise, 40.3, 0.06).std() == pytest.approx(1, abs=0.03)

@@ -27,7 +27,7 @@ from nearhit.lamino.checks.explanation import (
 )
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.outline import Lean
-from nearhit.lamino.checks.roll import upright
+from nearhit.lamino.checks.roll import upright_with_white_noise
 from nearhit.lamino.checks.sampling import Sampling, usual_step
 from nearhit.lamino.checks.symptoms import is_negative
 from nearhit.lamino.sheets import is_featureless, is_sheet
@@ -79,7 +79,7 @@ def examine(
     finding = Finding("negative") if given.nonnegative and is_negative(views) else None
 
     def unrolled(axis: float, roll: float) -> np.ndarray:
-        return upright(views, sampling.binned(axis), math.radians(roll))
+        return upright_with_white_noise(views, sampling.binned(axis), math.radians(roll))
 
     own = Explanation(sampling, unrolled(axis, roll), given.tilt, sampling.angles, pool)
     if roll and own.best.agreement < 0.5:  # the given roll may be too far off to search from
