@@ -12,6 +12,9 @@ _MOST_SATURATED = 0.01  # of the pixels
 _MOST_GAPS = 0.25
 _MOST_GAP_VALUES = 4
 _OUT_OF_SCALE = 8  # times an ordinary bright pixel
+_BRIGHT = 100  # counts
+_SHORTEST_LINE = 4
+_EDGE = 0.2  # of the brightness: the least step from a gap to the pixels beside it
 _SAMPLED_PIXELS = 1 << 16
 
 
@@ -50,7 +53,29 @@ def find_gaps(projections: np.ndarray, flats: np.ndarray | None) -> dict[float, 
         for value in values[np.argsort(-counts, kind="stable")][:_MOST_GAP_VALUES].tolist():
             if 0 < (pixels := _holds(frames, value)).mean() <= _MOST_GAPS:
                 gaps[float(value)] = gaps.get(value, False) | pixels
+    if flats is not None and len(projections) > 1:
+        for lines in (projections, projections.swapaxes(1, 2)):
+            for value in _fixed_lines(lines):
+                if (pixels := _holds(projections, value)).mean() <= _MOST_GAPS:
+                    gaps[value] = gaps.get(value, False) | pixels
     return gaps
+
+
+def _fixed_lines(frames: np.ndarray) -> list[float]:
+    """Values that fill whole rows of every frame, and that the rows beside them are far from."""
+    if frames.shape[2] < _SHORTEST_LINE:
+        return []
+    lines = frames[:, :, :: max(1, frames.shape[2] // 64)].astype(np.float64)
+    level = np.median(lines, axis=(0, 2))
+    fixed = (lines == level[:, None]).all(axis=(0, 2))
+    found = []
+    for value in np.unique(level[fixed]).tolist()[:_MOST_GAP_VALUES]:
+        own = fixed & (level == value)
+        beside = ~own & (np.r_[own[1:], False] | np.r_[False, own[:-1]])
+        far = np.abs(level[beside] - value) > _EDGE * max(abs(value), np.quantile(level, 0.7))
+        if far.any() and far.all():
+            found.append(value)
+    return found
 
 
 def _ceiling(frames: np.ndarray, usable: np.ndarray, noisy: bool) -> float | None:
@@ -74,18 +99,32 @@ def _differ(frames: np.ndarray) -> bool:
     return bool((frames[0] != frames[-1]).mean() > 0.05)
 
 
+def _stuck(flats: np.ndarray, darks: np.ndarray) -> np.ndarray:
+    """Bright pixels that have no noise in a noisy scan, as each is at a ceiling of its own."""
+    if len(flats) < 3 or not (_differ(flats) or _differ(darks)):
+        return np.zeros(flats.shape[1:], bool)
+    twice = (flats[0] == flats[1]) & (flats[0] > _BRIGHT + darks[0].astype(np.float32))
+    always = twice & (flats[0] == flats[2])
+    return always & (2 * always.sum() > twice.sum())  # few counts repeat by chance
+
+
 def check_saturation(
     path: str, projections: np.ndarray, flats: np.ndarray, darks: np.ndarray, usable: np.ndarray
 ) -> None:
     """Stop if counts are clipped. `usable` is False in gaps."""
     ceiling = _ceiling(flats, usable, _differ(flats))
     ceiling = ceiling or _ceiling(projections, usable, _differ(flats) or _differ(darks))
-    if ceiling is None:
-        return
-    shares = [float((frames == ceiling).mean()) for frames in (flats, projections)]
+    if ceiling is not None:
+        clipped, where = [flats == ceiling, projections == ceiling], f"at {ceiling:.0f}"
+    else:
+        stuck = _stuck(flats, darks) & usable
+        clipped, where = [stuck, stuck & (projections == flats[0])], "at their own ceilings"
+        if clipped[1].mean() <= _MOST_SATURATED:
+            return
+    shares = [float(marks.mean()) for marks in clipped]
     raise NearhitError(
         f"{path} is saturated: {shares[0]:.0%} of the flats' pixels and {shares[1]:.0%} of the "
-        f"projections' are clipped at {ceiling:.0f}, so densities would be wrong. Scan again with "
+        f"projections' are clipped {where}, so densities would be wrong. Scan again with "
         f"a shorter exposure, or choose unclipped rows with --start-row and --end-row"
     )
 

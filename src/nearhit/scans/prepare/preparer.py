@@ -81,8 +81,11 @@ class Preparer:
             if self._dark is not None and self._gain is not None:
                 out -= self._dark
                 out *= self._gain
-            if len(self._beam):
-                out /= self._beam[first : first + len(raw), None, None]
+            if len(beam := self._beam[first : first + len(raw), None, None]):
+                if self._take_log:
+                    out /= beam
+                else:
+                    out += np.log(beam)
             for value in self._mends.gap_values:
                 out[raw == raw.dtype.type(value)] = np.nan
 

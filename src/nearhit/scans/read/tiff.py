@@ -147,15 +147,28 @@ def read_references(path: Path, role: str) -> Frames:
     return frames
 
 
+def _folders_in(path: Path) -> list[Path]:
+    """The sub-folders. One that has no word for a role and holds only folders stands for those."""
+    found = []
+    for folder in filter(Path.is_dir, _visible(path)):
+        named = _words(folder) & (_WORDS["flat"] | _WORDS["dark"] | _VOLUME_WORDS)
+        inner = [] if named or files_in(folder) else list(filter(Path.is_dir, _visible(folder)))
+        found += inner or [folder]
+    return found
+
+
 def _add_sub_folders(path: Path, roles: dict[str, list[Path]]) -> None:
     """Fill the roles that no file in `path` has from the folders in it."""
-    folders = [entry for entry in _visible(path) if entry.is_dir()]
+    folders = _folders_in(path)
     for role in ("dark", "flat"):
         named = [folder for folder in folders if _words(folder) & _WORDS[role]]
         folders = [folder for folder in folders if folder not in named]
         roles[role] = roles[role] or [file for folder in named for file in files_in(folder)]
     own = roles["projection"]
-    if own and (len(_series(own)) < len(own) or _inspect(own[0])[0][0] > 1):
+    # Files that all have one word, such as `flat`, are references if projections lie below.
+    shared = frozenset.intersection(*map(_words, own)) if own else frozenset()
+    loose = next((role for role in ("dark", "flat") if shared & _WORDS[role]), None)
+    if own and not loose and (len(_series(own)) < len(own) or _inspect(own[0])[0][0] > 1):
         return  # a series or a multi-page file, unlike a lone preview
     named = [folder for folder in folders if _words(folder) & _WORDS["projection"]]
     if not any(map(files_in, named)):
@@ -170,6 +183,8 @@ def _add_sub_folders(path: Path, roles: dict[str, list[Path]]) -> None:
     inside = _by_role([file for folder in named for file in files_in(folder)])
     if inside["projection"]:
         roles["projection"] = inside["projection"]
+        if loose:
+            roles[loose] = roles[loose] or own
         for role in ("dark", "flat"):
             roles[role] = roles[role] or inside[role]
 

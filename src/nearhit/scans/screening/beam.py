@@ -16,6 +16,7 @@ LEAST_CHANGE = 0.005
 _UNLIT = 0.3  # of the brightest flat
 _ODD_FLAT = 0.08  # in mean attenuation, against the flats taken with it
 _LIT_DARK = 0.005  # of the beam
+_ONE_SIDED, _LEAST_PATCHES = 5, 16
 _HARMONICS = 5
 
 Misfit = Callable[[np.ndarray], np.ndarray]
@@ -86,16 +87,21 @@ class FlatVerdict:
 
 
 def judge_flats(
-    flats: np.ndarray, taken_at: np.ndarray | None, times: np.ndarray, misfit: Misfit
+    flats: np.ndarray, taken_at: np.ndarray | None, times: np.ndarray, misfit: Misfit, least: float
 ) -> FlatVerdict:
     """`flats` are levels above the dark, divided by the declared beam.
 
     `times` counts the projections taken before each projection, and `taken_at` those before each
     flat. Without it, flats may be in two groups, from before and after, if the projections agree.
+    `least` is a level that the projections reach even where their beam is weakest.
     """
     level = flats.mean(axis=1)
     lit = np.flatnonzero(level > _UNLIT * np.sort(level)[len(level) * 9 // 10])
     unlit = {int(at): "no beam" for at in np.setdiff1d(np.arange(len(flats)), lit)}
+    weak = level[lit] < (1 - _ODD_FLAT) * least
+    if np.count_nonzero(~weak) > 1:
+        unlit |= dict.fromkeys(lit[weak].tolist(), "dimmer than the projections")
+        lit = lit[~weak]
     steady = np.ones(len(times))
     if not len(lit):
         return FlatVerdict({}, steady)
@@ -125,9 +131,14 @@ def _odd_flats(flats: np.ndarray, group: np.ndarray) -> dict[int, str]:
     order = np.argsort(flats[group].mean(axis=1), kind="stable")
     usual = flats[group[order[len(group) // 2]]]
     counted = usual > 0.1 * usual.mean()
-    loss = -np.log(np.maximum(flats[group][:, counted] / usual[counted], 1e-3)).mean(axis=1)
+    losses = -np.log(np.maximum(flats[group][:, counted] / usual[counted], 1e-3))
+    loss = losses.mean(axis=1)
+    # Noise and a beam that wanders brighten some patches as much as they darken others.
+    local = losses - np.median(losses, axis=1, keepdims=True)
+    shaded = local.max(axis=1) > np.maximum(_ODD_FLAT, -_ONE_SIDED * local.min(axis=1))
+    shaded &= counted.sum() >= _LEAST_PATCHES
     flicker = np.median(np.abs(loss[order[len(group) // 2 :]]))
-    return {
+    return dict.fromkeys(group[shaded].tolist(), "something is in view") | {
         int(at): f"{'dimmer' if lost > 0 else 'brighter'} than the flats taken with it"
         for at, lost in zip(group, loss, strict=True)
         if abs(lost) > max(_ODD_FLAT, 6 * flicker)

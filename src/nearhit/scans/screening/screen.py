@@ -26,6 +26,9 @@ _DARKEST = 0.003  # transmission; anything darker counts as this
 _NO_BEAM = 0.02  # of the usual transmission
 _MOST_LEFT_OUT = 1 / 3
 _TOO_BRIGHT = 1.2  # transmission
+_BRIGHTER = 0.02  # the negative attenuation that noise may give a patch
+_OFF_THE_LINE = 0.008  # how far the beam may stray from the line between two groups of flats
+_MOST_ATTENUATION = 10  # larger values are phase, which no beam scales
 _FRINGE_ROWS = 8  # so few may lie wholly in a bright phase fringe
 
 
@@ -76,6 +79,9 @@ class _Screening:
         self._see(self._first_look())
         if scan.flats:
             self._judge_references(scan.flats)
+        else:
+            self._doubtful = list(self._lost())
+            self._follow_projections((0, -1))
         reasons = self._judge_projections()
         self._left_out[:0] = [
             LeftOut("projection", int(scan.numbers[at]), reasons[at]) for at in sorted(reasons)
@@ -174,41 +180,71 @@ class _Screening:
 
         everything = scan.layout.projections
         mixed = flats.stack is everything.stack
+        shown = self._shown_beam(declared)
+        passed = np.quantile(self._transmission(declared), 0.9, axis=1)
+
+        def misfit(drift: np.ndarray) -> np.ndarray:
+            if shown is None:
+                return self._misfit(declared * drift)
+            return np.atleast_1d((np.log(drift) + shown.added).std())
+
         verdict = beam.judge_flats(
             levels[:, lit] / on_flats[:, None],
             np.searchsorted(everything.indices, flats.indices) if mixed else None,
             scan.numbers if mixed else np.arange(len(scan.numbers)),
-            lambda drift: self._misfit(declared * drift),
+            misfit,
+            np.quantile(passed[self._sound()], 0.05) * brightest[lit].mean(),
         )
         self._left_out += [LeftOut("flat", at, why) for at, why in sorted(verdict.reasons.items())]
         kept = np.delete(np.arange(len(flats)), list(verdict.reasons))
         self._open = np.where(lit, levels[kept].mean(axis=0), np.nan)
-        self._beam = declared * verdict.drift / on_flats[kept].mean()
-        if (verdict.drift != 1).any():
-            self._note_beam("interpolated between flats from different times", verdict.drift)
-        elif declared is exposed:
-            self._follow_projections(mixed and flats.indices[0] > everything.indices[-1])
-
-    def _follow_projections(self, flats_last: bool) -> None:
-        """Allow for a change of beam that only the projections show."""
-        sound = ~np.isin(np.flatnonzero(self._seen), self._doubtful)
-        attenuation = -np.log(np.maximum(self._transmission(self._beam)[sound], _DARKEST))
-        every = self._scan.numbers
-        times, angles = every[self._seen][sound], self._scan.angles[self._seen][sound]
-        if (air := undeclared_beam.from_air(attenuation, times)) is not None:
-            action, added = "followed the air beside the sample", np.interp(every, times, air)
-        elif rate := (
-            undeclared_beam.from_repeats(attenuation, times, angles)
-            or undeclared_beam.from_half_turn(attenuation, times, angles)
-        ):
-            action = "followed the decay between like views"
-            even = rate * (every - flats_last * len(self._scan.layout.projections))
-            straight = -np.log(np.interp(every, every[[0, -1]], np.exp(-even[[0, -1]])))
-            added = min(even, straight, key=lambda way: self._misfit(self._beam * np.exp(-way))[0])
+        self._beam = declared / on_flats[kept].mean()
+        before = not mixed or flats.indices[kept[0]] < everything.indices[-1]
+        if (verdict.drift == 1).all():
+            if declared is exposed:
+                self._follow_projections((0, -1)[: 2 - mixed] if before else (-1,))
+        elif shown and shown.any_shape and misfit(verdict.drift)[0] > _OFF_THE_LINE:
+            end = 0 if not mixed or flats.indices[kept[0]] < everything.indices[0] else -1
+            self._allow(shown.action, verdict.drift[end] * np.exp(shown.added[end] - shown.added))
         else:
+            self._allow("interpolated between flats from different times", verdict.drift)
+
+    def _sound(self) -> np.ndarray:
+        """Which of the seen projections are not lost. All, if none is."""
+        sound = ~np.isin(np.flatnonzero(self._seen), self._doubtful)
+        return sound | (not sound.any())
+
+    def _attenuation(self, strengths: np.ndarray) -> np.ndarray:
+        if self._scan.source.normalised == "attenuation":
+            return self._transmission(np.ones(len(strengths))) + np.log(strengths[self._seen, None])
+        return -np.log(np.maximum(self._transmission(strengths), _DARKEST))
+
+    def _shown_beam(self, strengths: np.ndarray) -> undeclared_beam.Shown | None:
+        attenuation, scan = self._attenuation(strengths), self._scan
+        if np.abs(attenuation).max() > _MOST_ATTENUATION:
+            return None
+        return undeclared_beam.shown(
+            attenuation, self._sound(), self._seen, scan.numbers, scan.angles
+        )
+
+    def _follow_projections(self, flats_at: tuple[int, ...]) -> None:
+        """Allow for a change of beam that only the projections show.
+
+        `flats_at` has the ends of the scan at which flats may have been taken, the likelier first.
+        """
+        if (shown := self._shown_beam(self._beam)) is None:
             return
-        self._beam = self._beam * np.exp(-added)
-        self._note_beam(action, np.exp(-added))
+        added = shown.added
+        if not shown.absolute:
+            least = np.median((self._attenuation(self._beam * np.exp(-added))[self._sound()]).min(1))
+            # Nothing is brighter than the beam, which rules out an end that would make it so.
+            end = next((at for at in flats_at if least + added[at] > -_BRIGHTER), flats_at[0])
+            added = added - added[end]
+        self._allow(shown.action, np.exp(-added))
+
+    def _allow(self, action: str, strengths: np.ndarray) -> None:
+        self._beam = self._beam * strengths
+        self._note_beam(action, strengths)
 
     def _note_beam(self, action: str, strengths: np.ndarray) -> None:
         low, high = (f"{value:.1%}" for value in (strengths.min(), strengths.max()))
@@ -244,10 +280,8 @@ class _Screening:
 
     def _misfit(self, strengths: np.ndarray) -> np.ndarray:
         """The unevenness of the mean attenuation and of the least, in frames that aren't lost."""
-        attenuation = -np.log(np.maximum(self._transmission(strengths), _DARKEST))
+        attenuation, sound = self._attenuation(strengths), self._sound()
         both = np.stack([attenuation.mean(axis=1), attenuation.min(axis=1)], axis=1)
-        sound = ~np.isin(np.flatnonzero(self._seen), self._doubtful)
-        sound |= not sound.any()
         return beam.unevenness(both[sound], self._scan.angles[self._seen][sound])
 
     def _judge_projections(self) -> dict[int, str]:
@@ -285,6 +319,7 @@ class _Screening:
         seen = np.flatnonzero(self._seen)
         values = self._transmission(self._beam)
         if self._scan.source.normalised == "attenuation":
+            values = self._attenuation(self._beam)
             attenuation, unlit = values.mean(axis=1), np.isnan(self._levels[seen]).all(axis=1)
             attenuation /= max(1, np.quantile(np.abs(values), 0.9))  # phase has any scale
         else:

@@ -4,15 +4,65 @@
 every patch, which tells it from a sample that moves or a plate that turns.
 """
 
+from dataclasses import dataclass
+
 import numpy as np
+
+from nearhit.scans.screening.beam import unevenness
+from nearhit.scans.screening.shared_change import from_shared_change
 
 _LEAST_DECAY = 0.01  # in attenuation
 _AIR = 0.01  # the most attenuation that air shows next to the flats
+_BRIGHT_AIR = 0.03  # negative attenuation that only a stronger beam than the flats' explains
 _LEAST_AIR_PATCHES = 3
 _LEAST_VIEWS = 12
 _END_VIEWS, _SEAM = 6, np.radians(8)  # at each end of a half turn, and how nearly they must meet
 _UNEVEN = 0.15  # of the range of a view's patches
 _SURE = 8  # standard errors
+_SHALLOW, _MANY = 0.35, 0.1  # in attenuation, and of the scan
+
+
+@dataclass(frozen=True)
+class Shown:
+    """What the beam adds to each projection: if not `absolute`, but for a constant.
+
+    Without `any_shape`, only the whole change was measured, and it is taken as steady.
+    """
+
+    action: str
+    added: np.ndarray
+    absolute: bool = False
+    any_shape: bool = True
+
+
+def shown(
+    attenuation: np.ndarray,
+    sound: np.ndarray,
+    seen: np.ndarray,
+    every: np.ndarray,
+    angles: np.ndarray,
+) -> Shown | None:
+    """`seen` marks the projections that `attenuation` has, and `every` gives the times of all."""
+    times, angles = every[seen], angles[seen]
+    mean = attenuation.mean(axis=1)
+    # A long run of slightly dim frames may be a beam that fell or was refilled, and no rig.
+    dim = ~sound & (np.abs(mean - np.median(mean[sound])) < _SHALLOW)
+    for kept in (sound | dim, sound) if dim.mean() > _MANY else (sound,):
+        views, when = attenuation[kept], times[kept]
+        if (air := from_air(views, when)) is not None:
+            return Shown("followed the air beside the sample", np.interp(every, when, air), True)
+        if (shared := from_shared_change(views, when, angles[kept])) is not None:
+            action = "followed the change that the whole frame shows"
+            return Shown(action, np.interp(every, when, shared))
+    angles = angles[sound]
+    if not (rate := from_repeats(views, when, angles) or from_half_turn(views, when, angles)):
+        return None
+    even = rate * (every - every[0])
+    straight = -np.log(np.interp(every, every[[0, -1]], np.exp(-even[[0, -1]])))
+    added = min(
+        even, straight, key=lambda way: unevenness((mean - way[seen])[sound, None], angles)[0]
+    )
+    return Shown("followed the decay between like views", added, any_shape=False)
 
 
 def from_air(attenuation: np.ndarray, times: np.ndarray) -> np.ndarray | None:
@@ -28,6 +78,8 @@ def from_air(attenuation: np.ndarray, times: np.ndarray) -> np.ndarray | None:
     air = clearest[:, alike].mean(axis=1)
     ends = np.polynomial.Polynomial.fit(times, air, 3)(times[[0, -1]])
     error = 4 * noise / np.sqrt(alike.sum() * len(times))
+    if np.median(air) < -_BRIGHT_AIR - 3 * noise:
+        return air
     # A plate that covers the detector absorbs at both ends of the scan. Air matches the flats.
     if np.abs(ends).min() > _AIR + 3 * error or np.ptp(ends) < max(_LEAST_DECAY, _SURE * error):
         return None
