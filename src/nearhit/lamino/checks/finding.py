@@ -59,7 +59,8 @@ _MESSAGES: dict[Cause, str] = {
     "degrees": "the angles were read as radians, but fit the scan much better as degrees{figures}; "
     "pass --angle-units degrees",
     "negative": "the sample is negative in the projections, as in phase data, and a volume without "
-    "negative values can't explain that; pass --allow-negative",
+    "negative values can't explain that. For phase data, pass --allow-negative. If the frames are "
+    "counts, the flats are too dim: pass ones of the same beam and exposure with --flat-file-name",
     "order": "the projections are not in the order of their angles: frames that look alike are "
     "given angles far apart; name the files, or list the angles, so that the two orders match",
 }

@@ -24,13 +24,17 @@ Misfit = Callable[[np.ndarray], np.ndarray]
 
 
 def unevenness(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
-    """How much of each column of `attenuation` a turning sample doesn't explain.
+    return unexplained(attenuation, angles).std(axis=0)
+
+
+def unexplained(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
+    """The part of each column of `attenuation` that a turning sample doesn't explain.
 
     A sample's changes are smooth and repeat every half turn, whereas a beam's go with time.
     """
     turns = np.outer(angles, 2 * np.arange(1 + min(_HARMONICS, len(angles) // 8)))
     smooth = np.hstack([np.cos(turns), np.sin(turns[:, 1:])])
-    return (attenuation - smooth @ np.linalg.lstsq(smooth, attenuation, rcond=1e-6)[0]).std(axis=0)
+    return attenuation - smooth @ np.linalg.lstsq(smooth, attenuation, rcond=1e-6)[0]
 
 
 def lit_darks(darks: np.ndarray, flat_level: float) -> np.ndarray:

@@ -15,7 +15,7 @@ from nearhit.scans.prepare import pixel_values
 from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.prepare.references import darks_for
 from nearhit.scans.scan import Scan
-from nearhit.scans.screening import beam, lost_frames, undeclared_beam
+from nearhit.scans.screening import beam, lost_frames, seams, undeclared_beam
 from nearhit.scans.screening.levels import Patches, cheap_band
 
 SMALL_SCAN = 16 << 20
@@ -83,6 +83,9 @@ class _Screening:
             self._doubtful = list(self._lost())
             self._follow_projections((0, -1))
         reasons = self._judge_projections()
+        self._doubtful = list(reasons)
+        if self._checks and self._seen.all():
+            self._check_order()
         self._left_out[:0] = [
             LeftOut("projection", int(scan.numbers[at]), reasons[at]) for at in sorted(reasons)
         ]
@@ -236,9 +239,11 @@ class _Screening:
             return
         added = shown.added
         if not shown.absolute:
-            least = np.median((self._attenuation(self._beam * np.exp(-added))[self._sound()]).min(1))
-            # Nothing is brighter than the beam, which rules out an end that would make it so.
-            end = next((at for at in flats_at if least + added[at] > -_BRIGHTER), flats_at[0])
+            steady = self._attenuation(self._beam * np.exp(-added))[self._sound()]
+            light = np.median(np.quantile(steady, 0.15, axis=1))
+            # Only fringes are brighter than the beam, which may rule out an end.
+            least = -max(_BRIGHTER, np.ptp(added) / 4)
+            end = next((at for at in flats_at if light + added[at] > least), flats_at[0])
             added = added - added[end]
         self._allow(shown.action, np.exp(-added))
 
@@ -313,6 +318,16 @@ class _Screening:
                     "with --flat-file-name"
                 )
         return reasons
+
+    def _check_order(self) -> None:
+        scan, sound = self._scan, self._sound()
+        if seam := seams.find_seam(self._attenuation(self._beam)[sound], scan.angles[sound]):
+            own, neighbour, match = scan.numbers[sound][list(seam)]
+            raise NearhitError(
+                f"the frames of {scan.source.path} are not in the order of their angles: "
+                f"projection {own} is unlike {neighbour}, which has the next angle, and like "
+                f"{match}. Check the names of the files, or pass --angles-file with each frame's angle"
+            )
 
     def _lost(self) -> dict[int, str]:
         """Why each lost projection among those seen is left out."""

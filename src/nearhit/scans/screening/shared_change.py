@@ -6,7 +6,7 @@ A beam falls between abrupt refills, or only rises. A plate repeats every half t
 
 import numpy as np
 
-from nearhit.scans.screening.beam import unevenness
+from nearhit.scans.screening.beam import unexplained
 
 _LEAST_VIEWS, _LEAST_PATCHES = 12, 4
 _LEAST_CHANGE = 0.02  # in attenuation
@@ -34,6 +34,10 @@ def from_shared_change(
     left = max(float((shared - beam).std()), apart / 2, 1e-3)
     covered = np.abs(ordered[[0, -1], 0]).min() > _CLEAR
     by_sample = _left_by_sample(shared, angles) if covered else shared.std()
+    if covered and np.ptp(angles) > _REPEATS:
+        behind, rest = _behind_sample(shared, times, angles)
+        if 2 * _BETTER * (rest := max(rest, apart / 2, 1e-3)) < min(by_sample, 2 * left):
+            beam, left = behind, rest
     return beam if by_sample > _BETTER * left and np.ptp(beam) > _LEAST_CHANGE else None
 
 
@@ -52,6 +56,16 @@ def _falling(added: np.ndarray) -> np.ndarray:
     return np.concatenate([_monotone(part, True) for part in np.split(added, refills)])
 
 
+def _behind_sample(
+    shared: np.ndarray, times: np.ndarray, angles: np.ndarray
+) -> tuple[np.ndarray, float]:
+    """The smooth change of beam that best explains what doesn't repeat, and its misfit."""
+    courses = np.vander((times - times[0]) / np.ptp(times), 3)[:, :2]
+    own, wanted = unexplained(courses, angles), unexplained(shared, angles)
+    amounts = np.linalg.lstsq(own, wanted, rcond=1e-2)[0]
+    return courses @ amounts, float((wanted - own @ amounts).std())
+
+
 def _left_by_sample(shared: np.ndarray, angles: np.ndarray) -> float:
     """The misfit of the best plate, or over a long arc of anything that turns with the stage."""
     values = shared - shared.mean()
@@ -63,5 +77,5 @@ def _left_by_sample(shared: np.ndarray, angles: np.ndarray) -> float:
         explained = (paths @ values) ** 2 / np.maximum((paths**2).sum(axis=1), 1e-12)
         left = min(left, np.sqrt(max(values @ values - explained.max(), 0) / len(values)))
     if np.ptp(angles) > _REPEATS:
-        left = min(left, float(unevenness(shared[:, None], angles)[0]))
+        left = min(left, float(unexplained(shared, angles).std()))
     return left

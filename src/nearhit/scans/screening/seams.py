@@ -1,0 +1,37 @@
+"""Runs of frames that have one another's angles, as when a scan's parts are joined wrongly.
+
+Within each run the views change smoothly. At a seam they jump, and go on elsewhere in the scan.
+"""
+
+import numpy as np
+
+_LEAST_VIEWS, _LEAST_PATCHES = 32, 6
+_AROUND = 3  # steps on each side of a seam
+_JUMP = 3  # times the longest of those steps
+_FAR = 0.4  # of the usual distance between any two views
+_CONTINUES = 1.5  # times the longest step
+_RARE = 0.15  # of the views: if more look like one, it could go on anywhere
+
+
+def find_seam(attenuation: np.ndarray, angles: np.ndarray) -> tuple[int, int, int] | None:
+    """A view, its unlike neighbour in angle, and the distant view that does continue it."""
+    if len(angles) < _LEAST_VIEWS or attenuation.shape[1] < _LEAST_PATCHES:
+        return None
+    order = np.argsort(angles, kind="stable")
+    angles, views = angles[order], attenuation[order]
+    views = views - views.mean(axis=1, keepdims=True)  # a change of beam is no jump
+    steps, turns = np.linalg.norm(np.diff(views, axis=0), axis=1), np.diff(angles)
+    for at in np.flatnonzero(steps > _JUMP * np.median(steps)).tolist():
+        near = np.r_[max(at - _AROUND, 0) : at, at + 1 : min(at + 1 + _AROUND, len(steps))]
+        usual = max(steps[near].max(), np.median(steps))
+        if steps[at] < _JUMP * usual or turns[at] > _CONTINUES * turns[near].max():
+            continue
+        for own, other in ((at, at + 1), (at + 1, at)):
+            apart = np.linalg.norm(views - views[own], axis=1)
+            alike = apart < _CONTINUES * usual
+            turned = np.abs((angles - angles[own] + np.pi) % (2 * np.pi) - np.pi)
+            distant = alike & (turned > 2 * _AROUND * turns[near].max())
+            if distant.any() and alike.mean() < _RARE and steps[at] > _FAR * np.median(apart):
+                match = np.where(distant, apart, np.inf).argmin()
+                return int(order[own]), int(order[other]), int(order[match])
+    return None
