@@ -105,3 +105,44 @@ and none of the 200 varied scans is changed.
 A half turn closes too, in that its last view has the same levels of absorption as its first. Quantiles
 of the patches need no axis to mirror about. Of 103 varied half turns none is changed, and with a 20%
 decay 100 get their beam to within 0.05. The other three are left as they are.
+
+## A beam of any shape, on any arc
+
+A trial of fresh variants went through the whole command: balls projected in closed form, with and
+without air in view, on arcs of 120° to 500°, with each fault at other sizes and places, and in pairs.
+Without air, a 20% decay gave 2.8 to 4.2 times the clean error on every arc that didn't close. A decay
+that was fast at first gave 3 times even between two groups of flats, and a refilled beam stopped the
+run as "blocked". The ends of a turn give only one number, and an error of about 0.02 in a view's level
+already costs 30%.
+
+So the level is now read from every view. The light, middling and dark thirds of the patches stay as they
+are while structure moves about, and a beam shifts all three alike. So does a plate that turns, so the
+two are compared: a beam that is monotone between refills, against the best plate. Harmonics of the
+angle stand for the sample only from 200° on. On a shorter arc they fit any decay, which is also why
+the later flats of a 120° scan had been left out as dim.
+
+On 150 varied scans cut to arcs of 100°, 150°, 250° and 360° (524 in all), none that is sound is changed.
+A straight decay of 20% is followed to 0.02:
+
+| Arc | Without a turning plate | Behind one |
+|---|---|---|
+| 100° | 95 of 99 | 10 of 33 |
+| 150° | 106 of 107 | 13 of 41 |
+| 250° | 88 of 89 | 33 of 33 |
+| 360° | 87 of 89 | 33 of 33 |
+
+The change has no zero of its own, so it is tied to the end at which the flats were taken. The first
+rule chose the last end if the lightest patch would be negative otherwise. Phase fringes and noise
+tripped that in 6 of 150 scans, so it now looks at the 15% quantile.
+
+Other findings of that trial:
+
+- An offset scan that lost 13° was solved as a centred one, with 1.7 to 2.4 times the error. The first
+  guess, that the missing wedge was to blame, was wrong: a half turn that lost 31° scored 1.12. The limit
+  on the gap is now 125°, and a loss of 37° scores at most 1.07. From about 80° on, the outer ring does lack
+  too many views (1.2 to 2.2 with the axis at the edge), and nothing stops such a run yet.
+- Runs of frames that were swapped left most pairs of views in agreement, so the geometry's checks passed
+  volumes with 5 to 11 times the error. A seam stops the run only if the view goes on elsewhere in the
+  scan, which a sample that slips does not.
+- Light in every dark could be found from the flat's pattern in the darks. That was not built, because
+  a detector's gain can put the same pattern into sound darks.

@@ -18,6 +18,12 @@ def test_only_an_axis_far_off_the_middle_takes_the_slow_solve(offset, slow):
     assert choose_grid(wide, turn, 25, 1024, 511.5 + 1024 * offset)[1] == slow
 
 
+@pytest.mark.parametrize("lost, offset_scan", [(15, True), (120, True), (180, False)])
+def test_an_offset_scan_that_lost_frames_keeps_its_width(lost, offset_scan):
+    cut, turn = Survey(None, 0.01, 1, ("left",)), np.radians(np.arange(lost, 360))
+    assert choose_grid(cut, turn, 25, 1024, 150)[1] == offset_scan
+
+
 def test_the_rim_is_sharp_on_any_number_of_nodes(tmp_path):
     sample = balls(80, count=160)
     truth = projector.sample_rows(sample, 96, 20).swapaxes(0, 1)

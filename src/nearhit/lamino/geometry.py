@@ -31,6 +31,7 @@ _OFF_CENTRE, _OFF_CENTRE_PIXELS = 0.03, 2  # nearer the middle, a coarse fill is
 _OFF_CENTRE_TILTED = 0.08  # up to here, filling again from a rough solve is sharp and faster
 _REFILLED = 0.015  # nearer the middle, the coarse fill alone does
 _WIDEST_GAP = math.radians(10)  # in a full turn, or three even steps if that is more
+_WIDEST_OFFSET_GAP = math.radians(125)  # an offset scan may have lost a third of its frames
 
 
 class Geometry(msgspec.Struct, frozen=True):
@@ -109,14 +110,17 @@ def field_width(width: int, axis: float, offset_scan: bool) -> int:
 
 
 def suits_offset_scan(angles: ArrayLike, tilt: float, width: int, axis: float) -> bool:
-    """Whether the axis is well off the detector's middle, and the angles make a full turn."""
-    return _turns_off_centre(angles, width, axis, _OFF_CENTRE_TILTED if tilt else _OFF_CENTRE)
+    """Whether the axis is well off the detector's middle, and the angles make most of a turn."""
+    share = _OFF_CENTRE_TILTED if tilt else _OFF_CENTRE
+    return _turns_off_centre(angles, width, axis, share, _WIDEST_OFFSET_GAP)
 
 
-def _turns_off_centre(angles: ArrayLike, width: int, axis: float, share: float) -> bool:
+def _turns_off_centre(
+    angles: ArrayLike, width: int, axis: float, share: float, widest: float = _WIDEST_GAP
+) -> bool:
     turn = np.sort(np.mod(angles, 2 * np.pi))
     gap = np.diff(turn, append=turn[0] + 2 * np.pi).max()
-    full = gap <= min(max(_WIDEST_GAP, 3 * 2 * np.pi / len(turn)), np.pi / 2)
+    full = gap <= max(widest, min(3 * 2 * np.pi / len(turn), np.pi / 2))
     return bool(full and abs(axis - (width - 1) / 2) > max(share * width, _OFF_CENTRE_PIXELS))
 
 

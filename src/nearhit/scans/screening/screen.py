@@ -11,12 +11,11 @@ import numpy as np
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames
 from nearhit.scans.mends import LeftOut, Mends, numbered
-from nearhit.scans.prepare import pixel_values
-from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.prepare.references import darks_for
 from nearhit.scans.scan import Scan
 from nearhit.scans.screening import beam, lost_frames, seams, undeclared_beam
 from nearhit.scans.screening.levels import Patches, cheap_band
+from nearhit.scans.screening.pixels import look_at_pixels
 
 SMALL_SCAN = 16 << 20
 """Bytes of projections that are cheap enough to read in any case."""
@@ -59,7 +58,8 @@ class _Screening:
         rows, columns = scan.projections.frame_shape
         self._small = len(scan.angles) * rows * columns * stack.dtype.itemsize <= SMALL_SCAN
         self._band = None if self._small else cheap_band(scan.projections)
-        self._gap_values, usable = self._look_at_pixels()
+        self._gap_values, usable, notes = look_at_pixels(scan, checks, self._small)
+        self._notes += notes
         rows_read = self._band or scan.projections.rows
         self._patches = Patches(
             usable[rows_read.start - scan.projections.rows.start :][: len(rows_read)]
@@ -85,7 +85,7 @@ class _Screening:
         reasons = self._judge_projections()
         self._doubtful = list(reasons)
         if self._checks and self._seen.all():
-            self._check_order()
+            seams.check_order(scan, self._attenuation(self._beam), self._sound())
         self._left_out[:0] = [
             LeftOut("projection", int(scan.numbers[at]), reasons[at]) for at in sorted(reasons)
         ]
@@ -94,33 +94,6 @@ class _Screening:
         # Rounded, so that the job's id doesn't hang on the last digits of a sum.
         strengths = tuple(kept.round(5).tolist()) if changes else ()
         return Mends(tuple(self._left_out), strengths, self._gap_values, tuple(self._notes))
-
-    def _look_at_pixels(self) -> tuple[tuple[float, ...], np.ndarray]:
-        """The values that mark gaps, and which pixels are in none."""
-        scan, source = self._scan, self._scan.source
-        together = scan.projections.stack.decoded_together
-        projections = scan.projections
-        if together and together[0] > 1 and not self._small:
-            projections = projections.only(np.arange(len(projections) // 2, len(projections))[:3])
-        frames = few_of(projections, 5)
-        flats = few_of(scan.flats, 3) if scan.flats else None
-        gaps = {}
-        if source.normalised != "attenuation":
-            gaps = pixel_values.find_gaps(frames, flats)
-        usable = ~np.any([np.zeros(frames.shape[1:], bool), *gaps.values()], axis=0)
-        if self._checks and source.normalised:
-            pixel_values.check_quantity(source.path, frames, source.normalised)
-        darks = few_of(scan.darks, 2) if scan.darks else np.zeros_like(frames[:1])
-        if self._checks and flats is not None:
-            pixel_values.check_saturation(source.path, frames, flats, darks, usable)
-        if gaps and flats is not None:
-            responds = flats.max(axis=0) > darks[0]  # the others are repaired as dead pixels
-            gaps = {value: pixels for value, pixels in gaps.items() if (pixels & responds).any()}
-        for value, pixels in gaps.items():
-            self._notes.append(
-                f"filled detector gaps: {np.count_nonzero(pixels)} pixels a frame hold {value:.10g}"
-            )
-        return tuple(gaps), usable
 
     def _visit(self, start: int, frames: np.ndarray) -> None:
         self._levels[start : start + len(frames)] = self._patches.levels(frames)
@@ -318,16 +291,6 @@ class _Screening:
                     "with --flat-file-name"
                 )
         return reasons
-
-    def _check_order(self) -> None:
-        scan, sound = self._scan, self._sound()
-        if seam := seams.find_seam(self._attenuation(self._beam)[sound], scan.angles[sound]):
-            own, neighbour, match = scan.numbers[sound][list(seam)]
-            raise NearhitError(
-                f"the frames of {scan.source.path} are not in the order of their angles: "
-                f"projection {own} is unlike {neighbour}, which has the next angle, and like "
-                f"{match}. Check the names of the files, or pass --angles-file with each frame's angle"
-            )
 
     def _lost(self) -> dict[int, str]:
         """Why each lost projection among those seen is left out."""

@@ -5,6 +5,9 @@ Within each run the views change smoothly. At a seam they jump, and go on elsewh
 
 import numpy as np
 
+from nearhit.errors import NearhitError
+from nearhit.scans.scan import Scan
+
 _LEAST_VIEWS, _LEAST_PATCHES = 32, 6
 _AROUND = 3  # steps on each side of a seam
 _JUMP = 3  # times the longest of those steps
@@ -13,7 +16,18 @@ _CONTINUES = 1.5  # times the longest step
 _RARE = 0.15  # of the views: if more look like one, it could go on anywhere
 
 
-def find_seam(attenuation: np.ndarray, angles: np.ndarray) -> tuple[int, int, int] | None:
+def check_order(scan: Scan, attenuation: np.ndarray, sound: np.ndarray) -> None:
+    """Stop at a seam among the `sound` projections. `attenuation` is `[projection, patch]`."""
+    if seam := _find_seam(attenuation[sound], scan.angles[sound]):
+        own, neighbour, match = scan.numbers[sound][list(seam)]
+        raise NearhitError(
+            f"the frames of {scan.source.path} are not in the order of their angles: projection "
+            f"{own} is unlike {neighbour}, which has the next angle, and like {match}. Check the "
+            "names of the files, or pass --angles-file with each frame's angle"
+        )
+
+
+def _find_seam(attenuation: np.ndarray, angles: np.ndarray) -> tuple[int, int, int] | None:
     """A view, its unlike neighbour in angle, and the distant view that does continue it."""
     if len(angles) < _LEAST_VIEWS or attenuation.shape[1] < _LEAST_PATCHES:
         return None
