@@ -153,7 +153,7 @@ volumes were exact, and the 165 cached ones were within 0.06%. No hit was wrong 
 | 207 | honest progress | A save committed 97 ms before the epoch was raised. The job resumed from iteration 6 and reported 3 | Changed in `469b964` |
 | 145 | deadline | A hit came after 6,045 µs that no wait explains. Hits were accepted until 5.7 ms | `f9aa928` makes that 5.2 ms |
 | 52 | deadline | After the last look at the clock the caller was idle for 16.0 ms, and the run queue explains 8.5. A background thread may have held the interpreter | Nothing follows that look now (`the-last-look-at-the-clock.md`) |
-| 37 | second copies | The leader of a team of two was muted, and 10 s later began an epoch alone. It kept the job through the folder registry and could save nothing, while two healthy nodes idled. The last save stayed on two disks. Why the other two did not propose first is not known | Open |
+| 37 | second copies | The leader of a team of two was muted, and 10 s later began an epoch alone. It kept the job through the folder registry and could save nothing, while two healthy nodes idled. The last save stayed on two disks. The other two had been marked down, and could not return | [Fixed](recovery-without-a-coordinator.md#a-muted-leader-that-kept-the-job) |
 | 141 | the rig | Cleaning up tripped over a process that was being reaped. The history breaks no promise; the verdict on the volume was lost | Changed in `793645d` |
 
 A seed doesn't fix the timing, so one later pass proves little: seed 37 passed on `e004e5e`.

@@ -44,3 +44,40 @@ On 8 separate machines with `--save-every 5`, all of them lost power at once thr
 drops whatever wasn't synced. The job went on from iterations 130, 295 and 455, each the last that the
 registry had shown as saved, about 3 s after the power went. Its 600-iteration volume equalled an
 uninterrupted one on two nodes.
+
+## A muted leader that kept the job
+
+Fault seed 37 mutes a member of three, heals it, and at once mutes the leader. On four busy cores it
+failed 3 runs of 4. The election was blamed, and its 5,020 schedules found nothing, because their roster
+was always right. The agents' logs of one failure showed the cause:
+
+1. The first node was still marked down. To return it needed most of its two witnesses, and one was mute.
+2. So the leader and the last member had no witness, and accused each other on equal terms. The leader won.
+3. Both healthy nodes were now down, and the only witness that they might ask was the mute one. They
+   were no candidates, so they probed nobody but the leader, and the leader had no disk to save to.
+
+| Option | Verdict |
+|---|---|
+| A longer delay for a minority | Not built. The healthy nodes would never have proposed |
+| Never begin an epoch alone | Not built. A job on two nodes must survive the loss of one |
+| A node counts itself when it asks to return, and asks other outcasts if no live node answers | Kept. It prevents step 1, and undoes step 3 |
+| Spares replace a team that is all marked down and silent, though it beats | Kept. The leader may have begun its epoch before the roster is right. If they can't reach the save they wait, since the team still has it in memory |
+
+Afterwards the seed passed 9 runs of 9.
+
+**A minority that can save** used to keep the job to its end, however many nodes came back. The first
+spare now asks the leader to end the epoch, if the team is under half of what it could be. It does so
+only just after a save, which makes the rollback small and ensures progress between two such changes.
+Growing for every node that returns was not built: it would cost each crash a second reload.
+
+**Blame that outlived its link.** Seed 38 then ran on one node of two. A spare still blamed a link that
+had healed, and the test for a minority counted workers before the blamed ones were left out. It now
+counts them after, and a spare tries its blamed links again.
+
+## A stalled scan or volume
+
+Another team would wait for the same file, so the job names it after 30 s and stops after 10 minutes.
+The watch on a node's own disk looks for a thread in disk wait that is never woken. That was not reused:
+network file systems wait in other states too, and wake to retry. Here a thread has stalled if it stays
+in the code of a file and uses no processor time. The first test of it found that neither watch saw a
+forked worker's main thread, for which Python 3.11 keeps the parent's id.

@@ -68,3 +68,21 @@ for a team that still works. Each now has a test that fails without it.
 On 4 cores, seven at a time: seeds 200 to 242 but 239, and the even seeds from 0 to 26. All 56 passed,
 before the campaign was stopped for time. They cover every new fault and every hardship, but not every
 pair of the two. Without the agent's word, the run that starves the leader rolls back and fails.
+
+## One silent link
+
+On 64 machines, TCP backed off on one congested link for 5 s during a large save. Both ends were healthy,
+and the job went back to iteration 0.
+
+| Option | Verdict |
+|---|---|
+| Ask the peer's agent whether the worker is alive | Not built. A worker that is stopped or deadlocked is alive too |
+| Ask three other workers when they last heard the peer | Kept, for 15 s. It needs no new connection, and a peer that is lost to all gains no time |
+| Ask the peer on a new connection | Kept, for 60 s. It shows that the link isn't cut, and serves a team of two |
+| Reconnect and send again | Not built. Every message would need a number and a copy |
+
+Witnesses can't tell a slow link from a cut one, so a single cut link now costs 15 s and then 6 s for the
+epoch that finds whom to blame, where it cost 5 and 6. The limit of 15 s covers TCP's sixth retry, at
+about 13 s. A word counts only if the witness heard the peer well after the asker did: the last pulses
+of a paused peer are up to a second apart, and would delay every verdict by that much.
+On imitation machines, 7 s of loss on one link no longer ends the epoch. It was not tried again on 64.

@@ -34,3 +34,18 @@ The first version timed one transfer of 0.1 s, and counted the host names and th
 networks. On a busy machine the two measured more than twofold apart, and a test caught it. Now the
 best of four transfers counts, and a host name is replaced by its address where that is known.
 Nothing here was run on real InfiniBand.
+
+## Tasks that come late
+
+If one task came 10 s before the rest, it ran the whole job while they waited for it.
+
+| Option | Verdict |
+|---|---|
+| Wait longer | Not built. Every task of a farm pays that wait |
+| The late task joins the running cluster | Not built. A task that began alone listens on loopback and has taken all the cores that it sees, and the network was chosen without the newcomer |
+| Stop at a save, call the roll again, and resume | Kept. It is the path of SIGTERM and a second run, which works on any number of nodes |
+
+The leader waits until all have come or none has for 10 s, so that stragglers cost one stop and not one
+each. Only tasks that answer the new call are counted, since one of the old group may have died. Past
+half of the iterations the job is left alone. A `--no-cache` job whose second task came 13 s late resumed
+from iteration 245 and gave the volume of an undisturbed run.

@@ -201,6 +201,12 @@ def outvoted(rig, chance):
     rig.advance(2)
 
 
+def team_has(rig, chance, size):
+    """No fault."""
+    if len(rig.team()) != size:
+        raise Broken("job survives", f"it went on with {rig.team()}, not with {size} nodes")
+
+
 def regrow(rig, chance):
     """All nodes but one go, in turn, and come back. The job must not stay on that one."""
     gone = rig.team()[1:]

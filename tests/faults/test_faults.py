@@ -50,7 +50,11 @@ SHORT = {
     "leader killed while finishing": Scenario(
         (("crash_at_the_end", "volume.finished", "worker"),), clients=0
     ),
-    "one link cut": Scenario((("partition", "link", "leader"),), venue="machines", clients=0),
+    "one link cut": Scenario(
+        (("partition", "link", "leader"), ("kill", "node", "leader"), ("team_has", 2)),
+        venue="machines",
+        clients=0,
+    ),
     "one link silent": Scenario((("silent_link",),), venue="machines", sockets=True, clients=0),
     "outvoted by a muted leader": Scenario((("outvoted",),), venue="machines", clients=0),
     "nodes return": Scenario((("regrow",),), clients=0),

@@ -166,6 +166,8 @@ class World:
             case election.ReadRegistry():
                 return election.RegistryRead(self.record, self.beat, [n.member.name for n in up])
             case election.ProbeTeam(_, workers):
+                me = self.nodes[name]
+                me.unreached = {other for other in me.unreached if not self._hears(name, other)}
                 return election.Probed(
                     [self._probe(name, m.name, endpoint) for m, endpoint in workers]
                 )

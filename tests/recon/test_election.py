@@ -206,6 +206,17 @@ def test_a_link_that_stays_cut_parts_the_team_once():
             assert len(world.raised_at) == 2, seed
 
 
+def test_a_link_that_has_just_healed_leaves_nobody_alone():
+    for seed in range(200):
+        world = World(seed, 3)
+        world.run(10, world.works)
+        world.cut.add(link := frozenset(world.chance.sample(sorted(world.nodes), 2)))
+        world.run(20)
+        world.heal()
+        world.crash(*set(world.nodes) - link)
+        assert world.run(15, world.works) and names_in(world.team) == link, seed
+
+
 @pytest.mark.parametrize("returns", [False, True])
 def test_a_lost_save_stops_the_job_unless_a_holder_returns_in_time(returns):
     for seed in range(150):

@@ -103,7 +103,7 @@ class ReadRegistry:
 
 @dataclass(frozen=True)
 class ProbeTeam:
-    """Probe these workers of the current epoch."""
+    """Probe these workers of the current epoch, and try again any link that this one blames."""
 
     epoch: int
     workers: list[tuple[Member, Endpoint]]
@@ -298,11 +298,12 @@ class Election:
         if State.GONE in states and waited < patience:
             return self._look_again()
         free = [worker for worker in probed.workers if worker.state is State.FREE]
-        before = len(self._team.endpoints)
-        minority = 2 * len(free) < before or (len(free) == 1 and before > 1)
+        connected = fully_connected({worker.node.name: worker.unreached for worker in free})
+        before, size = len(self._team.endpoints), len(connected)
+        minority = 2 * size < before or (size == 1 and before > 1)
         if not free or (minority and waited < MINORITY_DELAY):
             return self._look_again()
-        if self._outcast and (len(free) < 2 or waited < MINORITY_DELAY):
+        if self._outcast and (size < 2 or waited < MINORITY_DELAY):
             return self._look_again()
         self._probed = Probed(free, probed.wanted)
         if self._record.saved:

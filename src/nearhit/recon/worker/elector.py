@@ -2,7 +2,7 @@
 
 import logging
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 
 from nearhit.clock import awake
@@ -40,6 +40,7 @@ class Elector:
         self._lookers = ThreadPoolExecutor(_PROBES_AT_ONCE, "look")
         self._probes = ThreadPoolExecutor(_PROBES_AT_ONCE, "probe")
         self._joined: Join | None = None
+        self._retrying: dict[str, Future[None]] = {}
 
     def next_epoch(self, reason: str) -> Join | None:
         """Wait, as a spare if need be, for a new epoch with this worker. None if the job ends."""
@@ -69,6 +70,7 @@ class Elector:
                 nodes = self._candidates(self._cluster.poll_interval)
                 return election.RegistryRead(record, beat, [node.name for node in nodes])
             case election.ProbeTeam(epoch, workers):
+                self._retry_links(epoch)
                 found = parallel_map(lambda each: self._probe(*each, epoch), workers, self._lookers)
                 return election.Probed(found)
             case election.ProbeAll(epoch):
@@ -104,6 +106,19 @@ class Elector:
 
     def _candidates(self, max_age: float) -> list[Member]:
         return [node for node in self._cluster.members(max_age) if node.up and not node.cache_only]
+
+    def _retry_links(self, epoch: int) -> None:
+        """In the background. Otherwise a link that has healed would keep a spare out for good."""
+        unreached = self._listener.unreached
+
+        def retry(name: str) -> None:
+            endpoint = self._job_records.endpoint(name).peek()
+            if endpoint and (answer := self._listener.probe(endpoint, epoch)) and answer.alive:
+                unreached.discard(name)
+
+        for name in set(unreached):
+            if name not in self._retrying or self._retrying[name].done():
+                self._retrying[name] = self._probes.submit(retry, name)
 
     def _probe_present(self, node: Member, epoch: int) -> Worker:
         """The node's latest worker, which may have yet to say where it listens."""

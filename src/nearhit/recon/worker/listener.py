@@ -53,6 +53,11 @@ class Listener:
         self._server = Server(host, secret, self._admit)
         self.endpoint = Endpoint((advertised, self._server.address[1]), secrets.token_hex(8))
 
+    @property
+    def unreached(self) -> set[str]:
+        """The nodes with which this worker could not connect in its last epoch."""
+        return self._mesh.unreached if self._mesh else set()
+
     def close(self) -> None:
         """From now on the other workers take this one for gone."""
         self._server.close()
@@ -113,6 +118,6 @@ class Listener:
                 self._changed.wait_for(lambda: self._epoch >= knock.epoch, PATIENCE)
             epoch, mesh = self._epoch, self._mesh
         if knock.rank is None:
-            link.send(Answer(True, self.serving, set(mesh.unreached if mesh else ()), epoch))
+            link.send(Answer(True, self.serving, set(self.unreached), epoch))
         elif mesh and epoch == knock.epoch:
             mesh.serve(knock.rank, link)
