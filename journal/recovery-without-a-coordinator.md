@@ -34,9 +34,8 @@ The first version passed every test that its author wrote. Others found these:
 | A reading of the code | A checksum failure is invisible to the check for reachable tiles, so it looped for 25 epochs | The same loss twice running is a refusal |
 | A broken build | Workers that couldn't start were waited for, for 120 s | The command asks the agents for crash counts |
 
-We blame a link only when it fails to open, not when it falls silent. A paused worker wakes to find
-every peer silent, and would otherwise accuse them all. This costs one more epoch, about 5 s, when a
-single link is cut.
+We blame a link when it fails to open, or when it is silent while others hear its far end. Silence alone
+won't do: a paused worker wakes to find every peer silent, and would accuse them all.
 
 ## Power loss
 

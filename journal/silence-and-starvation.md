@@ -81,8 +81,8 @@ and the job went back to iteration 0.
 | Ask the peer on a new connection | Kept, for 60 s. It shows that the link isn't cut, and serves a team of two |
 | Reconnect and send again | Not built. Every message would need a number and a copy |
 
-Witnesses can't tell a slow link from a cut one, so a single cut link now costs 15 s and then 6 s for the
-epoch that finds whom to blame, where it cost 5 and 6. The limit of 15 s covers TCP's sixth retry, at
+Witnesses can't tell a slow link from a cut one, so a single cut link is found after 15 s. But their word
+also shows that the link is to blame, which used to take a second epoch of 6 s after the first 5. The limit of 15 s covers TCP's sixth retry, at
 about 13 s. A word counts only if the witness heard the peer well after the asker did: the last pulses
 of a paused peer are up to a second apart, and would delay every verdict by that much.
 On imitation machines, 7 s of loss on one link no longer ends the epoch. It was not tried again on 64.

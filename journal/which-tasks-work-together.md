@@ -14,8 +14,8 @@ first exited 0 with nothing done.
 The risk is a task that starts more than 10 s after the first: the job would run without it. So
 before a short roll closes, the launcher is asked whether it started nearhit itself (the step's name
 from `squeue`, or `OMPI_COMMAND`). If so, everyone is counted in. Only wrappers stay exposed, and
-`NEARHIT_RANKS=all` covers them. Letting a late task join the running job would remove the risk; it
-was not built. PALS was tested only with made-up variables.
+`NEARHIT_RANKS=all` covers them. A late task is [taken in](#tasks-that-come-late)
+at a save. PALS was tested only with made-up variables.
 
 ## Stopping under Open MPI 5
 

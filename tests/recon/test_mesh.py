@@ -101,8 +101,12 @@ def hold_back(mesh, peers, seconds):
 
 @pytest.mark.parametrize(("seconds", "lasts"), [(2, True), (60, False)])
 def test_one_silent_link_is_borne_for_a_while_if_others_hear_the_peer(quick, seconds, lasts):
-    task = lambda mesh: hold_back(mesh, [1 - mesh.rank] * (mesh.rank < 2), seconds)  # noqa: E731
-    assert on_each_rank(3, task) == [lasts] * 3
+    def task(mesh):
+        return hold_back(mesh, [1 - mesh.rank] * (mesh.rank < 2), seconds), mesh.unreached
+
+    lasted, blamed = zip(*on_each_rank(3, task), strict=True)
+    assert lasted == (lasts,) * 3
+    assert any(blamed) != lasts and set().union(*blamed) <= {"node0", "node1"}
 
 
 @pytest.mark.parametrize("serving", [False, True])

@@ -58,6 +58,7 @@ class Silence:
         self._heard = dict.fromkeys(mesh.peers, awake() + _SECONDS_PER_PEER * len(mesh.names))
         self._excused = dict.fromkeys(mesh.peers, -SILENCE)
         """When each peer last showed life in another way. Its silence counts from then."""
+        self._witnessed = dict.fromkeys(mesh.peers, -SILENCE)
         self._watched = mesh.peers
         self._suspects: set[int] = set()
         mesh.on(_PULSE, lambda *_: None)
@@ -139,6 +140,7 @@ class Silence:
     def _take_testimony(self, _: int, testimony: _Tag) -> None:
         peer, when = testimony[1], awake() - testimony[2] / 1000
         if when > self._heard[peer] + SILENCE / 3:  # a lost peer's last frames are a pulse apart
+            self._witnessed[peer] = when
             self._excuse(peer, when, LONGEST_WITNESSED)
 
     def _excuse(self, peer: int, when: float, longest: float) -> None:
@@ -155,6 +157,8 @@ class Silence:
     def _give_up(self, peer: int, seconds: float) -> None:
         mesh = self._mesh
         if peer in self._links:
+            if awake() - self._witnessed[peer] < SILENCE:  # both ends are well, so it is the link
+                mesh.unreached.add(mesh.names[peer])
             mesh.end(f"node {mesh.names[peer]} was silent for {seconds:.0f} s")
         else:
             mesh.unreached.add(mesh.names[peer])
