@@ -74,7 +74,7 @@ def connect(
             tolerance=float(tolerance),
             sketch=Sketch(seed, key_folds),
             gauge=Sketch(seed, 1),
-            gates=gates or Gates(),
+            gates=gates,
             iterations=iterations,
             cost_rule=cost_rule,
         )
@@ -134,11 +134,13 @@ class Cache:
             rows, shape: with `locations`, the range of rows that this node holds of each input,
                 which is a float32 array of `shape`.
             streams: with `locations`, how many solves run in lockstep through the operator.
-            watch: False skips the checks on the solver, for one that is known to be as declared.
+            watch: False skips the checks on the solver, for one that is known to be as declared,
+                and allows it larger errors.
         """
         if name in self._operators:
             raise NearhitError(f"the operator {name!r} has already been declared")
-        gates = gates_for(options.pop("solver", None), self._context.gates)
+        known = not options.get("watch", True)
+        gates = gates_for(options.pop("solver", None), self._context.gates, known)
         if is_communicator(group):
             self._groups.append(group := MpiGroup(group))
         group = OneNode() if group is None else group

@@ -16,6 +16,6 @@ class Context:
     tolerance: float
     sketch: Sketch  # of inputs
     gauge: Sketch  # of results; smaller, since it only measures errors
-    gates: Gates  # of the operators that are declared to be FISTA's
+    gates: Gates | None  # of the operators that are declared to be FISTA's
     iterations: range | None
     cost_rule: bool

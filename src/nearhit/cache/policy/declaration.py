@@ -16,6 +16,7 @@ from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.errors import NearhitError
 
 PLAIN_FISTA = "plain-fista"
+_SMOOTH_STEPS = 6  # in a row; inner loops and quasi-Newton methods take a few by chance
 _WEAK = 0.5  # of the operator's norm
 _EXPANDING = 1.5  # a denoiser that lengthened steps this much would diverge
 _BEFORE, _AFTER = 5, 3  # steps that are compared, on each side of a fall
@@ -41,12 +42,23 @@ def _has_restarted(recent: list[tuple[float, bool]], within: int, after: int, sh
     return at_once or any(c < _LASTING * a for a, c in zip(falling, falling[2:], strict=False))
 
 
-def _after_hit(path: SolverPath, within: int) -> bool:
-    return any(hit for _, hit in path.recent[-_BEFORE - within :])
+def _after_hit(path: SolverPath, within: int, after: int) -> bool:
+    """Whether a hit came soon enough to have caused the fall that `_has_restarted` found."""
+    return any(hit for _, hit in path.recent[-_BEFORE - within :][: _BEFORE + within - after + 1])
 
 
 def _stopped_in_a_restart(path: SolverPath) -> bool:
-    return _after_hit(path, _AFTER + 1) and _has_restarted(path.recent, _AFTER + 1, 1, _FINAL)
+    return _after_hit(path, _AFTER + 1, 1) and _has_restarted(path.recent, _AFTER + 1, 1, _FINAL)
+
+
+def _count_smooth_steps(path: SolverPath, travel: np.ndarray) -> int:
+    """How many steps in a row have each been like the one before, given this call's `travel`."""
+    step, _, turn = np.sqrt(travel.sum(1))
+    # The first step after an interruption has none before it, and one across unseen calls is a mean.
+    if step > 0 and path.seen_steps != 1:
+        smooth = not path.seen_steps or turn <= CAUTIOUS.bend * step
+        path.smooth_steps = path.smooth_steps + 1 if smooth else 0
+    return path.smooth_steps
 
 
 def _size(steps: np.ndarray) -> float:
@@ -72,14 +84,14 @@ class DeclarationCheck:
         self._reused = self._searching = self._searched = False
         self._witnesses: deque[SolverPath] = deque(maxlen=_WITNESSES)
 
-    def follow(self, path: SolverPath, norm: float, searching: bool) -> bool:
+    def follow(self, path: SolverPath, travel: np.ndarray, norm: float, searching: bool) -> bool:
         """Take in a call at the locations of one unknown. True if the solver has restarted.
 
         FISTA soon moves smoothly, along directions that its gradient hardly feels. A denoiser's
         result follows its input, and quasi-Newton steps are each unlike the last.
         """
         if not self.plausible:
-            smooth = path.seen_steps == 0 or _overall(path.bend, path.step) <= CAUTIOUS.bend
+            smooth = _count_smooth_steps(path, travel) >= _SMOOTH_STEPS
             slope = _overall(path.slope, path.step)
             self.plausible = bool(smooth and (slope < _WEAK * norm or slope > _EXPANDING))
         self._reused |= path.has_reused
@@ -88,13 +100,13 @@ class DeclarationCheck:
             self._searched = len(steps) == 2 and steps[1] > _SLOWING * steps[0]
         self._searching |= searching
         # Across calls that weren't seen, a step is only a mean, and may fall by any amount.
-        step, hit = _size(path.step), bool(path.reused.any())
+        step, hit = _size(path.step), path.has_reused and bool(path.reused.any())
         path.recent = [*path.recent[-_BEFORE - _LATER :], (step, hit)] if path.seen_steps else []
         if path.has_reused and path not in self._witnesses:
             self._witnesses.append(path)
         for within, share in ((_AFTER + 1, _LASTING), (_LATER + 1, _DEEP)):
             if _has_restarted(path.recent, within, _AFTER, share):
-                if not path.step_at_restart and _after_hit(path, within):
+                if not path.step_at_restart and _after_hit(path, within, _AFTER):
                     path.step_at_restart = step
                 return True
         return False

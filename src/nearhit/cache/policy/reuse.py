@@ -16,7 +16,7 @@ itself but an *allowance*, which four measurements cut down:
   only through clean audits.
 
 A solver that is declared to be plain FISTA gets wider gates. It loses them for good if it turns
-out to restart, or to call the operator more than once in an iteration.
+out to restart, to search along lines, or to call the operator more than once in an iteration.
 """
 
 from collections import deque
@@ -26,7 +26,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from nearhit.cache.policy.declaration import PLAIN_FISTA, DeclarationCheck
-from nearhit.cache.policy.gates import CAUTIOUS, Fit, Gates
+from nearhit.cache.policy.gates import CAUTIOUS, CHECKED, Fit, Gates
 from nearhit.cache.policy.key import ROUNDING
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.errors import NearhitError
@@ -46,14 +46,17 @@ _ROUNDING = {True: 0.5, False: 1e-4}  # of the step and the cap, where lag is bo
 _DOUBTFUL = 0.1  # of full trust
 
 
-def gates_for(solver: str | None, fista: Gates) -> Gates:
-    """The gates for an operator that is declared to be used by `solver`."""
+def gates_for(solver: str | None, fista: Gates | None, known: bool = False) -> Gates:
+    """The gates for an operator that is declared, or `known`, to be used by `solver`.
+
+    `fista` replaces the usual gates for plain FISTA.
+    """
     if solver not in (None, PLAIN_FISTA):
         raise NearhitError(
             f"solver={solver!r} is not known. Give {PLAIN_FISTA!r} for FISTA with a fixed step and "
             "number of iterations and no restarts, and leave it out for any other solver"
         )
-    return fista if solver else CAUTIOUS
+    return (fista or (Gates() if known else CHECKED)) if solver else CAUTIOUS
 
 
 class Decision(NamedTuple):
@@ -133,7 +136,7 @@ class ReusePolicy:
         audited = self._choose_audits(passed, load)
         reuse = passed & ~audited
         path.reused = reuse & (not identical)
-        path.has_reused |= bool(path.reused.any())
+        path.has_reused |= gates.lag and bool(path.reused.any())
         allowed = np.zeros_like(single) if identical else gates.gain * single * unit
         return Decision(path, iteration, fit, reuse, audited, allowed, allowances[2], gates.lag)
 
@@ -191,7 +194,8 @@ class ReusePolicy:
     ) -> None:
         last, path.step = path.step, np.sqrt(self._pooled(path, travel[0]))
         if self._check:
-            restarted = self._check.follow(path, self._norm, searching)
+            restarted = self._check.follow(path, travel, self._norm, searching)
+            path.cautious |= searching
         else:  # a step of zero is the first after the path was interrupted
             restarted = bool(((path.step > 0) & (path.step < _RESTART * last)).any())
         if not (self._gates_of(path).lag and path.has_reused):

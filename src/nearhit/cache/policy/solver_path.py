@@ -20,13 +20,14 @@ class SolverPath:
         # The rest is the policy's record of these locations.
         self.step = np.zeros(locations)
         self.recent: list[tuple[float, bool]] = []  # steps, and whether each followed a hit
+        self.smooth_steps = 0  # in a row
         self.step_at_restart = 0.0  # of the first that came after a hit
         self.bend = np.ones(locations)  # the sharpest of late, fading
         self.gain = np.full(locations, np.nan)  # error over residual, from the last misses
         self.slope = np.full(locations, np.nan)  # change of result over that of input, at the last
         self.result_size = np.zeros(locations)
         self.reused = np.zeros(locations, bool)  # whether the last results were approximate
-        self.has_reused = False
+        self.has_reused = False  # under the gates for FISTA
         self.cautious = False  # whether its solver has shown that it is not the one declared
 
     def follow(self, keys: np.ndarray, calls: int = 1) -> np.ndarray:

@@ -67,7 +67,7 @@ class Keeper:
     ) -> energy.Products:
         """What `energy` needs of a new result `y`, whose key is `key`."""
         declared, store = self._declared, self._context.store
-        if declared.gates.lag or x.encoded.exact or not (declared.linear and place.symmetric):
+        if x.encoded.exact or not (declared.linear and place.corrects_energy):
             return ()
         given = values.joined(call.inputs)
         if not are_alike(given, y):

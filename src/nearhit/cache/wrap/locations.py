@@ -64,8 +64,14 @@ class Location:
     seconds: float = 0.0  # of its last computation
     round: int = 0  # the last in which it used the cache
     symmetric: bool = True  # as far as its results have shown
+    bears_lag: bool = False  # whether its last call had the gates for FISTA
     bypassed: int = 0
     streak: int = 0  # calls that have used the cache since the last that did not
+
+    @property
+    def corrects_energy(self) -> bool:
+        """Whether blends must suit a line search, as they must until a declaration is believed."""
+        return self.symmetric and not self.bears_lag
 
     def sequence_of(self, x: Input) -> InputSequence:
         """The sequence that an input continues, or a new one."""

@@ -137,7 +137,9 @@ class Offers:
         entries = list(compress(offer.entries, used))
         weights = list(compress(offer.fit.weights[0].tolist(), used))
         products = [(each.input_digest, each.products) for each in compress(offer.described, used)]
-        corrected = place.symmetric and not offer.identical and any(each for _, each in products)
+        corrected = (
+            place.corrects_energy and not offer.identical and any(each for _, each in products)
+        )
         whole = weights == [1.0]
         # A tensor can't be read-only. What is only copied on to `out` need not be copied twice.
         tensors = any(part.kind == "tensor" for part in offer.described[0].form.parts)

@@ -230,6 +230,7 @@ class Reuser:
         decision = self._policy.decide(
             sequence.path, now, travel, size, offer.fit, offer.identical, again, place.search.seen
         )
+        place.bears_lag = decision.pooled
         if self._policy.doubt:
             self._warn("less is reused, since %s", self._policy.doubt)
         return decision
