@@ -24,17 +24,48 @@ def test_each_solver_ends_where_it_would_without_the_cache(family, way):
     assert outcome.on_course and not outcome.refused, outcome
 
 
+@pytest.mark.parametrize("told", [True, False])
 @pytest.mark.parametrize(("family", "least"), [("FISTA, declared", 0.45), ("SIRT", 0.3)])
-def test_solvers_that_move_steadily_still_hit(family, least):
-    assert np.mean([measure(Setting(family, kind, 3)).hits for kind in KINDS]) >= least
+def test_solvers_that_move_steadily_still_hit(family, least, told):
+    hits = [measure(Setting(family, kind, 3, 0.1, told, told)).hits for kind in KINDS]
+    assert np.mean(hits) >= least
+
+
+@pytest.mark.parametrize(
+    ("family", "kind", "seed", "split"),
+    [
+        ("FISTA with a stopping rule", "tomography", 1, False),
+        ("FISTA with a stopping rule", "undersampled", 1, True),
+        ("ADMM, inner CG at the iterate", "tomography", 4, False),
+        ("L-BFGS", "blur", 4, True),
+        ("L-BFGS", "tomography", 12, True),
+        ("Line search that only shortens", "blur", 3, True),
+    ],
+)
+def test_a_false_declaration_that_nothing_could_report_does_no_harm(family, kind, seed, split):
+    outcome = measure(Setting(family, kind, seed, 0.1, False, False), misdeclare=True, split=split)
+    assert outcome.on_course, outcome
+
+
+def test_a_line_search_is_not_harmed_while_its_false_declaration_waits_for_evidence():
+    family = "Line search that only shortens, never needed"
+    outcome = measure(Setting(family, "background", 1), misdeclare=True)
+    assert outcome.on_course or outcome.refused, outcome
+
+
+def test_steps_that_shrink_quickly_before_the_first_hit_are_no_restart():
+    assert not measure(Setting("FISTA, declared", "undersampled", 10)).refused
 
 
 @pytest.mark.parametrize(
     ("family", "reason"),
-    [("ADMM, inner gradient steps", "more than once"), ("FISTA with restarts", "restarts")],
+    [
+        ("ADMM, inner gradient steps", "more than once"),
+        ("FISTA with restarts, never stopping", "restarts"),
+    ],
 )
 def test_a_false_declaration_is_noticed(family, reason, caplog):
-    measure(Setting(family, "tomography", 3), misdeclare=True)
+    measure(Setting(family, "blur", 3), misdeclare=True)
     assert reason in caplog.text
 
 

@@ -106,8 +106,11 @@ def test_a_false_declaration_ends_on_course_or_in_an_error(family, kind, told):
 
 @pytest.mark.parametrize(
     ("family", "reason"),
-    [("ADMM, inner gradient steps", "more than once"), ("FISTA with restarts", "restarts")],
+    [
+        ("ADMM, inner gradient steps", "more than once"),
+        ("FISTA with restarts, never stopping", "restarts"),
+    ],
 )
 def test_a_false_declaration_is_noticed(family, reason, caplog):
-    measure(Setting(family, "tomography", 3), misdeclare=True, split=True)
+    measure(Setting(family, "blur", 3), misdeclare=True, split=True)
     assert reason in caplog.text

@@ -11,13 +11,11 @@ from itertools import pairwise
 
 import numpy as np
 
-from nearhit.cache.policy.gates import CAUTIOUS
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.errors import NearhitError
 
 PLAIN_FISTA = "plain-fista"
-_SMOOTH_STEPS = 6  # in a row; inner loops and quasi-Newton methods take a few by chance
-_WEAK = 0.5  # of the operator's norm
+_WEAK, _STRONGEST = 0.5, 0.9  # of the operator's norm
 _EXPANDING = 1.5  # a denoiser that lengthened steps this much would diverge
 _BEFORE, _AFTER = 5, 3  # steps that are compared, on each side of a fall
 _SUDDEN = 0.5  # of the last step
@@ -51,16 +49,6 @@ def _stopped_in_a_restart(path: SolverPath) -> bool:
     return _after_hit(path, _AFTER + 1, 1) and _has_restarted(path.recent, _AFTER + 1, 1, _FINAL)
 
 
-def _count_smooth_steps(path: SolverPath, travel: np.ndarray) -> int:
-    """How many steps in a row have each been like the one before, given this call's `travel`."""
-    step, _, turn = np.sqrt(travel.sum(1))
-    # The first step after an interruption has none before it, and one across unseen calls is a mean.
-    if step > 0 and path.seen_steps != 1:
-        smooth = not path.seen_steps or turn <= CAUTIOUS.bend * step
-        path.smooth_steps = path.smooth_steps + 1 if smooth else 0
-    return path.smooth_steps
-
-
 def _size(steps: np.ndarray) -> float:
     return float(np.sqrt(steps @ steps / len(steps)))
 
@@ -80,20 +68,23 @@ class DeclarationCheck:
     def __init__(self, iterations: int) -> None:
         """`iterations` is how many were announced, or 0."""
         self.plausible = False
+        self.insensitive = False
+        """Whether the solver moved smoothly along the operator's strongest direction. It must then
+        scale the results far down, and their errors with them."""
         self._iterations = iterations
         self._reused = self._searching = self._searched = False
         self._witnesses: deque[SolverPath] = deque(maxlen=_WITNESSES)
 
-    def follow(self, path: SolverPath, travel: np.ndarray, norm: float, searching: bool) -> bool:
+    def follow(self, path: SolverPath, norm: float, searching: bool) -> bool:
         """Take in a call at the locations of one unknown. True if the solver has restarted.
 
         FISTA soon moves smoothly, along directions that its gradient hardly feels. A denoiser's
         result follows its input, and quasi-Newton steps are each unlike the last.
         """
         if not self.plausible:
-            smooth = _count_smooth_steps(path, travel) >= _SMOOTH_STEPS
             slope = _overall(path.slope, path.step)
-            self.plausible = bool(smooth and (slope < _WEAK * norm or slope > _EXPANDING))
+            self.plausible = path.is_smooth and (slope < _WEAK * norm or slope > _EXPANDING)
+            self.insensitive = self.plausible and slope > _STRONGEST * norm
         self._reused |= path.has_reused
         if searching and not self._searching and path.has_reused:
             steps = [step for step, _ in path.recent[-2:]]

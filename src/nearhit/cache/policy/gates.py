@@ -64,7 +64,7 @@ class Gates:
 CAUTIOUS = Gates(depth=3, step=0.3, gain=0.4, bend=0.5, stride=0.01, blend_stride=0.01, lag=False)
 # For a solver that is only declared to be plain FISTA. One with a stopping rule makes the same calls
 # until it stops, so errors stay well under a step, and leave the steps' lengths true.
-CHECKED = Gates(depth=4, step=1.5, gain=0.35, stride=0.005, blend_stride=0.006)
+CHECKED = Gates(depth=4, step=2.5, gain=0.35, stride=0.005, blend_stride=0.006)
 
 
 def inner_products(keys: np.ndarray, stored: np.ndarray) -> np.ndarray:

@@ -21,6 +21,7 @@ out to restart, to search along lines, or to call the operator more than once in
 
 from collections import deque
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -121,6 +122,7 @@ class ReusePolicy:
         `searching` along lines gets no approximate result.
         """
         iteration = self._iterations.start + done
+        path.count_smooth_steps(travel)
         self._check_declaration(path, done, travel, again, searching)
         gates = self._gates_of(path)
         allowances = self._allowances(path, iteration, travel, size)
@@ -194,7 +196,9 @@ class ReusePolicy:
     ) -> None:
         last, path.step = path.step, np.sqrt(self._pooled(path, travel[0]))
         if self._check:
-            restarted = self._check.follow(path, travel, self._norm, searching)
+            restarted = self._check.follow(path, self._norm, searching)
+            if self._check.insensitive and self.gates.gain < Gates.gain:
+                self.gates = replace(self.gates, gain=Gates.gain)
             path.cautious |= searching
         else:  # a step of zero is the first after the path was interrupted
             restarted = bool(((path.step > 0) & (path.step < _RESTART * last)).any())

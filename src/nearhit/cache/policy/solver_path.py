@@ -4,7 +4,11 @@ from collections import deque
 
 import numpy as np
 
+from nearhit.cache.policy.gates import CAUTIOUS
+
 _MEMORY = 0.75  # of the heading, from one call to the next
+_SMOOTH_STEPS = 6  # in a row; inner loops and quasi-Newton methods take a few by chance
+_UNMISTAKABLE = 0.05  # a bend so slight that one step is enough
 _STRAIGHT_BACK = 0.99  # a cosine
 _LEAST_BACK = 0.02  # a smaller return is no trial, and one nearly in full is another sequence
 
@@ -20,7 +24,7 @@ class SolverPath:
         # The rest is the policy's record of these locations.
         self.step = np.zeros(locations)
         self.recent: list[tuple[float, bool]] = []  # steps, and whether each followed a hit
-        self.smooth_steps = 0  # in a row
+        self._smooth_steps = 0  # in a row
         self.step_at_restart = 0.0  # of the first that came after a hit
         self.bend = np.ones(locations)  # the sharpest of late, fading
         self.gain = np.full(locations, np.nan)  # error over residual, from the last misses
@@ -52,6 +56,21 @@ class SolverPath:
                 turns = _squares(change - self._change) if calls == 1 else steps
             self._change = change
             return np.array([steps, steps * _squares(self._heading), turns], float)
+
+    @property
+    def is_smooth(self) -> bool:
+        """Whether enough steps in a row have each been like the one before."""
+        return self._smooth_steps >= _SMOOTH_STEPS
+
+    def count_smooth_steps(self, travel: np.ndarray) -> None:
+        """Take in what `follow` last returned, summed over the parts of an input."""
+        step, _, turn = (square**0.5 for square in travel.sum(1).tolist())
+        if not step or self.seen_steps == 1:  # there is no step before it to compare
+            return
+        if self.seen_steps and not turn <= CAUTIOUS.bend * step:
+            self._smooth_steps = 0
+        else:  # a step across unseen calls gets the benefit of the doubt
+            self._smooth_steps += _SMOOTH_STEPS if turn < _UNMISTAKABLE * step else 1
 
     def interrupt(self) -> None:
         """Forget the path, as the solver goes on unseen."""

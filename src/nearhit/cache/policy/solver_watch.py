@@ -37,7 +37,7 @@ class SolverWatch:
         self._differences += missing
         due = self._differences > _MOST_DIFFERENCES * self.contrast
         if not decision.pooled:
-            due |= decision.path.bend > CAUTIOUS.bend
+            due |= (decision.path.bend > CAUTIOUS.bend) | (not decision.path.is_smooth)
         self._differences[due] = 0
         return due
 
