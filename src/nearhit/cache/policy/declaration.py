@@ -15,7 +15,7 @@ from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.errors import NearhitError
 
 PLAIN_FISTA = "plain-fista"
-_WEAK, _STRONGEST = 0.5, 0.9  # of the operator's norm
+_WEAK, _STRONGEST = 0.5, 0.75  # of the operator's norm
 _EXPANDING = 1.5  # a denoiser that lengthened steps this much would diverge
 _BEFORE, _AFTER = 5, 3  # steps that are compared, on each side of a fall
 _SUDDEN = 0.5  # of the last step
@@ -81,10 +81,10 @@ class DeclarationCheck:
         FISTA soon moves smoothly, along directions that its gradient hardly feels. A denoiser's
         result follows its input, and quasi-Newton steps are each unlike the last.
         """
-        if not self.plausible:
+        if path.is_smooth and not path.has_reused:
             slope = _overall(path.slope, path.step)
-            self.plausible = path.is_smooth and (slope < _WEAK * norm or slope > _EXPANDING)
-            self.insensitive = self.plausible and slope > _STRONGEST * norm
+            self.plausible |= bool(slope < _WEAK * norm or slope > _EXPANDING)
+            self.insensitive |= bool(slope > max(_STRONGEST * norm, _EXPANDING))
         self._reused |= path.has_reused
         if searching and not self._searching and path.has_reused:
             steps = [step for step, _ in path.recent[-2:]]

@@ -62,8 +62,8 @@ class Gates:
 
 # For a solver of which nothing is known. It may use the difference between successive results.
 CAUTIOUS = Gates(depth=3, step=0.3, gain=0.4, bend=0.5, stride=0.01, blend_stride=0.01, lag=False)
-# For a solver that is only declared to be plain FISTA. One with a stopping rule makes the same calls
-# until it stops, so errors stay well under a step, and leave the steps' lengths true.
+# For a solver that is only declared to be plain FISTA. One with a stopping rule makes the same
+# calls until it stops, so errors stay well under a step, and leave the steps' lengths true.
 CHECKED = Gates(depth=4, step=2.5, gain=0.35, stride=0.005, blend_stride=0.006)
 
 
