@@ -128,7 +128,7 @@ def _measure_each(settings: list[Setting], misdeclare: bool, split: bool) -> lis
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seeds", type=int, nargs="+", default=[41, 42])
+    parser.add_argument("--seeds", type=int, nargs="+", default=[101, 102])
     parser.add_argument("--only", default="", help="families whose name contains this")
     parser.add_argument("--misdeclare", action="store_true", help="declare every solver")
     parser.add_argument("--split", action="store_true", help="through `split_operator`")
