@@ -163,8 +163,8 @@ def lattices(seed: int) -> dict[str, bool | float]:
     scan = varied_scans.make(seed)
     if "cells" not in scan.kinds:
         return {}
-    frames, right = scan.attenuation(), right_geometry(scan)
-    found = verdict(frames, scan.degrees, right._replace(axis=None, roll=None))
+    frames, right = scan.attenuation(), Given(scan.tilt, scan.axis)
+    found = verdict(frames, scan.degrees, Given(scan.tilt))
     return {
         "the axis is within a pixel, or stops": bool(found.finding)
         or abs(found.axis - scan.axis) <= 1,

@@ -50,7 +50,7 @@ def test_a_corner_that_leaves_the_views_is_not_taken_for_the_axis(half, tilt, ar
     assert verdict(frames, degrees, Given(tilt, axis)).finding is None
 
 
-@pytest.mark.parametrize("seed", [602, 604, 610, 630, 642])
+@pytest.mark.parametrize("seed", [602, 604, 610, 630, 642, 30097])
 def test_the_roll_of_a_lattice_or_of_a_plain_outline_is_found(seed):
     assert examined(seed, roll=3)[1].roll == pytest.approx(3, abs=0.5)
 

@@ -90,13 +90,16 @@ def examine(
         del plain
     fit, wrong = own.unrolled, None
     rival = better_geometry(own, sampling, pool)
-    if not (rival or own.best.is_beyond_doubt):
+    unproved = moved_by(own.roll, sampling) > close(sampling) and not is_rolled(own, sampling)
+    flaws = None
+    if not rival and (unproved or not own.best.is_beyond_doubt):
         flaws = own.by_irregularities(sampling)
         rival = better_geometry(flaws, sampling, pool)
-        own = flaws if flaws.best.clarity > own.best.clarity else own
-        del flaws
     if rival := rival or wrong_angles(own, sampling):
         return Verdict(axis, roll, finding=rival)
+    if flaws and flaws.best.clarity > own.best.clarity:
+        own = flaws
+    del flaws
     if is_rolled(own, sampling):
         misfits, better = (own.unrolled.misfit, own.best.misfit), roll + own.roll
         pivot, irregular = own.best.axis, own.irregular
