@@ -4,7 +4,8 @@
 
 The cache had 1,370 lines of C. They held a hash table, a queue, an allocator, the deadline rules and
 the index's grid, and only two of their loops had ever been timed against Python. Everything was
-rewritten in Python, and C was let back in where a measurement asked for it. 719 lines remain.
+rewritten in Python, and C was let back in where a measurement asked for it. That left 719 lines; the
+last section says what has changed since.
 
 All figures are from three cores of a busy 32-core virtual machine, where two runs of one program
 differed by up to 30%. So old and new code took turns inside one process, or ran at the same time
@@ -22,7 +23,7 @@ on the same cores.
 | The cells to probe, for 1 key and for 64; without C, NumPy | 34 and 144 µs | 2.6 and 99 µs | C, for the arithmetic |
 
 The scan for the nearest keys stays native, and now reads buckets that Python owns. The copy takes
-one piece of each payload in a batch and reports checksums and times; Python decides what is late.
+one piece of a payload and reports checksums; Python decides what is late.
 
 **No pauses.** A dictionary is copied whole when it grows, so ids and buckets are spread over 251
 dictionaries. Ids are consecutive, and `id % 251` would make all of them grow in the same batch, so
@@ -54,3 +55,28 @@ which keeps their dictionaries untracked too.
 
 So a call costs 3–10 µs more, which shows on small local hits and is lost in the noise of larger ones.
 Saved state is not affected: its checksums have always been XXH3.
+
+## Back under 800 lines
+
+Rounded differences and sketching during TV took the C to 986 lines. It is now 798. Old and new took turns
+on one core of a busy machine; each figure is the best of three runs, in µs.
+
+| Change | Timed on | Before | After |
+|---|---|---|---|
+| The copy takes one payload, and Python keeps the batch and the clock | 64 reads of 1 KB; 40 of 4 MB | 114; 9,220 | 132; 8,160 |
+| The scan takes one key, and Python finds its buckets | 1 and 64 searches | 2.0, 47 | 2.7, 57 |
+| Inner products of keys in NumPy | 1 and 300 locations | 0.8, 106 | 2.4, 248 |
+| A result's key is folded by a call after its sealing | 60 pieces of 32 KB; of 2 MB | 162; 9,930 | 459; 9,290 |
+| One layout of codes for 4, 8 and 16 bits, and a plain loop for the maximum | Sending and taking 1 MB in 4 bits | 139, 90 | 132, 83 |
+| One macro releases buffers, one declares a module, and one inner product serves the grid too | Cells of 64 keys | 92 | 96 |
+
+In `benchmarks.cache.hit`, with the last look at the clock moved as well, a lookup of 1 KB went from 11 to
+12 µs. From 0.5 MB on the difference is lost in the noise.
+
+**Tried, and put back.**
+
+- Without the AVX-512 loop, checking 1 MB of rows took a fifth longer, and large blends 1.2 to 1.7 times as long.
+- With packing left wholly to the compiler, opening 4-bit codes took a third longer.
+- `__builtin_convertvector` needs GCC 9, and clang refuses `unused` beside `target_clones`.
+
+The aim was 740. The grid's 61 lines would get there, at the price given under the wrong guesses above.
