@@ -79,28 +79,4 @@ static PyObject *product(PyObject *self, PyObject *args) {
     return PyFloat_FromDouble(dot(a.buf, b.buf, Py_MIN(a.len, b.len) / sizeof(float)));
 }
 
-static PyObject *gram(PyObject *self, PyObject *args) {
-    Py_buffer keys, stored, out;
-    Py_ssize_t count, depth, size;
-    if (!PyArg_ParseTuple(args, "y*y*nnnw*", &keys, &stored, &count, &depth, &size, &out))
-        return NULL;
-    Py_ssize_t side = depth + 1;
-    int usable = size > 0 && size % 32 == 0 && depth >= 0 && keys.len == count * size * 4 &&
-                 stored.len == depth * keys.len && out.len == count * side * side * 8;
-    for (Py_ssize_t p = 0; usable && p < count; p++) {
-        double *products = (double *)out.buf + p * side * side;
-        const float *key = (float *)keys.buf + p * size;
-        const float *others = (float *)stored.buf + p * depth * size;
-        for (Py_ssize_t i = 0; i < side; i++)
-            for (Py_ssize_t j = 0; j <= i; j++)
-                products[i * side + j] = products[j * side + i] =
-                    dot(i ? others + (i - 1) * size : key, j ? others + (j - 1) * size : key, size);
-    }
-    PyBuffer_Release(&keys);
-    PyBuffer_Release(&stored);
-    PyBuffer_Release(&out);
-    if (!usable) return PyErr_Format(PyExc_ValueError, "gram was given arrays that do not match");
-    return Py_NewRef(Py_None);
-}
-
-MODULE(_key, METHOD(fold), METHOD(folder), METHOD(product), METHOD(gram))
+MODULE(_key, METHOD(fold), METHOD(folder), METHOD(product))

@@ -19,8 +19,3 @@ def folder(first_row: int, signs: np.ndarray, seed: int, folds: int, keys: np.nd
 
 def product(a: np.ndarray, b: np.ndarray, /) -> float:
     """The inner product of two float32 vectors, summed in double precision."""
-
-def gram(
-    keys: np.ndarray, stored: np.ndarray, count: int, depth: int, size: int, out: np.ndarray, /
-) -> None:
-    """`out[p]` = the inner products among `keys[p]` and the rows of `stored[p]`."""

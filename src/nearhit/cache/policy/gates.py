@@ -15,7 +15,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.cache.native import _key
 from nearhit.cache.policy.key import ROUNDING
 
 DEFAULT_TOLERANCE = 0.1
@@ -72,10 +71,9 @@ def inner_products(keys: np.ndarray, stored: np.ndarray) -> np.ndarray:
 
     The matrices of the parts of an input add up to that of the whole.
     """
-    count, depth, size = stored.shape
-    gram = np.empty((count, depth + 1, depth + 1))
-    _key.gram(keys, stored, count, depth, size, gram)
-    return gram
+    both = np.concatenate([keys[:, None], stored], axis=1, dtype=float)
+    with np.errstate(all="ignore"):
+        return np.vecdot(both[:, :, None], both[:, None])
 
 
 def fit_blends(gram: np.ndarray, radius: float, linear: bool) -> Fit:
