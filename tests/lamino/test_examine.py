@@ -8,7 +8,6 @@ from scipy.ndimage import gaussian_filter
 from benchmarks import varied_scans
 from nearhit.lamino.checks.examine import Given, examine
 from nearhit.lamino.checks.sampling import Sampling
-from nearhit.lamino.sheets import is_sheet
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.projector import Kind, shapes
 from nearhit.scans.opening import open_files
@@ -51,7 +50,7 @@ def test_good_scans_go_on_with_their_own_axis_and_their_whole_sample(seed):
     found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt))
     assert (found.finding, found.roll) == (None, 0)
     assert found.axis == pytest.approx(scan.axis, abs=0.25)
-    if "wide" in scan.kinds and found.slab and is_sheet(scan.attenuation()):
+    if "wide" in scan.kinds and found.slab:
         # A spare slice harms a sheet as much as a missing one.
         assert z_range(found)[0] - 2 <= scan.depth[0] < scan.depth[1] <= z_range(found)[1] + 2
     elif found.slab:
@@ -197,15 +196,6 @@ def test_shuffled_frames_are_named_through_noise(seed):
 def test_an_untilted_lattice_is_not_taken_for_frames_out_of_order():
     scan = varied_scans.make(432)
     assert verdict(scan.attenuation(), scan.degrees, Given(0, scan.axis)).finding is None
-
-
-@pytest.mark.parametrize("seed", [1059, 1304, 1976, 5076])
-def test_a_sheets_slab_that_reaches_to_a_ghost_is_only_a_guess(seed):
-    scan = varied_scans.make(seed)
-    assert verdict(scan.attenuation(), scan.degrees, Given(scan.tilt)).guessed
-    nz, z_offset = round(np.ptp(scan.depth)) + 1, round(np.mean(scan.depth))
-    chosen = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt, slab=(nz, z_offset)))
-    assert (chosen.finding, chosen.slab) == (None, None)
 
 
 def test_half_the_slices_of_a_faint_sheet_stop():

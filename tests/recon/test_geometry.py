@@ -152,6 +152,13 @@ def test_a_faint_sheet_needs_its_thickness(tmp_path):
     assert error(solve(path, scan.tilt, normalised=None, slices=21), scan.shapes) < 0.15
 
 
+def test_a_faint_sheet_whose_rim_is_in_view_needs_its_thickness_too(tmp_path):
+    scan = varied_scans.make(99)
+    scan.write(path := tmp_path / "scan.h5")
+    with pytest.raises(NearhitError, match=r"its faces.*--slices"):
+        solve(path, scan.tilt, normalised=None)
+
+
 @pytest.mark.parametrize(("kind", "radius"), [("CYLINDER", 70), ("CYLINDER", 300), ("BOX", 70)])
 def test_a_featureless_sheet_needs_its_thickness(tmp_path, kind, radius):
     sheet = projector.shapes(projector.Kind[kind], [0, 0, -0.5], [radius, radius, 9], 0.02)

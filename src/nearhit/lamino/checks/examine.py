@@ -34,6 +34,8 @@ from nearhit.lamino.sheets import is_featureless, is_sheet
 
 _WEAK = 0.25  # agreement: little of what the views show stays in them as the sample turns
 _WIDEST_STEP = math.radians(7.5)  # between views: with fewer, streaks look like more of the sample
+_UNCLEAR = 2  # slices by which structure may seem to pass a face, if the views barely agree
+_THIN_SHEET = 0.7  # of a sheet's slab, which has no margin
 _THIN = 0.6  # of the depths that may hold the sample: a right slab is rarely less
 
 
@@ -127,17 +129,17 @@ def examine(
     if not (wrong or finding):
         on_axis(float(axis), float(roll))
     depths = None
-    # Where the views barely agree, their focus is too weak to overrule a slab that was given.
-    trusted = fit.is_clear or not (given.slab or (is_sheet(views) and is_featureless(views)))
+    trusted = fit.is_clear or not (is_sheet(views) and is_featureless(views))
     if given.tilt and not wrong and trusted:
         depths = _depths(sampling, unrolled(axis, roll), given.tilt, axis, pool)
     seen = sampling.height / math.cos(math.radians(given.tilt))
     if depths and fit.agreement < _WEAK and np.ptp(depths.whole) > 0.9 * seen:
         depths = None  # corners that pass through the views from outside blur into every depth
-    if depths and given.slab:
+    # Where the views barely agree, their focus is too weak to refuse a slab that was given.
+    if depths and given.slab and fit.is_clear:
         wrong = _too_thin(depths, given.slab)
     dense = usual_step(sampling.angles) < _WIDEST_STEP
-    needed = depths and (not given.slab or (dense and _may_cut(depths, given.slab)))
+    needed = depths and (not given.slab or (dense and _may_cut(depths, given.slab, fit.is_clear)))
     if depths and depths.faint and given.slab and needed:  # there is no sure slab to solve instead
         wrong = Finding("cut sheet")
     slab = _slab(depths, sampling.height, given.tilt) if depths and needed else None
@@ -177,9 +179,14 @@ def _holds(slab: tuple[int, int], depths: tuple[float, float]) -> bool:
     return low <= depths[0] and depths[1] <= low + nz
 
 
-def _may_cut(depths: Depths, slab: tuple[int, int]) -> bool:
+def _may_cut(depths: Depths, slab: tuple[int, int], is_clear: bool) -> bool:
     """Whether the slab probably cuts the sample, though too little shows it to stop the job."""
-    return slab[0] < _THIN * np.ptp(depths.whole) and not _holds(slab, depths.likely)
+    least = (
+        _THIN_SHEET * (np.ptp(depths.whole) + 1) if depths.sheet else _THIN * np.ptp(depths.whole)
+    )
+    nz, z_offset = slab
+    slack = 0 if is_clear else 2 * _UNCLEAR
+    return nz < least and not _holds((nz + slack, z_offset), depths.likely)
 
 
 def _too_thin(depths: Depths, slab: tuple[int, int]) -> Finding | None:

@@ -48,8 +48,8 @@ _MESSAGES: dict[Cause, str] = {
     "pass --rotation-axis-roll {value:.2f}, or leave the option out",
     "slab": "the sample is thicker than the slices to be solved, which would give false features; "
     "pass --slices {value:.0f}, or leave the choice of slices to nearhit",
-    "sheet": "the sample covers the detector, and no structure in it tells where its faces are, so "
-    "its density can't be found; pass --slices with its thickness in pixels of the volume, or "
+    "sheet": "the sample is wider than the detector, and no structure tells where its faces are, "
+    "so its density can't be found; pass --slices with its thickness in pixels of the volume, or "
     "--lamino-start-row and --lamino-end-row at its faces if it is not centred",
     "cut sheet": "the sample is a sheet that reaches past the slices to be solved, which would "
     "give false features; pass more --slices, or --lamino-start-row and --lamino-end-row at its "

@@ -48,7 +48,8 @@ def settle(
         return bool(again.finding or again.slab)
 
     views = copy.reshape(-1, *sampling.shape)
-    if asked.checks and spec.slab_is_open and sampling.is_enough and is_sheet(views):
+    is_open = asked.checks and spec.slab_is_open and sampling.is_enough
+    if is_open and (verdict.guessed or is_sheet(views)):
         # A sample that fills the depth has no slab either, but is known to overflow a single slice.
         unknown = not verdict.slab and not cuts_the_sample((1, 0))
         # A sheet's faces don't show, so slices that the user chose around it are the best guide.
