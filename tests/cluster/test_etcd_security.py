@@ -3,6 +3,7 @@ import os
 import shutil
 import subprocess
 import urllib.request
+from contextlib import suppress
 from unittest import mock
 
 import psutil
@@ -85,7 +86,10 @@ def reconstruct_on(url, folder, start):
     assert recon.returncode == 0, said
     assert read(folder / "v.h5").any()
     agent = psutil.Process(node.pid)
-    said += str([process.cmdline() for process in (agent, *agent.children(recursive=True))])
+    said += str(agent.cmdline())
+    for process in agent.children(recursive=True):
+        with suppress(psutil.NoSuchProcess):  # the job's worker is ending
+            said += str(process.cmdline())
     for verb in (["status"], ["status", "--json"], ["down"]):
         said += subprocess.check_output(command("cluster", *verb, url), text=True)
     return said + node.communicate(timeout=60)[0]
