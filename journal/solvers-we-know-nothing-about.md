@@ -86,6 +86,56 @@ mark its iterations, by 2.3%. Without `iterations`, a stop that no restart prece
 the end of a fixed run. And true FISTA on
 three unknowns can swing as a restart does: 2 of 12 such solves got the error, and 0 of 12 on 2,048.
 
+## Smaller errors for a declared solver
+
+Falsely declared, 6 of 1,920 unseen solves still ended off course in silence, and 13 of 1,020 through the
+split operator. Declared FISTA also had only 37 to 41% hits without `iterations`. There were three causes.
+
+**Errors as long as a step.** FISTA with a stopping rule makes the very calls of plain FISTA until it
+stops, so no test can tell them apart. The gates must suit both. `recon`'s gain gate, 1.25 steps, changes
+the step's length and so the stop. We expected a narrower gate to cost hits. But it was the cap, not the
+gate, that held hits down without `iterations`, and the two can be traded. On ten tuning problems:
+
+| Gain gate | Cap for blends | Depth | FISTA's hits | With a stopping rule: drift, change in iterations |
+|---|---|---|---|---|
+| 1.25 | 0.13% | 3 | 41% | 1.35%, 15% |
+| 1.25 | 0.13% | 6 | 44% | 1.83%, 21% |
+| 1.25 | 0.27% | 3 | 48% | 1.58%, 18% |
+| 0.4 | 0.6% | 3 | 46% | 0.28%, 3% |
+| 0.15 | 2% | 3 | 42% | 0.09%, 1% |
+
+`CHECKED` has 0.35, 0.6% and blends of four, which add two points. It costs one or two points with
+`iterations`, and two or three through the split operator. A step gate of 1 left the split operator 6% of
+hits, since the last result is always one step away; 1.5 gave 27% and 2.5 gave 29%. `recon` keeps its gates.
+A path that stays smooth along the operator's strongest direction shows a step size far under `1/norm`, and
+keeps the gain gate of 1.25. Without that, a function that doubles its input never hit.
+
+**Evidence from one moment.** One smooth step, or any call after a gap, unlocked the gates for good. L-BFGS
+and an unmarked inner loop both offer that. Six smooth steps in a row cost FISTA nothing (46.6, 46.9 and
+46.6% hits for 4, 6 and 9), and four still let L-BFGS in. One step that bends by under 5% is enough too.
+Near misses for undeclared solvers now wait for the same run: their rounding had changed one L-BFGS solve's
+iterations by 22%.
+
+**Defaults that were not the default.** Before and after the wide gates, a declared operator lacked the
+correction of `xᵀy`, and a line search that had been seen still got coarse near misses. Both now follow the
+gates in force. Correcting under the wide gates too cut errors on closing from all Armijo solves to 5%, but
+it reads four results at each miss and can't blend other nodes' entries, so we left it out.
+
+We also found false alarms in 5 of 30 true FISTA solves of one kind: a hit that came *after* a natural fall
+of the step was blamed for it. Only an earlier hit under the wide gates now counts.
+
+**Proof of momentum did not work out.** We measured each step's projection on the recent motion, which a
+restart takes to zero. True FISTA reached −2.2 under the old gates, and still −0.2 under narrow ones,
+when it turns by itself. So it is no contradiction, and the rule on step lengths stays.
+
+On unseen seeds, 0 of 1,920 and 0 of 1,360 falsely declared solves ended off course in silence. True FISTA
+had 47 to 50% hits on 100 more problems, and no false alarm. Its worst drift on unseen seeds was 0.79%, and
+0.90% through the split operator, which leaves little room.
+
+What remains: in 3 of 2,040 tuning solves through the split operator, the exact FISTA restarted once, on a
+spike of one iteration, and stopped. The cached one never did, and ended up to 5.4% away. Its calls are those
+of plain FISTA, so only giving up the hits would help.
+
 ## What else failed
 
 - **Treating a sharp fall in the step as a restart from the start.** Steps shrink that fast in a solve's
