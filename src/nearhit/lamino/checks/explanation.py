@@ -8,7 +8,7 @@ import numpy as np
 from nearhit.lamino.checks.agreement import Agreement, Fit, Pairs, lowest
 from nearhit.lamino.checks.finding import Cause, Finding
 from nearhit.lamino.checks.outline import Lean, mirror_roll
-from nearhit.lamino.checks.sampling import Sampling, usual_step
+from nearhit.lamino.checks.sampling import Sampling, is_arc, usual_step
 from nearhit.lamino.checks.symptoms import (
     has_lost_its_neighbours,
     is_out_of_order,
@@ -88,7 +88,7 @@ class Explanation:
 
 
 def better_geometry(own: Explanation, sampling: Sampling, pool: Executor | None) -> Finding | None:
-    """Other units or another tilt, if one of them explains the views."""
+    """Other units, another tilt or interlaced turns, if one of them explains the views."""
     span, angles, views = np.ptp(sampling.scan_angles), sampling.angles, own.views
     rivals: list[tuple[Cause, float, np.ndarray]] = []
     if span < _SHORT_ARC:
@@ -98,6 +98,12 @@ def better_geometry(own: Explanation, sampling: Sampling, pool: Executor | None)
     if own.best.agreement < 0.5 and own.tilt:
         steep = 90 - abs(own.tilt)  # other programs measure the tilt from the beam
         rivals += [("tilt", tilt, angles) for tilt in (-own.tilt, steep, -steep)]
+    every = sampling.scan_angles
+    if own.best.agreement < 0.5 and np.ptp(np.sign(np.diff(every))) == 0 and not is_arc(every):
+        # Frames of a few interlaced turns run smoothly even when their angles have been sorted.
+        for turns in (2, 3):
+            taken = np.argsort(np.arange(len(every)) % turns, kind="stable")
+            rivals.append(("order", own.tilt, every[taken][sampling.views]))
     for cause, tilt, angles in rivals:
         spectra = own.spectra if tilt else None
         rival = Explanation(sampling, views, tilt, angles, pool, spectra, own.irregular)
