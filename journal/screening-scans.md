@@ -146,3 +146,9 @@ Other findings of that trial:
   scan, which a sample that slips does not.
 - Light in every dark could be found from the flat's pattern in the darks. That was not built, because
   a detector's gain can put the same pattern into sound darks.
+- Two interlaced turns with a sorted list of angles have no seam, and look like a symmetric sample. They
+  are now a rival in the geometry's checks. A wrong tilt first won there by explaining 9% against 1%, so
+  a weak rival no longer ends the search.
+
+With other samples and noise, 294 of 316 variants then passed. The rest are mostly faults that look like
+a sample: scaled counts or the wrong quantity for a sheet, a steady weak beam, and light in every dark.

@@ -104,14 +104,18 @@ def better_geometry(own: Explanation, sampling: Sampling, pool: Executor | None)
         for turns in (2, 3):
             taken = np.argsort(np.arange(len(every)) % turns, kind="stable")
             rivals.append(("order", own.tilt, every[taken][sampling.views]))
+    found, least = None, math.inf
     for cause, tilt, angles in rivals:
         spectra = own.spectra if tilt else None
         rival = Explanation(sampling, views, tilt, angles, pool, spectra, own.irregular)
         # The few pairs that so short an arc has are of almost the same view, and prove nothing.
         misfit = 1.0 if cause == "radians" else own.best.misfit
-        if rival.best.beats(misfit):
-            return Finding(cause, tilt, (misfit, rival.best.misfit))
-    return None
+        if rival.best.beats(misfit) and rival.best.misfit < least:
+            least = rival.best.misfit
+            found = Finding(cause, tilt, (misfit, least))
+            if least < 0.5:  # else another may explain much more
+                break
+    return found
 
 
 def wrong_angles(own: Explanation, sampling: Sampling) -> Finding | None:
