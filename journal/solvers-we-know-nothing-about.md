@@ -141,7 +141,7 @@ of plain FISTA, so only giving up the hits would help.
 - **Treating a sharp fall in the step as a restart from the start.** Steps shrink that fast in a solve's
   first iterations. `recon` lost its gates on some scans, and mean hits fell from 56% to 44%.
 - **Removing the mean to find an input's size.** The margin and edges of a wide plate hide its low
-  contrast; see `cache/policy/contrast.py`.
+  contrast; see `cache/keys/contrast.py`.
 - **A milder rule for unsettled solves.** Lowering the cap only for steps over 1.25 times it kept 3 more
   points of hits on a 512-pixel chip from three angles, but changed a feature by 9.6% instead of 4.5%.
 - **Copying every computed result,** in case the function reuses its buffer, would add a pass over the

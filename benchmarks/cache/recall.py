@@ -12,7 +12,7 @@ import time
 import numpy as np
 
 from benchmarks.cache import lockstep
-from nearhit.cache.policy.key import MARGIN
+from nearhit.cache.keys.key import MARGIN
 from nearhit.cache.store import DEADLINE, EntryStore, StoreUsage
 
 _SCOPE = bytes(range(16))

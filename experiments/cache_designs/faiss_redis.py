@@ -25,7 +25,7 @@ import numpy as np
 import redis
 import uvloop
 
-from nearhit.cache.policy.key import Sketch
+from nearhit.cache.keys.key import Sketch
 from nearhit.cluster.handle import Cluster
 from nearhit.wire.connection import Connection
 from nearhit.wire.stream import FrameProtocol

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from benchmarks.reuse.trials import Case, Trial
-from nearhit.cache.policy.contrast import contrast_of_array, contrast_of_rows, share_of_cap
+from nearhit.cache.keys.contrast import contrast_of_array, contrast_of_rows, share_of_cap
 
 TEXTURE = np.random.default_rng(0).random((24, 10, 64), np.float32)
 

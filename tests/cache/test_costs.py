@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 import nearhit
+from nearhit.cache.keys.key import Sketch
 from nearhit.cache.policy.costs import CostModel
-from nearhit.cache.policy.key import Sketch
 
 
 def run(locations, overhead, hit_chance, rounds=400, told=False):

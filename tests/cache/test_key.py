@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from nearhit.cache.policy.key import MARGIN, ROUNDING, Sketch
+from nearhit.cache.keys.key import MARGIN, ROUNDING, Sketch
 
 SHAPE = (48, 160)
 

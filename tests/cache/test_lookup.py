@@ -5,7 +5,7 @@ import pytest
 
 import nearhit
 from nearhit import NearhitError
-from nearhit.cache.policy.scope import digest
+from nearhit.cache.keys.scope import digest
 
 TOLERANCE = 0.01
 RESULT = np.arange(6.0).reshape(2, 3)

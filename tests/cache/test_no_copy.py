@@ -7,7 +7,7 @@ import pytest
 
 import nearhit
 from nearhit import NearhitError
-from nearhit.cache.policy.key import Sketch
+from nearhit.cache.keys.key import Sketch
 
 SIZE = 1 << 16
 MEMORY = 16 * 8 * SIZE

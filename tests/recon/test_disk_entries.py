@@ -6,8 +6,8 @@ import h5py
 import numpy as np
 import pytest
 
+from nearhit.cache.keys.key import Sketch
 from nearhit.cache.local.packed import PackedEntries, Packing
-from nearhit.cache.policy.key import Sketch
 from nearhit.errors import NearhitError
 from tests.recon.jobs import distance, read, simulate
 from tests.recon.test_memory import SLICES, needs_of, one_core_a_node, solve  # noqa: F401

@@ -7,8 +7,8 @@ from queue import SimpleQueue
 import numpy as np
 import pytest
 
-from nearhit.cache.policy.key import Sketch
-from nearhit.cache.policy.row_sketch import RowSketch
+from nearhit.cache.keys.key import Sketch
+from nearhit.cache.keys.row_sketch import RowSketch
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver.fista import AFTER, BEFORE, Fista
 from nearhit.lamino.solver.serial import Operator

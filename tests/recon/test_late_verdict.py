@@ -11,7 +11,7 @@ import pytest
 from nearhit import NearhitError
 from nearhit.cluster.launch import local
 from nearhit.cluster.options import Programs
-from nearhit.recon.solve.guess import Known
+from nearhit.recon.start.guess import Known
 from nearhit.recon.worker import examination, main, settling
 from tests.recon.jobs import distance, read
 from tests.recon.test_geometry import balls, solve, write

@@ -11,8 +11,8 @@ import nearhit
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver.survey import wide_grid
-from nearhit.recon.job import capacity
 from nearhit.recon.job.memory import MemoryNeeds, size_text
+from nearhit.recon.queue import capacity
 from nearhit.state.disks.protocol import Space
 from tests.recon.jobs import TILT, command, distance, read, simulate
 

@@ -19,9 +19,9 @@ from nearhit.cluster.launch import local
 from nearhit.cluster.membership import control
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.options import Programs
-from nearhit.recon.job import capacity, endings
-from nearhit.recon.job.admission import Queue
-from nearhit.recon.job.capacity import Reservation
+from nearhit.recon.queue import capacity, endings
+from nearhit.recon.queue.admission import Queue
+from nearhit.recon.queue.capacity import Reservation
 from nearhit.state.disks.peers import Peers
 from nearhit.state.disks.protocol import Space
 from nearhit.state.disks.store import PackStore

@@ -11,14 +11,14 @@ from typing import Any, Self, overload
 import numpy as np
 
 from nearhit.cache.context import Context
+from nearhit.cache.keys.key import FOLDS, Sketch
+from nearhit.cache.keys.scope import digest
 from nearhit.cache.mpi import MpiGroup, is_communicator
 from nearhit.cache.operator import Operator
 from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.gates import Gates
-from nearhit.cache.policy.key import FOLDS, Sketch
 from nearhit.cache.policy.reuse import gates_for
-from nearhit.cache.policy.scope import digest
 from nearhit.cache.split.function import SplitFunction
 from nearhit.cache.split.group import Group, OneNode
 from nearhit.cache.split.operator import SplitOperator

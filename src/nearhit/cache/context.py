@@ -2,8 +2,8 @@
 
 from dataclasses import dataclass
 
+from nearhit.cache.keys.key import Sketch
 from nearhit.cache.policy.gates import Gates
-from nearhit.cache.policy.key import Sketch
 from nearhit.cache.store import EntryStore
 
 

@@ -11,13 +11,13 @@ import msgspec
 import numpy as np
 
 from nearhit.cache.context import Context
+from nearhit.cache.keys.key import MARGIN
+from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.entry import DEADLINE, PIECE, Entry, StoreUsage
 from nearhit.cache.local.metadata import Metadata, describes_payload, read_metadata
 from nearhit.cache.policy.costs import CostModel
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.gates import Gates
-from nearhit.cache.policy.key import MARGIN
-from nearhit.cache.policy.scope import digest
 
 _GRACE = 0.02
 _SCOPES_KEPT = 512  # clearing more than this would be a noticeable pause

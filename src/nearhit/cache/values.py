@@ -6,8 +6,8 @@ from typing import Any, Literal
 
 import numpy as np
 
+from nearhit.cache.keys.key import as_bytes
 from nearhit.cache.local.metadata import Form, Part
-from nearhit.cache.policy.key import as_bytes
 from nearhit.errors import NearhitError
 
 _PLAIN = (np.ndarray, np.memmap)

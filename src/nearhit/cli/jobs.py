@@ -17,9 +17,9 @@ _Job = Annotated[str, typer.Argument(help="The job's id.")]
 def list_(cluster: _Place) -> None:
     """Show each job with its state, its last save and its output."""
     from nearhit.cluster.handle import Cluster
-    from nearhit.recon.job.liveness import statuses
     from nearhit.recon.job.records import JobRecords
     from nearhit.recon.job.spec import read_spec
+    from nearhit.recon.queue.liveness import statuses
     from nearhit.state.ledger import Ledger, list_jobs
 
     handle = Cluster.open(cluster)
@@ -61,7 +61,7 @@ def preview(
 def cancel(cluster: _Place, job: _Job) -> None:
     """End a job and delete its saved state."""
     from nearhit.cluster.handle import Cluster
-    from nearhit.recon.job import endings
+    from nearhit.recon.queue import endings
 
     endings.cancel(Cluster.open(cluster), job)
     print(f"cancelled {job}")

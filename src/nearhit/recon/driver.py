@@ -20,9 +20,7 @@ from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.released import released_job
 from nearhit.recon.command.same_scan import job_for_content
 from nearhit.recon.command.watching import StallWatch, Watch, Watcher
-from nearhit.recon.job import endings, relay
-from nearhit.recon.job.admission import OutputTaken, Queue, Ticket
-from nearhit.recon.job.capacity import OutputDisk, check_nodes, check_thickness, solving_nodes
+from nearhit.recon.job import relay
 from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
@@ -30,6 +28,9 @@ from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec, read_spec
 from nearhit.recon.job.synthetic import open_any
+from nearhit.recon.queue import endings
+from nearhit.recon.queue.admission import OutputTaken, Queue, Ticket
+from nearhit.recon.queue.capacity import OutputDisk, check_nodes, check_thickness, solving_nodes
 from nearhit.scans.mends import Mends
 from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource

@@ -16,8 +16,8 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators.fbp import angle_weights
 from nearhit.parallel import parallel_map
-from nearhit.recon.job.capacity import check_thickness
 from nearhit.recon.job.synthetic import open_any
+from nearhit.recon.queue.capacity import check_thickness
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.stripes import remove_stripes
 from nearhit.scans.scan import Scan

@@ -3,8 +3,8 @@
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
+from nearhit.cache.keys.key import Sketch
 from nearhit.cache.local.rows import code_bytes, flat_rows, pack_rows, unpack_rows
-from nearhit.cache.policy.key import Sketch
 
 _BITS = 16
 

@@ -10,8 +10,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from nearhit.cache.keys.key import as_floats
 from nearhit.cache.native import _key
-from nearhit.cache.policy.key import as_floats
 
 # An entry's input times its own result and those of earlier entries, by their inputs' digests.
 Products = tuple[tuple[bytes, float], ...]

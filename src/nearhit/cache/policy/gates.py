@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.cache.policy.key import ROUNDING
+from nearhit.cache.keys.key import ROUNDING
 
 DEFAULT_TOLERANCE = 0.1
 # Larger weights would amplify the rounding errors of the stored results.

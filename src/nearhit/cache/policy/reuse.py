@@ -26,9 +26,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from nearhit.cache.keys.key import ROUNDING
 from nearhit.cache.policy.declaration import PLAIN_FISTA, DeclarationCheck
 from nearhit.cache.policy.gates import CAUTIOUS, CHECKED, Fit, Gates
-from nearhit.cache.policy.key import ROUNDING
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.errors import NearhitError
 

@@ -8,8 +8,8 @@ from collections.abc import Hashable
 
 import numpy as np
 
+from nearhit.cache.keys.key import MARGIN
 from nearhit.cache.policy.gates import Gates
-from nearhit.cache.policy.key import MARGIN
 
 _LOCATIONS = 3  # that are watched at a time
 _SAMPLES = 128

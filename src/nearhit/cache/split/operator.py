@@ -16,15 +16,15 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from nearhit.cache.context import Context
+from nearhit.cache.keys.contrast import contrast_of_array, share_of_cap
+from nearhit.cache.keys.key import RESOLUTION, accepted_distance
+from nearhit.cache.keys.row_sketch import RowSketch
 from nearhit.cache.local.packed import PackedEntries
 from nearhit.cache.policy import rounding
-from nearhit.cache.policy.contrast import contrast_of_array, share_of_cap
 from nearhit.cache.policy.costs import CostModel
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.gates import Gates, fit_blends, inner_products
-from nearhit.cache.policy.key import RESOLUTION, accepted_distance
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
-from nearhit.cache.policy.row_sketch import RowSketch
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.policy.solver_watch import SolverWatch
 from nearhit.cache.split.group import Group, sums

@@ -13,11 +13,11 @@ from typing import NamedTuple
 import numpy as np
 
 from nearhit.cache.context import Context
+from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.packed import PackedEntries
 from nearhit.cache.local.rows import SealedRows, flat_rows
 from nearhit.cache.policy.gates import Fit, compare_results
-from nearhit.cache.policy.scope import digest
 from nearhit.parallel import in_runs
 
 _ENTRY_OVERHEAD = 6 << 10  # bookkeeping, and rounding up to a page

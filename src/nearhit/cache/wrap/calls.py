@@ -10,9 +10,9 @@ import msgspec
 import numpy as np
 
 from nearhit.cache import values
+from nearhit.cache.keys.key import Encoded, Sketch, as_floats, fingerprint
+from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.metadata import Form
-from nearhit.cache.policy.key import Encoded, Sketch, as_floats, fingerprint
-from nearhit.cache.policy.scope import digest
 from nearhit.errors import NearhitError
 
 _Parameter = inspect.Parameter

@@ -7,11 +7,11 @@ from collections.abc import Hashable
 import numpy as np
 
 from nearhit.cache import values
+from nearhit.cache.keys.key import as_floats
 from nearhit.cache.local.metadata import Form, Metadata
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for
 from nearhit.cache.policy import energy
 from nearhit.cache.policy.gates import compare_results
-from nearhit.cache.policy.key import as_floats
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.wrap.calls import Call
 from nearhit.cache.wrap.locations import UNPLACED_HISTORY, Input, Location

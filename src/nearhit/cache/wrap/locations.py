@@ -8,9 +8,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from nearhit.cache.keys.key import Encoded
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.operator_entries import OperatorEntries
-from nearhit.cache.policy.key import Encoded
 from nearhit.cache.policy.solver_path import LineSearchWatch, SolverPath
 from nearhit.cache.wrap.calls import Call
 

@@ -8,12 +8,12 @@ from typing import NamedTuple
 import numpy as np
 
 from nearhit.cache import values
+from nearhit.cache.keys.key import ROUNDING
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Metadata, read_metadata
 from nearhit.cache.operator_entries import OperatorEntries
 from nearhit.cache.policy import energy
 from nearhit.cache.policy.gates import CAUTIOUS, Fit, Gates, fit_blends, inner_products
-from nearhit.cache.policy.key import ROUNDING
 from nearhit.cache.policy.reuse import AUDIT_SHARE
 from nearhit.cache.wrap.calls import Call
 from nearhit.cache.wrap.locations import MAX_LOCATIONS, Input, Location

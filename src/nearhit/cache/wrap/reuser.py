@@ -10,13 +10,13 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from nearhit.cache.keys.contrast import contrast_of_array, share_of_cap
+from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for, is_past
-from nearhit.cache.policy.contrast import contrast_of_array, share_of_cap
 from nearhit.cache.policy.costs import PROBE_ROUNDS
 from nearhit.cache.policy.declaration import DeclarationCheck
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
-from nearhit.cache.policy.scope import digest
 from nearhit.cache.policy.settling import SettlingWatch
 from nearhit.cache.wrap.calls import Call, Function
 from nearhit.cache.wrap.keeping import Keeper

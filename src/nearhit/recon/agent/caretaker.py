@@ -10,7 +10,7 @@ from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.options import NodeOptions
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.recon.job import queue_record
+from nearhit.recon.queue import queue_record
 from nearhit.state.saves.idle_guard import IdleGuard
 
 _COPIES_SECONDS = 0.5

@@ -3,8 +3,8 @@
 from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.recon.job import relay
-from nearhit.recon.job.admission import Queue
 from nearhit.recon.job.records import JobRecords, Progress
+from nearhit.recon.queue.admission import Queue
 
 SILENCE = 120.0
 """How long a job may show no sign of life while another waits."""

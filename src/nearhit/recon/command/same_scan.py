@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
-from nearhit.recon.job import endings
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.spec import JobSpec, read_spec
+from nearhit.recon.queue import endings
 from nearhit.scans.content import content
 from nearhit.scans.scan import Scan
 from nearhit.state.ledger import Ledger, list_jobs

@@ -14,13 +14,14 @@ from nearhit.cluster.launch.local import NodesFailed
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon.job import endings, file_waits, relay
-from nearhit.recon.job.admission import Queue, Ticket
-from nearhit.recon.job.capacity import solving_nodes
+from nearhit.recon.job import file_waits, relay
 from nearhit.recon.job.file_waits import Stalled
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords, Orders, Progress
 from nearhit.recon.job.run_report import RunReport
+from nearhit.recon.queue import endings
+from nearhit.recon.queue.admission import Queue, Ticket
+from nearhit.recon.queue.capacity import solving_nodes
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger
 

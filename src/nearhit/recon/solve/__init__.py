@@ -1,1 +1,1 @@
-"""One node's part of the solve, from frames to the written volume."""
+"""One node's part of the solve, from the data term to the written volume."""

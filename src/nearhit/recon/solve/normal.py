@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from nearhit.cache.client import Cache
-from nearhit.cache.policy.row_sketch import RowSketch
+from nearhit.cache.keys.row_sketch import RowSketch
 from nearhit.cache.split.near_misses import Stages, Take, memory_needed
 from nearhit.cache.split.operator import SplitOperator
 from nearhit.lamino.scratch import scratch

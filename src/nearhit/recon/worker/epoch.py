@@ -19,19 +19,19 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.solver.fista import Sums
 from nearhit.libc import return_freed_arrays
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
-from nearhit.recon.job.admission import agree_on_budget
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import RunReport, Tally
 from nearhit.recon.job.spec import JobSpec, read_spec
-from nearhit.recon.solve.data_term import compute_data_term
-from nearhit.recon.solve.guess import Known, WrongGuess
+from nearhit.recon.queue.admission import agree_on_budget
 from nearhit.recon.solve.normal import Normal
 from nearhit.recon.solve.output import write_and_measure
-from nearhit.recon.solve.refill import Refill
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
+from nearhit.recon.start.data_term import compute_data_term
+from nearhit.recon.start.guess import Known, WrongGuess
+from nearhit.recon.start.refill import Refill
 from nearhit.recon.worker.examination import Examination
 from nearhit.recon.worker.file_stalls import FileStalls
 from nearhit.recon.worker.previews import Previews

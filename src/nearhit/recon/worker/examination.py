@@ -22,7 +22,7 @@ from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.memory import examining_threads
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec, Settled
-from nearhit.recon.solve.guess import Known, WrongGuess
+from nearhit.recon.start.guess import Known, WrongGuess
 from nearhit.recon.worker import settling
 
 _COPY: Tag = ("small copy", 0, 0)

@@ -23,9 +23,9 @@ from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.recon.comm.mesh import Mesh
-from nearhit.recon.job.admission import Queue
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import read_spec
+from nearhit.recon.queue.admission import Queue
 from nearhit.recon.worker.disk_wait import STALL_SECONDS, DiskWaits
 from nearhit.recon.worker.elector import Elector
 from nearhit.recon.worker.epoch import RECOVERABLE, Epoch

@@ -12,9 +12,9 @@ from nearhit.lamino.checks.examine import Given, examine
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.sampling import Sampling
 from nearhit.lamino.sheets import is_sheet
-from nearhit.recon.job.admission import Queue
-from nearhit.recon.job.capacity import check_nodes
 from nearhit.recon.job.spec import JobSpec, Settled
+from nearhit.recon.queue.admission import Queue
+from nearhit.recon.queue.capacity import check_nodes
 
 
 def settle(

@@ -4,9 +4,9 @@ from concurrent.futures import Executor
 
 import numpy as np
 
+from nearhit.cache.keys.contrast import contrast_of_rows
+from nearhit.cache.keys.key import WIDTH, Sketch
 from nearhit.cache.native import _key
-from nearhit.cache.policy.contrast import contrast_of_rows
-from nearhit.cache.policy.key import WIDTH, Sketch
 
 
 class RowSketch:

@@ -12,11 +12,11 @@ from nearhit.lamino.solver import step_size
 from nearhit.lamino.solver.fista import Sums
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.stacks import Stack
-from nearhit.recon.solve.gaps import Gaps
 from nearhit.recon.solve.halos import HaloSwap
 from nearhit.recon.solve.normal import Normal
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
+from nearhit.recon.start.gaps import Gaps
 
 _ROUGH_ITERATIONS = 20
 _GAP_ROUNDS = 2

@@ -15,11 +15,11 @@ from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.errors import NearhitError
 from nearhit.recon.comm.mesh import Mesh
-from nearhit.recon.job import capacity, queue_record
-from nearhit.recon.job.capacity import Holding, OutputDisk, Reservation
 from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.memory import Budget, size_text
 from nearhit.recon.job.spec import JobSpec, read_spec
+from nearhit.recon.queue import capacity, queue_record
+from nearhit.recon.queue.capacity import Holding, OutputDisk, Reservation
 from nearhit.state.ledger import Ledger
 
 

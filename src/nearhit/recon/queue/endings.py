@@ -4,9 +4,9 @@ import time
 
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
-from nearhit.recon.job.admission import Queue
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import read_spec
+from nearhit.recon.queue.admission import Queue
 from nearhit.scans.volumes import writing
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.saves.saver import discard

@@ -5,9 +5,9 @@ import time
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership import control
-from nearhit.recon.job.admission import Queue
-from nearhit.recon.job.capacity import solving_nodes
 from nearhit.recon.job.records import JobRecords
+from nearhit.recon.queue.admission import Queue
+from nearhit.recon.queue.capacity import solving_nodes
 from nearhit.state.ledger import list_jobs
 
 _FOR_A_BEAT = 1.0

@@ -19,10 +19,10 @@ from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.memory import BATCH_BYTES
 from nearhit.recon.job.relay import Files, FrameSource
 from nearhit.recon.partition import batches, length, shifted
-from nearhit.recon.solve.gaps import Gaps
-from nearhit.recon.solve.guess import Guess, Known
-from nearhit.recon.solve.refill import Refill
 from nearhit.recon.solve.workspace import Workspace
+from nearhit.recon.start.gaps import Gaps
+from nearhit.recon.start.guess import Guess, Known
+from nearhit.recon.start.refill import Refill
 from nearhit.scans.content import added, content_part
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.stripes import remove_stripes
