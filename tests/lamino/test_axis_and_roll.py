@@ -82,6 +82,10 @@ def test_a_mistake_is_named_where_the_views_agree_in_spite_of_it(seed, mistake, 
     assert verdict(*run).finding.cause == cause
 
 
+def test_noise_that_outweighs_a_faint_sample_is_not_taken_for_shuffled_frames():
+    assert examined(40056)[1].finding is None
+
+
 @pytest.mark.parametrize("patterns", [1, 3, 8])
 def test_a_beam_that_flickers_over_a_round_sample_is_not_taken_for_shuffled_frames(patterns):
     rng, degrees = np.random.default_rng(patterns), np.arange(120) * 3.0

@@ -19,6 +19,7 @@ _SMOOTH = 0.88  # the correlation between neighbours of a pattern that surely is
 _FLARE = 4.5  # noise exceeds the logarithm of its count by this much once in 90 scans
 _SCALES = 8, 16, 32, 64  # blocks across a view
 _SPIKE = 3.0  # standard deviations of a view's blocks
+_CONTINUOUS = 5.0  # standard deviations of chance: such neighbours are true ones
 _SMOOTHER = 4.0  # standard deviations of chance
 _REGULAR = 2.0  # standard deviations of chance
 _TWINS = 3  # pairs that may be of one view taken twice
@@ -102,7 +103,9 @@ def is_shuffled(views: np.ndarray, angles: np.ndarray) -> bool:
     if len(views) < _FEWEST_VIEWS:
         return False
     steadiness, strong = _patterns(views, angles)
-    return strong and steadiness < _STEADY / math.sqrt(max(len(views), 100))
+    if not strong or steadiness >= _STEADY / math.sqrt(max(len(views), 100)):
+        return False
+    return max(_continuity(_likeness(views, blocks), angles) for blocks in _SCALES) < _CONTINUOUS
 
 
 def _likeness(views: np.ndarray, blocks: int) -> np.ndarray:
