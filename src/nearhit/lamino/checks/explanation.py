@@ -75,6 +75,7 @@ class Explanation:
             rough = [self.fit_at(each, low.take(slice(4000))).misfit for each in _ROLLS]
             start = lowest(_ROLLS, np.array(rough))
             roll = start if self.fit_at(start).misfit < self.best.misfit else 0.0
+            step *= 4  # a noisy misfit is jagged
         misfits = {0: self.fit_at(roll).misfit if roll else self.best.misfit}
         while True:
             best = min(misfits, key=misfits.__getitem__)
