@@ -98,6 +98,7 @@ On 31 the axis was over a pixel off with no stop, by up to 71. Now 5 are, by at 
 instead of 26. Two changes did most of that. The mean view's asymmetry is also measured in broad blocks:
 a false axis of scan 3065 had 1.3 times the true one's by pixels, and 3.9 by blocks. And an arc that
 shows no axis no longer keeps the middle. The measured k11 scan needs the middle, so 32 columns or fewer keep it.
+The false axes that remained were [ended later](axis-of-a-lattice.md).
 
 ## Slices that probably cut the sample
 
