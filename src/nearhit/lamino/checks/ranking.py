@@ -20,7 +20,7 @@ _GROUPS = 8  # of pairs, whose separate answers show how sure the whole is
 _LEAST_TILT = 4.0  # degrees; nearer to plain tomography, views share too little to show the tilt
 _FEWEST_PIXELS, _MOST_PIXELS = 16, 192  # across the views from which two volumes are made
 _SURE = 0.03  # degrees; in a larger copy, pairs of views that are this sure are enough
-_NEAR = 2.0  # columns
+_SAME, _NEAR = 0.2, 2.0  # columns from a given axis: too near to tell apart, and on its peak
 
 
 class Ranking(NamedTuple):
@@ -75,7 +75,7 @@ class Ranker:
         if not ranking or ranking.error > _SURE:
             # A faint or regular sample can show a false axis, which must not replace a known one.
             given = self._sampling.binned(axis)
-            moved = not known or abs(column - given) < _NEAR or fit.beats(fit.at(given))
+            moved = not known or _SAME < abs(column - given) < _NEAR or fit.beats(fit.at(given))
             column = column if fit.is_clear and moved else given
             ranking = self._by_halves(tilts, column, roll) or ranking
         if not ranking and fit.is_clear:

@@ -8,16 +8,18 @@ from typing import NamedTuple
 import numpy as np
 from scipy.interpolate import CubicSpline
 
+from nearhit.lamino.checks.sampling import is_arc
 from nearhit.lamino.checks.tilt.halves import WEDGES, Halves, Sums
 from nearhit.lamino.checks.tilt.rim import rim_tilt
 from nearhit.parallel import parallel_map
 
 _STEP, _MOST_STEPS = 1.25, 16  # degrees between the tilts that are compared first, and how many
 _STEEPEST = 84.0
-_CLEAR = 6.0  # standard errors by which the halves must agree
+_CLEAR = 5.0  # standard errors by which the halves must agree
 _NEEDS_RIM = 0.05  # degrees; halves that are surer than this gain nothing from a rim
 _CONSISTENT = 3.0  # standard errors by which a rim may differ from the halves
-_LEAST_SHARED = 0.2  # of the signal; views in a wrong order share less
+_SHARED, _SHARED_IN_ARC = 0.2, 0.04  # the least of the signal; an arc measures less of it twice
+_AXIS_ERROR = 0.05  # columns
 _EDGES = 380  # degrees × pixels in a view: how far its edges may pull a tilt of 45°
 
 
@@ -39,9 +41,10 @@ def tilt_misfits(
 ) -> TiltMisfits | None:
     """The misfit of each of the ascending tilts, in degrees, unless the views show no tilt."""
     middle = (tilts[0] + tilts[-1]) / 2
-    found = _from_halves(Halves(views, angles, axis, middle), tilts, pool)
+    halves = Halves(views, angles, axis, middle)
+    found = _from_halves(halves, tilts, _SHARED_IN_ARC if is_arc(angles) else _SHARED, pool)
     curve, best, error = found or (None, middle, math.inf)
-    error = math.hypot(error, _EDGES * math.tan(math.radians(best)) / views[0].size)
+    error = math.hypot(error, _bias(*views.shape[1:], axis, best))
     rim = rim_tilt(views.mean(axis=0), axis, abs(best)) if error > _NEEDS_RIM else None
     if not rim or abs(rim[0] - abs(best)) > _CONSISTENT * math.hypot(rim[1], error):
         return TiltMisfits(curve(tilts), error) if curve else None
@@ -53,8 +56,16 @@ def tilt_misfits(
     return TiltMisfits(curve(tilts) + added, (error**-2 + rim[1] ** -2) ** -0.5)
 
 
+def _bias(height: int, width: int, axis: float, tilt: float) -> float:
+    """The likely size of the errors that all wedges have in common, in degrees."""
+    near, far = sorted(max(side, 1) for side in (axis, width - axis))
+    # Where views overlap on one side only, a shift of the axis passes for a change of tilt.
+    lopsided = math.degrees(_AXIS_ERROR * (1 / near - 1 / far))
+    return math.tan(math.radians(tilt)) * math.hypot(_EDGES / (height * width), lopsided)
+
+
 def _from_halves(
-    halves: Halves, tilts: Sequence[float], pool: Executor | None
+    halves: Halves, tilts: Sequence[float], least_shared: float, pool: Executor | None
 ) -> tuple[CubicSpline, float, float] | None:
     """The misfit as a curve through some tilts, the best tilt, and its standard error."""
     middle, half = (tilts[0] + tilts[-1]) / 2, max((tilts[-1] - tilts[0]) / 2, _STEP)
@@ -79,7 +90,7 @@ def _from_halves(
     weights = halves.weights(table[0, abs(nodes - best) < 2 * _STEP].mean(axis=0))
     shared, signal, chance = np.sum(table * weights, axis=(3, 4))  # each `[tilt, wedge]`
     agreement, whole = shared.sum(axis=1), signal.sum(axis=1)
-    least = max(_CLEAR * math.sqrt(WEDGES * np.mean(chance**2)), _LEAST_SHARED * whole.mean())
+    least = max(_CLEAR * math.sqrt(WEDGES * np.mean(chance**2)), least_shared * whole.mean())
     if not agreement.max() > least or whole.min() <= 0:
         return None
 

@@ -19,7 +19,7 @@ from nearhit.lamino.solver.serial import Operator
 WEDGES = 12  # of the volume, whose separate answers show how sure the whole is
 
 _HIGHEST = 2.6  # radians a pixel; above this a view is taken to be noise
-_UNMODELLED = 0.5  # of the signal's power, which no geometry explains
+_UNMODELLED = 0.3  # of the signal's power, which no geometry explains
 _GRID = 1.1  # of the farthest column from the axis
 _RING = 3  # pixels
 
@@ -106,5 +106,5 @@ def _gain(power: np.ndarray, count: int, width: int) -> tuple[np.ndarray, float]
     left = noise / np.maximum(1, 2 * count / (ku * width + 2)) + _UNMODELLED * signal
     gain = ku * np.sqrt(signal / (left * (left + 2 * signal))) * np.clip((_HIGHEST - k) / 0.6, 0, 1)
     # The halves meet on the axes, where noise would agree with itself.
-    gain *= (1 - np.exp(-((ku * width / 20) ** 2))) * (1 - np.exp(-((kv / 0.45) ** 2)))
+    gain *= (1 - np.exp(-((ku * width / 20) ** 2))) * (1 - np.exp(-((kv / 0.35) ** 2)))
     return gain.astype(np.float32), noise
