@@ -37,6 +37,7 @@ until they meet. That gives 295.7 on the measured tooth, whose axis is 295.6 ± 
   many pairs, other bands and weights, taking the noise out of the denominator, and smoothing over
   angle. A mask on the air gave 11, and was not worth its code. The misses that remain have 25
   photons a pixel, or are under 100 pixels wide at a steep tilt, where 0.2° moves the rim by a tenth of a pixel.
+  Such scans are now ranked by [two half volumes](tilt-from-two-halves.md).
 - Finding a roll in one step. It fell short by up to 8%, so the views are turned and examined again.
 
 ## When the views' agreement doesn't show the axis

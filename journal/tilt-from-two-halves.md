@@ -35,8 +35,8 @@ older solve with TV, which fails too. The halves have independent noise, so thei
 such term. They were chosen, with both weights and the noise taken out. They average all views of a
 frequency, where a pair takes two, and leave out the air. Rings go with the mean view.
 
-I had also taken a window for necessary. Without one, scan 14's error fell from 0.30° to 0.17° and
-no scan but one got worse by more than 0.05°. These changed little or did harm: weighting pixels by
+I had also taken a window for necessary. Dropping even a narrow one took scan 14's error from 0.30° to
+0.17°, and only one of 23 scans got worse by more than 0.05°. These changed little or did harm: weighting pixels by
 their photons, noise that varies across the detector, fading the ends of an arc, a wider grid, a
 lower band, and fitting each view's share of the mean view.
 
@@ -61,3 +61,4 @@ The first version had 173 of the 179, but only 201 of 214 on scans 3000 to 3239.
 misses had an axis near the edge, where the views' own axis was 0.1 columns off and passed for 0.2°
 and 0.4° of tilt. A given axis is now kept if the views' is within 0.2 columns. Solving for both together
 is not built. The [figures](../docs/performance/geometry.md#the-tilt) are from scans used for nothing else.
+On those, pairs alone had 168 of 191, and 12 misses without a warning.

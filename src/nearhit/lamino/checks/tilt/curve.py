@@ -44,7 +44,7 @@ def tilt_misfits(
     halves = Halves(views, angles, axis, middle)
     found = _from_halves(halves, tilts, _SHARED_IN_ARC if is_arc(angles) else _SHARED, pool)
     curve, best, error = found or (None, middle, math.inf)
-    error = math.hypot(error, _bias(*views.shape[1:], axis, best))
+    error = math.hypot(error, _bias(views.shape[1], views.shape[2], axis, best))
     rim = rim_tilt(views.mean(axis=0), axis, abs(best)) if error > _NEEDS_RIM else None
     if not rim or abs(rim[0] - abs(best)) > _CONSISTENT * math.hypot(rim[1], error):
         return TiltMisfits(curve(tilts), error) if curve else None
