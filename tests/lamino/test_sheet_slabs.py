@@ -34,7 +34,7 @@ def test_ghosts_of_a_regular_sheet_are_left_out_of_its_slab(seed):
     assert ends(found.slab) == pytest.approx(ends(true_slab(scan)), abs=1)
 
 
-@pytest.mark.parametrize("seed", [106, 405, 421, 781, 1059, 1304, 1976, 5076])
+@pytest.mark.parametrize("seed", [106, 405, 421, 781, 1059, 1304, 1976, 5076, 8327, 8477])
 def test_ghosts_and_noise_do_not_overrule_the_true_slices(seed):
     scan = varied_scans.make(seed)
     chosen = examined(scan, true_slab(scan))
@@ -56,7 +56,7 @@ def test_the_faces_are_found_to_a_slice_on_a_binned_copy():
     assert ends(examined(scan).slab) == pytest.approx(ends(true_slab(scan)), abs=1)
 
 
-@pytest.mark.parametrize("seed", [620, 621, 651, 670, 689])
+@pytest.mark.parametrize("seed", [620, 633, 651, 670, 689, 8235])
 def test_half_the_slices_stop_or_give_way_to_the_whole_slab(seed):
     scan = varied_scans.make(seed)
     nz, z_offset = true_slab(scan)

@@ -28,6 +28,7 @@ _FAINT = 0.18  # of a sheet's density: weaker structure says too little about it
 _QUIET, _BLURRED = 0.1, 0.4  # of a sheet's structure: noise that hides its outskirts, or its faces
 _HIDDEN = 3.0  # pixels that noise as strong as the structure hides
 _INSET = 0.4  # pixels from a face to the middle of the outermost slice
+_MIDDLE = 0.6  # of a sheet's slab: this much likely holds the sample
 _THICKEST = 80  # pixels: finding the faces of a thicker sheet would take too much memory
 _DARK = 0.7  # of the darkest row's absorption
 _APART = 0.4  # of a sheet's thickness: an empty stretch so long may lie outside it
@@ -83,6 +84,9 @@ def find_depths(
     blur = min(1 + 2 * abs(math.tan(tilt)), np.ptp(found.likely) / 2)
     inner = found.likely[0] + blur, found.likely[1] - blur
     whole = _union((faces.low - margin, faces.high + margin), inner, found.sure)
+    if faces.floor < _QUIET:  # the solve shows weak structure that the focus can't be sure of
+        middle = np.mean(whole) + _MIDDLE * np.subtract(whole, np.mean(whole))
+        found = found._replace(likely=_union(found.likely, middle))
     rim = stands_out(band)  # of a small sample behind a window, which shows its faces
     if rim or (faint and faces.floor > _QUIET):
         whole = _union(whole, found.whole)

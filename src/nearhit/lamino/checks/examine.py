@@ -139,7 +139,7 @@ def examine(
     if depths and given.slab and fit.is_clear:
         wrong = _too_thin(depths, given.slab)
     dense = usual_step(sampling.angles) < _WIDEST_STEP
-    needed = depths and (not given.slab or (dense and _may_cut(depths, given.slab, fit.is_clear)))
+    needed = depths and (not given.slab or (dense and _may_cut(depths, given.slab, fit)))
     if depths and depths.faint and given.slab and needed:  # there is no sure slab to solve instead
         wrong = Finding("cut sheet")
     slab = _slab(depths, sampling.height, given.tilt) if depths and needed else None
@@ -179,13 +179,16 @@ def _holds(slab: tuple[int, int], depths: tuple[float, float]) -> bool:
     return low <= depths[0] and depths[1] <= low + nz
 
 
-def _may_cut(depths: Depths, slab: tuple[int, int], is_clear: bool) -> bool:
+def _may_cut(depths: Depths, slab: tuple[int, int], fit: Fit) -> bool:
     """Whether the slab probably cuts the sample, though too little shows it to stop the job."""
     least = (
         _THIN_SHEET * (np.ptp(depths.whole) + 1) if depths.sheet else _THIN * np.ptp(depths.whole)
     )
     nz, z_offset = slab
-    slack = 0 if is_clear else 2 * _UNCLEAR
+    if depths.faint and (not fit.is_clear or fit.agreement < _WEAK):
+        # Noise may look like structure beyond one face, but rarely beyond both.
+        return nz < least and not any(_holds((nz + 1, z_offset), (z, z)) for z in depths.likely)
+    slack = 0 if fit.is_clear else 2 * _UNCLEAR
     return nz < least and not _holds((nz + slack, z_offset), depths.likely)
 
 
