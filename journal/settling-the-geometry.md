@@ -91,6 +91,51 @@ their true slab. Ghosts of a regular sample can also widen a slab: one chip got 
 So a sheet with an empty stretch of over a quarter of its slab stops too, which caught 7 of 10 such sheets.
 A small sample behind an absorbing window looked like a faint sheet, until we asked for even views.
 
+## A small solve finds a sheet's faces
+
+This replaces the skin, the limit on contrast and the stop for ghosts that are described above.
+Focus blurs by a pixel or more, and by more at a steep tilt or in a half turn. We tried three profiles:
+
+| Profile | Result |
+|---|---|
+| Focus, with a threshold | median error of a face 0.7 to 0.8 pixels on chips, cells and grains |
+| Focus with half the blur along the rows | nearly the same curves: the missing cone sets the blur |
+| **Each slice's structure, after 30 iterations with TV and 5 spare slices a side** | mean error 0.44 pixels where noise is low, tissue included |
+
+Twice as much TV was worse (0.52), as were the fourth moment and the 99.9th percentile (0.48, 0.49).
+We did not compare the misfits of candidate slabs, since one solve shows both faces. It takes the 96
+columns round the axis and at most 144 views. On 19 sheets at three times the size, mostly binned by 2,
+every face was within two slices, and 36 of 38 within one.
+
+We had assumed that a sheet with its rim in view could take a margin. It can't: the worst of 18 had 5.1
+times the error of its true slab. They now count as sheets. On scans 8000 to 8199, not seen before:
+
+| 78 wide scans | Stop | Over 1.3 times the true slab's error | Largest |
+|---|---|---|---|
+| Focus alone | 14 | 11 | 5.15 |
+| With the solve | 17 | 2 | 1.32 |
+
+Scans 7000 to 7249 were measured first: 17 of 86 stopped, and 3 were over. One had 4.0 times the error,
+a tissue whose phase fringes raised its contrast to the limit. We then raised that from 0.17 to 0.18,
+but fringes can treble a contrast, so such a case can recur. The misses at 1.3 are thin lattices with a
+spare slice at each face.
+
+**Faint sheets still stop.** We let 26 of the quieter ones go on. Of the 9 tissues without a plate or
+rings, 5 had 1.8 to 4.5 times the error. In scan 146, at 20,000 photons, the structure in view ends
+1.7 pixels short of a face, and nothing else marks that face. A rim in view does show the thickness, as
+the width of its ramp. That was not built, and would settle some of these.
+
+**Ghosts.** We expected the solve to reject them, but it shows them too, because what casts them lies
+outside its grid. Nor do the spare slices reveal a real layer that was left out: TV flattens its streaks.
+What works is to cap each frequency of a view at its median over the views. A lattice's peaks go, and its
+missing cells remain. Ghosts then had at most 1.6 times the energy of the streaks, and real second layers
+more, though only just for a lattice a quarter as strong as the first. A fainter one can be lost.
+
+**Given slices.** Focus now counts even where the views barely agree, but only to solve more, or to stop
+a faint sheet that passes both faces of the slab. One face was not enough: it refused the true slices of
+2 noisy tissues in 200 scans. On the 176 tilted scans of 8500 to 8699, no true slab was refused or
+widened, and 5 halved ones went unnoticed, all of them tissue. That share is about what it was.
+
 ## An axis that noise or a lattice hides
 
 We collected 563 scans, rich in lattices with the axis near the edge and in wide untilted half turns.
