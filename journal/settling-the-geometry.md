@@ -120,7 +120,7 @@ a tissue whose phase fringes raised its contrast to the limit. We then raised th
 but fringes can treble a contrast, so such a case can recur. The misses at 1.3 are thin lattices with a
 spare slice at each face.
 
-**Faint sheets still stop.** We let 26 of the quieter ones go on. Of the 9 tissues without a plate or
+**Faint sheets still stop.** We let 26 of the quieter ones go on. Of the 8 tissues without a plate or
 rings, 5 had 1.8 to 4.5 times the error. In scan 146, at 20,000 photons, the structure in view ends
 1.7 pixels short of a face, and nothing else marks that face. A rim in view does show the thickness, as
 the width of its ramp. That was not built, and would settle some of these.
