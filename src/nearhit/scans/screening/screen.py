@@ -26,7 +26,7 @@ _NO_BEAM = 0.02  # of the usual transmission
 _MOST_LEFT_OUT = 1 / 3
 _TOO_BRIGHT = 1.2  # transmission
 _BRIGHTER = 0.02  # the negative attenuation that noise may give a patch
-_OFF_THE_LINE = 0.008  # how far the beam may stray from the line between two groups of flats
+_OFF_THE_LINE = 0.012  # how far the beam may stray from the line between two groups of flats
 _MOST_ATTENUATION = 10  # larger values are phase, which no beam scales
 _FRINGE_ROWS = 8  # so few may lie wholly in a bright phase fringe
 
