@@ -49,6 +49,12 @@ Fresh seeds at 256 pixels then put a faint feature's contrast 11% off with plain
 weight of 0.3. Settings weaker than the defaults now take 0.75 of the cap, which gives 8.9% and 3.8%. Plain least
 squares on that chip falls from 60% to 52% hits; 0.6 of the cap would give 4.5% and 41%.
 
+Small scans are cheap, so we then ran the benchmark at 64 pixels on 14 sets of seeds, and looked at every contrast
+over 7%. Two kinds stood out. A faint plate with neither TV nor weighting reached 12.6%. With 0.2 of the cap it gives
+3.0% on that seed and 7.8% at worst, at about 18% hits; 0.15 would leave 2% hits. A chip seen from three angles reached
+9.8% under default settings. With 0.75 of the cap it gives at most 1.4%, and its hits fall from 57% to 47%; half of
+the cap would leave 20%. One seed for each kind had hidden how close both were.
+
 ## The price
 
 The 34 ordinary scans of the drift benchmark went from 55.8% to 53.9% hits at 128 pixels. Plates with 1%

@@ -162,7 +162,7 @@ class Trial:
             watch=False,
         )
         for stream in range(streams):
-            split.lower_cap(stream, cap_share(self.case.tv, self.case.weighting))
+            split.lower_cap(stream, cap_share(self.case.tv, self.geometry))
         return cache, split
 
     def stage(

@@ -44,3 +44,19 @@ def test_a_long_solve_with_the_least_damping_keeps_its_course():
 def test_noise_that_weak_tv_leaves_does_not_pass_for_structure():
     outcome, _ = Trial(Case("tissue", 64, tv=0, contrast=0.02, width=3, dose=1e6)).cached()
     assert outcome.on_course, outcome
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        Case("chip", 64, angles=3, seed=134),
+        Case(
+            "tissue", 64, weighting=0, tv=0, dose=1e5, width=3, contrast=0.05, plate=1.25, seed=51
+        ),
+    ],
+    ids=str,
+)
+def test_solves_that_remove_errors_slowly_keep_room_in_the_contrast_of_faint_features(case):
+    outcome, _ = Trial(case).cached()
+    assert outcome.hits > 0.1
+    assert outcome.contrast < 0.05, outcome

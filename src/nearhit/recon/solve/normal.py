@@ -17,6 +17,7 @@ from nearhit.cache.client import Cache
 from nearhit.cache.keys.row_sketch import RowSketch
 from nearhit.cache.split.near_misses import Stages, Take, memory_needed
 from nearhit.cache.split.operator import SplitOperator
+from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.scratch import scratch
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING
 from nearhit.parallel import parallel_map
@@ -39,17 +40,20 @@ _COUNTS = (
 )
 DAMPING_TV_WEIGHT = 0.3
 """The least that keeps the noise of coarse rounding out of the missing cone."""
+_FEW_VIEWS = 16
 _BLOCK_BYTES = 512 << 10  # of new planes' rows, so that they are rounded while in a core's cache
 
 
-def cap_share(tv_weight: float, weighting: float) -> float:
-    """The cap on errors suits the default settings. Weaker TV or weighting gets this share of it.
+def cap_share(tv_weight: float, geometry: Geometry) -> float:
+    """The cap on errors suits ordinary scans and settings. Others get this share of it.
 
-    Both remove errors more slowly, and noise that TV leaves passes for contrast in a faint sample.
+    Weak TV, weak weighting and very few views all remove errors more slowly, and noise that TV
+    leaves passes for contrast in a faint sample.
     """
+    weighted = geometry.weighting >= DEFAULT_WEIGHTING
     if tv_weight < DAMPING_TV_WEIGHT:
-        return 0.3
-    usual = tv_weight >= DEFAULT_TV_WEIGHT and weighting >= DEFAULT_WEIGHTING
+        return 0.3 if weighted else 0.2
+    usual = weighted and tv_weight >= DEFAULT_TV_WEIGHT and len(geometry.angles) >= _FEW_VIEWS
     return 1.0 if usual else 0.75
 
 
@@ -182,7 +186,7 @@ class Normal:
             watch=False,
         )
         for solve, weight in enumerate(workspace.spec.problem.tv_weights[:solves]):
-            split.lower_cap(solve, cap_share(weight, geometry.weighting))
+            split.lower_cap(solve, cap_share(weight, geometry))
         return split
 
     def _is_damped(self, solve: int) -> bool:
