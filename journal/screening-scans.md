@@ -154,4 +154,5 @@ With other samples and noise, 294 of 316 variants then passed. The rest are most
 a sample: scaled counts or the wrong quantity for a sheet, a steady weak beam, and light in every dark.
 
 The freer beam has a cost. Flats among the projections are now sometimes taken for a refill, so 180 of
-200 such scans are right, against 185 before. Keeping frames without structure out of the fit did not help.
+200 such scans are right, against 185 before. Keeping frames without structure out of the fit helps
+only where frames are sampled: 172 against 162, and 174 before.

@@ -19,6 +19,7 @@ _LEAST_VIEWS = 12
 _END_VIEWS, _SEAM = 6, np.radians(8)  # at each end of a half turn, and how nearly they must meet
 _UNEVEN = 0.15  # of the range of a view's patches
 _SURE = 8  # standard errors
+_EMPTY = 0.8  # of the usual spread of a view's patches
 _SHALLOW, _MANY = 0.35, 0.1  # in attenuation, and of the scan
 
 
@@ -47,6 +48,11 @@ def shown(
     mean = attenuation.mean(axis=1)
     # A long run of slightly dim frames may be a beam that fell or was refilled, and no rig.
     dim = ~sound & (np.abs(mean - np.median(mean[sound])) < _SHALLOW)
+    # Flats among the projections are no refill. Their level is only roughly known here.
+    spread = attenuation.std(axis=1)
+    empty = (mean < np.median(mean) / 2) & (spread < _EMPTY * np.median(spread))
+    if empty.mean() < 2 * _MANY and (sound & ~empty).any():
+        sound, dim = sound & ~empty, dim & ~empty
     for kept in (sound | dim, sound) if dim.mean() > _MANY else (sound,):
         views, when = attenuation[kept], times[kept]
         if (air := from_air(views, when)) is not None:
