@@ -116,8 +116,9 @@ def test_a_result_is_reused_on_another_node_but_not_by_another_job_or_geometry(
         (result,) = eventually(lambda: [r for r in [look(x * 1.001, location=7)] if r is not None])
         assert np.array_equal(result, y)
         stats = user.stats()  # a payload that came too late to count is kept, and hits next time
-        assert stats["store"]["hits_remote"] == stats["hits_remote"]
-        assert stats["hits_remote"] == 1 or (stats["late"] and stats["hits_local"] == 1)
+        kept = stats["late"] and stats["store"]["entries"] == 1
+        counted = {(each["hits_remote"], each["hits_local"]) for each in (stats, stats["store"])}
+        assert counted == {(1, 0)} or (kept and counted == {(0, 1)}), stats
         assert look(x * 1.02, location=7) is None
         assert look(x, location=8) is None
 

@@ -82,14 +82,17 @@ def reconstruct_on(url, folder, start):
     simulate(folder / "scan.h5", size=32)
     words = ("--iterations", 2, f"--cluster={url}", "--report", folder / "run.json")
     recon = start_recon(folder / "scan.h5", folder / "v.h5", *words)
-    said = recon.communicate()[0]
+    agent, lines, said = psutil.Process(node.pid), set(), None
+    while said is None:  # the job's worker ends with the job
+        for process in (agent, *agent.children(recursive=True)):
+            with suppress(psutil.NoSuchProcess):
+                lines.add((process.name(), *process.cmdline()))
+        with suppress(subprocess.TimeoutExpired):
+            said = recon.communicate(timeout=0.02)[0]
     assert recon.returncode == 0, said
     assert read(folder / "v.h5").any()
-    agent = psutil.Process(node.pid)
-    said += str(agent.cmdline())
-    for process in agent.children(recursive=True):
-        with suppress(psutil.NoSuchProcess):  # the job's worker is ending
-            said += str(process.cmdline())
+    assert any(name == "nearhit-worker" and words for name, *words in lines)
+    said += str(lines)
     for verb in (["status"], ["status", "--json"], ["down"]):
         said += subprocess.check_output(command("cluster", *verb, url), text=True)
     return said + node.communicate(timeout=60)[0]

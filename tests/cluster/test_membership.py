@@ -49,13 +49,25 @@ def test_verdicts(votes, gone, rounds, accuser_up, dead):
     assert watch.is_dead(votes, gone=gone, rounds=rounds, accuser_up=accuser_up) == dead
 
 
-def test_returns():
-    assert watch.may_return([])
-    assert watch.may_return([Vote.GONE, Vote.GONE, Vote.REACHED])
-    assert watch.may_return([Vote.REACHED, Vote.SILENT])  # two nodes against one
-    assert not watch.may_return([Vote.SILENT])
-    assert not watch.may_return([Vote.MISSED])
-    assert not watch.may_return([Vote.REACHED, Vote.SILENT, Vote.SILENT])  # two against two
+@pytest.mark.parametrize("gone", [0, 1, 2])
+@pytest.mark.parametrize("against", [Vote.SILENT, Vote.MISSED])
+@pytest.mark.parametrize(
+    ("its_side", "others", "returns"),
+    [
+        (1, 0, True),
+        (1, 1, False),
+        (1, 3, False),
+        (2, 0, True),
+        (2, 1, True),
+        (2, 2, False),
+        (3, 2, True),
+        (3, 3, False),
+    ],
+)
+def test_returns(its_side, others, returns, against, gone):
+    """Its side includes the node itself, and a tie keeps it out."""
+    votes = [Vote.REACHED] * (its_side - 1) + [against] * others + [Vote.GONE] * gone
+    assert watch.may_return(votes) == returns
 
 
 def test_sizes():

@@ -77,11 +77,10 @@ class Looks:
         self._start = mark, used, began
         return began
 
-    def stop(self):
-        """The seconds since the last look without running."""
+    def stop(self, ended):
+        """The seconds without running from the last look until `ended`, the call's own end."""
         self._start = None
-        passed = self.clock() - self._now
-        return max(passed - (time.thread_time() - self._used), 0.0)
+        return max(ended - self._now - (time.thread_time() - self._used), 0.0)
 
     def _look(self):
         if threading.get_ident() != self._thread:
@@ -173,7 +172,7 @@ class Client:
         began = self._looks.start(mark := self._waiting.mark())
         results = look(xs, locations)
         ended = self._looks.clock()  # at once: a function could begin by yielding to a thread
-        idle = self._looks.stop()
+        idle = self._looks.stop(ended)
         seconds, before = ended - began, self._looks.without_core_before
         waited = self._waiting.since(mark) if seconds > 0.002 else 0
         answers = [[*point, _describe(y)] for point, y in zip(asked, results, strict=True)]

@@ -59,7 +59,18 @@ def test_before_the_first_look_neither_work_nor_sleep_is_excused(
     time.monotonic()
     so_far.passed, so_far.waited = 70, waited + 50  # which the next look shows
     time.monotonic()
-    assert (looks.without_core_before, looks.stop()) == (excused, 0)
+    assert (looks.without_core_before, looks.stop(70)) == (excused, 0)
+
+
+def test_a_wait_after_a_call_has_ended_excuses_nothing(monkeypatch):
+    so_far = SimpleNamespace(passed=0, worked=0)
+    monkeypatch.setattr(time, "monotonic", lambda: so_far.passed)
+    monkeypatch.setattr(time, "thread_time", lambda: so_far.worked)
+    looks = Looks(None)
+    looks.start(0)
+    time.monotonic()
+    so_far.passed, so_far.worked = 70, 5
+    assert looks.stop(20) == 15
 
 
 def test_a_measured_offset_is_taken_off_that_machines_times(tmp_path):
