@@ -1,4 +1,4 @@
-"""Many seeded fault runs: `python -m tests.faults.campaign --runs 319`."""
+"""Many seeded fault runs: `python -m tests.faults.campaign`."""
 
 import argparse
 import os
@@ -14,7 +14,7 @@ from pathlib import Path
 from tests.faults.check import summary
 from tests.faults.history import Violation
 from tests.faults.run import Outcome, prepare, run
-from tests.faults.scenarios import SCANS, scenario
+from tests.faults.scenarios import RUNS, SCANS, scenario
 
 
 def _one(seed, folder):
@@ -33,7 +33,7 @@ def _one(seed, folder):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
-    add("--runs", type=int, default=319, help="seeds 0, 1, ...")
+    add("--runs", type=int, default=RUNS, help="seeds 0, 1, ...")
     add("--seeds", type=int, nargs="+", help="these seeds instead")
     add("--parallel", type=int, default=len(os.sched_getaffinity(0)), help="runs at a time")
     add("--folder", type=Path, help="a new folder, on a real disk; by default a temporary one")

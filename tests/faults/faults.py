@@ -177,13 +177,13 @@ def partition(rig, chance, how, who):
     rig.advance(2)
 
 
-def silent_link(rig, chance):
+def silent_link(rig, chance, seconds=7):
     """Two workers hear nothing of each other for longer than a lost one is waited for."""
     ends = [[rig.names.index(name)] for name in chance.sample(rig.team(), 2)]
     with no_rollback(rig, "one silent link"):
         in_flight(rig, chance)
         rig.network.partition(*ends)
-        time.sleep(7)
+        time.sleep(seconds)
         rig.network.heal()
         goes_on(rig)
 

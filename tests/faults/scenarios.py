@@ -2,7 +2,8 @@
 
 Seeds take the entries of `CATALOGUE` in turn as their first fault, so any `len(CATALOGUE)` seeds
 in a row cover them all. Seeds from `HARDER_FROM` on take those of `HARDER` instead, under one
-more of `HARDSHIPS` each. Everything else is drawn from the seed. The seed doesn't fix the timing.
+more of `HARDSHIPS` each, and seeds from `TEAMS_FROM` on those of `OF_TEAMS`. Everything else is
+drawn from the seed. The seed doesn't fix the timing.
 """
 
 import random
@@ -117,9 +118,34 @@ HARDSHIPS = [
     {"one_core": True, "sockets": True, "groups": True},
 ]
 
+TEAMS_FROM = 319
+OF_TEAMS = [("silent_link", 7), ("silent_link", 12), ("outvoted",), ("regrow",)]
+RUNS = 347
+
 
 def scenario(seed):
+    if seed >= TEAMS_FROM:
+        return _of_teams(seed)
     return _first_set(seed) if seed < HARDER_FROM else _harder(seed)
+
+
+def _of_teams(seed):
+    """`regrow` gets three nodes: of more, a team may rightly stop at those that are back first."""
+    chance, first = random.Random(seed), OF_TEAMS[(seed - TEAMS_FROM) % len(OF_TEAMS)]
+    nodes = 3 if first == ("regrow",) else chance.choice((3, 4, 5))
+    return Scenario(
+        (first, chance.choice(_PARTITIONS + _both(("kill", "node"), ("pause", "node")))),
+        seed,
+        "machines",
+        nodes,
+        spare=nodes > 3 and chance.random() < 0.4,
+        sockets=chance.random() < 0.5,
+        scan=chance.choice(list(SCANS)),
+        cached=chance.random() < 0.5,
+        blend=chance.random() < 0.5,
+        save_every=chance.randint(1, 4),
+        clients=chance.choice((0, 2)),
+    )
 
 
 def _harder(seed):

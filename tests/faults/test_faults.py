@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from tests.faults.check import summary
-from tests.faults.scenarios import CATALOGUE, HARDER, Scenario, scenario
+from tests.faults.scenarios import CATALOGUE, HARDER, OF_TEAMS, RUNS, Scenario, scenario
 
 SHORT = {
     "paused while finishing": Scenario((("pause_at_the_end", "volume.finished"),), clients=0),
@@ -88,6 +88,6 @@ def test_no_promise_is_broken(play, name):
 
 
 def test_a_campaign_covers_the_catalogue_and_its_seeds_repeat():
-    scenarios = [scenario(seed) for seed in range(319)]
-    assert {fault for one in scenarios for fault in one.faults} >= {*CATALOGUE, *HARDER}
-    assert scenarios == [scenario(seed) for seed in range(319)]
+    scenarios = [scenario(seed) for seed in range(RUNS)]
+    assert {fault for one in scenarios for fault in one.faults} >= {*CATALOGUE, *HARDER, *OF_TEAMS}
+    assert scenarios == [scenario(seed) for seed in range(RUNS)]

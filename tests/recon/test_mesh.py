@@ -115,6 +115,12 @@ def test_a_silent_link_is_borne_if_the_peer_answers_on_a_new_one(quick, serving)
     assert on_each_rank(2, task, lambda *_: False, lambda _: serving) == [serving] * 2
 
 
+def test_a_link_that_stays_silent_is_given_up_though_the_peer_answers(quick, monkeypatch):
+    monkeypatch.setattr(silence, "LONGEST_BACK_OFF", 2)
+    task = lambda mesh: hold_back(mesh, mesh.peers, 60)  # noqa: E731
+    assert on_each_rank(2, task, lambda *_: False, lambda _: True) == [False] * 2
+
+
 def test_a_peer_that_falls_silent_to_all_gets_no_more_time_from_witnesses(quick):
     def task(mesh):
         return hold_back(mesh, mesh.peers * (mesh.rank == 2), 2)
