@@ -29,8 +29,9 @@ from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.outline import Lean
 from nearhit.lamino.checks.roll import upright_with_white_noise
 from nearhit.lamino.checks.sampling import Sampling, usual_step
+from nearhit.lamino.checks.shadow import needed_depths
 from nearhit.lamino.checks.symptoms import is_negative
-from nearhit.lamino.sheets import is_featureless, is_sheet
+from nearhit.lamino.sheets import is_featureless, is_sheet, stands_out
 
 _WEAK = 0.25  # agreement: little of what the views show stays in them as the sample turns
 _WIDEST_STEP = math.radians(7.5)  # between views: with fewer, streaks look like more of the sample
@@ -128,10 +129,15 @@ def examine(
     wrong = wrong or wrong_axis
     if not (wrong or finding):
         on_axis(float(axis), float(roll))
-    depths = None
+    if wrong or not given.tilt:
+        return Verdict(axis, roll, None, finding or wrong)
     trusted = fit.is_clear or not (is_sheet(views) and is_featureless(views))
-    if given.tilt and not wrong and trusted:
-        depths = _depths(sampling, unrolled(axis, roll), given.tilt, axis, pool)
+    views = unrolled(axis, roll)
+    # A single slice cuts any sample. A job tries one only to learn whether the depths are known.
+    doubted = given.slab is not None and given.slab[0] > 1
+    depths = _depths(sampling, views, given.tilt, axis, pool) if trusted or doubted else None
+    if depths and not trusted:
+        depths = depths._replace(faint=True)
     seen = sampling.height / math.cos(math.radians(given.tilt))
     if depths and fit.agreement < _WEAK and np.ptp(depths.whole) > 0.9 * seen:
         depths = None  # corners that pass through the views from outside blur into every depth
@@ -139,7 +145,9 @@ def examine(
     if depths and given.slab and fit.is_clear:
         wrong = _too_thin(depths, given.slab)
     dense = usual_step(sampling.angles) < _WIDEST_STEP
-    needed = depths and (not given.slab or (dense and _may_cut(depths, given.slab, fit)))
+    needed = not given.slab or bool(depths and dense and _may_cut(depths, given.slab, fit))
+    if doubted and not (needed or wrong) and (cast := _cast(sampling, views, given, axis, depths)):
+        depths, needed = cast, True
     if depths and depths.faint and given.slab and needed:  # there is no sure slab to solve instead
         wrong = Finding("cut sheet")
     slab = _slab(depths, sampling.height, given.tilt) if depths and needed else None
@@ -173,10 +181,30 @@ def _depths(
     return depths and depths.scaled(sampling.factor)
 
 
-def _holds(slab: tuple[int, int], depths: tuple[float, float]) -> bool:
+def _cast(
+    sampling: Sampling, views: np.ndarray, given: Given, axis: float, depths: Depths | None
+) -> Depths | None:
+    """The depths that cast the sample's shadow, if the given slab can't."""
+    assert given.slab
+    if depths and not depths.faint and (depths.sheet or _holds(given.slab, depths.whole)):
+        return None
+    column, row = sampling.binned(axis), sampling.binned(sampling.height // 2)
+    low, high = (face / sampling.factor for face in _faces(given.slab))
+    sheet = depths.faint if depths else is_sheet(views) and not stands_out(views)
+    still, tilt = views.mean(axis=0), math.radians(given.tilt)
+    found = needed_depths(still, tilt, column, row, (low, high), sheet)
+    return found and Depths(found, found, found, faint=sheet).scaled(sampling.factor)
+
+
+def _faces(slab: tuple[int, int]) -> tuple[float, float]:
     nz, z_offset = slab
     low = z_offset - nz // 2 - 0.5
-    return low <= depths[0] and depths[1] <= low + nz
+    return low, low + nz
+
+
+def _holds(slab: tuple[int, int], depths: tuple[float, float]) -> bool:
+    low, high = _faces(slab)
+    return low <= depths[0] and depths[1] <= high
 
 
 def _may_cut(depths: Depths, slab: tuple[int, int], fit: Fit) -> bool:
