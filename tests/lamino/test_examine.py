@@ -52,7 +52,8 @@ def test_good_scans_go_on_with_their_own_axis_and_their_whole_sample(seed):
     assert found.axis == pytest.approx(scan.axis, abs=0.25)
     if "wide" in scan.kinds and found.slab:
         # A spare slice harms a sheet as much as a missing one.
-        assert z_range(found)[0] - 2 <= scan.depth[0] < scan.depth[1] <= z_range(found)[1] + 2
+        assert z_range(found) == pytest.approx(scan.depth, abs=2.5 if found.guessed else 1.5)
+        assert z_range(found)[0] - 1 <= scan.depth[0] < scan.depth[1] <= z_range(found)[1] + 1
     elif found.slab:
         assert z_range(found)[0] <= scan.depth[0] < scan.depth[1] <= z_range(found)[1]
 

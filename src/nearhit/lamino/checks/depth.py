@@ -23,9 +23,11 @@ _CLEAR = 1.0  # the peak of the structure's energy, over that of noise and strea
 _SURE, _CORE, _NEAR, _FAR = 0.25, 0.1, 0.04, 0.004  # of that peak
 _REGULAR = 0.075  # of the views' energy: with this much in the peaks of a lattice, there are ghosts
 _OUTSKIRTS = 3.5  # rows beyond a real layer, in which nothing is taken for a ghost
+_BEYOND = 20  # pixels: a lattice's slab that passes twice its sure part by this much is in doubt
 _MARGIN = 0.04  # of the thickness, on each side
 _FAINT = 0.18  # of a sheet's density: weaker structure says too little about its faces
 _QUIET, _BLURRED = 0.1, 0.4  # of a sheet's structure: noise that hides its outskirts, or its faces
+_READABLE = 0.3  # and noise that leaves the ends of the structure itself readable
 _HIDDEN = 3.0  # pixels that noise as strong as the structure hides
 _INSET = 0.4  # pixels from a face to the middle of the outermost slice
 _MIDDLE = 0.6  # of a sheet's slab: this much likely holds the sample
@@ -48,10 +50,15 @@ class Depths(NamedTuple):
     """Whether it is a sheet that is mostly plain, so that `whole` is only a guess."""
     sheet: bool = False
     """Whether it is a sheet, so that `whole` is the middles of its outermost slices."""
+    structure: Range | None = None
+    """Where a sheet's structure ends in a small solve, unless noise hides that."""
+    regular: bool = False
+    """Whether much of the structure is a lattice."""
 
     def scaled(self, factor: int) -> "Depths":
         sure, likely, whole = (_union(factor * np.array(part)) for part in self[:3])
-        return Depths(sure, likely, whole, self.faint, self.sheet)
+        structure = self.structure and _union(factor * np.array(self.structure))
+        return Depths(sure, likely, whole, self.faint, self.sheet, structure, self.regular)
 
     def within(self, limits: Range) -> "Depths":
         """These depths, without any claim that the sample reaches past `limits`."""
@@ -78,18 +85,22 @@ def find_depths(
     if not (found and sheet) or np.ptp(found.whole) > _THICKEST:
         return found
     faces = find_faces(views, angles, tilt, axis, centre_row, found.whole, pool)
-    faint = found.faint or faces.floor > _BLURRED or faces.contrast < _FAINT * (1 + faces.floor)
+    strong = (faces.substantial or found.regular) and faces.contrast >= _FAINT * (1 + faces.floor)
+    faint = found.faint or faces.floor > _BLURRED or not strong
     margin = max(_HIDDEN * max(faces.floor - _QUIET, 0) - _INSET, (faces.low - faces.high) / 2)
     # Only the middle was solved, and the sheet may be bent or carry something further out.
     blur = min(1 + 2 * abs(math.tan(tilt)), np.ptp(found.likely) / 2)
     inner = found.likely[0] + blur, found.likely[1] - blur
     whole = _union((faces.low - margin, faces.high + margin), inner, found.sure)
     if faces.floor < _QUIET:  # the solve shows weak structure that the focus can't be sure of
-        middle = np.mean(whole) + _MIDDLE * np.subtract(whole, np.mean(whole))
+        body = whole if faces.unbroken else found.sure
+        middle = np.mean(body) + _MIDDLE * np.subtract(body, np.mean(body))
         found = found._replace(likely=_union(found.likely, middle))
     rim = stands_out(band)  # of a small sample behind a window, which shows its faces
     if rim or (faint and faces.floor > _QUIET):
         whole = _union(whole, found.whole)
+    if faces.floor < _READABLE:
+        found = found._replace(structure=(faces.low, faces.high))
     return found.within(whole)._replace(whole=whole, faint=faint and not rim, sheet=True)
 
 
@@ -115,12 +126,12 @@ def _in_focus(
     sheet: bool,
     pool: Executor | None,
 ) -> Depths | None:
-    found, scale, real = None, 1, (-math.inf, math.inf)
+    found, scale, real, regular = None, 1, (-math.inf, math.inf), False
     fits = not _is_wide(views)
     while min(views.shape[1:]) >= _FEWEST_PIXELS and scale <= 4:
         focus = Focus(views, angles, tilt, axis, pool)
         z = (np.arange(views.shape[1]) - centre_row) / math.cos(tilt)
-        if scale == 1 and focus.regularity > _REGULAR:
+        if scale == 1 and (regular := focus.regularity > _REGULAR):
             real = _without_ghosts(Focus(views, angles, tilt, axis, pool, flatten=True), z)
         # Spare slices do no harm to a sample that fits the detector, so its ghosts are solved.
         allowed = (abs(scale * z - np.clip(scale * z, *real)) < _OUTSKIRTS / math.cos(tilt)) | fits
@@ -133,7 +144,9 @@ def _in_focus(
         views = views[:, :rows:2, :cols] + views[:, 1:rows:2, :cols]
         views = views[..., ::2] + views[..., 1::2]
         axis, centre_row, scale = (axis - 0.5) / 2, (centre_row - 0.5) / 2, 2 * scale
-    return found and found.within(real)
+    if found and sheet and regular and np.ptp(found.whole) > 2 * np.ptp(found.sure) + _BEYOND:
+        found = found._replace(likely=found.sure, faint=True)  # weak layers, or else ghosts
+    return found and found.within(real)._replace(regular=regular)
 
 
 def _is_wide(views: np.ndarray) -> bool:
@@ -143,8 +156,11 @@ def _is_wide(views: np.ndarray) -> bool:
 def _without_ghosts(flat: Focus, z: np.ndarray) -> Range:
     """The range of the layers that stay in focus when a lattice's peaks are taken away."""
     peak, best = flat.energy.max(), flat.contrast.max()
-    strong = (flat.contrast > min(_FLAT_GHOST, best / 2)) | (flat.energy > 2 * _SURE * peak)
-    real = _runs(flat.energy > _NEAR * peak, strong) | _lone(flat, _SURE)
+    # A ghost differs between the halves, so it also raises the noise at its depth.
+    doubt = np.maximum(flat.noise / (flat.noise[flat.energy.argmax()] + 1e-30), 1)
+    strong = flat.contrast > np.minimum(_FLAT_GHOST * doubt, best / 2)
+    strong |= flat.energy > 2 * _SURE * peak
+    real = _runs(flat.energy > _NEAR * peak, strong) | _lone(flat, _SURE * np.minimum(doubt, 2))
     return (z[real][0], z[real][-1]) if real.any() else (-math.inf, math.inf)
 
 

@@ -20,7 +20,11 @@ _RADIUS, _MOST_VIEWS, _ITERATIONS, _TV_WEIGHT = 48, 144, 30, 2.0
 _EFFORT = margin.Effort(columns=24, most_layers=16, views=25, iterations=20)
 _NEAR_AXIS = 6  # pixels, within which the detector's flaws gather
 _SHADING = 3.0  # pixels: what varies more slowly across a slice is not structure
+_BROAD = 4.0, 12.0  # pixels: the scales between which phase fringes add little
+# Of a sheet's density. Soft tissue stays below each of these, even with strong fringes.
+_BROAD_CONTRAST, _EXCESS, _GRAINS = 0.125, 0.09, 0.55
 _RISE, _ABOVE_FLOOR = 0.045, 0.2  # at a face: of the profile's peak, and of its floor
+_EMPTY = 0.4  # of the slices between the faces
 
 
 class Faces(NamedTuple):
@@ -32,6 +36,10 @@ class Faces(NamedTuple):
     """What noise leaves in the spare slices, as a share of the strongest slice's structure."""
     contrast: float
     """The structure's standard deviation within a slice, as a share of the sheet's density."""
+    substantial: bool
+    """Whether the structure is too strong to be faint matter that phase fringes have outlined."""
+    unbroken: bool
+    """Whether it has no long empty stretch, beyond which there may be only streaks."""
 
 
 def find_faces(
@@ -51,7 +59,14 @@ def find_faces(
     peak = max(float(profile.max()), 1e-30)
     (below, floor), (above, ceiling) = _onset(profile / peak), _onset(profile[::-1] / peak)
     low, high = float(slices[0] + below + shift), float(slices[-1] - above + shift)
-    return Faces(low, high, max(floor, ceiling), float(profile.sum() / max(density.sum(), 1e-30)))
+    mass = max(float(density.sum()), 1e-30)
+    substantial = _is_substantial(volume, mass, high - low)
+    floor, between = (
+        max(floor, ceiling),
+        profile[(low <= slices + shift) & (slices + shift <= high)],
+    )
+    unbroken = bool(np.sum(between < (floor + _RISE) * peak) <= _EMPTY * len(between))
+    return Faces(low, high, floor, float(profile.sum()) / mass, substantial, unbroken)
 
 
 def flaws(still: np.ndarray) -> np.ndarray:
@@ -93,14 +108,38 @@ def _solve(
     return solver.run(_ITERATIONS)[g.crop, :, g.crop]
 
 
-def _structure(volume: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
-    """Each slice's standard deviation without its shading, and its mean, where all views see it."""
+def _smoothed(volume: np.ndarray, scale: float) -> np.ndarray:
+    """`[z, point]`: the slices blurred by `scale` pixels, where all views see them."""
     line = np.arange(len(volume), dtype=np.float32) - len(volume) // 2
-    bell = np.exp(-0.5 * (np.subtract.outer(line, line) / _SHADING) ** 2)
-    bell = np.where(bell > 1e-4, bell / bell.sum(axis=1, keepdims=True), 0)
     slices, radius = volume.swapaxes(0, 1), np.hypot.outer(line, line)
-    seen = (radius > _NEAR_AXIS) & (radius < 0.45 * len(line))
-    return (slices - bell @ slices @ bell.T)[:, seen].std(axis=1), slices[:, seen].mean(axis=1)
+    if scale:
+        bell = np.exp(-0.5 * (np.subtract.outer(line, line) / scale) ** 2)
+        bell = np.where(bell > 1e-4, bell / bell.sum(axis=1, keepdims=True), 0)
+        slices = bell @ slices @ bell.T
+    return slices[:, (radius > _NEAR_AXIS) & (radius < 0.45 * len(line))]
+
+
+def _structure(volume: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Each slice's standard deviation without its shading, and its mean."""
+    slices = _smoothed(volume, 0)
+    return (slices - _smoothed(volume, _SHADING)).std(axis=1), slices.mean(axis=1)
+
+
+def _is_substantial(volume: np.ndarray, mass: float, thickness: float) -> bool:
+    """Whether there is broad structure, or structure that lies to one side of the plain level.
+
+    A fringe is narrow, and puts a dark line beside each bright one, so it gives little of either.
+    `mass` is the sum of the slices' mean densities.
+    """
+    shading = _smoothed(volume, _BROAD[1])
+    sharp, soft, broad = (_smoothed(volume, scale) - shading for scale in (0, 1, _BROAD[0]))
+    excess = np.sum(sharp.mean(axis=1) - np.median(sharp, axis=1))  # as of a lattice's cells
+    grains = np.sum(soft**3) / (np.sum(soft**2) + 1e-30)  # the density of sparse features
+    return bool(
+        broad.std(axis=1).sum() > _BROAD_CONTRAST * mass
+        or abs(excess) > _EXCESS * mass
+        or abs(grains) * thickness > _GRAINS * mass
+    )
 
 
 def _onset(profile: np.ndarray) -> tuple[float, float]:

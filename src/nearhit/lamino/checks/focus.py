@@ -7,9 +7,8 @@ measures every frequency twice, and those are the halves. Otherwise they are alt
 """
 
 import math
-import operator
 from concurrent.futures import Executor
-from functools import cached_property, reduce
+from functools import cached_property
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -21,6 +20,7 @@ from nearhit.lamino.native.fft import fast_length
 from nearhit.parallel import in_rounds
 
 _SPACING = 2.0  # pixels between the points at which focus is measured
+_MOST_POINTS = 1_700_000  # over all depths; an axis near the edge would otherwise treble them
 _RIM = 4  # pixels mirrored around a view before it is filtered
 _TASKS = 8
 _AT_ONCE = 200_000  # pixels of a thread's views; more take more memory and no less time
@@ -49,7 +49,8 @@ class Focus:
         _, self._height, self._width = views.shape
         radius = max(axis, self._width - axis)
         self._reach = math.ceil(radius * abs(math.sin(tilt))) + 1
-        line = np.arange(-radius, radius, _SPACING, dtype=np.float32)
+        spacing = max(_SPACING, radius * math.sqrt(math.pi * self._height / _MOST_POINTS))
+        line = np.arange(-radius, radius, spacing, dtype=np.float32)
         points = np.add.outer(line, 1j * line).ravel()
         points = points[abs(points) <= radius]
         order, weights = _weights(angles)
@@ -83,8 +84,12 @@ class Focus:
                         halves[half] += lines[col, row]
             return halves
 
-        one, other = reduce(operator.iadd, in_rounds(share, range(_TASKS), pool))
-        both, apart = (one + other) ** 2, (one - other) ** 2
+        shares = iter(in_rounds(share, range(_TASKS), pool))
+        sums = next(shares)
+        for _ in range(1, _TASKS):  # each is dropped before the next is made
+            sums += next(shares)
+        sums[0], sums[1] = sums[0] + sums[1], sums[0] - sums[1]
+        both, apart = np.square(sums, out=sums)
         self.noise = apart.mean(axis=0)
         self.energy = both.mean(axis=0) - self.noise
         self.brightest = both.max(axis=0)
@@ -146,9 +151,9 @@ class Focus:
         """The energy at each depth, if `view` were seen from every angle."""
         radii = np.arange(0.5, radius)
         turn = np.exp(2j * np.pi * np.arange(2 * self._width) / (2 * self._width))
-        rings = self._lines(self._spectra(view[None]))[0][self._places(np.outer(radii, turn))].mean(
-            axis=1
-        )
+        lines = self._lines(self._spectra(view[None]))[0]
+        places = zip(*self._places(np.outer(radii, turn)), strict=True)
+        rings = np.array([lines[ring].mean(axis=0) for ring in places])
         return radii @ rings**2 / radii.sum()
 
 

@@ -30,6 +30,8 @@ _BEFORE_THE_SOLVE = 125 << 20
 """The same three processes while the scan is examined, before there is an exchange or a solver."""
 _EXAMINING = 5.5
 """The leader's peak while it examines the small copy of the scan, in such copies."""
+_WIDE_SHEET = 72 << 20
+"""Its peak for a wide sheet. Even with a small copy, finding the faces can take 58 MiB."""
 
 # In planes, for each thread.
 _CONVOLVING = 2.5
@@ -288,7 +290,8 @@ def examining_threads(geometry: Geometry, cores: int, limit: int | None) -> int:
 
 def _examining(geometry: Geometry) -> int:
     sampling = Sampling(np.array(geometry.angles), geometry.height, geometry.width)
-    return int(_EXAMINING * 4 * len(sampling.views) * sampling.size)
+    copy = 4 * len(sampling.views) * sampling.size
+    return max(int(_EXAMINING * copy), _WIDE_SHEET * geometry.wide)
 
 
 def row_bytes(geometry: Geometry) -> int:
