@@ -1,8 +1,12 @@
 """A disk that stalls under the scan or the volume is named, and in the end stops the job."""
 
+import gc
 import os
+import subprocess
+import sys
 import threading
 import time
+import weakref
 
 import pytest
 
@@ -73,3 +77,46 @@ def test_long_work_on_a_file_is_no_stall(monkeypatch):
     exec(work, {"__name__": "nearhit.scans.busy", "time": time})
     ended.set()
     assert told == []
+
+
+# Threads come and go, and each collection closes a file, which lets other threads run.
+CHURN = """
+import gc, os, threading, time
+from nearhit.recon.job import file_waits
+file_waits._LOOK = 1e-4
+gc.set_threshold(5)
+
+def litter():
+    cycle = [open(os.devnull)]
+    cycle.append(cycle)
+
+def nap(depth):
+    return nap(depth - 1) if depth else time.sleep(1e-4)
+
+watch = file_waits.watch_files(ended := threading.Event(), print, print)
+for _ in range(1500):
+    litter()
+    (thread := threading.Thread(target=nap, args=(3,))).start()
+    litter()
+    thread.join()
+ended.set()
+watch.join()
+assert gc.isenabled()
+"""
+
+
+def test_looking_at_threads_survives_garbage_collection():
+    subprocess.run([sys.executable, "-W", "ignore", "-c", CHURN], check=True, timeout=100)
+
+
+def test_looking_at_threads_keeps_none_of_their_variables():
+    def work():
+        large = threading.Event()
+        file_waits._threads_in_files()
+        return weakref.ref(large)
+
+    gc.disable()
+    try:
+        assert work()() is None
+    finally:
+        gc.enable()

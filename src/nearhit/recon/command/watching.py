@@ -212,11 +212,12 @@ class StallWatch:
         self._watch: Watch | None = None
 
     def __enter__(self) -> "StallWatch":
-        file_waits.watch_files(self._ended, self._tell, self._give_up)
+        self._thread = file_waits.watch_files(self._ended, self._tell, self._give_up)
         return self
 
     def __exit__(self, *_: object) -> None:
         self._ended.set()
+        self._thread.join()  # or the interpreter's exit could stop it while it holds a lock
 
     def follow(self, watch: Watch) -> None:
         self._watch = watch

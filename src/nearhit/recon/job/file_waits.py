@@ -4,6 +4,7 @@ Such a thread raises nothing and can't be interrupted. Every node needs these fi
 would wait as well: the user is told, and in the end the job stops.
 """
 
+import gc
 import os
 import sys
 import threading
@@ -12,7 +13,6 @@ from collections.abc import Callable
 from contextlib import suppress
 from enum import IntEnum
 from pathlib import Path
-from types import FrameType
 
 from nearhit.clock import awake
 
@@ -21,6 +21,7 @@ LONGEST = 600.0
 _LOOK = 1.0
 READERS = ("nearhit.scans.", "nearhit.recon.job.scan_stamp", "nearhit.recon.job.synthetic")
 """The modules that touch the scan or the volume."""
+_looking = threading.Lock()
 
 
 class Stalled(IntEnum):
@@ -44,7 +45,7 @@ def failure(path: str, who: str) -> str:
 
 def watch_files(
     ended: threading.Event, tell: Callable[[Stalled], None], give_up: Callable[[Stalled], None]
-) -> None:
+) -> threading.Thread:
     """Until `ended`, `tell` when a stall begins or ends, and `give_up` if it lasts too long.
 
     A thread has stalled if it stays in the code of a file and uses no processor time. Its state in
@@ -64,7 +65,28 @@ def watch_files(
             if told != (stalled := which if seconds >= NOTICE_SECONDS else Stalled.NOTHING):
                 tell(told := stalled)
 
-    threading.Thread(target=watch, name="file waits", daemon=True).start()
+    thread = threading.Thread(target=watch, name="file waits", daemon=True)
+    thread.start()
+    return thread
+
+
+def modules_by_thread() -> dict[int, list[str]]:
+    """For each thread's `ident`, the modules of its stack, innermost first.
+
+    Python 3.11 can crash or deadlock if it collects garbage while it looks at other threads'
+    frames. No frame is kept, since it would keep its function's arrays and files.
+    """
+    with _looking:
+        collecting = gc.isenabled()
+        gc.disable()
+        try:
+            return {
+                ident: [f.f_globals.get("__name__", "") for f, _ in traceback.walk_stack(top)]
+                for ident, top in sys._current_frames().items()
+            }
+        finally:
+            if collecting:
+                gc.enable()
 
 
 def threads_by_id() -> dict[int, threading.Thread]:
@@ -76,9 +98,9 @@ def threads_by_id() -> dict[int, threading.Thread]:
 
 def _threads_in_files() -> list[tuple[Stalled, int, str]]:
     """Each with its file, its id and the processor time that it has had."""
-    tops, found = sys._current_frames(), []
+    stacks, found = modules_by_thread(), []
     for number, thread in threads_by_id().items():
-        if (top := tops.get(thread.ident or 0)) and (which := _file_of(top)):
+        if (modules := stacks.get(thread.ident or 0)) and (which := _file_of(modules)):
             with suppress(OSError):
                 stat = Path(f"/proc/self/task/{number}/stat").read_text(errors="replace")
                 ticks = " ".join(stat.rpartition(")")[2].split()[11:13])
@@ -86,8 +108,7 @@ def _threads_in_files() -> list[tuple[Stalled, int, str]]:
     return found
 
 
-def _file_of(top: FrameType) -> Stalled:
-    modules = [frame.f_globals.get("__name__", "") for frame, _ in traceback.walk_stack(top)]
+def _file_of(modules: list[str]) -> Stalled:
     if modules[0] == "threading":  # it waits for other threads, which are judged themselves
         return Stalled.NOTHING
     if any(name.startswith("nearhit.scans.volumes.") for name in modules):

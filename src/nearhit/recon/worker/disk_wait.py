@@ -4,13 +4,11 @@ Such a thread raises nothing and can't be interrupted, while the worker's other 
 telling its peers that all is well.
 """
 
-import sys
 import threading
-import traceback
 from contextlib import suppress
 from pathlib import Path
 
-from nearhit.recon.job.file_waits import READERS, threads_by_id
+from nearhit.recon.job.file_waits import READERS, modules_by_thread, threads_by_id
 
 STALL_SECONDS = 60.0
 _SOLVING = ("MainThread", "solver", "halo", "prefetch", "write-behind")
@@ -49,6 +47,5 @@ def _switches_if_waiting(thread: int) -> str | None:
 
 
 def _uses_shared_files(thread: threading.Thread) -> bool:
-    top = sys._current_frames().get(thread.ident or 0)
-    frames = traceback.walk_stack(top) if top else ()
-    return any(frame.f_globals.get("__name__", "").startswith(_SHARED_FILES) for frame, _ in frames)
+    modules = modules_by_thread().get(thread.ident or 0, [])
+    return any(name.startswith(_SHARED_FILES) for name in modules)
