@@ -47,6 +47,22 @@ def test_a_false_declaration_that_nothing_could_report_does_no_harm(family, kind
     assert outcome.on_course, outcome
 
 
+@pytest.mark.parametrize(
+    ("kind", "seed", "split"),
+    [
+        ("undersampled", 24, False),  # hits kept these three from their only restart
+        ("undersampled", 58, False),
+        ("ramp-weighted", 26, False),
+        ("tomography", 71, False),  # these two restarted on a hit, and their step fell gently
+        ("ramp-weighted", 84, True),
+    ],
+)
+def test_a_restart_that_hits_prevent_or_cause_does_no_silent_harm(kind, seed, split):
+    setting = Setting("FISTA with restarts", kind, seed, 0.1, False, False)
+    outcome = measure(setting, misdeclare=True, split=split)
+    assert outcome.on_course or outcome.refused, outcome
+
+
 def test_a_line_search_is_not_harmed_while_its_false_declaration_waits_for_evidence():
     family = "Line search that only shortens, never needed"
     outcome = measure(Setting(family, "background", 1), misdeclare=True)
@@ -58,15 +74,22 @@ def test_steps_that_shrink_quickly_before_the_first_hit_are_no_restart():
 
 
 @pytest.mark.parametrize(
-    ("family", "reason"),
+    ("family", "kind", "reason"),
     [
-        ("ADMM, inner gradient steps", "more than once"),
-        ("FISTA with restarts, never stopping", "restarts"),
+        ("ADMM, inner gradient steps", "blur", "more than once"),
+        ("ADMM, inner gradient steps", "tomography", "more than once"),
+        ("FISTA with restarts, never stopping", "blur", "restarts"),
     ],
 )
-def test_a_false_declaration_is_noticed(family, reason, caplog):
-    measure(Setting(family, "blur", 3), misdeclare=True)
+def test_a_false_declaration_is_noticed(family, kind, reason, caplog):
+    measure(Setting(family, kind, 3), misdeclare=True)
     assert reason in caplog.text
+
+
+@pytest.mark.parametrize("told", [True, False])
+def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing(told):
+    setting = Setting("FISTA with restarts", "tomography", 3, 0.1, told, told)
+    assert measure(setting, misdeclare=True).refused
 
 
 @pytest.mark.parametrize("told", [True, False])

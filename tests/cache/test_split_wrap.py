@@ -105,12 +105,19 @@ def test_a_false_declaration_ends_on_course_or_in_an_error(family, kind, told):
 
 
 @pytest.mark.parametrize(
-    ("family", "reason"),
+    ("family", "kind", "reason"),
     [
-        ("ADMM, inner gradient steps", "more than once"),
-        ("FISTA with restarts, never stopping", "restarts"),
+        ("ADMM, inner gradient steps", "blur", "more than once"),
+        ("ADMM, inner gradient steps", "tomography", "more than once"),
+        ("FISTA with restarts, never stopping", "blur", "restarts"),
     ],
 )
-def test_a_false_declaration_is_noticed(family, reason, caplog):
-    measure(Setting(family, "blur", 3), misdeclare=True, split=True)
+def test_a_false_declaration_is_noticed(family, kind, reason, caplog):
+    measure(Setting(family, kind, 3), misdeclare=True, split=True)
     assert reason in caplog.text
+
+
+@pytest.mark.parametrize("told", [True, False])
+def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing(told):
+    setting = Setting("FISTA with restarts", "tomography", 3, 0.1, told, told)
+    assert measure(setting, misdeclare=True, split=True).refused

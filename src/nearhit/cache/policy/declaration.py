@@ -22,6 +22,9 @@ _SUDDEN = 0.5  # of the last step
 _LASTING = 0.35  # of the shortest step before
 _LATER, _DEEP = 8, 0.2  # a fall that takes this many steps must go this far
 _FINAL = 0.6  # the same, for a solver that stops before its step has finished falling
+_AGAINST = 0.25  # a cosine: at most 0 after a restart, but keys blur it by about 0.09
+_SPAN = 10  # calls over which the momentum's fall is measured, to average out the errors of hits
+_BRAKING = 2.5  # a power of the iteration; at 3, the gradient no longer drives the solver on
 _CONVERGED = 1e-3  # of the step at a restart: the solve has made up for it
 _WITNESSES, _QUORUM = 9, 3  # the paths last followed; one in so many must show a restart
 _SLOWING = 0.6  # of the last step; FISTA slows down before it turns back, and a search does not
@@ -45,7 +48,33 @@ def _after_hit(path: SolverPath, within: int, after: int) -> bool:
     return any(hit for _, hit in path.recent[-_BEFORE - within :][: _BEFORE + within - after + 1])
 
 
+def nears_a_restart(path: SolverPath, iteration: int) -> bool:
+    """Whether a solver with restarts may be about to make one, which hits could keep it from.
+
+    Left alone, FISTA's momentum fades as `iteration ** -3`. If it fades faster, the gradient
+    opposes it and the objective rises, which are the usual criteria.
+    """
+    if len(path.speeds) <= _SPAN or iteration <= 2 * _SPAN:
+        return False
+    return bool(path.speeds[-1] < path.speeds[0] * (1 - _SPAN / iteration) ** _BRAKING)
+
+
+def _against_momentum(travel: np.ndarray) -> bool:
+    """Whether a step meets the usual criterion for a restart.
+
+    The first step without momentum is the very gradient step that was found to oppose it. It need
+    not be short, since it holds the error of the result that caused the restart.
+    """
+    step, _, _, momentum, apart = travel.sum(1).tolist()
+    return bool(step + momentum - apart < 2 * _AGAINST * (step * momentum) ** 0.5)
+
+
 def _stopped_in_a_restart(path: SolverPath) -> bool:
+    if path.since_reversal <= _LATER:
+        steps, after = [step for step, _ in path.recent], int(path.since_reversal) + 1
+        before = steps[:-after][-_BEFORE:]
+        if before and steps[-1] < (before[-1] if after == 1 else _FINAL * min(before)):
+            return True
     return _after_hit(path, _AFTER + 1, 1) and _has_restarted(path.recent, _AFTER + 1, 1, _FINAL)
 
 
@@ -75,7 +104,7 @@ class DeclarationCheck:
         self._reused = self._searching = self._searched = False
         self._witnesses: deque[SolverPath] = deque(maxlen=_WITNESSES)
 
-    def follow(self, path: SolverPath, norm: float, searching: bool) -> bool:
+    def follow(self, path: SolverPath, travel: np.ndarray, norm: float, searching: bool) -> bool:
         """Take in a call at the locations of one unknown. True if the solver has restarted.
 
         FISTA soon moves smoothly, along directions that its gradient hardly feels. A denoiser's
@@ -93,6 +122,10 @@ class DeclarationCheck:
         # Across calls that weren't seen, a step is only a mean, and may fall by any amount.
         step, hit = _size(path.step), path.has_reused and bool(path.reused.any())
         path.recent = [*path.recent[-_BEFORE - _LATER :], (step, hit)] if path.seen_steps else []
+        speed = float(travel[3].sum()) ** 0.5
+        path.speeds = [*path.speeds[-_SPAN:], speed] if path.seen_steps else []
+        reversal = _against_momentum(travel) and any(hit for _, hit in path.recent[-_BEFORE:])
+        path.since_reversal = 0 if reversal else path.since_reversal + 1
         if path.has_reused and path not in self._witnesses:
             self._witnesses.append(path)
         for within, share in ((_AFTER + 1, _LASTING), (_LATER + 1, _DEEP)):

@@ -27,7 +27,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from nearhit.cache.keys.key import ROUNDING
-from nearhit.cache.policy.declaration import PLAIN_FISTA, DeclarationCheck
+from nearhit.cache.policy.declaration import PLAIN_FISTA, DeclarationCheck, nears_a_restart
 from nearhit.cache.policy.gates import CAUTIOUS, CHECKED, Fit, Gates
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.errors import NearhitError
@@ -196,7 +196,7 @@ class ReusePolicy:
     ) -> None:
         last, path.step = path.step, np.sqrt(self._pooled(path, travel[0]))
         if self._check:
-            restarted = self._check.follow(path, self._norm, searching)
+            restarted = self._check.follow(path, travel, self._norm, searching)
             if self._check.insensitive and self.gates.gain < Gates.gain:
                 self.gates = replace(self.gates, gain=Gates.gain)
             path.cautious |= searching
@@ -220,7 +220,7 @@ class ReusePolicy:
     ) -> np.ndarray:
         """Rows for one entry, for a blend, and for the rounding of a near miss."""
         gates = self._gates_of(path)
-        step, progress, turn = np.sqrt(self._pooled(path, travel))
+        step, progress, turn = np.sqrt(self._pooled(path, travel[:3]))
         moving = (step > 0) & (step < np.inf)
         with np.errstate(all="ignore"):
             straightness = np.where(moving, np.minimum(progress / step, 1.0), 1.0)
@@ -231,6 +231,8 @@ class ReusePolicy:
             self._distrust(_SWERVE_PENALTY)
         path.bend = np.maximum(bend, _BEND_MEMORY * path.bend)
         steady = moving & (path.bend <= gates.bend)
+        if self._check and gates.lag and nears_a_restart(path, iteration):
+            steady[:] = False
         share = straightness**gates.wobble
         fading = max(self._iterations.stop / (iteration + 1), 1.0)
         size = np.sqrt(self._pooled(path, size**2)) * fading

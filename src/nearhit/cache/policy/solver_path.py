@@ -1,5 +1,6 @@
 """The path that a solver's inputs take, as seen through their keys."""
 
+import math
 from collections import deque
 
 import numpy as np
@@ -20,11 +21,15 @@ class SolverPath:
         self.last: np.ndarray | None = None  # the keys of the last inputs
         self._change: np.ndarray | None = None
         self._heading: np.ndarray | None = None  # a fading mean of the steps' directions
+        # FISTA's input is about `x + momentum`, so its momentum is a fading mean of its steps.
+        self._momentum: np.ndarray | float = 0.0
         self.seen_steps = 0  # in a row, each of one call
         # The rest is the policy's record of these locations.
         self.step = np.zeros(locations)
         self.recent: list[tuple[float, bool]] = []  # steps, and whether each followed a hit
         self._smooth_steps = 0  # in a row
+        self.since_reversal = math.inf  # calls since a step against the momentum followed a hit
+        self.speeds: list[float] = []  # the latest sizes of the momentum
         self.step_at_restart = 0.0  # of the first that came after a hit
         self.bend = np.ones(locations)  # the sharpest of late, fading
         self.gain = np.full(locations, np.nan)  # error over residual, from the last misses
@@ -37,13 +42,14 @@ class SolverPath:
     def follow(self, keys: np.ndarray, calls: int = 1) -> np.ndarray:
         """Take in the next inputs' keys, which the solver reached in this many `calls`.
 
-        Returns three rows of squares, which add up over the parts of an input: the step, the part
-        of it that continues the recent heading, and its difference from the step before.
+        Returns five rows of squares, which add up over the parts of an input: the step, the part
+        of it that continues the recent heading, its difference from the step before, the momentum
+        that FISTA would now have, and the step's difference from that.
         """
         last, self.last = self.last, keys
         self.seen_steps = self.seen_steps + 1 if last is not None and calls == 1 else 0
         if last is None:
-            return np.zeros((3, len(keys)))
+            return np.zeros((5, len(keys)))
         with np.errstate(all="ignore"):
             change = (keys - last) / calls
             steps = _squares(change)
@@ -55,7 +61,10 @@ class SolverPath:
                 # How the path bent on the way is not known after calls that weren't seen.
                 turns = _squares(change - self._change) if calls == 1 else steps
             self._change = change
-            return np.array([steps, steps * _squares(self._heading), turns], float)
+            self._momentum = momentum = (self._momentum + change) / 2
+            ahead = steps * _squares(self._heading)
+            rows = steps, ahead, turns, _squares(momentum), _squares(change - momentum)
+            return np.array(rows, float)
 
     @property
     def is_smooth(self) -> bool:
@@ -64,7 +73,7 @@ class SolverPath:
 
     def count_smooth_steps(self, travel: np.ndarray) -> None:
         """Take in what `follow` last returned, summed over the parts of an input."""
-        step, _, turn = (square**0.5 for square in travel.sum(1).tolist())
+        step, _, turn = (square**0.5 for square in travel[:3].sum(1).tolist())
         if not step or self.seen_steps == 1:  # there is no step before it to compare
             return
         if self.seen_steps and not turn <= CAUTIOUS.bend * step:
@@ -75,6 +84,7 @@ class SolverPath:
     def interrupt(self) -> None:
         """Forget the path, as the solver goes on unseen."""
         self.last = self._change = self._heading = None
+        self._momentum = 0.0
 
 
 class LineSearchWatch:
