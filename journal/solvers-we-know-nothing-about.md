@@ -132,9 +132,46 @@ On unseen seeds, 0 of 1,920 and 0 of 1,360 falsely declared solves ended off cou
 had 47 to 50% hits on 100 more problems, and no false alarm. Its worst drift on unseen seeds was 0.79%, and
 0.90% through the split operator, which leaves little room.
 
-What remains: in 3 of 2,040 tuning solves through the split operator, the exact FISTA restarted once, on a
-spike of one iteration, and stopped. The cached one never did, and ended up to 5.4% away. Its calls are those
-of plain FISTA, so only giving up the hits would help.
+## Restarts that hits prevent
+
+In 3 of 2,040 tuning solves through the split operator, the exact FISTA restarted once and stopped. The
+cached one never did, and ended up to 5.4% away in silence. We could not find those three again, but a search
+on restarted FISTA alone showed that `wrap` has the fault too, and more often. The earlier zeros came from
+too few seeds. It also found a second fault.
+
+**A restart that a hit caused, and that we missed.** The first step after it holds the hit's error, so the
+steps can fall too gently for the rule on lengths. One such solve ended 20% off in silence. That step is the
+very gradient step that opposed the momentum, and the momentum can be rebuilt from the keys: it is a mean of
+the steps that fades by half. Their cosine was −0.13 to 0.17 at 40 restarts. In true FISTA it was under 0.3
+in 24 of 25,041 calls, which is too often for an alarm by itself. So it counts only if the solve ends within
+eight calls, on a shorter step.
+
+**A restart that never came.** Without a gradient, FISTA's momentum fades as `k⁻³` in iteration `k`, so the
+usual criterion says that it fades faster than that. On 120 tuning problems (ramp-weighted and undersampled,
+seeds 1 to 60, through `wrap`, without `iterations`), and 20 for true FISTA:
+
+| Design | Off course in silence | Off course | Mean drift | True FISTA: hits, mean drift |
+|---|---|---|---|---|
+| As before | 6 | not counted | not measured | 46.9%, 0.13% |
+| No hits while it fades faster than `k⁻²`, from iteration 100 | 1 | 64 | 2.8% | 44.6%, 0.13% |
+| The same at `k⁻²·⁵`, from iteration 20 | 0 | 47 | 2.2% | 46.2%, 0.13% |
+| Provoke a restart, with 24 hits at four times the allowance | 1 | 90 | 6.4% | 48.2%, 0.17% |
+
+We took `k⁻²·⁵`, measured over ten calls, since one call's figure is mostly the errors of hits.
+Provoking (`experiments/provoked_restarts.py`) turns small silent errors into large reported ones. Doing it
+earlier, where a restart does less harm, more than halved the mean drift of false declarations, but took true
+FISTA to 1.28%. Shrinking the gain gate as `1/√k` after that cut it further, but left more solves silent:
+false restarts are what gives most of these solvers away.
+
+On unseen seeds (201 to 240), through `wrap`, 1 of 320 restarted solves was silently off course, in its number
+of iterations alone, against 2 before (by 2.0% and 4.2%). Through the split operator it was 0 of 160 both times.
+These counts are too small to prove a gain. The solves that end in an error are as many and as far off as
+before, up to 31%. True FISTA on 50 problems lost two points of hits, to 45.9% with `iterations` and 45.6%
+without. Its worst drift was 0.48% instead of 0.47%, and 0.57% through the split operator both times.
+
+What remains: some restarts come without warning. In about half of the late restarts of exact solves, the
+criterion was far off until one or two iterations before, we think when a pixel met its bound. No watch on the
+path can foresee that. One unseen problem (ramp-weighted, seed 302) ends 16% off in silence, as it did before.
 
 ## What else failed
 
