@@ -32,12 +32,14 @@ def test_the_shadow_alone_shows_the_depths_on_a_binned_copy(monkeypatch):
     assert low <= scan.depth[0] and scan.depth[1] <= low + nz < low + 2 * np.ptp(scan.depth)
 
 
-@pytest.mark.parametrize("seed", [8519, 8592, 695], ids=["rim", "far rim", "noisy lattice"])
+@pytest.mark.parametrize(
+    "seed", [8519, 8592, 8534, 695], ids=["rim", "far rim", "faces", "lattice"]
+)
 def test_half_the_slices_of_a_faint_sheet_stop(seed):
     assert examined(varied_scans.make(seed), 0.5).finding.cause == "cut sheet"
 
 
-@pytest.mark.parametrize("seed", [2, 16, 126, 695, 8519, 51003, 51232])
+@pytest.mark.parametrize("seed", [2, 16, 126, 134, 695, 8519, 8592, 51003, 51232, 60765, 62307])
 def test_the_true_slices_of_a_faint_sample_are_solved_as_given(seed):
     found = examined(varied_scans.make(seed))
     assert (found.finding, found.slab) == (None, None)

@@ -28,7 +28,7 @@ from nearhit.lamino.checks.explanation import (
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.outline import Lean
 from nearhit.lamino.checks.roll import upright_with_white_noise
-from nearhit.lamino.checks.sampling import Sampling, usual_step
+from nearhit.lamino.checks.sampling import Sampling, is_arc, usual_step
 from nearhit.lamino.checks.shadow import needed_depths
 from nearhit.lamino.checks.symptoms import is_negative
 from nearhit.lamino.sheets import is_featureless, is_sheet, stands_out
@@ -37,6 +37,7 @@ _WEAK = 0.25  # agreement: little of what the views show stays in them as the sa
 _WIDEST_STEP = math.radians(7.5)  # between views: with fewer, streaks look like more of the sample
 _UNCLEAR = 2  # slices by which structure may seem to pass a face, if the views barely agree
 _THIN_SHEET = 0.7  # of a sheet's slab, which has no margin
+_PAST_FACES, _PAST_SHARE = 2, 0.15  # pixels of the copy, and of a slab: more than a solve blurs
 _THIN = 0.6  # of the depths that may hold the sample: a right slab is rarely less
 
 
@@ -146,6 +147,8 @@ def examine(
         wrong = _too_thin(depths, given.slab)
     dense = usual_step(sampling.angles) < _WIDEST_STEP
     needed = not given.slab or bool(depths and dense and _may_cut(depths, given.slab, fit))
+    if depths and given.slab and dense and _passes_both_faces(depths, given.slab, sampling.factor):
+        needed = True
     if doubted and not (needed or wrong) and (cast := _cast(sampling, views, given, axis, depths)):
         depths, needed = cast, True
     if depths and depths.faint and given.slab and needed:  # there is no sure slab to solve instead
@@ -188,9 +191,13 @@ def _cast(
     assert given.slab
     if depths and not depths.faint and (depths.sheet or _holds(given.slab, depths.whole)):
         return None
+    if depths and depths.structure and _holds(given.slab, depths.structure):
+        return None  # a sheet's rim says less than a clear solve that shows nothing outside
     column, row = sampling.binned(axis), sampling.binned(sampling.height // 2)
     low, high = (face / sampling.factor for face in _faces(given.slab))
     sheet = depths.faint if depths else is_sheet(views) and not stands_out(views)
+    if sheet and is_arc(sampling.angles) and not (depths and depths.structure):
+        return None  # less than a turn leaves structure in the mean view, which can mimic a rim
     still, tilt = views.mean(axis=0), math.radians(given.tilt)
     found = needed_depths(still, tilt, column, row, (low, high), sheet)
     return found and Depths(found, found, found, faint=sheet).scaled(sampling.factor)
@@ -218,6 +225,17 @@ def _may_cut(depths: Depths, slab: tuple[int, int], fit: Fit) -> bool:
         return nz < least and not any(_holds((nz + 1, z_offset), (z, z)) for z in depths.likely)
     slack = 0 if fit.is_clear else 2 * _UNCLEAR
     return nz < least and not _holds((nz + slack, z_offset), depths.likely)
+
+
+def _passes_both_faces(depths: Depths, slab: tuple[int, int], pixel: int) -> bool:
+    """Whether a small solve shows a faint sheet's structure on both sides of the slab."""
+    if not (depths.faint and depths.structure):
+        return False
+    low, high = _faces(slab)
+    below, above = low - depths.structure[0], depths.structure[1] - high
+    # What seems to lie much further out is the streaks of a rim in view.
+    least, most = max(_PAST_FACES * pixel, _PAST_SHARE * slab[0]), slab[0] + _PAST_FACES * pixel
+    return min(below, above) > 0 and least < below + above < most
 
 
 def _too_thin(depths: Depths, slab: tuple[int, int]) -> Finding | None:
