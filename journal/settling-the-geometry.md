@@ -153,6 +153,35 @@ focused energy lay outside a right slab, and as little as 1% outside a halved on
 if it only solves more, so the job solves the found slab and writes the chosen slices, when they are under
 60% of it and miss some structure. That leaves 5 of the 179, and needlessly widens 3 right slabs.
 
+## Too few slices of a faint sample
+
+Half the slices went unnoticed on ten scans of seeds 0 to 199, 621, 695 and 8500 to 8699. All ten volumes
+were wrong: inside the given slices they had 1.7 to 10 times the error of the true slab's solve.
+
+| Option | Result |
+|---|---|
+| Coarse solves on the given slab and on twice as much, scored on held-out views | The thicker won clearly on 3 of 17 misses, and on one true slab. Half a slab explains the views to about 1%, and spare layers fit noise |
+| Any round volume that is not negative, fitted to the mean view | 2 of 17 stood out. Its 240 further unknowns gain 100 to 400 variances by chance |
+| A solve with spare slices round the given faces | No better than the faces already found, for 0.4 s more |
+| **A radial profile times a depth profile, fitted to the mean view** | 6 further unknowns. Halved contained samples gained 75 to 7,500 variances, and true slabs under 20. It takes 0.05 s |
+| **Stop if a faint sheet's solved structure passes both faces by 2 pixels in all** | True slabs were passed by at most 1.6, except where a rim's streaks lay far out |
+
+We expected the held-out views to win. But noise hides the structure long before the outline, which
+all views share. A contained sample is then solved on more slices, and 13 of 13 had at most about 1.1 times the
+true slab's error. Focus is now also tried on a sheet that seems featureless, which caught lattice 695.
+
+Three versions refused or widened a true slab, and were narrowed. A sheet's rim is no longer trusted
+over a clear solve (scan 60765), nor alone on an arc (62307). Faces count only for a faint sheet (134).
+On 133 unseen tissues, the misses then fell from 21 to 6, with no new stop or widening of a true slab.
+
+**What remains** is mostly wide, noisy tissue, such as 621 and 8505. In five wide misses only 3 to 9% of the
+structure's energy lay outside the half slab. The rest is a plain layer: squeezed into half the slices at
+twice the density, it changed no pixel of scan 8534. Where the rim is in view it does change the
+views, but a thin sheet with a bevel casts nearly the same shadow. In 8505 a thicker slab gained 12
+variances over the half slab, and 13 over the true one. In 621 it gained 39 and 12, and true slabs of such
+scans reach 119. We found no test for these, which doesn't prove that there is none.
+Three contained samples in about 300 were missed too: two given only 3 slices, and one behind a window.
+
 ## Examining within `--memory`
 
 The promise tests found a leader over its limit. On a 160² × 40 scan under `--memory 183M` it peaked at
