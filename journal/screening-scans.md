@@ -156,3 +156,46 @@ a sample: scaled counts or the wrong quantity for a sheet, a steady weak beam, a
 The freer beam has a cost. Flats among the projections are now sometimes taken for a refill, so 180 of
 200 such scans are right, against 185 before. Keeping frames without structure out of the fit helps
 only where frames are sampled: 172 against 162, and 174 before.
+
+## Faults that look like a sample
+
+**Scaled counts** keep the pixels' unequal gain, which is the fine pattern that distant views share.
+Rings and a noisy flat leave such a pattern in corrected frames too. A limit of 3% stopped 2 of the 200
+varied scans when they were given as transmission (3.3% and 3.5%), so it is 4%, or 0.5% if the values are
+multiples of one step. Steps and photon noise alone were rejected: a simulation's counts over its even
+beam are a sound transmission.
+
+**Light in every dark** had been left because gain can put the flats' fine pattern into sound darks. But
+gain and stray light can't put the beam's profile there. With both in the same strength, and the photon
+noise to match, the light is taken out: 1.4 and 1.6 times the clean error became 1.00.
+
+**Saturation under a subtracted dark** leaves flats that are all alike, as a scan without noise has. Noise
+speckles the border of the clipped area. Counting only lone clipped pixels missed a scan that was 93%
+clipped, so lone unclipped ones count too.
+
+**A weak steady beam** can't be found from photon noise: an absorber thins Poisson counts exactly as a
+weaker beam does. Air doesn't help, as under a tilt it then reads as a uniform sheet. The same holds for late
+flats behind a sheet. Tests build each pair from different samples and find the same frames.
+
+**Transmission and attenuation of a sheet** differ only in how noise grows with the value. Over a sheet's
+small range both laws are nearly straight lines, which read noise would shift, so no test was built.
+
+**A decay behind a plate** is now fitted together with the plate. Varied scans with a plate, cut to an arc,
+whose straight decay of 20% is followed to 0.02; and sound curves of two plates at random phases, 60 an
+arc, that are wrongly changed:
+
+| Design | 100°, of 48 | 150°, of 57 | 180°, of 58 | Two plates changed: 100°, 150°, 180° |
+|---|---|---|---|---|
+| A beam or a plate | 15 | 17 | 41 | 4, 0, 0 |
+| Both at once | 32 | 52 | 58 | 11, 3, 0 |
+| Both, if twice as good as any sum of plates | 16 | 18 | 49 | 4, 0, 0 |
+| Both, if about as good (chosen) | 29 | 42 | 56 | 7, 0, 0 |
+
+The third row shows that a sum of plates fits most decays on a short arc, so there the choice rests on
+which is likelier. No sound scan with one plate is changed. These figures are from the scans that the rule
+was chosen on. A curved decay behind a plate is still followed wrongly. The joint fit also mended two of the three
+decays between flats that a plate on a half turn had misled.
+
+**Flats among the projections** were missed where the sample was faint or the flats noisy, as the jump was
+judged in mean attenuation. Frames that match the flats in every patch are now left out, if all the others
+show a wide sample clearly.

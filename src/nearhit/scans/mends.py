@@ -29,6 +29,8 @@ class Mends(msgspec.Struct, frozen=True):
     """Raw values with which the detector marks pixels that measured nothing."""
     notes: tuple[str, ...] = ()
     """For the user: why `beam` and `gap_values` are set, and what the files declared."""
+    dark_light: float = 0.0
+    """The light that reached every dark, as a share of flat less dark."""
 
     def dropped(self, kind: Kind) -> list[int]:
         return [frame.index for frame in self.left_out if frame.kind == kind]

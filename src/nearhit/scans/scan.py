@@ -166,6 +166,8 @@ class Scan:
         digest = xxhash.xxh3_128(repr(options).encode() + self._chosen_angles.tobytes())
         digest.update(content)
         changes = (mends.left_out, mends.beam, mends.gap_values, *self.layout.flips)
+        if mends.dark_light:
+            digest.update(repr(mends.dark_light).encode())
         if any(changes):
             digest.update(msgspec.msgpack.encode(changes))
         return digest.hexdigest()

@@ -6,6 +6,7 @@ import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames, in_threads
+from nearhit.scans.prepare.fixed_pattern import never_corrected
 from nearhit.scans.source import Normalised
 
 _MOST_SATURATED = 0.01  # of the pixels
@@ -15,6 +16,7 @@ _OUT_OF_SCALE = 8  # times an ordinary bright pixel
 _BRIGHT = 100  # counts
 _SHORTEST_LINE = 4
 _EDGE = 0.2  # of the brightness: the least step from a gap to the pixels beside it
+_SPECKLED = 0.01  # the share of lone pixels, on the border between clipped and unclipped ones
 _SAMPLED_PIXELS = 1 << 16
 
 
@@ -108,6 +110,26 @@ def _stuck(flats: np.ndarray, darks: np.ndarray) -> np.ndarray:
     return always & (2 * always.sum() > twice.sum())  # few counts repeat by chance
 
 
+def _clipped_to_flats(projections: np.ndarray, flats: np.ndarray, usable: np.ndarray) -> bool:
+    """Whether flats without noise are a ceiling to noisy projections.
+
+    Air equals the flats in a scan made without noise too, but only noise speckles its border.
+    """
+    if _differ(flats) or not _differ(flats[0].T):  # subtracting a dark leaves its pattern
+        return False
+    if np.count_nonzero((projections > flats[0]) & usable) > projections.size / 1000:
+        return False
+    level, below = (projections == flats[0]) & usable, projections < 0.997 * flats[0] - 1
+    around = [np.s_[:, 1:-1, 2:], np.s_[:, 1:-1, :-2], np.s_[:, 2:, 1:-1], np.s_[:, :-2, 1:-1]]
+    unlike = np.concatenate(
+        [
+            np.stack([other[side][own[:, 1:-1, 1:-1]] for side in around]).sum(axis=0, dtype="u1")
+            for own, other in ((level, below), (below, level))
+        ]
+    )
+    return bool(np.count_nonzero(unlike == 4) > max(10, _SPECKLED * np.count_nonzero(unlike)))
+
+
 def check_saturation(
     path: str, projections: np.ndarray, flats: np.ndarray, darks: np.ndarray, usable: np.ndarray
 ) -> None:
@@ -118,6 +140,8 @@ def check_saturation(
         clipped, where = [flats == ceiling, projections == ceiling], f"at {ceiling:.0f}"
     else:
         stuck = _stuck(flats, darks) & usable
+        if _clipped_to_flats(projections, flats, usable):
+            stuck = usable & (flats[0] > _BRIGHT + darks[0].astype(np.float32))
         clipped, where = [stuck, stuck & (projections == flats[0])], "at their own ceilings"
         if clipped[1].mean() <= _MOST_SATURATED:
             return
@@ -155,11 +179,13 @@ def check_quantity(path: str, frames: np.ndarray, stated: Normalised) -> None:
     found = quantity(frames)
     if stated == "transmission" and np.nanquantile(_thinned(frames), 0.6) > 2:
         found = "counts"
+    sign = f"typically {np.nanmedian(_thinned(frames)):.5g}"
+    if found is None and (gain := never_corrected(frames, stated == "transmission")):
+        found, sign = "counts", f"scaled, with the pixels' gain of ±{gain:.1%} still in them"
     if found == "counts":
         raise NearhitError(
-            f"the frames of {path} hold counts (typically {np.nanmedian(_thinned(frames)):.5g}), "
-            f"not {stated}; leave out --normalised, and pass the flats with --flat-file-name or "
-            f"--flat-path if the scan has none"
+            f"the frames of {path} hold counts ({sign}), not {stated}; leave out --normalised, "
+            "and pass the flats with --flat-file-name or --flat-path if the scan has none"
         )
     if found not in (None, stated):
         raise NearhitError(
@@ -172,6 +198,8 @@ def why_no_flats(path: str, projections: Frames) -> str:
     """The error for a scan without flats. It offers `--normalised` only where that can be right."""
     frames = few_of(projections, 3)
     found = "counts" if frames.dtype.kind in "ui" else quantity(frames)
+    with np.errstate(all="ignore"):
+        found = found or ("counts" if never_corrected(frames, False) else None)
     problem = f"found no flats for {path}"
     if found == "counts":
         return f"{problem}, whose frames hold counts; pass --flat-file-name or --flat-path"

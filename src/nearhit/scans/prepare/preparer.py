@@ -33,7 +33,10 @@ class Preparer:
             dead = ~((response > floor) & np.isfinite(response))
             for value in self._mends.gap_values:
                 dead |= np.isclose(response + references.frame(references.dark), value, rtol=1e-6)
-            self._dark = np.where(dead, np.float32(0), references.frame(references.dark))
+            dark = references.frame(references.dark)
+            if light := self._mends.dark_light:
+                dark, response = dark - light * response, (1 + light) * response
+            self._dark = np.where(dead, np.float32(0), dark)
             self._gain = 1 / np.where(dead, np.float32(1), response)
         self._dead = dead
         gaps = bool(self._mends.gap_values)

@@ -1,4 +1,4 @@
-"""Which projections had no beam or were blocked, from their mean attenuation alone.
+"""Which projections had no beam or were blocked, from their attenuation alone.
 
 Dark is not enough: a plate darkens as it turns edge-on. But a sample changes smoothly with the
 angle, whereas a shutter or a rig comes in abruptly, after frames that hardly changed.
@@ -14,6 +14,8 @@ _ABRUPT = 8  # times the largest of the `_HISTORY` steps before
 _HISTORY = 4
 _OVEREXPOSED = 0.5
 _APART = 4  # times the whole range of the other frames
+_CLEAR_GAP = 3  # times what the empty frames show
+_FAINT, _WIDE = 0.02, 0.2  # an attenuation, and the share of the patches that must have it
 
 
 def blocked(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
@@ -40,6 +42,21 @@ def too_bright(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
     if usual > _LEAST_JUMP and (empty := attenuation < _LEAST_JUMP / 4).any():
         bad |= empty & blocked(-attenuation, angles)
     return bad if bad.mean() < 1 / 4 else np.zeros(len(bad), bool)
+
+
+def like_flats(attenuation: np.ndarray) -> np.ndarray:
+    """Marks a few frames that match the flats in every patch, however faint the sample is.
+
+    `attenuation` is `[frame, patch]`. A sample that leaves the view does so through frames that
+    show part of it, unless it is small.
+    """
+    size = np.sqrt((attenuation**2).mean(axis=1))
+    empty = size < np.median(size) / _APART
+    if 0 < empty.mean() < 1 / 4 and size[~empty].min() > _CLEAR_GAP * size[empty].max():
+        covered = (attenuation[~empty] > max(_CLEAR_GAP * size[empty].max(), _FAINT)).mean(axis=1)
+        if covered.min() > _WIDE:
+            return empty
+    return np.zeros(len(size), bool)
 
 
 def _apart(attenuation: np.ndarray) -> np.ndarray:

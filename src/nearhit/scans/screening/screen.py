@@ -11,6 +11,8 @@ import numpy as np
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames
 from nearhit.scans.mends import LeftOut, Mends, numbered
+from nearhit.scans.prepare.fixed_pattern import light_in_darks
+from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.prepare.references import darks_for
 from nearhit.scans.scan import Scan
 from nearhit.scans.screening import beam, lost_frames, seams, undeclared_beam
@@ -20,6 +22,7 @@ from nearhit.scans.screening.pixels import look_at_pixels
 SMALL_SCAN = 16 << 20
 """Bytes of projections that are cheap enough to read in any case."""
 
+_NO_SAMPLE = "no sample in view, or overexposed"
 _PROBES = 24
 _DARKEST = 0.003  # transmission; anything darker counts as this
 _NO_BEAM = 0.02  # of the usual transmission
@@ -60,6 +63,7 @@ class _Screening:
         self._band = None if self._small else cheap_band(scan.projections)
         self._gap_values, usable, notes = look_at_pixels(scan, checks, self._small)
         self._notes += notes
+        self._usable, self._dark_light = usable, 0.0
         rows_read = self._band or scan.projections.rows
         self._patches = Patches(
             usable[rows_read.start - scan.projections.rows.start :][: len(rows_read)]
@@ -93,7 +97,8 @@ class _Screening:
         changes = np.abs(kept - 1).max() > beam.LEAST_CHANGE / 2
         # Rounded, so that the job's id doesn't hang on the last digits of a sum.
         strengths = tuple(kept.round(5).tolist()) if changes else ()
-        return Mends(tuple(self._left_out), strengths, self._gap_values, tuple(self._notes))
+        left_out, notes = tuple(self._left_out), tuple(self._notes)
+        return Mends(left_out, strengths, self._gap_values, notes, self._dark_light)
 
     def _visit(self, start: int, frames: np.ndarray) -> None:
         self._levels[start : start + len(frames)] = self._patches.levels(frames)
@@ -246,6 +251,13 @@ class _Screening:
             reasons |= dict.fromkeys(own[lit].tolist(), "saw light")
             means.append(levels[own[~lit]].mean(axis=0))
         self._left_out += [LeftOut("dark", at, why) for at, why in sorted(reasons.items())]
+        if (means[0] == means[1]).all():
+            usual = np.argsort(np.nan_to_num(flat_levels).mean(axis=1))[len(flats) // 2 :][:2]
+            pair = few_of(flats.only(np.sort(usual)), 2), few_of(darks.only(own[~lit]), 2)
+            if light := light_in_darks(*pair, self._usable):
+                self._dark_light = light
+                self._notes.append(f"took {light / (1 + light):.1%} of the beam out of the darks")
+                means = [means[0] - light * (flat_levels[usual].mean(axis=0) - means[0])] * 2
         return means[0], means[1]
 
     def _transmission(self, strengths: np.ndarray) -> np.ndarray:
@@ -307,7 +319,9 @@ class _Screening:
         reasons = dict.fromkeys(seen[unlit].tolist(), "no beam")
         tests = {"blocked, or the beam dropped": lost_frames.blocked}
         if self._scan.source.normalised != "attenuation":
-            tests = {"no sample in view, or overexposed": lost_frames.too_bright} | tests
+            empty = lost_frames.like_flats(self._attenuation(self._beam))
+            reasons |= dict.fromkeys(seen[empty].tolist(), _NO_SAMPLE)
+            tests = {_NO_SAMPLE: lost_frames.too_bright} | tests
         for reason, test in tests.items():
             if (rest := ~np.isin(seen, list(reasons))).any():
                 bad = test(attenuation[rest], self._scan.angles[seen[rest]])
