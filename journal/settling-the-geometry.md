@@ -136,6 +136,35 @@ a faint sheet that passes both faces of the slab. One face was not enough: it re
 2 noisy tissues in 200 scans. On the 176 tilted scans of 8500 to 8699, no true slab was refused or
 widened, and 5 halved ones went unnoticed, all of them tissue. That share is about what it was.
 
+## Fringes, and ghosts that stay
+
+Fringes let 35 of 104 quiet tissue sheets go on, some 3 to 5 slices too thin and two 20 too thick. We
+measured each candidate on the small solve, as a share of the sheet's density:
+
+| Measure | Tissue, most | With fringes | Least of the sheets that went on |
+|---|---|---|---|
+| Standard deviation, under 3 pixels | 0.09 | 0.39 | 0.20 |
+| The same, from 4 to 12 pixels | 0.06 | 0.11 | 0.045 for lattices, 0.07 for grains |
+| Mean less median | 0.035 | 0.078 | 0.07 for lattices, 0.05 for grains |
+| Third moment over second | 0.10 | 0.40 | 0.18 for lattices, 0.66 for grains |
+
+We hoped that broad structure alone would do, but a lattice has none. No one measure separates them, so
+a sheet now also needs one of the last three above tissue's range, or a lattice's peaks. Fringes still
+about double these, so far stronger ones could pass. Of 300 fresh tissues with fringes, 10 go on and 5
+are over 1.3. All five have their rim in view, and three of them are not recognised as sheets at all.
+
+A second layer with 7% or 11% of the norm is dropped beside a lattice. The errors are 0.19 and 0.21,
+against 0.17 with no such layer and 0.53 on the slab that holds both, where the sheet spreads into the
+gap. So the limit was not lowered. The opposite fault did more harm: ghosts added 19 and 59 slices to 2
+of 26 lattices. A ghost raises the noise at its own depth, so the limit now rises with that. A lattice
+whose slab still reaches far beyond its sure part stops. Adding up the empty stretches stopped good thin sheets.
+
+Stopping for a plain skin is right: sheets of 12 and 18 slices with the same mass and cells give views
+that differ by under 10⁻⁵, and volumes that differ by over 60%. A rim in view is still not used.
+
+The solve for the faces takes up to 58 MiB however small the copy is. With the axis near the edge, focus
+took 111 MiB, and takes 71 with fewer points and one ring at a time. A wide scan is allowed 72.
+
 ## An axis that noise or a lattice hides
 
 We collected 563 scans, rich in lattices with the axis near the edge and in wide untilted half turns.
