@@ -51,3 +51,26 @@ next to nothing moved, and shuffled it never passed 3.6. Frames count as shuffle
 unlike while a few other pairs stand out. Noise and a flickering beam make no pair stand out. A lattice
 does, every quarter turn, which stopped one right scan until pairs at multiples of 30° were excused.
 An arc of exactly π or 2π degrees is taken for radians, since an untilted half turn may show nothing else.
+
+## Interlaced arcs with a sorted list
+
+An untilted half turn has no opposite views to disagree, and each pass runs smoothly, so this gave 10 times
+the clean error. Asking only whether the interlaced order runs smoother would stop a sample that repeats every
+quarter turn, whose twin views become neighbours. So the views must also jump just where each pass would
+end, and have no such jump in the interlaced order. Requiring every jump to exceed all other steps missed
+five passes, whose steps are long; each further jump now excuses 3% of the steps.
+
+A full turn has no jump, and is judged by agreement, for up to four turns. Untilted, an odd number of turns
+keeps every view's opposite in place and looks like a symmetric sample. That is not caught.
+
+## Specks under the noise
+
+A full turn in which nothing seemed to move kept the middle column. We had thought that harmless, and on a
+varied scan it cost 1%. But a speck of 2.5 standard deviations in each view adds almost no power, and the
+solve still recovers it. With the axis 6.3 columns off, and balls faded until the checks lost it
+(`python -m experiments.hidden_axes`), four small balls gave 1.6 to 1.8 times the error of the true axis
+with 120 views, and up to 3.1 times with 1500. Forty large ones gave 1.03 to 1.5 times.
+
+Stopping every such scan would refuse scan 143, whose volume doesn't depend on the axis. So, only as the
+last step, the copy is backprojected about each column of the middle half. The job asks for its axis if a
+voxel reaches 6.5 standard deviations about another axis, and leads the middle's best by one.

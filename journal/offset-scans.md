@@ -77,3 +77,30 @@ The refill solves for 20 iterations, and exchanges the coarse fill beside the de
 shadow. It happens before the first save, so the data term is still saved once. It is used from 1.5%,
 and shares from 8% under a tilt. Two ways that need no extra volume did worse at 192 columns and 6%:
 doubling the detail that only one side sees (0.083), and adding only the rough shadow's fine detail (0.073).
+
+## A turn that falls short
+
+Beyond the nearer edge each ray is measured once, so a gap in the turn is a missing wedge there. Error over
+that of the whole turn, for balls seen by 72 columns in 138 views:
+
+| Axis from the edge | Tilt | 52° lost | 63° | 70° | 81° to 86° | 117° |
+|---|---|---|---|---|---|---|
+| 4% | 0° | 1.14 | 1.22 | 1.28 | | |
+| 9% | 0° | 1.13 | 1.21 | 1.28 | 1.37 | 2.10 |
+| 27% | 0° | | 1.15 | | 1.29 | 1.63 |
+| 35% | 0° | | 1.08 | | 1.15 | 1.26 |
+| 9% | 8° | | 1.13 | | 1.27 | |
+| 4% | 20° | | 1.10 | | 1.21 | |
+| 8% | 35° | | | | 1.15 | 1.37 |
+
+Nothing can mend that. With the axis in the outer 30% and the sample cut there, a gap over 65° stops the
+job, or over 80° from a tilt of 8°. So does a half turn, which had 2.2 to 2.8 times a centred one's error with the
+axis at 27%. The limits come from these samples alone.
+
+## Finding an axis at the edge
+
+Untilted, an axis found 0.14 columns off gave 1.44 times the error, and one 3 columns from the edge was not
+found. The spectra's window fades out the few shared columns, and pulls the axis inwards. Opposite views
+are now compared column by column there, with no window: within 0.02 columns on 28 scans with the axis 1.4
+to 13 columns from the edge. Under a tilt the pull remains, at 0.02 to 0.16 columns. It cost 3% at 12,000
+photons a pixel and 8% at 300.

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
-from nearhit.lamino.geometry import make_geometry
+from nearhit.errors import NearhitError
+from nearhit.lamino.geometry import make_geometry, missing_arc
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.solver.survey import Survey, choose_grid, tv_threshold
 from nearhit.recon.job.memory import MemoryNeeds
@@ -63,3 +64,18 @@ def test_an_offset_scan_is_smoothed_for_the_noise_of_half_the_views():
     centred = make_geometry(np.radians(TURN), 45, 80, offset.n, None, 20)
     ratio = tv_threshold(offset, found, 1, 1) / tv_threshold(centred, found, 1, 1)
     assert ratio == pytest.approx(2**0.5, rel=0.02)
+
+
+@pytest.mark.parametrize(
+    "tilt, axis, lost, stops",
+    [(0, 90, 55, False), (0, 930, 70, True), (25, 90, 70, False), (25, 90, 180, True),
+     (0, 450, 180, False)],
+)  # fmt: skip
+def test_only_an_axis_near_the_edge_needs_most_of_a_turn(tilt, axis, lost, stops):
+    assert bool(missing_arc(np.radians(np.arange(lost, 360)), tilt, 1024, axis)) == stops
+
+
+def test_an_offset_scan_that_lacks_a_third_of_its_turn_stops(tmp_path):
+    scan = write(tmp_path / "scan.h5", balls(60), width=72, axis=11.4, degrees=TURN[:81])
+    with pytest.raises(NearhitError, match="120 degrees of the turn have no usable projection"):
+        solve(scan, rotation_axis=11.4, slices=20)

@@ -32,6 +32,9 @@ _OFF_CENTRE_TILTED = 0.08  # up to here, filling again from a rough solve is sha
 _REFILLED = 0.015  # nearer the middle, the coarse fill alone does
 _WIDEST_GAP = math.radians(10)  # in a full turn, or three even steps if that is more
 _WIDEST_OFFSET_GAP = math.radians(125)  # an offset scan may have lost a third of its frames
+# With the axis near an edge, a wider gap gives about 1.3 times the error of the whole turn.
+_HARMLESS_GAP, _HARMLESS_GAP_TILTED = math.radians(65), math.radians(80)
+_HELPFUL_TILT = 8  # degrees
 
 
 class Geometry(msgspec.Struct, frozen=True):
@@ -71,7 +74,7 @@ class Geometry(msgspec.Struct, frozen=True):
     @property
     def crop(self) -> slice:
         """The range of y, and of x, that is output."""
-        near_edge = min(self.axis, self.width - 1 - self.axis) < _NEAR_EDGE * (self.width - 1)
+        near_edge = _is_near_edge(self.width, self.axis)
         size = min(self.n, field_width(self.width, self.axis, self.offset_scan and near_edge))
         return slice((self.n - size) // 2, (self.n + size) // 2)
 
@@ -115,12 +118,31 @@ def suits_offset_scan(angles: ArrayLike, tilt: float, width: int, axis: float) -
     return _turns_off_centre(angles, width, axis, share, _WIDEST_OFFSET_GAP)
 
 
+def missing_arc(angles: ArrayLike, tilt_degrees: float, width: int, axis: float) -> float | None:
+    """The degrees that a turn lacks, if that spoils what lies beyond the detector's nearer edge."""
+    most = _HARMLESS_GAP_TILTED if abs(tilt_degrees) >= _HELPFUL_TILT else _HARMLESS_GAP
+    if _is_near_edge(width, axis) and not _is_full_turn(angles, most):
+        return math.degrees(_widest_gap(angles))
+    return None
+
+
+def _is_near_edge(width: int, axis: float) -> bool:
+    return min(axis, width - 1 - axis) < _NEAR_EDGE * (width - 1)
+
+
+def _widest_gap(angles: ArrayLike) -> float:
+    turn = np.sort(np.mod(angles, 2 * np.pi))
+    return float(np.diff(turn, append=turn[0] + 2 * np.pi).max())
+
+
+def _is_full_turn(angles: ArrayLike, widest: float) -> bool:
+    return _widest_gap(angles) <= max(widest, min(3 * 2 * np.pi / np.size(angles), np.pi / 2))
+
+
 def _turns_off_centre(
     angles: ArrayLike, width: int, axis: float, share: float, widest: float = _WIDEST_GAP
 ) -> bool:
-    turn = np.sort(np.mod(angles, 2 * np.pi))
-    gap = np.diff(turn, append=turn[0] + 2 * np.pi).max()
-    full = gap <= max(widest, min(3 * 2 * np.pi / len(turn), np.pi / 2))
+    full = _is_full_turn(angles, widest)
     return bool(full and abs(axis - (width - 1) / 2) > max(share * width, _OFF_CENTRE_PIXELS))
 
 

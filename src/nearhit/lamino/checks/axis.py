@@ -13,8 +13,10 @@ from nearhit.lamino.checks.outline import (
     imbalance,
     in_the_air,
     mirror_axis,
+    overlap_axis,
 )
 from nearhit.lamino.checks.sampling import is_arc
+from nearhit.lamino.checks.specks import focuses_elsewhere
 from nearhit.lamino.checks.symptoms import absorbs, shows_a_lattice, shows_turning
 from nearhit.lamino.sheets import is_featureless
 
@@ -53,6 +55,8 @@ def find_axis(
 
     Angles are in radians.
     """
+    if not tilt and (at_the_edge := overlap_axis(views, angles)):
+        return at_the_edge
     best, arc = Estimate(fit.axis, fit.axis_error), is_arc(angles)
     if arc:
         plausible = _RIM_OF_AN_ARC < fit.axis / views.shape[2] < 1 - _RIM_OF_AN_ARC
@@ -79,7 +83,9 @@ def find_axis(
     if moves and not (as_good_as_any and fit.chance < _PERIODIC * fit.noise):
         return None
     lattice = absorbs(views) and views.shape[2] > _THUMBNAIL and shows_a_lattice(views)
-    return None if lattice else Estimate(assumed, 0.0)
+    if lattice or (not arc and focuses_elsewhere(views, angles, tilt, assumed)):
+        return None
+    return Estimate(assumed, 0.0)
 
 
 def _same(one: Estimate, other: Estimate) -> bool:

@@ -14,6 +14,7 @@ from nearhit.lamino.checks.symptoms import (
     is_out_of_order,
     is_shuffled,
     runs_smoother,
+    starts_again,
 )
 
 _PAIRS = 40_000
@@ -21,6 +22,7 @@ _FEWEST_ROWS_TO_ROLL = 12
 _ROLLS = np.arange(-12, 12.1, 2)  # degrees
 _ROUGH_CYCLES = 8  # across the detector: frequencies below this tolerate a roll of a degree or two
 _AGAINST = 2.0  # the log-likelihood that the views may lose to the outline's roll
+_MOST_TURNS, _MOST_PASSES = 4, 8  # interlaced, round a full turn and over an arc
 _LEAST_ARC = math.radians(120)
 _SHORT_ARC, _LONG_ARC = math.radians(20), math.radians(1000)  # spans that suggest wrong units
 _CLOSE, _CLOSE_SHARE = 0.6, 1 / 400  # pixels, or of the width: a given value this close is kept
@@ -99,12 +101,9 @@ def better_geometry(own: Explanation, sampling: Sampling, pool: Executor | None)
     if own.best.agreement < 0.5 and own.tilt:
         steep = 90 - abs(own.tilt)  # other programs measure the tilt from the beam
         rivals += [("tilt", tilt, angles) for tilt in (-own.tilt, steep, -steep)]
-    every = sampling.scan_angles
-    if own.best.agreement < 0.5 and np.ptp(np.sign(np.diff(every))) == 0 and not is_arc(every):
+    if own.best.agreement < 0.5 and not is_arc(sampling.scan_angles):
         # Frames of a few interlaced turns run smoothly even when their angles have been sorted.
-        for turns in (2, 3):
-            taken = np.argsort(np.arange(len(every)) % turns, kind="stable")
-            rivals.append(("order", own.tilt, every[taken][sampling.views]))
+        rivals += [("order", own.tilt, each) for each in _interlaced(sampling, _MOST_TURNS)]
     found, least = None, math.inf
     for cause, tilt, angles in rivals:
         spectra = own.spectra if tilt else None
@@ -119,6 +118,16 @@ def better_geometry(own: Explanation, sampling: Sampling, pool: Executor | None)
     return found
 
 
+def _interlaced(sampling: Sampling, most: int) -> list[np.ndarray]:
+    """The views' angles if the scan took 2 to `most` interlaced passes, and its list was sorted."""
+    every = sampling.scan_angles
+    if np.ptp(np.sign(np.diff(every))):
+        return []
+    index = np.arange(len(every))
+    orders = (np.argsort(index % passes, kind="stable") for passes in range(2, most + 1))
+    return [every[taken][sampling.views] for taken in orders]
+
+
 def wrong_angles(own: Explanation, sampling: Sampling) -> Finding | None:
     """Other units or another order, where the views' agreement can't show them."""
     span, angles, views = np.ptp(sampling.scan_angles), sampling.angles, own.views
@@ -128,6 +137,10 @@ def wrong_angles(own: Explanation, sampling: Sampling) -> Finding | None:
     # Over only a few turns, a sample that drifts also runs smoother in time than in angle.
     if math.radians(span) > _LEAST_ARC and runs_smoother(views, np.radians(angles), angles):
         return Finding("degrees")
+    if is_arc(sampling.scan_angles) and any(
+        starts_again(views, each, angles) for each in _interlaced(sampling, _MOST_PASSES)
+    ):
+        return Finding("order")
     unexplained = own.best.agreement < max(0.15, 4 * own.best.noise)
     # Untilted, the round part of a sample agrees with itself in any order.
     doubtful = unexplained or (not own.tilt and own.best.agreement < 0.5)

@@ -17,6 +17,7 @@ Cause = Literal[
     "degrees",
     "negative",
     "order",
+    "short turn",
 ]
 
 
@@ -25,7 +26,10 @@ class Finding(msgspec.Struct, frozen=True):
 
     cause: Cause
     value: float = 0.0
-    """The better tilt or roll in degrees, axis in prepared columns, or number of slices."""
+    """The better tilt or roll in degrees, axis in prepared columns, or number of slices.
+
+    For a short turn, the degrees that it lacks.
+    """
     misfits: tuple[float, float] | None = None
     """Under the user's geometry and under the better one."""
 
@@ -63,4 +67,7 @@ _MESSAGES: dict[Cause, str] = {
     "counts, the flats are too dim: pass ones of the same beam and exposure with --flat-file-name",
     "order": "the projections are not in the order of their angles: frames that look alike are "
     "given angles far apart; name the files, or list the angles, so that the two orders match",
+    "short turn": "the rotation axis is near the detector's edge, so only a full turn measures the "
+    "sample's outer part, and {value:.0f} degrees of the turn have no usable projection; "
+    "include or measure those angles",
 }

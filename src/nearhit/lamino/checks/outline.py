@@ -13,6 +13,7 @@ _LEAST_OVERLAP = 6  # columns on each side of the axis
 _BLOCK = 6  # columns
 _SYMMETRIC = 0.25  # the most of the mean view's variance that its mirror image may leave
 _RIVAL = 3.0  # how much more every other axis must leave
+_FADED = 0.2  # of the width: about an axis this near an edge, most shared columns are in the window
 _AIR = 0.1  # of the darkest column's absorption: the most by which the two rims may differ
 _EDGES = 1.0, 4.0  # pixels: the Gaussians whose difference keeps edges, and drops noise and shading
 _MOST_LEAN = 12  # degrees
@@ -95,12 +96,40 @@ def mirror_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:
         part = _around(mean, axis)
         part = part - part.mean(axis=1, keepdims=True)
         misfits[index] -= np.sum(part * part[:, ::-1]) / (np.sum(part**2) + 1e-30)
+    return _only_dip(axes, misfits, 0.2)
+
+
+def overlap_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:
+    """An untilted turn's axis near an edge, from the few columns that opposite views share.
+
+    The spectra's window fades those columns out, which pulls their axis inwards or hides it.
+    """
+    width = views.shape[2]
+    # Where two views are equally near the opposite angle, take each side in turn.
+    nudge = 1e-7 * (-1) ** np.arange(len(angles))
+    opposite, off = nearest(angles, angles + np.pi + nudge)
+    facing = np.flatnonzero(off <= usual_step(angles))
+    if is_arc(angles) or not len(facing):
+        return None
+    moving = views - views.mean(axis=0)
+    one, other = (moving[each].reshape(-1, width) for each in (facing, opposite[facing]))
+    powers = np.add.outer(*(np.einsum("ij,ij->j", each, each) for each in (one, other)))
+    # Columns i and j are mirror images about the axis (i + j) / 2.
+    doubled = np.add.outer(np.arange(width), np.arange(width)).ravel()
+    products, powers = (np.bincount(doubled, each.ravel()) for each in (one.T @ other, powers))
+    misfits = 1 - 2 * products / (powers + 1e-30)
+    found = _only_dip(np.arange(len(misfits)) / 2, misfits, 0.05)
+    return found if found and min(found.axis, width - 1 - found.axis) < _FADED * width else None
+
+
+def _only_dip(axes: np.ndarray, misfits: np.ndarray, error: float) -> Estimate | None:
+    """The axis that fits well, if every other one fits far worse."""
     best = int(misfits.argmin())
     dips = np.flatnonzero((misfits[1:-1] < misfits[:-2]) & (misfits[1:-1] <= misfits[2:])) + 1
     rival = misfits[dips[abs(dips - best) > 4]].min(initial=1)
     if best not in dips or misfits[best] > min(_SYMMETRIC, rival / _RIVAL):
         return None
-    return Estimate(lowest(axes, misfits), 0.2)
+    return Estimate(lowest(axes, misfits), error)
 
 
 def balance_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:

@@ -22,6 +22,10 @@ _SPIKE = 3.0  # standard deviations of a view's blocks
 _CONTINUOUS = 5.0  # standard deviations of chance: such neighbours are true ones
 _SMOOTHER = 4.0  # standard deviations of chance
 _REGULAR = 2.0  # standard deviations of chance
+_LEAST_PASS = 8  # views in one pass of an interlaced scan
+_SPARED = 0.03  # of the other steps may exceed the least jump, for each jump after the first
+_JUMP = 1.2  # of the largest squared distance between neighbours in the right order
+_AS_SMOOTH = 1.1  # of their mean squared distance, which may be mostly noise
 _TWINS = 3  # pairs that may be of one view taken twice
 _STANDS_OUT = 1.1  # of the likeness that the closest pairs have by chance
 _ABOVE_NOISE = 1.15  # of the strongest pattern that noise would make
@@ -131,6 +135,27 @@ def runs_smoother(views: np.ndarray, rival: np.ndarray, angles: np.ndarray) -> b
     scales = (_likeness(views, blocks) for blocks in _SCALES)
     gains = [_continuity(each, rival) - _continuity(each, angles) for each in scales]
     return max(gains) > _SMOOTHER
+
+
+def starts_again(views: np.ndarray, rival: np.ndarray, angles: np.ndarray) -> bool:
+    """Whether the views jump just where the `rival` angles go back, and have no jump under those.
+
+    `angles` rise or fall steadily. A symmetric sample is smooth in both orders.
+    """
+    back = np.diff(rival) * np.diff(angles) < 0
+    if not 0 < back.sum() <= len(views) / _LEAST_PASS:
+        return False
+    for blocks in _SCALES:
+        means = block_means(views, blocks)[0].reshape(len(views), -1)
+        means -= means.mean(axis=1, keepdims=True)
+        stated, other = (
+            np.sum(np.diff(each, axis=0) ** 2, axis=1) for each in (means, means[rival.argsort()])
+        )
+        usual = np.quantile(stated[~back], max(1 - _SPARED * (back.sum() - 1), 0.5))
+        jumps = stated[back].min() > max(usual, _JUMP * other.max())
+        if jumps and other.mean() < _AS_SMOOTH * stated[~back].mean():
+            return True
+    return False
 
 
 def has_lost_its_neighbours(views: np.ndarray, angles: np.ndarray) -> bool:

@@ -35,6 +35,10 @@ class Survey(msgspec.Struct, frozen=True):
     cut_at: tuple[str, ...] = ()
     """The detector's edges that cut the shadow: left, right, top or bottom."""
 
+    def is_cut_near(self, width: int, axis: float) -> bool:
+        """Whether the edge that is nearer to the axis cuts the shadow."""
+        return ("left" if 2 * axis < width else "right") in self.cut_at
+
 
 def survey(projections: np.ndarray, tilt: float) -> Survey:
     """Look at about SURVEY_FRAMES projections spread over the scan. `tilt` is in degrees."""
@@ -61,10 +65,9 @@ def choose_grid(
     found: Survey, angles: ArrayLike, tilt: float, width: int, axis: float
 ) -> tuple[int | None, bool]:
     """`make_geometry`'s `grid` and `offset_scan`, for a scan with this axis."""
-    near = "left" if 2 * axis < width else "right"
-    if near not in found.cut_at or not suits_offset_scan(angles, tilt, width, axis):
+    if not found.is_cut_near(width, axis) or not suits_offset_scan(angles, tilt, width, axis):
         return found.grid, False
-    fits = found.cut_at == (near,)
+    fits = len(found.cut_at) == 1
     return None if fits else wide_grid(field_width(width, axis, True), tilt), True
 
 

@@ -11,6 +11,7 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.checks.examine import Given, examine
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.sampling import Sampling
+from nearhit.lamino.geometry import missing_arc
 from nearhit.lamino.sheets import is_sheet
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.recon.queue.admission import Queue
@@ -37,6 +38,9 @@ def settle(
     verdict = examine(sampling, copy, given, pool, on_axis)
     if verdict.finding and asked.checks:
         raise NearhitError(verdict.finding.message(asked.column))
+    missing = missing_arc(g.angles, asked.tilt, g.width, verdict.axis)
+    if missing and asked.checks and spec.survey.is_cut_near(g.width, verdict.axis):
+        raise NearhitError(Finding("short turn", missing).message())
     slab = g.nz, g.z_offset
     if verdict.slab and not asked.slab:
         slab = _within(verdict.slab, g.nz)
