@@ -58,7 +58,9 @@ An untilted half turn has no opposite views to disagree, and each pass runs smoo
 the clean error. Asking only whether the interlaced order runs smoother would stop a sample that repeats every
 quarter turn, whose twin views become neighbours. So the views must also jump just where each pass would
 end, and have no such jump in the interlaced order. Requiring every jump to exceed all other steps missed
-five passes, whose steps are long; each further jump now excuses 3% of the steps.
+five passes, whose steps are long; each further jump now excuses 3% of the steps. A lattice that
+lined up at mid-scan (scan 610) passed for a jump, so a single jump must also be twice the steps beside it, and
+several somewhat less.
 
 A full turn has no jump, and is judged by agreement, for up to four turns. Untilted, an odd number of turns
 keeps every view's opposite in place and looks like a symmetric sample. That is not caught.
@@ -69,8 +71,12 @@ A full turn in which nothing seemed to move kept the middle column. We had thoug
 varied scan it cost 1%. But a speck of 2.5 standard deviations in each view adds almost no power, and the
 solve still recovers it. With the axis 6.3 columns off, and balls faded until the checks lost it
 (`python -m experiments.hidden_axes`), four small balls gave 1.6 to 1.8 times the error of the true axis
-with 120 views, and up to 3.1 times with 1500. Forty large ones gave 1.03 to 1.5 times.
+with 120 views, and up to 3.1 times with 1500 (the script now takes 720). Forty large ones gave 1.03 to 1.5 times.
 
 Stopping every such scan would refuse scan 143, whose volume doesn't depend on the axis. So, only as the
 last step, the copy is backprojected about each column of the middle half. The job asks for its axis if a
 voxel reaches 6.5 standard deviations about another axis, and leads the middle's best by one.
+
+Small balls must now be about three times as faint to be lost. On the 16 cases, the middle column then
+gives 1.0 to 1.37 times the error on 14, most of which have an error over 1 about either axis. A tilted
+plate with 720 views still gives 1.7 times (0.060 against 0.035), and we don't know why. Large faint balls gain nothing.

@@ -25,7 +25,8 @@ _REGULAR = 2.0  # standard deviations of chance
 _LEAST_PASS = 8  # views in one pass of an interlaced scan
 _SPARED = 0.03  # of the other steps may exceed the least jump, for each jump after the first
 _JUMP = 1.2  # of the largest squared distance between neighbours in the right order
-_AS_SMOOTH = 1.1  # of their mean squared distance, which may be mostly noise
+_AS_SMOOTH = 0.95  # of the mean squared distance between the stated neighbours
+_ALONE = 1.0  # of the larger step beside it, by which a single jump must exceed that
 _TWINS = 3  # pairs that may be of one view taken twice
 _STANDS_OUT = 1.1  # of the likeness that the closest pairs have by chance
 _ABOVE_NOISE = 1.15  # of the strongest pattern that noise would make
@@ -153,7 +154,10 @@ def starts_again(views: np.ndarray, rival: np.ndarray, angles: np.ndarray) -> bo
         )
         usual = np.quantile(stated[~back], max(1 - _SPARED * (back.sum() - 1), 0.5))
         jumps = stated[back].min() > max(usual, _JUMP * other.max())
-        if jumps and other.mean() < _AS_SMOOTH * stated[~back].mean():
+        # A lattice flares up in one view as it lines up, which makes two large steps in a row.
+        beside = np.maximum(np.roll(stated, 1), np.roll(stated, -1))[back]
+        alone = stated[back].mean() > (1 + _ALONE / math.sqrt(back.sum())) * beside.mean()
+        if jumps and alone and other.mean() < _AS_SMOOTH * stated[~back].mean():
             return True
     return False
 
