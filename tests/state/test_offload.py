@@ -105,3 +105,12 @@ def test_a_failed_write_stops_the_solve(folder, monkeypatch):
         array = pager.array("a", (4, 4 * MB), np.uint8)
         for y in pager.stream(range(4), lambda y: [array[y]]):
             array[y] = 1
+
+
+def test_freeing_an_array_never_waits_for_the_pager(folder):
+    """The collector may free one in a new thread, for whose start the lock's holder is waiting."""
+    pager = Pager(folder, 4 * MB)
+    arrays = [pager.array("a", (8 * MB,), np.uint8)]
+    with ThreadPoolExecutor(1) as other, pager._lock:
+        other.submit(arrays.clear).result(5)
+    assert (pager._left, pager._mappings) == (4 * MB, {})

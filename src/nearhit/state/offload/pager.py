@@ -59,9 +59,10 @@ class Pager:
 
     def __init__(self, folder: Path, budget: int | None) -> None:
         self._folder = Path(folder)
-        self._left = (1 << 62) if budget is None else budget
+        self._budget = (1 << 62) if budget is None else budget
+        self._charges: dict[int, int] = {}  # resident bytes, by their owner's id
         self._mappings: dict[int, Mapping] = {}
-        self._lock = threading.RLock()  # the garbage collector may call `_forget` under it
+        self._lock = threading.RLock()
         self._reads = ThreadPoolExecutor(_QUEUE_DEPTH, "prefetch")
         self._writes = ThreadPoolExecutor(_QUEUE_DEPTH, "write-behind")
         self._writing: dict[int, list[Future[None]]] = {}  # by the thread that started them
@@ -166,14 +167,18 @@ class Pager:
             ) from None
         return file
 
-    def _charge(self, owner: object, resident: int) -> None:
-        self._left -= resident
-        weakref.finalize(owner, self._forget, id(owner), resident)
+    @property
+    def _left(self) -> int:
+        return self._budget - sum(self._charges.copy().values())
 
-    def _forget(self, key: int, resident: int) -> None:
-        with self._lock:
-            self._mappings.pop(key, None)
-            self._left += resident
+    def _charge(self, owner: object, resident: int) -> None:
+        self._charges[id(owner)] = resident
+        weakref.finalize(owner, self._forget, id(owner))
+
+    def _forget(self, key: int) -> None:
+        """Takes no lock: the collector may call it in a thread that the lock's holder waits for."""
+        self._mappings.pop(key, None)
+        del self._charges[key]
 
     def _spans(self, views: Iterable[np.ndarray]) -> list[_Span]:
         spans = []
