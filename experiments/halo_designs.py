@@ -31,6 +31,7 @@ class InteriorFirst:
 
     def send(self, side, row):
         self.post(row, row.nbytes)
+        return row
 
     def post(self, content, size):
         self.outbox.put((time.perf_counter() + size / self.rate, content))
@@ -59,6 +60,7 @@ class AfterDescent(Waiting):
 
     def send(self, side, row):
         self.row = row
+        return row
 
     def receive(self, side):
         super().send(side, self.row)
@@ -74,6 +76,7 @@ class WithoutZeros(InteriorFirst):
         present = (row != 0) & self.present
         values, bits = row.ravel()[np.flatnonzero(present)], np.packbits(present)
         self.post((values, bits), values.nbytes + bits.nbytes)
+        return row
 
     def receive(self, side):
         values, bits = super().receive(side)

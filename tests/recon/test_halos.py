@@ -36,6 +36,7 @@ class Queues:
 
     def send(self, side, row):
         self.queues[self.rank, self.rank + side].put(row)
+        return row
 
     def is_late(self, side):
         return side in self.sides and (side in self.late or self.inbox(side).empty())

@@ -3,7 +3,8 @@
  * A line is the n values at one (y, z). The stages run as a wavefront along y, so every line of the
  * state is read from memory once and written once. A tile needs the old state of a rim of lines
  * around it, which its neighbours overwrite: `tv_save_rim` copies that first. Of the rows beside
- * the whole block it is given the trial volume u, and the dual of the one before.
+ * the whole block it is given the trial volume u, and the dual of the one before. Where u has two
+ * rows, the inner one stands for the block's own.
  */
 #define UNIT 32767.0f /* the stored length of a dual vector of length 1 */
 #define DUAL_STEP (1.0f / 12)
@@ -21,7 +22,7 @@ typedef struct {
 
 typedef struct {
     Block own;
-    Py_buffer *u_before, *dual_before, *new_dual_before, *u_after; /* one row each, or none */
+    Py_buffer *u_before, *dual_before, *new_dual_before, *u_after; /* empty at a face */
     char *rim;
     idx rows, nz, n, y0, y1, z0, z1;
 } Tile;
@@ -157,7 +158,8 @@ NOT_INLINED void update(Step s, idx n, Line line, Line ahead, const float *const
 
 static void step_tile(const Tile *t, Step s, float *work, const Reader *reader, double sums[2]) {
     idx n = t->n, pitch = line_floats(n);
-    idx y_start = -t->u_before->shape[0], y_end = t->rows + t->u_after->shape[0];
+    idx before = t->u_before->shape[0], after = t->u_after->shape[0];
+    idx y_start = -(before > 0), y_end = t->rows + (after > 0);
     idx y_first = MAX(t->y0 - 1, y_start), y_last = MIN(t->y1, t->rows - 1);
     idx z_first = MAX(t->z0 - 1, 0), depth = MIN(t->z1 + 1, t->nz) - z_first;
     memset(work, 0, work_floats(t->z1 - t->z0, n) * sizeof(float));
@@ -167,9 +169,10 @@ static void step_tile(const Tile *t, Step s, float *work, const Reader *reader, 
     for (idx y = y_first, turn = 0; y <= t->y1; y++) {
         memset(pz, 0, pitch * sizeof(float));
         for (idx k = 0, z = z_first; k < depth; k++, z++, turn++) {
-            if (y < 0 || (y == t->rows && y < y_end)) {
-                float *u = RING_LINE(0);
-                memcpy(u, at(y < 0 ? t->u_before : t->u_after, 0, z), n * sizeof(float));
+            if (y + 1 < before || (y >= y_end - after && y < y_end)) {
+                float *u = RING_LINE(0), *given = y + 1 < before ? at(t->u_before, y + 1, z)
+                                                                 : at(t->u_after, y - y_end + after, z);
+                memcpy(u, given, n * sizeof(float));
                 u[n] = u[n - 1];
             } else if (y < y_end)
                 trial(s, n, old_line(t, y, z),
@@ -220,10 +223,10 @@ static Tile take_tile(Arrays *a, PyObject *description) {
     t.own = take_block(a, own);
     t.rows = t.own.v->shape[0], t.nz = t.own.v->shape[1], t.n = t.own.v->shape[2];
     t.u_before = TAKE(a, before, READ, "f", 1, ANY, t.nz, t.n);
-    t.dual_before = TAKE(a, dual, READ, "h", 2, t.u_before->shape[0], t.nz, 3, t.n);
+    t.dual_before = TAKE(a, dual, READ, "h", 2, t.u_before->shape[0] > 0, t.nz, 3, t.n);
     t.new_dual_before = TAKE(a, new_dual, WRITE, "h", 2, ANY, t.nz, 3, t.n);
     t.u_after = TAKE(a, after, READ, "f", 1, ANY, t.nz, t.n);
-    require(a, t.u_before->shape[0] <= 1 && t.u_after->shape[0] <= 1, "halo");
+    require(a, t.u_before->shape[0] <= 2 && t.u_after->shape[0] <= 2, "halo");
     Py_buffer *space = TAKE(a, rim, WRITE, "B", 1, ANY);
     t.rim = space->buf;
     require(a, t.n > 0 && 0 <= t.y0 && t.y0 < t.y1 && t.y1 <= t.rows, "tile");

@@ -95,13 +95,14 @@ class Halos(Protocol):
     sides: list[int]
     """Those that have a neighbour."""
 
-    def send(self, side: int, row: np.ndarray) -> None:
-        """Returns at once. Any thread may call it."""
+    def send(self, side: int, row: np.ndarray) -> np.ndarray:
+        """Returns the row as the neighbour will have it, without waiting. For any thread."""
 
     def is_late(self, side: int) -> bool:
         """Whether `receive` would have to wait."""
 
-    def receive(self, side: int) -> np.ndarray: ...
+    def receive(self, side: int) -> np.ndarray:
+        """The neighbour's row, or if rows are rounded the seam (see `tv`)."""
 
 
 class Watcher(Protocol):
@@ -160,6 +161,9 @@ class Fista:
         heights = np.arange(domain.rows.start, domain.rows.stop) * _GOLDEN % 1 * nz
         self._heights = heights.astype(int)
         self._last_step = np.zeros((rows, n), np.float32)
+        self._sent: dict[
+            int, np.ndarray
+        ] = {}  # this step's trial rows, as the neighbours have them
 
     def arrays(self) -> dict[str, np.ndarray]:
         """The whole state, by name."""
@@ -211,6 +215,7 @@ class Fista:
             for block in late:
                 with domain.holding(self._rows(slice(block.start, block.stop))):
                     finish(block)
+        self._sent.clear()
         self.has_stepped = True
         return Sums(*sums.tolist())
 
@@ -233,7 +238,7 @@ class Fista:
             domain.z.descend(part, data_term[start:stop], self.ahead[start:stop], size)
             for side in sides:
                 if halos and ends[side] == start:
-                    halos.send(side, self._trial(whole, start, settings))
+                    self._sent[start] = halos.send(side, self._trial(whole, start, settings))
 
         first, stop = rows.start + (BEFORE in sides), rows.stop - (AFTER in sides)
         tasks = _TASKS_PER_THREAD * getattr(domain.pool, "_max_workers", 1)
@@ -243,6 +248,8 @@ class Fista:
         parallel_map(lambda span: descend(*span), spans, domain.pool)
 
     def _trial(self, block: _Block, row: int, settings: _Settings) -> np.ndarray:
+        if row in self._sent:
+            return self._sent[row]
         ahead, volume, dual = self._rows(slice(row, row + 1))
         before = block.dual_before if row == block.start else self.dual[row - 1 : row]
         return tv.trial_row(ahead, volume, dual, before, *settings)

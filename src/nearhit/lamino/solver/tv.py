@@ -13,6 +13,10 @@ solution as it is. Without it, momentum and the kept dual make flat regions osci
 `u - momentum x_old` is the *trial volume*. Its nearest row is all that a block of rows needs from
 the block after it. From the block before, it also needs the last row of the dual, but it works out
 that row's next value itself, so it can keep a copy up to date.
+
+Either halo may be a *seam*: the trial rows on both sides of the boundary, in order. The block then
+uses the inner one in place of its own. Two blocks that are given the same seam work out the same
+dual between them, even if the seam is only approximate.
 """
 
 import math
@@ -41,7 +45,7 @@ def dual_shape(rows: int, nz: int, n: int) -> tuple[int, ...]:
 
 
 class Before(NamedTuple):
-    """The row before a block, as it was before this step. Each array has that one row."""
+    """The row before a block, as it was before this step. `trial` may be a seam."""
 
     trial: np.ndarray
     dual: np.ndarray

@@ -29,8 +29,9 @@ class HaloSwap:
             for side in self.sides
         }
 
-    def send(self, side: int, row: np.ndarray) -> None:
+    def send(self, side: int, row: np.ndarray) -> np.ndarray:
         self._mesh.post(self._mesh.rank + side, self._tag, row)
+        return row
 
     def is_late(self, side: int) -> bool:
         return side in self._rows and not self._rows[side].done()
