@@ -1,13 +1,18 @@
 """Who holds what. Tiles depend on the volume alone; only their owners depend on the nodes."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import accumulate, pairwise
+
+import numpy as np
 
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.tv import HALO
 
 _TILES = 128
 _TILE_BYTES = 16 << 20
+_SLOW = 1.15
+"""A node keeps its tiles unless it would take this many times as long as the median node."""
 
 
 def split(total: int, parts: int) -> list[slice]:
@@ -34,6 +39,28 @@ def tile_count(geometry: Geometry) -> int:
     return max(geometry.n // max(rows, HALO), 1)
 
 
+def even_shares(tiles: int, nodes: int) -> list[int]:
+    """How many tiles each of equal nodes holds."""
+    return [length(share) for share in split(tiles, nodes)]
+
+
+def shares_by_speed(tiles: int, speeds: np.ndarray, extra: int) -> list[int]:
+    """Slow nodes hand tiles to the fastest, which take up to `extra` beyond the largest even share.
+
+    Small differences in speed change nothing, since they are as likely to be noise.
+    """
+    counts = np.array(even_shares(tiles, len(speeds)))
+    most, bearable = counts.max() + extra, _SLOW * np.median(counts / speeds)
+    while True:
+        seconds = np.where(counts > 1, counts / speeds, 0)
+        with_another = np.where(counts < most, (counts + 1) / speeds, np.inf)
+        slowest, taker = seconds.argmax(), with_another.argmin()
+        if seconds[slowest] <= max(bearable, with_another[taker]):
+            return list(counts.tolist())
+        counts[slowest] -= 1
+        counts[taker] += 1
+
+
 @dataclass(frozen=True)
 class Partition:
     """One node's share of the job."""
@@ -46,13 +73,14 @@ class Partition:
     """This node's tiles by number, as rows counted from its first row."""
 
     @classmethod
-    def of(cls, geometry: Geometry, tiles: int, rank: int, size: int) -> "Partition":
-        bounds = split(geometry.n, tiles)
-        shares = split(tiles, size)
+    def of(cls, geometry: Geometry, counts: Sequence[int], rank: int) -> "Partition":
+        """Node `rank`'s, where the nodes hold these `counts` of tiles."""
+        bounds = split(geometry.n, sum(counts))
+        shares = [slice(a, b) for a, b in pairwise(accumulate(counts, initial=0))]
         rows = [slice(bounds[s.start].start, bounds[s.stop - 1].stop) for s in shares]
         mine = range(shares[rank].start, shares[rank].stop)
         return cls(
             rows,
-            split(len(geometry.angles), size),
+            split(len(geometry.angles), len(counts)),
             {number: shifted(bounds[number], -rows[rank].start) for number in mine},
         )

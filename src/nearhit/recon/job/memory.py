@@ -79,6 +79,8 @@ class Budget:
     snapshot: int = 0
     """For a save's copy of the state. Without it the solver waits for a write to its own disk."""
     spare: int = 0
+    extra_tiles: int = 0
+    """How many tiles of slower nodes a worker has room for."""
 
 
 @dataclass(frozen=True)
@@ -119,11 +121,13 @@ class MemoryNeeds:
         solves: int = 1,
         cached: bool = True,
         stripes: bool = False,
+        extra_tiles: int = 0,
     ) -> "MemoryNeeds":
         g, tiles = geometry, tile_count(geometry)
         nodes = min(nodes, tiles)
         bounds = split(g.n, tiles)
         rows = max(sum(map(length, bounds[share])) for share in split(tiles, nodes))
+        rows += extra_tiles * math.ceil(g.n / tiles) + bool(extra_tiles and g.n % tiles)
         angles = math.ceil(len(g.angles) / nodes)
         row, plane = 4 * g.nz * g.n, 8 * g.n**2
         kernel = 4 * math.prod(Planes(g).kernel_shape)

@@ -17,8 +17,9 @@ from nearhit.recon.comm.socket_exchange import SocketExchange
 from nearhit.recon.comm.stacks import InMemory, OnDisk, Stack
 from nearhit.recon.job.memory import Budget
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.partition import Partition
+from nearhit.recon.partition import Partition, even_shares, shares_by_speed
 from nearhit.recon.solve.node_rows import NodeRows
+from nearhit.recon.solve.node_speeds import node_speeds
 from nearhit.recon.solve.phases import PhaseTimer
 from nearhit.recon.solve.plane_stacks import PlaneStacks
 from nearhit.state.offload.pager import Pager
@@ -34,7 +35,11 @@ class Workspace:
         node = team[mesh.rank]
         self.spec, self.mesh, self.node = spec, mesh, node
         self.geometry = geometry = spec.problem.geometry
-        self.partition = Partition.of(geometry, spec.tiles, mesh.rank, mesh.size)
+        counts = even_shares(spec.tiles, mesh.size)
+        if budget.extra_tiles and not spec.problem.direct:
+            speeds = node_speeds(mesh, node.cores, geometry.n**2 * geometry.nz)
+            counts = shares_by_speed(spec.tiles, speeds, budget.extra_tiles)
+        self.partition = Partition.of(geometry, counts, mesh.rank)
         self.rows = self.partition.rows[mesh.rank]
         self.pool = PhasedPool(min(node.cores, budget.threads.setup), "solver")
         """For frames and whole planes, whose scratch is large. `local.pool` is for rows."""
