@@ -1,4 +1,4 @@
-"""What the cache costs when it can't help. The limit is 1.05 times the time without it.
+"""What the cache costs when it can't help. The limit is 1.03 times the time without it.
 
     python -m benchmarks.reuse.no_harm
 
@@ -15,7 +15,7 @@ import numpy as np
 import nearhit
 from nearhit.cache.split.group import Alone
 
-LIMIT = 1.05
+LIMIT = 1.03
 COMPUTE_SECONDS = 0.002
 ITERATIONS = 80
 

@@ -100,6 +100,30 @@ def test_a_client_that_was_idle_or_resumed_probes_with_the_others():
     assert not probed(CostModel(0.0, job=2), 0) & usual
 
 
+@pytest.mark.parametrize("takes_location", [False, True])
+def test_a_call_that_bypasses_is_counted_checked_and_private(monkeypatch, takes_location):
+    kept, seen = np.zeros(64), []
+
+    def double(x, location=None):
+        seen.append(location)
+        return np.multiply(x, 2, out=kept) if x[0] >= 0 else "text"
+
+    monkeypatch.setattr(CostModel, "_budget", lambda self: 0.0 if self.spent else np.inf)
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1) as cache:
+        wrapped = cache.operator("f").wrap(double if takes_location else lambda x: double(x))
+        for i in range(8):
+            for p in range(5):
+                y = wrapped(np.full(64, i + 1.0), location=p)
+                assert (y == 2 * i + 2).all() and not np.shares_memory(y, kept)
+            cache.next_iteration()
+        assert (cache.stats()["lookups"], cache.stats()["bypassed"]) == (1, 39)
+        assert seen == (list(range(5)) * 8 if takes_location else [None] * 40)
+        with pytest.raises(nearhit.NearhitError, match="a location must be"):
+            wrapped(np.ones(64), location=[1])
+        with pytest.raises(nearhit.NearhitError, match="the result of f"):
+            wrapped(-np.ones(64), location=1)
+
+
 @pytest.mark.parametrize("chunks", [1, 16])
 @pytest.mark.parametrize("told", [True, False])
 def test_a_solver_whose_first_steps_are_long_still_gets_its_hits(monkeypatch, chunks, told):

@@ -27,15 +27,23 @@ class SettlingWatch:
         self._samples: dict[Hashable, tuple[np.ndarray, np.ndarray, int]] = {}
         self._last_round = 0  # in which there was something to compare
 
+    def ignores(self, site: Hashable, now: int) -> bool:
+        """Whether a call of round `now` can tell nothing, so that it need not be taken in."""
+        if now > _EARLY and now % _SELDOM > 1:
+            if self._last_round != now:
+                self._samples.clear()
+                self._last_round = now
+            return True
+        unwatched = len(self._samples) >= _LOCATIONS and site not in self._samples
+        return unwatched and now <= self._last_round + _PATIENCE
+
     def has_settled(self, site: Hashable, x: np.ndarray, now: int) -> bool:
         """Take in a call of round `now`. True if it is near the last, or nothing can be told."""
-        if now > _EARLY and now % _SELDOM > 1:
-            self._samples.clear()
-            self._last_round = now
+        if self.ignores(site, now):
             return False
         known = self._samples.get(site)
         if known is None and len(self._samples) >= _LOCATIONS:
-            return now > self._last_round + _PATIENCE
+            return True
         if known is None or known[2] != x.size:
             at = (_PLACES * x.size).astype(int)[: x.size]
             self._samples[site] = at, x.flat[at], x.size

@@ -103,6 +103,9 @@ class Prefetcher:
 
     def next_iteration(self) -> None:
         last, earlier = self._round, self._earlier
+        if not (last.wishes or earlier or self._wishes):  # as while the cache steps aside
+            self._schedule.skip()
+            return
         self._earlier, self._wishes = self._wishes, {}
         last.end()
         if last.wishes and last.earlier:  # a first guess, from one key, proves nothing

@@ -37,6 +37,9 @@ class Function:
         self.takes_any_number = any(p.kind == _Parameter.VAR_POSITIONAL for p in parameters)
         self.needs_second = sum(p.default is p.empty for p in positional) == 2
         self.takes_input_alone = not self.needs_second and "location" not in self.names
+        self.takes_location_alone = "location" in self.names and (
+            not self.needs_second or self.positional[0] == "location"
+        )
         self.input_label, self.result_label = f"the input of {name}", f"the result of {name}"
 
     def take_own(self, rest: list[Any], kwargs: dict[str, Any]) -> dict[str, Any]:
@@ -64,7 +67,7 @@ class Call:
         self._others: dict[Any, Any] = {}
         self._args: tuple[Any, ...] = ()
         self._kwargs = kwargs
-        # Most calls give an array and a location alone, and have no time to spare if they bypass.
+        # Most calls give an array and a location alone.
         plain = len(args) == 1 and type(args[0]) is np.ndarray and function.takes_input_alone
         if plain and len(kwargs) == ("location" in kwargs):
             self.location: Hashable = kwargs.pop("location", None)

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from nearhit.cache import values
 from nearhit.cache.keys.contrast import contrast_of_array, share_of_cap
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.entry import Entry
@@ -61,11 +62,13 @@ class Reuser:
         self._warnings: set[str] = set()
 
     def wrap(self, function: Callable[..., Any], copy: bool) -> Callable[..., Any]:
-        described = Function(function, self._declared.name)
+        described, costs = Function(function, self._declared.name), self._costs
 
         @functools.wraps(function, updated=())
         def reusing(*args: Any, **kwargs: Any) -> Any:
             entered = time.monotonic()
+            if costs.share < 1 and (returned := self._pass_by(described, args, kwargs)):
+                return values.private(returned)
             result, hit = self._call(entered, call := Call(described, args, kwargs), copy)
             if hit and is_past(hit.due):
                 return self._withdraw(call, hit)
@@ -96,6 +99,46 @@ class Reuser:
         with self._lock:
             return self._policy.report() | self._costs.report(self._counts)
 
+    def _pass_by(
+        self, function: Function, args: tuple[Any, ...], kwargs: dict[str, Any]
+    ) -> list[Any] | None:
+        """Compute as `Call.compute` does, if this is a plain call that is to bypass the cache.
+
+        This runs with cold processor caches, where each line that it touches counts.
+        """
+        if len(args) != 1 or type(x := args[0]) is not np.ndarray or x.dtype.kind not in "fc":
+            return None
+        if len(kwargs) != ("location" in kwargs) or not self._offers.told_of_iterations:
+            return None
+        if not (function.takes_input_alone or (kwargs and function.takes_location_alone)):
+            return None
+        costs = self._costs
+        try:
+            place = self._locations.get((kwargs.get("location"),))
+        except TypeError:  # `Call` says what is wrong with it
+            return None
+        if costs.share and (place is None or costs.allows(place.position)):
+            return None
+        if not (costs.settled or self._settling.ignores(place, costs.rounds)):
+            return None
+        self._calls += 1
+        started = time.perf_counter()
+        returned = [function.run(x) if function.takes_input_alone else function.run(x, **kwargs)]
+        if type(returned[0]) is not np.ndarray or returned[0].dtype.kind not in "fc":
+            values.check_result(returned[0], function.result_label)
+        self._count_bypassed(place, time.perf_counter() - started)
+        return returned
+
+    def _count_bypassed(self, place: Location | None, seconds: float) -> None:
+        with self._lock:
+            self._counts.bypassed += 1
+            self._costs.record(seconds, None)
+            if place is not None:
+                place.bypassed += 1
+                if place.streak:
+                    place.streak = 0
+                    self._offers.forget(place)
+
     def _call(self, entered: float, call: Call, copy: bool) -> tuple[Any, _Hit | None]:
         started, counts = time.perf_counter(), self._counts
         with self._lock:
@@ -116,12 +159,7 @@ class Reuser:
             returned = call.compute()
             if type(returned[0]) is not np.ndarray or returned[0].dtype.kind not in "fc":
                 call.result(returned[0])  # refuses the same results as when the cache is in use
-            with self._lock:
-                counts.bypassed += 1
-                place.bypassed += 1
-                place.streak = 0
-                self._offers.forget(place)
-                costs.record(time.perf_counter() - started, None)
+            self._count_bypassed(place, time.perf_counter() - started)
             return call.private(returned), None
 
         offer = self._offers.repeated(place, x)
