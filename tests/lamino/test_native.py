@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.operators import spectra
+from nearhit.lamino.native import builds
+from nearhit.lamino.operators import rounded, spectra
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
@@ -122,6 +123,43 @@ def test_z_transform(tilt, nz, n):
     expected = rows - 0.3 * (adjoint - data_term)
     z.descend(planes, data_term, rows, 0.3)
     assert_close(rows, expected, 2e-6)
+
+
+def rounded_case(n):
+    if builds.operators().lanes() < 8:
+        pytest.skip("this width of vector has no room for a unit")
+    geometry = make_geometry(np.arange(7.0), 20, 20, n, slices=6)
+    volume = np.random.default_rng(n).standard_normal((n, 6, n), np.float32)
+    planes = np.zeros((geometry.planes, n, 2, n), np.float32)
+    return geometry, volume, planes, np.zeros(planes.shape, rounded.DTYPE)
+
+
+@pytest.mark.parametrize("scale", [1e-20, 1, 1e20])
+@pytest.mark.parametrize("n", [16, 22, 64, 150])
+def test_rounded_planes_follow_whole_ones(n, scale):
+    geometry, volume, planes, words = rounded_case(n)
+    z, operator = ZTransform(geometry), Planes(geometry)
+    kernel, results = np.empty(operator.kernel_shape, np.float32), []
+    for stack in (planes, words):
+        z.forward(volume * np.float32(scale), np.arange(geometry.planes), stack)
+        for p, plane in enumerate(stack):
+            operator.kernel(p, kernel)
+            operator.apply(kernel, plane)
+        results.append(np.zeros_like(volume))
+        z.descend(stack, np.zeros_like(volume), results[-1], 1 / scale)
+    assert_close(results[1], results[0], 1e-4)
+    assert_close(rounded.values(rounded.codes(words)[1], n) / scale, planes[1] / scale, 1e-4)
+
+
+@pytest.mark.parametrize("value", [0, np.nan, np.inf, -np.inf])
+def test_rounding_keeps_zeros_and_hides_nothing_that_is_not_finite(value):
+    geometry, volume, _, words = rounded_case(32)
+    volume[3] = 0
+    volume[3, 2, 5] = value
+    ZTransform(geometry).forward(volume, np.arange(geometry.planes), words)
+    found = rounded.values(rounded.codes(words)[1], 32)
+    assert not found[3].any() if value == 0 else not np.isfinite(found[3, :, 5]).any()
+    assert np.isfinite(np.delete(found, 3, 0)).all()
 
 
 def test_wrong_arrays_are_refused():

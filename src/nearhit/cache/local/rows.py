@@ -47,10 +47,12 @@ class SealedRows:
 
     def seal(self, kept: np.ndarray, places: np.ndarray, rows: slice = slice(None)) -> None:
         """Accept `kept[places]`, which are these `rows`."""
-        _run(_SEAL, 0, self._width, kept, self._sums[:, rows], None, None, places)
+        _run(_SEAL, 0, math.prod(kept.shape[2:]), kept, self._sums[:, rows], None, None, places)
 
     def check(self, kept: np.ndarray, places: np.ndarray, rows: slice = slice(None)) -> Found:
-        return _run(_CHECK, 0, self._width, kept, self._sums[:, rows], None, None, places)
+        """Rows of another width than they were sealed with are damaged."""
+        width = math.prod(kept.shape[2:])
+        return _run(_CHECK, 0, width, kept, self._sums[:, rows], None, None, places)
 
     def send(
         self,

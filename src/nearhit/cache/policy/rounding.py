@@ -8,6 +8,10 @@ _LOST = 1.4  # rounding to b bits loses about this over 2**b of a difference's n
 UNDAMPED = 0.1  # of the allowance
 FAINTEST = 0.035
 """The least `share_of_cap` at which whole inputs may be rounded to 16 bits. Hits are rare below."""
+# The same where the operator's own work is rounded too, which more than doubles the noise. It must
+# be passed by a margin, so that an input at the limit doesn't keep changing its form.
+_FAINTEST_THROUGHOUT, _MARGIN = 0.1, 1.5
+_FINEST_TOLERANCE = 0.01
 _SHRINKING = 16.0
 # Rounding, checking and adding up a difference takes about as long as this many reads of it.
 _READS = 8.0
@@ -21,6 +25,12 @@ def bits_for(distance: np.ndarray, allowed: np.ndarray, pooled: bool) -> int:
     if pooled:
         distance, allowed = np.array([np.linalg.norm(distance), np.linalg.norm(allowed)])
     return next((b for b in WIDTHS[:-1] if np.all(_LOST / 2**b * distance <= allowed)), WHOLE)
+
+
+def bears_16_bits(contrast: float, tolerance: float, already: bool) -> bool:
+    """For inputs with this `share_of_cap`, which may `already` be rounded."""
+    least = _FAINTEST_THROUGHOUT * (1 if already else _MARGIN)
+    return tolerance >= _FINEST_TOLERANCE and contrast >= least
 
 
 def has_shrunk(norm: np.ndarray, largest: np.ndarray, pooled: bool) -> np.ndarray:

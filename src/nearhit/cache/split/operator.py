@@ -29,7 +29,7 @@ from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.policy.solver_watch import SolverWatch
 from nearhit.cache.split.group import Group, sums
 from nearhit.cache.split.near_misses import NearMisses, Stages, time_link
-from nearhit.cache.split.results import InPlace, Packed, SplitLayout, Stored
+from nearhit.cache.split.results import Decode, InPlace, Packed, SplitLayout, Stored
 from nearhit.cache.split.stream import Stream
 
 log = logging.getLogger("nearhit.cache")
@@ -183,6 +183,19 @@ class SplitOperator:
         self._streams[stream].results = results = Packed(self._context, self._layout)
         return results.entries
 
+    def round_results(self, stream: int, decode: Decode | None) -> bool:
+        """Whether the next call's inputs and results can bear 16 bits, alike on every node.
+
+        If so, its `out` must hold 32-bit words that `decode` reads. Without `decode` it is False.
+        A change of answer costs one call's hits.
+        """
+        solve = self._streams[stream]
+        bears = rounding.bears_16_bits(
+            solve.contrast, self._context.tolerance, already=solve.results.decode is not None
+        )
+        solve.results.decode = decode if bears and not solve.results.blends else None
+        return solve.results.decode is not None
+
     def is_too_faint(self) -> bool:
         """Collective. Whether 16 bits would blur the structure of the last keys' inputs."""
         return share_of_cap(self._group.allreduce(self._contrast)) < rounding.FAINTEST
@@ -279,11 +292,12 @@ class SplitOperator:
         scale = math.sqrt(squares.mean())
         radius = accepted_distance(self._context.tolerance * scale, scale)
         fit = fit_blends(gram, radius, linear=solve.results.blends)
-        size = fit.norm * share_of_cap(contrast) * solve.cap
+        solve.contrast = share_of_cap(contrast)
+        size = fit.norm * solve.contrast * solve.cap
         decide = partial(solve.policy.decide, solve.path, len(solve.hits), travel, size, fit)
         if not watch:
             return decide()
-        watch.contrast = share_of_cap(contrast)
+        watch.contrast = solve.contrast
         watch.line_search.judge(retreat)
         decision = decide(again=watch.again, searching=watch.line_search.seen)
         if solve.policy.doubt and not self._warned and self._group.rank == 0:

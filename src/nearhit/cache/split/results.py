@@ -23,6 +23,9 @@ from nearhit.parallel import in_runs
 _ENTRY_OVERHEAD = 6 << 10  # bookkeeping, and rounding up to a page
 _WORTH_THREADS = 1 << 20
 
+Decode = Callable[[np.ndarray], np.ndarray]
+"""Gives the float32 values of one location's rows of codes. Several threads call it at once."""
+
 
 class SplitLayout(NamedTuple):
     """What one node holds of a split operator."""
@@ -57,6 +60,8 @@ class SplitResults:
 
     def __init__(self, context: Context, layout: SplitLayout, slots: int) -> None:
         self.late = 0
+        self.decode: Decode | None = None
+        """If `out` holds the caller's codes in place of values."""
         self.sums = SealedRows(layout.locations, layout.rows, layout.width)
         self._context, self._layout = context, layout
         shape = (layout.locations, slots)
@@ -96,7 +101,8 @@ class SplitResults:
         def seal(part: slice) -> None:
             for i in range(len(places))[part]:  # each is read again while the CPU has it
                 self.sums.seal(out, places[i : i + 1])
-                result_keys[i] = gauge.of_rows(rows[places[i], :, None], 0)
+                piece = self.decode(rows[places[i]]) if self.decode else rows[places[i]]
+                result_keys[i] = gauge.of_rows(piece.reshape(len(piece), 1, -1), 0)
 
         self._in_runs(seal, len(places), pool)
         return result_keys

@@ -42,6 +42,7 @@ class Stream:
     watch: SolverWatch | None
     hits: list[np.ndarray] = field(default_factory=list)
     cap: float = 1.0  # the share of the cap on errors that it gets
+    contrast: float = 0.0  # the `share_of_cap` of its last inputs
     near: NearMisses | None = None
     bits: list[int] = field(default_factory=list)  # of each call's near misses
 

@@ -1,5 +1,6 @@
 /* The module that `_lanes*.c` each build for one vector width. Each header uses those above. */
 #include "fft.h"
+#include "rounded.h"
 #include "planes.h"
 #include "gridding.h"
 #include "realdft.h"
@@ -21,4 +22,5 @@ static PyObject *py_most_lanes(PyObject *self, PyObject *args) {
 #define VECTOR_MODULE(name)                                                                  \
     MODULE(name, METHOD(lanes), METHOD(most_lanes), METHOD(convolve), METHOD(add_to_kernel), \
            METHOD(to_lines), METHOD(from_lines), METHOD(dft_forward), METHOD(dft_adjoint),   \
-           METHOD(tv_sizes), METHOD(tv_save_rim), METHOD(tv_trial), METHOD(tv_step))
+           METHOD(tv_sizes), METHOD(tv_save_rim), METHOD(tv_trial), METHOD(tv_step),         \
+           METHOD(unround))

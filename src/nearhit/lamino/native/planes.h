@@ -7,6 +7,7 @@
  *
  * A large work array doesn't stay in the caches. Its strips are then transformed in a few *near*
  * panels that do, so that it is written once and read once by each of the two transforms.
+ * A rounded plane's work array is rounded too, and always goes through near panels.
  */
 enum { STRIP_GROUP = 64 / LANES, PANEL_GAP = 3, ROWS_AHEAD = 8 };
 enum { LARGE = 384 }; /* the least width of planes that are streamed past the caches */
@@ -19,6 +20,7 @@ typedef struct {
     Py_buffer *plane;
     cvec *work, *panel, *near; /* `near` is NULL for a small plane */
     Upcoming *upcoming;
+    int rounded;
 } Plane;
 
 INLINE idx position(const Plane *p, idx sample) {
@@ -50,14 +52,28 @@ INLINE cvec *strip_panel(const Plane *p, idx strip) {
     return p->near ? p->near + strip % STRIP_GROUP * p->pitch : p->work + strip * p->pitch;
 }
 
+/* The address of one position of a strip in the work array. */
+INLINE float *far_place(const Plane *p, idx strip, idx position) {
+    return (float *)p->work + (strip * p->pitch + position) * (p->rounded ? LANES : 2 * LANES);
+}
+
 static void transform_strip(const Plane *p, idx strip, Mode mode) {
     cvec *panel = strip_panel(p, strip), *far = p->work + strip * p->pitch;
     /* Meanwhile fetch the panel that is filled or transformed next. */
     idx next = MIN(strip + (mode == FORWARD ? STRIP_GROUP : 1), p->strips);
     p->upcoming->count = 0;
     if (!p->near || mode == INVERSE)
-        expect(p->upcoming, (float *)(p->work + next * p->pitch), 4 * p->m * LANES);
+        expect(p->upcoming, far_place(p, next, 0), (p->rounded ? 2 : 4) * p->m * LANES);
     pace(p->upcoming, 2 * p->m * p->fft.levels);
+    if (p->rounded) {
+        float *codes = far_place(p, strip, 0);
+        for (idx j = 0, size = mode == INVERSE ? 2 * p->m : 0; j < size; j++)
+            panel[j] = unpacked(load(codes + j * LANES));
+        transform_panel(p, (Task){mode}, panel);
+        for (idx j = 0, size = mode == FORWARD ? 2 * p->m : 0; j < size; j++)
+            stream(codes + j * LANES, packed(panel[j]));
+        return;
+    }
     for (idx j = 0; p->near && mode == INVERSE && j < 2 * p->m; j++) panel[j] = far[j];
     transform_panel(p, (Task){mode}, panel);
     for (idx j = 0; p->near && mode == FORWARD && j < 4 * p->m; j++)
@@ -72,11 +88,16 @@ static void along_y(const Plane *plane, const Mode mode) {
         for (idx s = first; s < last && mode == INVERSE; s++) transform_strip(p, s, INVERSE);
         for (idx y = 0; y < p->n; y++) {
             float *re = at(p->plane, y, 0), *im = at(p->plane, y, 1);
-            for (int part = 0; part < 2 && (mode == FORWARD || !streaming); part++)
+            for (int part = 0; part < 2 - p->rounded && (mode == FORWARD || !streaming); part++)
                 prefetch((float *)at(p->plane, MIN(y + ROWS_AHEAD, p->n - 1), part) + first * LANES,
                          STRIP_GROUP * LANES);
             for (idx s = first, x = s * LANES; s < last; s++, x += LANES)
-                if (mode == FORWARD) {
+                if (p->rounded && mode == FORWARD) {
+                    put_sample(p, strip_panel(p, s), y, unpacked(load(re + x)));
+                } else if (p->rounded) {
+                    vec codes = packed(get_sample(p, strip_panel(p, s), y));
+                    streaming ? stream(re + x, codes) : store(re + x, codes);
+                } else if (mode == FORWARD) {
                     cvec value = {load_clipped(re, x, p->n), load_clipped(im, x, p->n)};
                     put_sample(p, strip_panel(p, s), y, value);
                 } else {
@@ -97,18 +118,21 @@ INLINE idx frequency(const Plane *p, idx block, int lane) {
 }
 
 /* Moves a block between the work array and the panel: in for FORWARD, out for INVERSE. */
-INLINE void move_block(const Plane *plane, idx block, const Mode mode) {
+INLINE void move_block(const Plane *plane, idx block, const Mode mode, const int rounded) {
     const Plane copy = *plane, *p = &copy;
     idx rows[LANES];
     for (int lane = 0; lane < LANES; lane++) rows[lane] = p->order[frequency(p, block, lane)];
     for (idx s = 0; s < p->strips; s++) {
         cvec *strip = p->work + s * p->pitch;
+        vec *codes = (vec *)p->work + s * p->pitch;
         idx count = MIN(LANES, p->n - s * LANES);
         vec re[LANES], im[LANES];
         if (mode == FORWARD) {
-            UNROLLED for (int i = 0; i < LANES; i++) re[i] = strip[rows[i]].re;
+            UNROLLED for (int i = 0; i < LANES; i++)
+                re[i] = rounded ? unpacked(codes[rows[i]]).re : strip[rows[i]].re;
             transpose(re);
-            UNROLLED for (int i = 0; i < LANES; i++) im[i] = strip[rows[i]].im;
+            UNROLLED for (int i = 0; i < LANES; i++)
+                im[i] = rounded ? unpacked(codes[rows[i]]).im : strip[rows[i]].im;
             transpose(im);
             for (int i = 0; i < count; i++)
                 put_sample(p, p->panel, s * LANES + i, (cvec){re[i], im[i]});
@@ -118,24 +142,33 @@ INLINE void move_block(const Plane *plane, idx block, const Mode mode) {
                 re[i] = value.re, im[i] = value.im;
             }
             transpose(re);
-            UNROLLED for (int i = 0; i < LANES; i++) strip[rows[i]].re = re[i];
+            UNROLLED for (int i = 0; i < LANES && !rounded; i++) strip[rows[i]].re = re[i];
             transpose(im);
-            UNROLLED for (int i = 0; i < LANES; i++) strip[rows[i]].im = im[i];
+            UNROLLED for (int i = 0; i < LANES; i++)
+                if (rounded) codes[rows[i]] = packed((cvec){re[i], im[i]});
+                else strip[rows[i]].im = im[i];
         }
     }
 }
 
 static void expect_block(const Plane *p, idx block) {
+    idx rows[LANES], count = 0;
     for (int lane = 0; lane < LANES; lane++) {
-        const cvec *row = p->work + p->order[frequency(p, block, lane)];
-        for (idx s = 0; s < p->strips; s++)
-            p->upcoming->chunks[s * LANES + lane] = (float *)(row + s * p->pitch);
+        rows[count] = p->order[frequency(p, block, lane)];
+        count += !p->rounded || rows[count] % 2 == 0; /* a chunk holds two rounded neighbours */
     }
-    p->upcoming->count = p->strips * LANES;
+    for (idx s = 0; s < p->strips; s++)
+        for (idx i = 0; i < count; i++) p->upcoming->chunks[s * count + i] = far_place(p, s, rows[i]);
+    p->upcoming->count = p->strips * count;
 }
 
-static void load_block(const Plane *p, idx block) { move_block(p, block, FORWARD); }
-static void store_block(const Plane *p, idx block) { move_block(p, block, INVERSE); }
+static void load_block(const Plane *p, idx block) {
+    p->rounded ? move_block(p, block, FORWARD, 1) : move_block(p, block, FORWARD, 0);
+}
+
+static void store_block(const Plane *p, idx block) {
+    p->rounded ? move_block(p, block, INVERSE, 1) : move_block(p, block, INVERSE, 0);
+}
 
 /* Reads (radices, roots, order, factors, origin), the plane and the work array. */
 static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *work) {
@@ -151,11 +184,12 @@ static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *
     Py_buffer *view = TAKE(a, factors, READ, "f", 2, ANY, 3);
     p.factors = view->buf, p.n = view->shape[0], p.strips = (p.n + LANES - 1) / LANES;
     require(a, p.n <= p.m && 0 <= p.origin && p.origin <= p.n, "tables");
-    p.plane = TAKE(a, plane, WRITE, "f", 1, p.n, 2, p.n);
+    p.rounded = is_rounded(a, plane);
+    p.plane = TAKE(a, plane, WRITE, p.rounded ? "i" : "f", 1, p.n, 2, p.n);
     p.work = take_work(a, work, (p.strips + 1 + STRIP_GROUP) * p.pitch * 2 * LANES + 32 * p.pitch);
     if (a->failed) return p;
     p.panel = p.work + p.strips * p.pitch;
-    p.near = p.n >= LARGE ? p.panel + p.pitch : NULL;
+    p.near = p.n >= LARGE || p.rounded ? p.panel + p.pitch : NULL;
     p.upcoming = (Upcoming *)(p.panel + (1 + STRIP_GROUP) * p.pitch);
     *p.upcoming = (Upcoming){(const float **)(p.upcoming + 1)};
     return p;

@@ -17,6 +17,7 @@ typedef struct {
     cvec *work;
     const float **chunks;
     idx nz, n, count, pitch;
+    int rounded; /* the planes */
 } Dft;
 
 /* Reads (radices, roots, before, after, positions, unused, gains) and the arrays. */
@@ -30,8 +31,9 @@ static Dft take_dft(Arrays *a, PyObject *tables, PyObject *work, PyObject *rows,
     z.fft = take_fft(a, radices, roots);
     z.rows = TAKE(a, rows, mode == FORWARD ? READ : WRITE, "f", 1, ANY, ANY, ANY);
     z.nz = z.rows->shape[1], z.n = z.rows->shape[2], z.pitch = z.fft.length + PANEL_GAP;
-    z.planes =
-        TAKE(a, planes, mode == FORWARD ? WRITE : READ, "f", 2, ANY, z.rows->shape[0], 2, z.n);
+    z.rounded = is_rounded(a, planes);
+    z.planes = TAKE(a, planes, mode == FORWARD ? WRITE : READ, z.rounded ? "i" : "f", 2, ANY,
+                    z.rows->shape[0], 2, z.n);
     z.count = z.planes->shape[0];
     z.before = TAKE(a, before, READ, "Zf", 1, z.nz)->buf;
     z.after = TAKE(a, after, READ, "Zf", 1, 2 * z.count - 1)->buf;
@@ -67,7 +69,8 @@ INLINE void expect_next(Upcoming *u, const Dft *z, const Py_buffer *array, int y
     if (first >= z->n) first = 0, y++;
     for (idx line = 0; line < array->shape[!y_axis] && y < array->shape[y_axis]; line++) {
         const float *start = y_axis ? at(array, line, y) : at(array, y, line);
-        for (int part = 0; part <= y_axis; part++) expect(u, start + part * z->n + first, GROUP);
+        for (int part = 0; part <= (y_axis && !z->rounded); part++)
+            expect(u, start + part * z->n + first, GROUP);
     }
 }
 
@@ -90,7 +93,7 @@ static void forward_group(const Dft z, idx y, idx first, const int32_t *wanted, 
     }
     Upcoming upcoming = {z.chunks};
     for (idx i = 0; i < MIN(count, z.count) && !streaming; i++)
-        for (int part = 0; part < 2; part++)
+        for (int part = 0; part < 2 - z.rounded; part++)
             expect(&upcoming, (float *)at(z.planes, wanted[i], y) + part * z.n + first, GROUP);
     expect_next(&upcoming, &z, z.rows, 0, y, first);
     transform_panels(&z, first, FORWARD, &upcoming);
@@ -101,6 +104,13 @@ static void forward_group(const Dft z, idx y, idx first, const int32_t *wanted, 
             cvec a = times(panel[z.positions[up]], z.after + 2 * up);
             cvec b = times(panel[z.positions[down]], z.after + 2 * down);
             cvec parts[2] = {add(a, b), {a.im - b.im, b.re - a.re}};
+            if (z.rounded) {
+                cvec codes = {packed((cvec){parts[0].re, parts[1].re}),
+                              packed((cvec){parts[0].im, parts[1].im})};
+                if (streaming) stream(start + x, codes.re), stream(start + x + LANES, codes.im);
+                else store_pair(start, x, whole_vectors(z.n), codes);
+                continue;
+            }
             UNROLLED for (int part = 0; part < 2; part++) {
                 float *line = start + part * z.n;
                 if (!streaming) store_pair(line, x, z.n, parts[part]);
@@ -116,7 +126,11 @@ static void adjoint_group(const Dft z, idx y, idx first, const Py_buffer *data_t
         idx up = z.count - 1 + p, down = z.count - 1 - p;
         const float *re = at(z.planes, p, y), *im = re + z.n;
         EACH_PANEL (z, first) {
-            cvec a = load_pair(re, x, z.n), b = load_pair(im, x, z.n);
+            cvec a = load_pair(re, x, z.rounded ? whole_vectors(z.n) : z.n), b;
+            if (z.rounded) {
+                cvec left = unpacked(a.re), right = unpacked(a.im);
+                a = (cvec){left.re, right.re}, b = (cvec){left.im, right.im};
+            } else b = load_pair(im, x, z.n);
             cvec low = times_conjugate(sub_i(a, b), z.after + 2 * down);
             cvec high = times_conjugate(add_i(a, b), z.after + 2 * up);
             panel[z.positions[down]] = low;

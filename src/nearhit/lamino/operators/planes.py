@@ -29,6 +29,7 @@ import numpy as np
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.native import builds
 from nearhit.lamino.native.fft import Fft
+from nearhit.lamino.operators import rounded
 from nearhit.lamino.operators.gridding import Gridding, plane_tables, plane_work
 from nearhit.lamino.operators.lipschitz import lipschitz
 from nearhit.lamino.operators.spectra import (
@@ -94,6 +95,11 @@ class Planes:
     def norm(self) -> float:
         """The same bound in the units of planes."""
         return self.lipschitz * math.cos(self.geometry.tilt)
+
+    @property
+    def rounds(self) -> bool:
+        """Whether `apply` takes `rounded` planes, and they are large enough to gain by it."""
+        return self._convolves and rounded.pays(self.geometry.n)
 
     def kernel(self, p: int, out: np.ndarray) -> None:
         """Write what `apply` needs for plane `p` to `out`, a float32 array of `kernel_shape`.

@@ -2,7 +2,8 @@
 
 The cache decides from sketches of each node's own rows, before any plane exists. So a hit skips the
 forward z transform, both exchanges and the convolution. Between machines, a miss travels as a
-difference from its entry if there is memory for that.
+difference from its entry if there is memory for that. On one machine, memory sets the pace, so
+misses and entries are rounded to 16 bits if the sample can bear that.
 """
 
 import copy
@@ -18,10 +19,12 @@ from nearhit.cache.keys.row_sketch import RowSketch
 from nearhit.cache.split.near_misses import Stages, Take, memory_needed
 from nearhit.cache.split.operator import SplitOperator
 from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.operators import rounded
 from nearhit.lamino.scratch import scratch
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.exchange import Spread, Work
+from nearhit.recon.comm.shared_exchange import SharedExchange
 from nearhit.recon.comm.socket_exchange import SocketExchange
 from nearhit.recon.comm.stacks import InMemory, Stack
 from nearhit.recon.job.run_report import Tally
@@ -107,10 +110,14 @@ class Normal:
             assert isinstance(planes, InMemory)
             with workspace.timer.timed("cache"):
                 keys = self._keys(rows, solve, zero)
+                out = planes.spread.local
+                if self._rounds(solve, keyed=keys is not None):
+                    planes = InMemory(planes.spread.view(rounded.DTYPE), planes.cuts)
+                    out = rounded.codes(planes.spread.local)
                 stages = Stages(partial(self._make, rows), self._exchange, self._convolve, True)
                 self._split.apply(
                     keys,
-                    planes.spread.local,
+                    out,
                     compute,
                     workspace.pool,
                     solve,
@@ -191,6 +198,13 @@ class Normal:
 
     def _is_damped(self, solve: int) -> bool:
         return self._workspace.spec.problem.tv_weights[solve] >= DAMPING_TV_WEIGHT
+
+    def _rounds(self, solve: int, keyed: bool) -> bool:
+        workspace = self._workspace
+        able = isinstance(workspace.exchange, SharedExchange) and workspace.operator.rounds
+        decode = partial(rounded.values, n=workspace.geometry.n)
+        wanted = able and keyed and self._is_damped(solve)
+        return self._split.round_results(solve, decode if wanted else None)
 
     def _keys(self, rows: np.ndarray, solve: int, zero: bool) -> np.ndarray | None:
         local, known = self._workspace.local, self._sketches.pop(solve, rows)

@@ -1,0 +1,96 @@
+/* Complex values in half the bytes. A word holds a real part in its high half and an imaginary part
+ * in its low half, as integers that count one unit for the whole vector. The lowest bit of each word
+ * is a bit of that unit, so a vector needs nothing beside it, and at least 8 lanes.
+ *
+ * A *rounded* plane is int32, with a row's words where its real parts would be. The last vector of a
+ * row is whole, and may reach into the place of the imaginary parts.
+ */
+typedef uint32_t words __attribute__((vector_size(4 * LANES), may_alias, aligned(4)));
+typedef union {
+    uint32_t bits;
+    float value;
+} Unit;
+
+#define NEAREST 12582912.0f /* adding it to a float leaves the nearest integer in the low bits */
+enum { UNIT_SHIFT = 31 - LANES, LEAST_UNIT = 0x0C000000, INFINITE_UNIT = 0x7F800000 };
+
+INLINE idx whole_vectors(idx n) { return (n + LANES - 1) / LANES * LANES; }
+
+INLINE words lane_numbers(void) {
+#define NUMBERS(i, o) 2 * i, 2 * i + 1
+    return (words){EACH_PAIR(NUMBERS, 0)};
+}
+
+INLINE uint32_t lowest_bits(words w) {
+#if defined(__x86_64__) && LANES == 16
+    return _mm512_test_epi32_mask((__m512i)w, _mm512_set1_epi32(1));
+#elif defined(__x86_64__) && LANES == 8
+    return _mm256_movemask_ps((__m256)(w << 31));
+#else
+    uint32_t bits = 0;
+    for (int lane = 0; lane < LANES; lane++) bits |= (w[lane] & 1) << lane;
+    return bits;
+#endif
+}
+
+/* Magnitudes are ordered as their bits are, with NaN last. */
+INLINE ivec larger(ivec a, ivec b) {
+#if defined(__x86_64__) && LANES == 16
+    return (ivec)_mm512_max_epi32((__m512i)a, (__m512i)b);
+#elif defined(__x86_64__) && LANES == 8
+    return (ivec)_mm256_max_epi32((__m256i)a, (__m256i)b);
+#else
+    return a ^ ((a ^ b) & (a < b));
+#endif
+}
+
+/* A vector with a value that is not finite comes back with no finite value. */
+INLINE vec packed(cvec a) {
+#define PARTNER(i, distance) (2 * i) ^ (distance % LANES), (2 * i + 1) ^ (distance % LANES)
+#define SPREAD(distance) top = larger(top, SHUFFLE(top, top, EACH_PAIR(PARTNER, distance)))
+    ivec top = larger((ivec)a.re & INT32_MAX, (ivec)a.im & INT32_MAX);
+    SPREAD(1), SPREAD(2), SPREAD(4), SPREAD(8);
+    top = larger((ivec)((vec)top * (1 / 32760.0f)), (ivec){0} + LEAST_UNIT);
+    top = -larger(-top, (ivec){0} - INFINITE_UNIT);
+    words bits = ((words)top + ((1 << UNIT_SHIFT) - 1)) >> UNIT_SHIFT;
+    vec inverse = 1 / (vec)(bits << UNIT_SHIFT);
+    words re = (words)(a.re * inverse + NEAREST), im = (words)(a.im * (inverse * 0.5f) + NEAREST);
+    return (vec)(re << 16 | (im << 1 & 0xFFFF) | (bits >> lane_numbers() & 1));
+}
+
+INLINE cvec unpacked(vec both) {
+    words w = (words)both;
+    float unit = (Unit){lowest_bits(w) << UNIT_SHIFT}.value;
+    ivec zero = (ivec)((vec){0} + NEAREST), re = (ivec)w >> 16, im = (ivec)((w & ~1u) << 16) >> 16;
+    return (cvec){((vec)(zero + re) - NEAREST) * unit, ((vec)(zero + im) - NEAREST) * unit};
+}
+
+/* Whether rows `[..., 2, n]` of planes are rounded. */
+static int is_rounded(Arrays *a, PyObject *planes) {
+    Py_buffer view;
+    if (a->failed || PyObject_GetBuffer(planes, &view, PyBUF_RECORDS_RO) < 0) return a->failed = 1;
+    int rounded = strcmp(view.format, "i") == 0, last = view.ndim - 1;
+    require(a, !rounded || (LANES >= 8 && last > 0 && view.shape[last] >= LANES &&
+                            view.strides[last - 1] == 4 * view.shape[last]), "rounded planes");
+    PyBuffer_Release(&view);
+    return rounded;
+}
+
+/* Writes the values of rounded rows `[r, 2, n]`, given only their words. */
+static PyObject *py_unround(PyObject *self, PyObject *args) {
+    PyObject *codes, *out;
+    if (!PyArg_ParseTuple(args, "OO", &codes, &out)) return NULL;
+    Arrays a = {0};
+    Py_buffer *to = TAKE(&a, out, WRITE, "f", 1, ANY, 2, ANY);
+    idx n = to->shape[2];
+    Py_buffer *from = TAKE(&a, codes, READ, "i", 1, to->shape[0], whole_vectors(n));
+    if (a.failed) return finish(&a);
+    PyThreadState *thread = PyEval_SaveThread();
+    for (idx y = 0; y < to->shape[0]; y++)
+        for (idx x = 0; x < n; x += LANES) {
+            cvec value = unpacked(load(at(from, y, x)));
+            store_clipped(at(to, y, 0), x, n, value.re), store_clipped(at(to, y, 1), x, n, value.im);
+        }
+    PyEval_RestoreThread(thread);
+    return finish(&a);
+}
