@@ -102,7 +102,7 @@ class SplitResults:
             for i in range(len(places))[part]:  # each is read again while the CPU has it
                 self.sums.seal(out, places[i : i + 1])
                 piece = self.decode(rows[places[i]]) if self.decode else rows[places[i]]
-                result_keys[i] = gauge.of_rows(piece.reshape(len(piece), 1, -1), 0)
+                result_keys[i] = gauge.of_rows(flat_rows(piece[:, None]), 0)
 
         self._in_runs(seal, len(places), pool)
         return result_keys
