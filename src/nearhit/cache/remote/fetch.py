@@ -97,7 +97,8 @@ class Fetcher:
             rows = all_rows[: protocol.MOST_KEYS]
             places = [(entries[i].holder.arena, entries[i].extents, entries[i].size) for i in rows]
             request = protocol.Fetch(self._job, deadline - time.monotonic(), places)
-            calls.append(Call(peer, request, sinks=partial(_sinks, [buffers[i] for i in rows])))
+            sinks = partial(sinks_for, [buffers[i] for i in rows])
+            calls.append(Call(peer, request, sinks=sinks))
             rows_of.append(rows)
         exchange(calls, deadline, patient=patient, grace=grace)
         for call, rows in zip(calls, rows_of, strict=True):
@@ -115,7 +116,7 @@ class Fetcher:
         return outcomes
 
 
-def _sinks(buffers: list[memoryview], reply: protocol.Reply) -> list[memoryview]:
+def sinks_for(buffers: list[memoryview], reply: protocol.Reply) -> list[memoryview]:
     if not isinstance(reply, protocol.Payloads):
         return []
     return [buffer for buffer, present in zip(buffers, reply.present, strict=False) if present]

@@ -4,6 +4,7 @@ import errno
 import os
 import select
 import socket
+import threading
 import time
 from collections.abc import Callable, Iterable
 from typing import TypeVar
@@ -54,7 +55,8 @@ class Link:
     def send(
         self, request: protocol.Request, payload: Buffer = b"", sinks: Sinks | None = None
     ) -> None:
-        views = frames.byte_views([payload])
+        """`payload` is a buffer, or a list of them."""
+        views = frames.byte_views(payload if isinstance(payload, list) else [payload])
         head = memoryview(frames.encode_head(request, sum(map(len, views))))
         (self._held if self.fresh else self._outgoing).extend([head, *views])
         self._choose_sinks, self.received = sinks, 0
@@ -138,8 +140,13 @@ class Link:
         return received
 
 
-def wait(links: Iterable[Link], deadline: float, spin: float = 0.0) -> set[int]:
-    """The descriptors of the links that can advance; empty once the deadline has passed.
+def wait(
+    links: Iterable[Link],
+    deadline: float,
+    spin: float = 0.0,
+    give_up: threading.Event | None = None,
+) -> set[int]:
+    """The descriptors of the links that can advance; empty after the deadline or `give_up`.
 
     For `spin` seconds it keeps its core: on a busy machine, getting one back takes milliseconds.
     """
@@ -147,9 +154,10 @@ def wait(links: Iterable[Link], deadline: float, spin: float = 0.0) -> set[int]:
     poll = select.poll()
     for link in links:
         poll.register(link.socket, link.events)
-    while (left := deadline - time.monotonic()) > 0:
+    while (left := deadline - time.monotonic()) > 0 and not (give_up and give_up.is_set()):
         # Milliseconds are rounded down, since a timer must not overshoot.
-        if ready := poll.poll(int(left * 1000) if time.monotonic() >= sleep_from else 0):
+        longest = int(min(left * 1000, 1) if give_up else left * 1000)
+        if ready := poll.poll(longest if time.monotonic() >= sleep_from else 0):
             return {file for file, _ in ready}
         if left < 0.001 and time.monotonic() >= sleep_from:
             time.sleep(0.00005)
