@@ -212,6 +212,12 @@ class SplitOperator:
         self.counts.hits_local -= int(hit[places].sum())
         hit[places] = False
 
+    def count_as_remote(self, places: np.ndarray, stream: int) -> None:
+        """Say that other nodes supplied those of the last call's hits that are at `places`."""
+        hits = int(self._streams[stream].hits[-1][places].sum())
+        self.counts.hits_local -= hits
+        self.counts.hits_remote += hits
+
     def lower_cap(self, stream: int, share: float) -> None:
         """Give a solve that removes errors slowly only this share of the cap on them."""
         self._streams[stream].cap = share

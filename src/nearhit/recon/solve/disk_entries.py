@@ -1,9 +1,11 @@
 """The cache's entries while state is offloaded: a stack of packed planes on the node's disk.
 
 A hit costs nothing until the gradient step reads it, and it is verified then. A miss is made, sent
-through the exchange and sealed in its entry's place.
+through the exchange and sealed in its entry's place. Pieces that have copies on cache-only nodes are
+read from there: see `borrowed_memory`.
 """
 
+import math
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
@@ -20,10 +22,12 @@ _MOST_FAILURES = 3
 
 
 class DiskEntries(OnDisk):
-    """One solve's entries. Set `recompute` before each pass that reads their bands."""
+    """One solve's entries. Set the two callbacks before each pass that reads their bands."""
 
     recompute: Callable[[np.ndarray], None]
     """Collective. Makes these planes again, from the volume as it is in the middle of a step."""
+    count_as_remote: Callable[[np.ndarray], None]
+    """Is told, after a pass, of the planes that came mostly from other nodes."""
 
     def __init__(self, workspace: Workspace, entries: PackedEntries, damped: bool) -> None:
         g, cuts = workspace.geometry, workspace.local.cuts
@@ -47,6 +51,7 @@ class DiskEntries(OnDisk):
 
     def _verified(self) -> Iterator["_Unpacking"]:
         number = failures = 0
+        (fetched := self._array.copies.fetched).clear()
         while True:
             damaged = np.zeros(self.count, bool)
             for band in self._array.bands(read=True, write=False, first=number):
@@ -65,8 +70,10 @@ class DiskEntries(OnDisk):
             # A node that has found damage waits here for the others to end their passes.
             anywhere = np.flatnonzero(self._workspace.mesh.allreduce(damaged.astype(np.float32)))
             if not len(anywhere):
-                return
+                break
             self.recompute(anywhere)
+        half = math.prod(self._array.shape[1:]) / 2
+        self.count_as_remote(np.array([p for p in fetched if fetched[p] > half], int))
 
     def _load(self, plane: int, pieces: list[np.ndarray], room: np.ndarray) -> None:
         super()._load(plane, pieces, codes := self._codes())

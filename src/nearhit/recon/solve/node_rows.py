@@ -1,6 +1,6 @@
 """Passes over one node's rows."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
 from typing import Any
@@ -16,6 +16,7 @@ from nearhit.recon.comm.stacks import Stack
 from nearhit.recon.job.memory import WINDOWS_AHEAD, Budget, row_bytes
 from nearhit.recon.partition import Partition, batches, length, split
 from nearhit.recon.solve.phases import PhaseTimer
+from nearhit.state.offload.constant import ConstantRows
 from nearhit.state.offload.pager import Pager
 
 
@@ -54,12 +55,16 @@ class NodeRows:
         yield from self._stream(lambda cut: [array[cut] for array in arrays])
 
     def each_band(
-        self, planes: Stack, arrays: list[np.ndarray]
+        self, planes: Stack, arrays: Sequence[np.ndarray | ConstantRows]
     ) -> Iterator[tuple[slice, np.ndarray]]:
-        cuts = self._stream(
-            lambda cut: [array[max(cut.start - 1, 0) : cut.stop] for array in arrays]
-        )
-        for cut, band in zip(cuts, planes.bands(read=True, write=False), strict=True):
+        def paged(array: np.ndarray | ConstantRows, cut: slice) -> np.ndarray:
+            if isinstance(array, ConstantRows):
+                return array.paged(cut)
+            return array[max(cut.start - 1, 0) : cut.stop]
+
+        turns = [array.turns() for array in arrays if isinstance(array, ConstantRows)]
+        cuts = self._stream(lambda cut: [paged(array, cut) for array in arrays])
+        for cut, band, *_ in zip(cuts, planes.bands(read=True, write=False), *turns, strict=True):
             self._mesh.check()
             yield cut, band
 

@@ -67,6 +67,8 @@ class Normal:
         self._workspace, self._cache = workspace, cache
         geometry, solves = workspace.geometry, len(workspace.spec.problem.tv_weights)
         self._sketches: dict[int, RowSketch] = {}
+        self.computed = 0.0
+        """The planes computed whole so far, in units of all of one solve's."""
         if cache:
             self._split = self._declare(cache, "plane", solves)
         # Results stay where they were computed, so with the cache each solve has its own planes.
@@ -219,11 +221,13 @@ class Normal:
             self._compute(rows, damaged, entries)
 
         entries.recompute = recompute
+        entries.count_as_remote = partial(self._split.count_as_remote, stream=solve)
         self._split.apply_packed(keys, lambda missed: self._compute(rows, missed, entries), solve)
         return entries
 
     def _compute(self, rows: np.ndarray, chosen: np.ndarray, planes: Stack) -> None:
         workspace = self._workspace
+        self.computed += len(chosen) / workspace.geometry.planes
         forward = planes.forward if isinstance(planes, DiskEntries) else workspace.z.forward
         with workspace.timer.timed("forward"):
             workspace.local.each_tile(

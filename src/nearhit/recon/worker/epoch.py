@@ -25,6 +25,7 @@ from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import RunReport, Tally
 from nearhit.recon.job.spec import JobSpec, read_spec
 from nearhit.recon.queue.admission import agree_on_budget
+from nearhit.recon.solve.borrowed_memory import BorrowedMemory
 from nearhit.recon.solve.normal import Normal
 from nearhit.recon.solve.output import write_and_measure
 from nearhit.recon.solve.solver import Solver
@@ -149,7 +150,9 @@ class Epoch:
             if refill:
                 refill.sharpen(self._solver, normal)
                 del refill  # it holds a volume
-            if self._solve(normal):
+            borrowed = BorrowedMemory(self._cluster, self._job, workspace)
+            stack.callback(borrowed.close)
+            if self._solve(normal, borrowed):
                 self._finish()
             else:
                 self._suspend()
@@ -196,7 +199,7 @@ class Epoch:
             self._tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
         return refill
 
-    def _solve(self, normal: Normal) -> bool:
+    def _solve(self, normal: Normal, borrowed: BorrowedMemory) -> bool:
         """True after the last iteration, and False if the job was told to stop before it."""
         workspace, tally, iteration = self._workspace, self._tally, self._first - 1
         self._progress.state = "solving"
@@ -204,7 +207,8 @@ class Epoch:
         while iteration < (last := self._spec.problem.iterations + tally.discarded):
             iteration, began = iteration + 1, time.perf_counter()
             self._progress.iterations = self._saving.iterations = last
-            mine = self._solver.step(normal, iteration, tally)
+            with borrowed.iteration(normal):
+                mine = self._solver.step(normal, iteration, tally)
             stop = self._leads and self._orders.suspend and iteration < last
             decides = self._is_confirmed(iteration, stop) and self._leads
             with workspace.timer.timed("agree"):

@@ -8,14 +8,18 @@ the first axis. A band is one long read. A group of layers is a few short reads 
 import math
 import os
 import weakref
+from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future
+from contextlib import suppress
+from functools import partial
 from itertools import accumulate
 
 import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.errors import NearhitError
+from nearhit.state.offload.copies import ArrayCopies, Moving, Piece, pieces_of
 from nearhit.state.offload.transfers import MOST_AT_ONCE, Transfer, transfer
 from nearhit.state.packs import aligned_buffer, whole_pages
 
@@ -40,9 +44,10 @@ class Banded:
         most_resident: int,
         open_file: Callable[[int], int],
         disk: Executor,
+        copies: ArrayCopies,
     ) -> None:
         self.shape, self.dtype, self.cuts = shape, np.dtype(dtype), bands
-        self._disk = disk
+        self._disk, self.copies = disk, copies
         row = math.prod(shape[2:]) * self.dtype.itemsize
         self._pitches = [whole_pages((band.stop - band.start) * row) for band in bands]
         self._starts = [0, *accumulate(pitch * shape[0] for pitch in self._pitches)]
@@ -109,7 +114,7 @@ class Banded:
         self, steps: list[list[Transfer]], size: int, read: bool, write: bool
     ) -> Iterator[memoryview]:
         buffers = [aligned_buffer(max(size, 1)) for _ in range(1 + read + write)]
-        busy: list[list[Future[None]]] = [[] for _ in buffers]
+        busy: list[list[Future[None] | Moving]] = [[] for _ in buffers]
 
         def settle(slot: int) -> None:
             while busy[slot]:
@@ -118,19 +123,52 @@ class Banded:
         def start(step: int, writing: bool) -> None:
             slot = step % len(buffers)
             settle(slot)
-            for task in _tasks(steps[step]):
-                busy[slot].append(self._disk.submit(self._move, buffers[slot], task, writing))
+            busy[slot] += self._start(buffers[slot], steps[step], writing)
 
-        for step in range(len(steps)):
-            for ahead in (0, 1) if step == 0 else (step + 1,):
-                if read and ahead < len(steps):
-                    start(ahead, writing=False)
-            settle(step % len(buffers))
-            yield buffers[step % len(buffers)]
-            if write:
-                start(step, writing=True)
-        for slot in range(len(buffers)):
-            settle(slot)
+        try:
+            for step in range(len(steps)):
+                for ahead in (0, 1) if step == 0 else (step + 1,):
+                    if read and ahead < len(steps):
+                        start(ahead, writing=False)
+                settle(step % len(buffers))
+                yield buffers[step % len(buffers)]
+                if write:
+                    start(step, writing=True)
+            for slot in range(len(buffers)):
+                settle(slot)
+        finally:  # a pass that was left must not go on to make copies of what the next one changes
+            for moving in (each for some in busy for each in some if isinstance(each, Moving)):
+                with suppress(NearhitError):
+                    moving.result()
+
+    def _start(
+        self, buffer: memoryview, transfers: list[Transfer], write: bool
+    ) -> list[Future[None] | Moving]:
+        """What to wait for, from the last to the first: the copies' deadlines follow the disk."""
+
+        def on_disk(some: list[Transfer]) -> list[Future[None]]:
+            return [self._disk.submit(self._move, buffer, task, write) for task in _tasks(some)]
+
+        copies = self.copies
+        if not copies.in_use:
+            return [*on_disk(transfers)]
+        pieces = [piece for each in transfers for piece in self._pieces(*each)]
+        if write:
+            return [copies.put(buffer, pieces), *on_disk(transfers)]
+        held, others = list[Piece](), list[Piece]()
+        for piece in pieces:
+            (held if copies.holds(piece) else others).append(piece)
+        fetching = copies.get(buffer, held, partial(self._move, buffer, write=False))
+        reads = on_disk([piece.transfer for piece in others] if held else transfers)
+        new = [piece for piece in others if copies.covers(piece.layer)]
+        return [copies.put(buffer, new, after=reads), fetching, *reads]
+
+    def _pieces(self, offset: int, at: int, size: int) -> Iterator[Piece]:
+        band = bisect_right(self._starts, offset + self.resident) - 1
+        pitch = self._pitches[band]
+        first = (offset + self.resident - self._starts[band]) // pitch
+        for n in range(size // pitch):
+            yield from pieces_of(first + n, offset + n * pitch, at + n * pitch, pitch)
 
     def _move(self, buffer: memoryview, task: list[Transfer], write: bool) -> None:
         try:

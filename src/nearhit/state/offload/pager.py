@@ -18,6 +18,7 @@ from numpy.typing import DTypeLike
 from nearhit.cluster.disk.space import reserve
 from nearhit.errors import NearhitError
 from nearhit.state.offload.banded import Banded
+from nearhit.state.offload.copies import Copies
 from nearhit.state.offload.mapping import HUGE_PAGE, Mapping
 from nearhit.state.packs import PAGE, aligned_buffer, open_direct
 
@@ -58,6 +59,7 @@ class Pager:
     """
 
     def __init__(self, folder: Path, budget: int | None) -> None:
+        self.copies = Copies()
         self._folder = Path(folder)
         self._budget = (1 << 62) if budget is None else budget
         self._charges: dict[int, int] = {}  # resident bytes, by their owner's id
@@ -98,7 +100,8 @@ class Pager:
         """
         with self._lock:
             open_file = partial(self._open, name, open_direct)
-            array = Banded(shape, dtype, bands, self._left * busy, open_file, self._reads)
+            most, copies = self._left * busy, self.copies.of_array()
+            array = Banded(shape, dtype, bands, most, open_file, self._reads, copies)
             self._charge(array, array.resident)
         return array
 
@@ -140,7 +143,12 @@ class Pager:
             with self.using(views_of(item), upcoming):
                 yield item
 
+    def is_offloaded(self, view: np.ndarray) -> bool:
+        """Whether any of it lies on the disk."""
+        return bool(self._spans([view]))
+
     def close(self) -> None:
+        self.copies.network.shutdown(wait=False)
         self._reads.shutdown()
         self._writes.shutdown()
 
