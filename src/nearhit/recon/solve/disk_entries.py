@@ -1,8 +1,8 @@
 """The cache's entries while state is offloaded: a stack of packed planes on the node's disk.
 
 A hit costs nothing until the gradient step reads it, and it is verified then. A miss is made, sent
-through the exchange and sealed in its entry's place. Pieces that have copies on cache-only nodes are
-read from there: see `borrowed_memory`.
+through the exchange and sealed in its entry's place. Pieces that have copies on cache-only nodes
+are read from there: see `borrowed_memory`.
 """
 
 import math
