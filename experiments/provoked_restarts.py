@@ -21,9 +21,9 @@ def provoking(policy, path, iteration, travel, size):
     """Widen the allowances for the first hits whose steps are far under the cap."""
     allowances, gates = usual(policy, path, iteration, travel, size), policy._gates_of(path)
     path.provoked = getattr(path, "provoked", 0)
-    if gates.lag and path.provoked < HITS and (STEPS * path.step < gates.blend_stride * size).all():
-        path.provoked += bool(path.reused.any())
-        allowances[:2] *= STEPS
+    if gates.lag and path.provoked < HITS and STEPS * path.step < gates.blend_stride * size:
+        path.provoked += bool(path.reused)
+        allowances[:2] = STEPS * allowances[0], STEPS * allowances[1]
     return allowances
 
 

@@ -23,7 +23,7 @@ def contrast_of_rows(rows: np.ndarray, first_row: int) -> np.ndarray:
     numbers = np.arange(len(rows))
     lines = rows[numbers, ((first_row + numbers) * _GOLDEN % 1 * rows.shape[1]).astype(int)]
     lag = _lag(rows.shape[-1])
-    return _sums(lines[:, : -2 * lag], lines[:, lag:-lag], lines[:, 2 * lag :])
+    return _sums(np.array([lines[:, : -2 * lag], lines[:, lag:-lag], lines[:, 2 * lag :]]))
 
 
 def contrast_of_array(x: np.ndarray) -> np.ndarray:
@@ -32,15 +32,15 @@ def contrast_of_array(x: np.ndarray) -> np.ndarray:
     if (starts := x.size - 2 * lag) <= 0:
         return np.zeros(2)
     at = _sample(starts, lag)
-    return _sums(*(x.take(at) if x.flags.c_contiguous else x.flat[at]))
+    return _sums(x.take(at) if x.flags.c_contiguous else x.flat[at])
 
 
 def share_of_cap(sums: np.ndarray) -> float:
     """How much of the cap on errors an input with these sums can bear."""
-    logs, weight = sums
+    logs, weight = sums.tolist()
     if not 0 < weight < math.inf:
         return 1.0
-    return float(min(1.0, np.exp(logs / weight) / _ORDINARY) ** _STEEPNESS)
+    return min(1.0, math.exp(min(logs / weight, 0.0)) / _ORDINARY) ** _STEEPNESS
 
 
 @lru_cache(64)
@@ -53,9 +53,9 @@ def _lag(length: int) -> int:
     return max(round(math.sqrt(length) / 2), 1)
 
 
-def _sums(before: np.ndarray, middle: np.ndarray, after: np.ndarray) -> np.ndarray:
-    a, b, c = np.array([before, middle, after], complex if middle.dtype.kind == "c" else float)
-    least = np.minimum(np.minimum(np.abs(a), np.abs(b)), np.abs(c))
+def _sums(neighbours: np.ndarray) -> np.ndarray:
+    a, b, c = neighbours = neighbours.astype(complex if neighbours.dtype.kind == "c" else float)
+    least = np.abs(neighbours).min(0)
     with np.errstate(all="ignore"):
         logs = np.log(np.abs(a + c - 2 * b) / (2 * least + 1e-30) + _FLOOR)
         return np.array([(least * logs).sum(), least.sum()])

@@ -5,12 +5,12 @@ gates wait for evidence. Others behave as FISTA does until a stale result makes 
 step or stop. That can't be undone, so it is reported when the solve ends.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable
 from itertools import pairwise
 
-import numpy as np
-
+from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.errors import NearhitError
 
@@ -59,13 +59,13 @@ def nears_a_restart(path: SolverPath, iteration: int) -> bool:
     return bool(path.speeds[-1] < path.speeds[0] * (1 - _SPAN / iteration) ** _BRAKING)
 
 
-def _against_momentum(travel: np.ndarray) -> bool:
+def _against_momentum(path: SolverPath, travel: Each) -> bool:
     """Whether a step meets the usual criterion for a restart.
 
     The first step without momentum is the very gradient step that was found to oppose it. It need
     not be short, since it holds the error of the result that caused the restart.
     """
-    step, _, _, momentum, apart = travel.sum(1).tolist()
+    step, _, _, momentum, apart = map(path.each.total, travel)
     return bool(step + momentum - apart < 2 * _AGAINST * (step * momentum) ** 0.5)
 
 
@@ -78,17 +78,18 @@ def _stopped_in_a_restart(path: SolverPath) -> bool:
     return _after_hit(path, _AFTER + 1, 1) and _has_restarted(path.recent, _AFTER + 1, 1, _FINAL)
 
 
-def _size(steps: np.ndarray) -> float:
-    return float(np.sqrt(steps @ steps / len(steps)))
+def _step(path: SolverPath) -> float:
+    return math.sqrt(path.each.mean(path.step * path.step))
 
 
-def _overall(values: np.ndarray, steps: np.ndarray) -> float:
+def _slope(path: SolverPath) -> float:
     """One figure for all locations, each weighted by its step. NaN if none is known."""
-    known = np.isfinite(values)
-    if not known.any():
-        return np.nan
-    weights = steps[known] ** 2 if steps[known].any() else None
-    return float(np.sqrt(np.average(values[known] ** 2, weights=weights)))
+    each = path.each
+    known = each.isfinite(path.slope)
+    weights = each.where(known, path.step * path.step, 0.0)
+    weights = weights if each.any(weights) else 1.0 * known
+    squares = each.where(known, path.slope * path.slope, 0.0)
+    return math.sqrt(each.ratio(each.total(weights * squares), each.total(weights)))
 
 
 class DeclarationCheck:
@@ -104,14 +105,14 @@ class DeclarationCheck:
         self._reused = self._searching = self._searched = False
         self._witnesses: deque[SolverPath] = deque(maxlen=_WITNESSES)
 
-    def follow(self, path: SolverPath, travel: np.ndarray, norm: float, searching: bool) -> bool:
+    def follow(self, path: SolverPath, travel: Each, norm: float, searching: bool) -> bool:
         """Take in a call at the locations of one unknown. True if the solver has restarted.
 
         FISTA soon moves smoothly, along directions that its gradient hardly feels. A denoiser's
         result follows its input, and quasi-Newton steps are each unlike the last.
         """
         if path.is_smooth and not path.has_reused:
-            slope = _overall(path.slope, path.step)
+            slope = _slope(path)
             self.plausible |= bool(slope < _WEAK * norm or slope > _EXPANDING)
             self.insensitive |= bool(slope > max(_STRONGEST * norm, _EXPANDING))
         self._reused |= path.has_reused
@@ -120,11 +121,12 @@ class DeclarationCheck:
             self._searched = len(steps) == 2 and steps[1] > _SLOWING * steps[0]
         self._searching |= searching
         # Across calls that weren't seen, a step is only a mean, and may fall by any amount.
-        step, hit = _size(path.step), path.has_reused and bool(path.reused.any())
+        step, hit = _step(path), path.has_reused and bool(path.each.any(path.reused))
         path.recent = [*path.recent[-_BEFORE - _LATER :], (step, hit)] if path.seen_steps else []
-        speed = float(travel[3].sum()) ** 0.5
+        speed = math.sqrt(path.each.total(travel[3]))
         path.speeds = [*path.speeds[-_SPAN:], speed] if path.seen_steps else []
-        reversal = _against_momentum(travel) and any(hit for _, hit in path.recent[-_BEFORE:])
+        after_hit = any(hit for _, hit in path.recent[-_BEFORE:])
+        reversal = after_hit and _against_momentum(path, travel)
         path.since_reversal = 0 if reversal else path.since_reversal + 1
         if path.has_reused and path not in self._witnesses:
             self._witnesses.append(path)
@@ -148,7 +150,7 @@ class DeclarationCheck:
         """What stale results may have made the solver do, now that it has `done` iterations."""
         if self._searched:
             return "shortened its step in a line search"
-        if self._shown(lambda path: 0 < _CONVERGED * path.step_at_restart < _size(path.step)):
+        if self._shown(lambda path: 0 < _CONVERGED * path.step_at_restart < _step(path)):
             return "restarted"
         if self._reused and done is not None and done + 1 < self._iterations:
             return f"stopped after {done} of {self._iterations} iterations"

@@ -1,7 +1,7 @@
 """Which stored entries may stand in for an input, and with what weights.
 
-Everything here works on many locations at once, and on keys alone. With `k` an input's key and
-`kᵢ` the stored keys of its location:
+Everything here works on keys alone, for many locations at once or, without that axis, for one.
+With `k` an input's key and `kᵢ` the stored keys of its location:
 
 1. Tolerance gate: only entries with `‖k − kᵢ‖ ≤ radius` are used.
 2. Real weights `c` are fitted by least squares, leaving the residual `r = ‖k − Σ cᵢ kᵢ‖`.
@@ -16,6 +16,7 @@ from typing import NamedTuple
 import numpy as np
 
 from nearhit.cache.keys.key import ROUNDING
+from nearhit.cache.policy.each import MANY, ONE, Each, Many
 
 DEFAULT_TOLERANCE = 0.1
 # Larger weights would amplify the rounding errors of the stored results.
@@ -23,7 +24,7 @@ WEIGHT_LIMIT = 20.0
 
 
 class Fit(NamedTuple):
-    """The best blend of stored entries for each location."""
+    """The best blend of stored entries for each location. For one alone, numbers stand for rows."""
 
     used: np.ndarray  # [locations, depth] entries that passed the tolerance gate
     weights: np.ndarray  # [locations, depth] zero where not used
@@ -31,6 +32,7 @@ class Fit(NamedTuple):
     norm: np.ndarray  # [locations] of the input's key
     nearest: np.ndarray  # [locations] which entry is nearest to the input
     distance: np.ndarray  # [locations] to that entry
+    several: Each = False  # [locations] whether more than one entry is used
 
 
 @dataclass(frozen=True)
@@ -51,12 +53,12 @@ class Gates:
     """Whether the solver bears results that lag behind it. If so, gains are shares of the
     operator's norm. If not, they are measured against the change in the result itself."""
 
-    def load(self, fit: Fit, gain: np.ndarray, allowance: np.ndarray) -> np.ndarray:
+    def load(self, each: Many, fit: Fit, gain: Each, allowance: Each) -> Each:
         """How much of its allowance each blend would use. The gates admit loads up to 1."""
         # Keys can't show that a residual is smaller than their own rounding.
-        residual = np.maximum(fit.residual, ROUNDING * fit.norm)
-        if_passed_on = residual * np.maximum(1 / self.step, gain / self.gain)
-        return if_passed_on / np.maximum(allowance, 1e-150)
+        residual = each.maximum(fit.residual, ROUNDING * fit.norm)
+        if_passed_on = residual * each.maximum(1 / self.step, gain / self.gain)
+        return if_passed_on / each.maximum(allowance, 1e-150)
 
 
 # For a solver of which nothing is known. It may use the difference between successive results.
@@ -71,9 +73,9 @@ def inner_products(keys: np.ndarray, stored: np.ndarray) -> np.ndarray:
 
     The matrices of the parts of an input add up to that of the whole.
     """
-    both = np.concatenate([keys[:, None], stored], axis=1, dtype=float)
+    both = np.concatenate([keys[..., None, :], stored], axis=-2, dtype=float)
     with np.errstate(all="ignore"):
-        return np.vecdot(both[:, :, None], both[:, None])
+        return np.vecdot(both[..., None, :], both[..., None, :, :])
 
 
 def fit_blends(gram: np.ndarray, radius: float, linear: bool) -> Fit:
@@ -81,43 +83,49 @@ def fit_blends(gram: np.ndarray, radius: float, linear: bool) -> Fit:
 
     The result of an operator that is not linear can't be blended: it gets the nearest entry.
     """
-    depth = gram.shape[1] - 1
-    own, cross, among = gram[:, 0, 0], gram[:, 0, 1:], gram[:, 1:, 1:]
-    theirs = among.diagonal(0, 1, 2)
-    apart = np.where(theirs > 0, np.sqrt(np.abs(own[:, None] - 2 * cross + theirs)), np.inf)
-    nearest, distance = apart.argmin(1), apart.min(1)
-    norm = np.sqrt(own)
-    alone = (np.arange(depth) == nearest[:, None]) & (apart <= radius)
-    residual = np.where(distance <= radius, distance, np.inf)
+    each = ONE if gram.ndim == 2 else MANY
+    table = each.table(gram)
+    own, depth = table[0][0], len(table) - 1
+    apart = [
+        each.where(table[i][i] > 0, each.sqrt(abs(own - 2 * table[0][i] + table[i][i])), np.inf)
+        for i in range(1, depth + 1)
+    ]
+    nearest, distance = each.smallest(apart)
+    norm, near = each.sqrt(own), distance <= radius
+    alone = np.array([(nearest == i) & near for i in range(depth)]).T
+    residual = each.where(near, distance, np.inf)
     single = Fit(alone, alone.astype(float), residual, norm, nearest, distance)
     if not linear:
         return single
 
-    used = apart <= radius
+    used = np.array([length <= radius for length in apart]).T
+    cross, among = gram[..., 0, 1:], gram[..., 1:, 1:]
     # The ridge is the size of the keys' rounding. It also gives unused entries a weight of zero.
-    ridge = (1e-13 * own + 1e-100)[:, None, None] * np.eye(depth)
-    system = np.where(used[:, :, None] & used[:, None, :], among, 0.0) + ridge
+    ridge = np.multiply.outer(1e-13 * own + 1e-100, np.eye(depth))
+    system = np.where(used[..., None] & used[..., None, :], among, 0.0) + ridge
     weights = np.linalg.solve(system, np.where(used, cross, 0.0)[..., None])[..., 0]
-    explained = (weights * (2 * cross - (among @ weights[..., None])[..., 0])).sum(1)
-    blend = used.any(1) & (np.abs(weights).sum(1) < WEIGHT_LIMIT) & (distance > ROUNDING * norm)
+    explained = (weights * (2 * cross - (among @ weights[..., None])[..., 0])).sum(-1)
+    blend = (np.abs(weights).sum(-1) < WEIGHT_LIMIT) & near & (distance > ROUNDING * norm)
     return Fit(
-        np.where(blend[:, None], used, alone),
-        np.where(blend[:, None], weights, single.weights),
-        np.where(blend, np.sqrt(np.abs(own - explained)), single.residual),
+        each.where(blend[..., None], used, alone),
+        each.where(blend[..., None], weights, single.weights),
+        each.where(blend, each.sqrt(abs(own - explained)), residual),
         norm,
         nearest,
         distance,
+        blend & (used.sum(-1) > 1),
     )
 
 
 def compare_results(
-    exact: np.ndarray, stored: np.ndarray, weights: np.ndarray, nearest: np.ndarray
-) -> np.ndarray:
+    exact: np.ndarray, stored: np.ndarray, weights: np.ndarray, nearest: Each
+) -> Each:
     """What computed results show, from their keys `exact[p]` and those of entries, `stored[p, i]`.
 
     Returns three rows of squares, which add up over the parts of a result: the error of the blend
     with `weights[p, i]`, the distance from the result of the entry `nearest[p]`, and the size.
     """
-    blends = (weights[:, None, :] @ stored)[:, 0]
-    vectors = np.array([exact - blends, exact - stored[np.arange(len(exact)), nearest], exact])
-    return np.einsum("rpk,rpk->rp", vectors, vectors)
+    each = ONE if exact.ndim == 1 else MANY
+    blends = (weights[..., None, :] @ stored)[..., 0, :]
+    vectors = np.array([exact - blends, exact - each.chosen(stored, nearest), exact])
+    return each.rows(map(each.squares, vectors))

@@ -28,6 +28,7 @@ import numpy as np
 
 from nearhit.cache.keys.key import ROUNDING
 from nearhit.cache.policy.declaration import PLAIN_FISTA, DeclarationCheck, nears_a_restart
+from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import CAUTIOUS, CHECKED, Fit, Gates
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.errors import NearhitError
@@ -66,10 +67,10 @@ class Decision(NamedTuple):
     path: SolverPath
     iteration: int
     fit: Fit
-    reuse: np.ndarray  # use the blend
-    audited: np.ndarray  # it passed the gates, but is to be computed and compared
-    allowed_error: np.ndarray  # in the result
-    allowed_rounding: np.ndarray  # in the input of a near miss
+    reuse: Each  # use the blend
+    audited: Each  # it passed the gates, but is to be computed and compared
+    allowed_error: Each  # in the result
+    allowed_rounding: Each  # in the input of a near miss
     pooled: bool  # whether the locations share their allowances
 
 
@@ -106,8 +107,8 @@ class ReusePolicy:
         self,
         path: SolverPath,
         done: int,
-        travel: np.ndarray,
-        size: np.ndarray,
+        travel: Each,
+        size: Each,
         fit: Fit,
         identical: bool = False,
         again: bool = False,
@@ -124,57 +125,59 @@ class ReusePolicy:
         iteration = self._iterations.start + done
         path.count_smooth_steps(travel)
         self._check_declaration(path, done, travel, again, searching)
-        gates = self._gates_of(path)
-        allowances = self._allowances(path, iteration, travel, size)
-        single, blend = allowances[0], allowances[1]
+        each, gates = path.each, self._gates_of(path)
+        single, blend, rounding = self._allowances(path, iteration, travel, size)
         unit = self._norm if gates.lag else path.slope
-        with np.errstate(all="ignore"):
-            gain = path.gain / unit
+        gain = each.ratio(path.gain, unit)
         # Where nothing has been measured, no error exceeds the norm, but any may exceed the slope.
-        gain = np.where(np.isfinite(gain), gain, 1.0 if gates.lag else 1e6)
-        allowance = np.where(fit.used.sum(1) > 1, blend, single)
-        load = gates.load(fit, gain, self._trust * allowance)
+        gain = each.where(each.isfinite(gain), gain, 1.0 if gates.lag else 1e6)
+        load = gates.load(each, fit, gain, self._trust * each.where(fit.several, blend, single))
         passed = ((load <= 1) & (not searching)) | identical
-        audited = self._choose_audits(passed, load)
-        reuse = passed & ~audited
+        audited = self._choose_audits(path, passed, load)
+        reuse = passed ^ audited
         path.reused = reuse & (not identical)
-        path.has_reused |= gates.lag and bool(path.reused.any())
-        allowed = np.zeros_like(single) if identical else gates.gain * single * unit
-        return Decision(path, iteration, fit, reuse, audited, allowed, allowances[2], gates.lag)
+        path.has_reused |= gates.lag and bool(each.any(path.reused))
+        allowed = each.full(path.locations, 0.0) if identical else gates.gain * single * unit
+        return Decision(path, iteration, fit, reuse, audited, allowed, rounding, gates.lag)
 
     def learn(
         self,
         decision: Decision,
-        missed: np.ndarray,
-        squares: np.ndarray,
+        missed: Each,
+        squares: Each,
         names: Sequence[object] | None = None,
     ) -> None:
         """Take in `compare_results` of the `missed` locations, summed over nodes.
 
         Audits are reported under the locations' `names`, by default their numbers.
         """
-        path, fit = decision.path, decision.fit
-        errors, changes, sizes = np.sqrt(squares)
-        residual, norm = fit.residual[missed], fit.norm[missed]
-        path.result_size[missed] = sizes
-        path.reused[missed] = False
-        telling = np.isfinite(residual + errors) & (residual > ROUNDING * norm)
-        gains = errors[telling] / residual[telling]
+        path, fit, each = decision.path, decision.fit, decision.path.each
+        errors, changes, sizes = map(each.sqrt, squares)
+        residual, norm = each.at(fit.residual, missed), each.at(fit.norm, missed)
+        path.result_size = each.put(path.result_size, missed, sizes)
+        path.reused = each.put(path.reused, missed, False)
+        telling = each.isfinite(residual + errors) & (residual > ROUNDING * norm)
+        gains = each.ratio(errors, residual)
         # A miss has a smoother residual than a close blend, and so often shows too low a gain.
         memory = 0.0 if self._gates_of(path).lag else _GAIN_MEMORY
-        path.gain[missed[telling]] = np.fmax(gains, memory * path.gain[missed[telling]])
-        path.slope[missed[telling]] = changes[telling] / fit.distance[missed[telling]]
-        if self._measures_norm:
+        gain, slope = each.at(path.gain, missed), each.at(path.slope, missed)
+        gain = each.where(telling, each.fmax(gains, memory * gain), gain)
+        slope = each.where(telling, each.ratio(changes, each.at(fit.distance, missed)), slope)
+        path.gain = each.put(path.gain, missed, gain)
+        path.slope = each.put(path.slope, missed, slope)
+        if self._measures_norm and each.any(norm > 0):
             # Close to the keys' rounding, a gain is mostly noise.
-            clear = gains[residual[telling] > 10 * ROUNDING * norm[telling]]
-            self._norm = max([self._norm, *clear, *(sizes[norm > 0] / norm[norm > 0])])
-        for i in np.flatnonzero(decision.audited[missed]):
-            p = int(missed[i])
-            relative = float(errors[i] / sizes[i] if sizes[i] else errors[i] > 0)
+            clear = each.where(telling & (residual > 10 * ROUNDING * norm), gains, 0.0)
+            whole = each.where(norm > 0, each.ratio(sizes, norm), 0.0)
+            self._norm = max(self._norm, each.most(each.fmax(clear, whole)))
+        audited = each.at(decision.audited, missed)
+        for i in np.flatnonzero(audited) if each.any(audited) else ():
+            p, error, size = int(each.at(missed, i)), each.at(errors, i), each.at(sizes, i)
+            relative = float(error / size if size else error > 0)
             self._audits.append((decision.iteration, names[p] if names else p, relative))
-            large = _LARGE_ERROR * self._pooled(path, path.result_size**2)[p] ** 0.5
-            limit = np.fmin(_AUDIT_ALARM * decision.allowed_error[p], large)
-            self._judge_audit(relative, float(errors[i]), float(limit))
+            large = _LARGE_ERROR * each.at(self._pooled(path, path.result_size**2), p)
+            limit = np.fmin(_AUDIT_ALARM * each.at(decision.allowed_error, p), large)
+            self._judge_audit(relative, float(error), float(limit))
 
     def report(self) -> dict[str, Any]:
         """`audits` lists the latest as (iteration, location, error relative to the result)."""
@@ -192,16 +195,16 @@ class ReusePolicy:
         return CAUTIOUS if path.cautious or unproven else self.gates
 
     def _check_declaration(
-        self, path: SolverPath, done: int, travel: np.ndarray, again: bool, searching: bool
+        self, path: SolverPath, done: int, travel: Each, again: bool, searching: bool
     ) -> None:
-        last, path.step = path.step, np.sqrt(self._pooled(path, travel[0]))
+        last, path.step = path.step, self._pooled(path, travel[0])
         if self._check:
             restarted = self._check.follow(path, travel, self._norm, searching)
             if self._check.insensitive and self.gates.gain < Gates.gain:
                 self.gates = replace(self.gates, gain=Gates.gain)
             path.cautious |= searching
         else:  # a step of zero is the first after the path was interrupted
-            restarted = bool(((path.step > 0) & (path.step < _RESTART * last)).any())
+            restarted = path.each.any((path.step > 0) & (path.step < _RESTART * last))
         if not (self._gates_of(path).lag and path.has_reused):
             return
         if again or (restarted and done >= _OPENING):
@@ -209,50 +212,45 @@ class ReusePolicy:
             does = "calls it more than once in an iteration" if again else "restarts"
             self.doubt = f"it is declared to be in plain FISTA, but the solver {does}"
 
-    def _pooled(self, path: SolverPath, squares: np.ndarray) -> np.ndarray:
-        """`squares[..., location]`, averaged over the locations that share an allowance."""
-        if self._gates_of(path).lag and squares.shape[-1] > 1:
-            return np.broadcast_to(squares.mean(-1, keepdims=True), squares.shape)
-        return squares
+    def _pooled(self, path: SolverPath, squares: Each) -> Each:
+        """The roots of `squares`, averaged first over the locations that share an allowance."""
+        shared = path.locations > 1 and self._gates_of(path).lag
+        return path.each.sqrt(path.each.pooled(squares) if shared else squares)
 
-    def _allowances(
-        self, path: SolverPath, iteration: int, travel: np.ndarray, size: np.ndarray
-    ) -> np.ndarray:
-        """Rows for one entry, for a blend, and for the rounding of a near miss."""
-        gates = self._gates_of(path)
-        step, progress, turn = np.sqrt(self._pooled(path, travel[:3]))
+    def _allowances(self, path: SolverPath, iteration: int, travel: Each, size: Each) -> list[Each]:
+        """For one entry, for a blend, and for the rounding of a near miss."""
+        each, gates = path.each, self._gates_of(path)
+        where, fmin, ratio = each.where, each.fmin, each.ratio
+        step, progress, turn = (self._pooled(path, row) for row in travel[:3])
         moving = (step > 0) & (step < np.inf)
-        with np.errstate(all="ignore"):
-            straightness = np.where(moving, np.minimum(progress / step, 1.0), 1.0)
-            bend = np.where(step + turn == 0, 1.0, np.fmin(turn / step, _SHARPEST_BEND))
-        self._least_straight = min(self._least_straight, float(straightness.min()))
-        if (path.reused & (bend > _SWERVE * gates.bend)).any():
+        straightness = where(moving, where(progress > step, 1.0, ratio(progress, step)), 1.0)
+        bend = where(step + turn == 0, 1.0, fmin(ratio(turn, step), _SHARPEST_BEND))
+        self._least_straight = min(self._least_straight, float(each.least(straightness)))
+        if each.any(path.reused & (bend > _SWERVE * gates.bend)):
             self._swerves += 1
             self._distrust(_SWERVE_PENALTY)
-        path.bend = np.maximum(bend, _BEND_MEMORY * path.bend)
-        steady = moving & (path.bend <= gates.bend)
-        if self._check and gates.lag and nears_a_restart(path, iteration):
-            steady[:] = False
+        path.bend = each.maximum(bend, _BEND_MEMORY * path.bend)
+        restarting = self._check and gates.lag and nears_a_restart(path, iteration)
+        steady = moving & (path.bend <= gates.bend) & (not restarting)
         share = straightness**gates.wobble
         fading = max(self._iterations.stop / (iteration + 1), 1.0)
-        size = np.sqrt(self._pooled(path, size**2)) * fading
-        caps = np.array([[gates.stride], [gates.blend_stride]]) * size
-        with np.errstate(all="ignore"):
-            # A solve with such long steps will end unsettled, before its errors have faded.
-            capped = np.fmin(step, caps * np.fmin(1, caps / step))
+        size = self._pooled(path, size * size) * fading
+        caps = gates.stride * size, gates.blend_stride * size
+        # A solve with such long steps will end unsettled, before its errors have faded.
+        capped = (fmin(step, cap * fmin(1.0, ratio(cap, step))) for cap in caps)
         # Rounding is noise, not lag, and the next message makes up for it: no path is too bent.
         rounding = _ROUNDING[gates.lag] * (caps[0] if gates.lag else size / fading)
-        rounding = np.where(moving, np.fmin(rounding, _ROUNDING[gates.lag] * step), rounding)
-        return np.array([*np.where(steady, capped * share, 0.0), rounding])
+        rounding = where(moving, fmin(rounding, _ROUNDING[gates.lag] * step), rounding)
+        return [*(where(steady, allowance * share, 0.0) for allowance in capped), rounding]
 
-    def _choose_audits(self, passed: np.ndarray, load: np.ndarray) -> np.ndarray:
-        audited = np.zeros_like(passed)
-        self._audit_credit += AUDIT_SHARE / self._trust * np.count_nonzero(passed)
-        if self._audit_credit >= 1:
-            count = int(self._audit_credit)
-            self._audit_credit -= count
-            audited[np.argsort(np.where(passed, -load, 1), kind="stable")[:count]] = True
-        return audited & passed
+    def _choose_audits(self, path: SolverPath, passed: Each, load: Each) -> Each:
+        """Those of the `passed` with the highest loads, as many as are due."""
+        self._audit_credit += AUDIT_SHARE / self._trust * path.each.total(passed)
+        if not (count := int(self._audit_credit)):
+            return passed & False
+        self._audit_credit -= count
+        ranks = np.argsort(np.argsort(np.where(passed, -load, 1), kind="stable"))
+        return passed & (ranks < count).reshape(np.shape(passed))
 
     def _judge_audit(self, relative: float, error: float, limit: float) -> None:
         self._audit_count += 1

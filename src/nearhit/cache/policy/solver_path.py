@@ -5,6 +5,7 @@ from collections import deque
 
 import numpy as np
 
+from nearhit.cache.policy.each import MANY, ONE, Each
 from nearhit.cache.policy.gates import CAUTIOUS
 
 _MEMORY = 0.75  # of the heading, from one call to the next
@@ -17,7 +18,10 @@ _LEAST_BACK = 0.02  # a smaller return is no trial, and one nearly in full is an
 class SolverPath:
     """What is known of the solver's path at some locations. Each array has a row for each."""
 
-    def __init__(self, locations: int) -> None:
+    def __init__(self, locations: int | None = None) -> None:
+        """Without `locations` there is one, and no axis for it."""
+        self.each = each = ONE if locations is None else MANY
+        self.locations = locations = locations or 1
         self.last: np.ndarray | None = None  # the keys of the last inputs
         self._change: np.ndarray | None = None
         self._heading: np.ndarray | None = None  # a fading mean of the steps' directions
@@ -25,55 +29,56 @@ class SolverPath:
         self._momentum: np.ndarray | float = 0.0
         self.seen_steps = 0  # in a row, each of one call
         # The rest is the policy's record of these locations.
-        self.step = np.zeros(locations)
+        self.step = each.full(locations, 0.0)
         self.recent: list[tuple[float, bool]] = []  # steps, and whether each followed a hit
         self._smooth_steps = 0  # in a row
         self.since_reversal = math.inf  # calls since a step against the momentum followed a hit
         self.speeds: list[float] = []  # the latest sizes of the momentum
         self.step_at_restart = 0.0  # of the first that came after a hit
-        self.bend = np.ones(locations)  # the sharpest of late, fading
-        self.gain = np.full(locations, np.nan)  # error over residual, from the last misses
-        self.slope = np.full(locations, np.nan)  # change of result over that of input, at the last
-        self.result_size = np.zeros(locations)
-        self.reused = np.zeros(locations, bool)  # whether the last results were approximate
+        self.bend = each.full(locations, 1.0)  # the sharpest of late, fading
+        self.gain = each.full(locations, np.nan)  # error over residual, from the last misses
+        self.slope = each.full(locations, np.nan)  # change of result over that of input, lately
+        self.result_size = each.full(locations, 0.0)
+        self.reused = each.full(locations, False)  # whether the last results were approximate
         self.has_reused = False  # under the gates for FISTA
         self.cautious = False  # whether its solver has shown that it is not the one declared
 
-    def follow(self, keys: np.ndarray, calls: int = 1) -> np.ndarray:
+    def follow(self, keys: np.ndarray, calls: int = 1) -> Each:
         """Take in the next inputs' keys, which the solver reached in this many `calls`.
 
         Returns five rows of squares, which add up over the parts of an input: the step, the part
         of it that continues the recent heading, its difference from the step before, the momentum
         that FISTA would now have, and the step's difference from that.
         """
+        each, squares = self.each, self.each.squares
         last, self.last = self.last, keys
         self.seen_steps = self.seen_steps + 1 if last is not None and calls == 1 else 0
         if last is None:
-            return np.zeros((5, len(keys)))
+            return each.rows([each.full(self.locations, 0.0)] * 5)
         with np.errstate(all="ignore"):
             change = (keys - last) / calls
-            steps = _squares(change)
-            direction = change / (np.sqrt(steps)[:, None] + 1e-30)
+            steps = squares(change)
+            direction = (change.T / (each.sqrt(steps) + 1e-30)).T
             if self._heading is None or self._change is None:
                 self._heading, turns = direction, steps
             else:
                 self._heading = direction + _MEMORY * (self._heading - direction)
                 # How the path bent on the way is not known after calls that weren't seen.
-                turns = _squares(change - self._change) if calls == 1 else steps
+                turns = squares(change - self._change) if calls == 1 else steps
             self._change = change
             self._momentum = momentum = (self._momentum + change) / 2
-            ahead = steps * _squares(self._heading)
-            rows = steps, ahead, turns, _squares(momentum), _squares(change - momentum)
-            return np.array(rows, float)
+            ahead = steps * squares(self._heading)
+            rows = steps, ahead, turns, squares(momentum), squares(change - momentum)
+            return each.rows(rows)
 
     @property
     def is_smooth(self) -> bool:
         """Whether enough steps in a row have each been like the one before."""
         return self._smooth_steps >= _SMOOTH_STEPS
 
-    def count_smooth_steps(self, travel: np.ndarray) -> None:
+    def count_smooth_steps(self, travel: Each) -> None:
         """Take in what `follow` last returned, summed over the parts of an input."""
-        step, _, turn = (square**0.5 for square in travel[:3].sum(1).tolist())
+        step, _, turn = (self.each.total(row) ** 0.5 for row in travel[:3])
         if not step or self.seen_steps == 1:  # there is no step before it to compare
             return
         if self.seen_steps and not turn <= CAUTIOUS.bend * step:
@@ -109,7 +114,7 @@ class LineSearchWatch:
         elif not self.seen:
             with np.errstate(all="ignore"):
                 trial, back = self._keys[1] - self._keys[0], self._keys[1] - key
-                products[:] = trial @ trial, back @ back, trial @ back
+                products[:] = trial.dot(trial), back.dot(back), trial.dot(back)
         self._keys.append(key)
         return products
 
@@ -118,7 +123,3 @@ class LineSearchWatch:
         there, returned = trial**0.5, back**0.5
         partly = _LEAST_BACK * there < returned < (1 - _LEAST_BACK) * there
         self.seen |= partly and both > _STRAIGHT_BACK * there * returned
-
-
-def _squares(rows: np.ndarray) -> np.ndarray:
-    return np.einsum("pk,pk->p", rows, rows)

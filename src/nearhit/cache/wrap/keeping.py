@@ -17,8 +17,6 @@ from nearhit.cache.wrap.calls import Call
 from nearhit.cache.wrap.locations import UNPLACED_HISTORY, Input, Location
 from nearhit.cache.wrap.offers import EXACT_FIT, Offer, Offers, are_alike
 
-_ONLY = np.zeros(1, int)  # the policy works on arrays of locations, and a call has one
-
 
 class Keeper:
     """Takes one operator's computed results to the store, and their audits to its policy."""
@@ -98,9 +96,9 @@ class Keeper:
         # Results that were stored with `put` have no key, and teach nothing.
         unknown = np.full_like(key, np.nan).tobytes()
         keys = b"".join(metadata.result_key or unknown for metadata in offer.described) or unknown
-        stored = np.frombuffer(keys, np.float32).reshape(1, -1, len(key))
-        squares = compare_results(key[None], stored, offer.fit.weights, offer.fit.nearest)
+        stored = np.frombuffer(keys, np.float32).reshape(-1, len(key))
+        squares = compare_results(key, stored, offer.fit.weights, offer.fit.nearest)
         if exact:  # the norm of a digest says nothing of the operator's
-            decision = decision._replace(fit=offer.fit._replace(norm=np.zeros(1)))
+            decision = decision._replace(fit=offer.fit._replace(norm=0 * offer.fit.norm))
         with self._lock:
-            self._policy.learn(decision, _ONLY, squares, [location])
+            self._policy.learn(decision, 0, squares, [location])

@@ -1,6 +1,5 @@
 """What a client remembers of the calls at each location of a wrapped function."""
 
-import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -46,7 +45,7 @@ class InputSequence:
     """Inputs of one scope that follow one another closely."""
 
     scope: bytes
-    path: SolverPath = field(default_factory=lambda: SolverPath(1))
+    path: SolverPath = field(default_factory=SolverPath)
     round: int = -1  # of its last input
     unseen: int = 0  # its location's count of bypassed calls, at that time
 
@@ -75,11 +74,10 @@ class Location:
 
     def sequence_of(self, x: Input) -> InputSequence:
         """The sequence that an input continues, or a new one."""
-        reach = _SAME_SEQUENCE * x.encoded.norm if self.unplaced else math.inf
-        nearest = None
+        reach, nearest = _SAME_SEQUENCE * x.encoded.norm, None
         for each in self.sequences:
             if each.scope == x.scope and each.path.last is not None:
-                distance = np.linalg.norm(x.encoded.key - each.path.last[0])
+                distance = np.linalg.norm(x.encoded.key - each.path.last) if self.unplaced else 0.0
                 if distance <= reach:
                     nearest, reach = each, float(distance)
         if nearest:

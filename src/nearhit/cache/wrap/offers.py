@@ -13,6 +13,7 @@ from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Metadata, read_metadata
 from nearhit.cache.operator_entries import OperatorEntries
 from nearhit.cache.policy import energy
+from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import CAUTIOUS, Fit, Gates, fit_blends, inner_products
 from nearhit.cache.policy.reuse import AUDIT_SHARE
 from nearhit.cache.wrap.calls import Call
@@ -22,8 +23,8 @@ _BLENDABLE = frozenset(np.dtype(code).str for code in "fdFD")
 _SMALL_PAYLOAD = 4096  # bytes that an answer may keep alive outside the store
 _MOST_REPEATS = round(1 / AUDIT_SHARE)  # of an answer, before the policy is asked again
 # The fits of no entry, and of one whose input is the same.
-_NO_FIT = fit_blends(np.zeros((1, 2, 2)), 0.0, linear=False)
-EXACT_FIT = fit_blends(np.ones((1, 2, 2)), 0.0, linear=False)
+_NO_FIT = fit_blends(np.zeros((2, 2)), 0.0, linear=False)
+EXACT_FIT = fit_blends(np.ones((2, 2)), 0.0, linear=False)
 
 
 class Offer(NamedTuple):
@@ -44,8 +45,8 @@ class _Answer:
     repeats: int = 0
 
 
-def _length(key: np.ndarray) -> np.ndarray:
-    return np.array([math.sqrt(energy.product(key, key))])
+def _length(key: np.ndarray) -> Each:
+    return math.sqrt(energy.product(key, key))
 
 
 def are_alike(x: np.ndarray, y: np.ndarray) -> bool:
@@ -127,15 +128,15 @@ class Offers:
             and described[0].dtype in _BLENDABLE
         )
         keys = [entry.key for entry in entries]
-        fit = fit_blends(inner_products(key[None], np.array([keys])), radius, blendable)
+        fit = fit_blends(inner_products(key, np.array(keys)), radius, blendable)
         return Offer(entries, described, fit, False)
 
     def read(
         self, call: Call, place: Location, x: Input, offer: Offer, deadline: float, copy: bool
     ) -> np.ndarray | None:
-        store, usage, used = self._context.store, self._entries.usage, offer.fit.used[0].tolist()
+        store, usage, used = self._context.store, self._entries.usage, offer.fit.used.tolist()
         entries = list(compress(offer.entries, used))
-        weights = list(compress(offer.fit.weights[0].tolist(), used))
+        weights = list(compress(offer.fit.weights.tolist(), used))
         products = [(each.input_digest, each.products) for each in compress(offer.described, used)]
         corrected = (
             place.corrects_energy and not offer.identical and any(each for _, each in products)

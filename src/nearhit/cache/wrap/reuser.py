@@ -170,7 +170,7 @@ class Reuser:
             offer = self._offers.find(x, deadline, moved=self._costs.rounds - place.round > 1)
             with self._lock:
                 decision = self._decide(place, x, offer)
-            if decision.reuse[0] and not too_late:
+            if decision.reuse and not too_late:
                 stored = self._offers.read(call, place, x, offer, deadline, copy)
             self._offers.remember(place, x, None if stored is None else offer)
         with self._lock:
@@ -183,7 +183,7 @@ class Reuser:
         if stored is not None:
             overwritten = call.endangered()
             result = call.deliver(stored, offer.described[0].form)
-            used = list(compress(offer.entries, offer.fit.used[0].tolist()))
+            used = list(compress(offer.entries, offer.fit.used.tolist()))
             worth = place.seconds or self._costs.recompute or offer.entries[0].cost
             with self._lock:
                 self._entries.count_hits([used])
@@ -259,12 +259,12 @@ class Reuser:
         again = self._offers.told_of_iterations and sequence.round == now
         place.round = sequence.round = now
         sequence.unseen = place.bypassed
-        travel = sequence.path.follow(x.encoded.key[None], calls)
+        travel = sequence.path.follow(x.encoded.key, calls)
         # A digest is no position, but an input that needs one is most often the zero at the start.
         place.search.follow(x.encoded.key * (not x.encoded.exact))
-        size = np.zeros(1)  # its norm, less where most of that is background
+        size = 0.0  # its norm, less where most of that is background
         if offer.entries and not (offer.identical or x.encoded.exact):
-            size[0] = x.encoded.norm * share_of_cap(contrast_of_array(x.array))
+            size = x.encoded.norm * share_of_cap(contrast_of_array(x.array))
         decision = self._policy.decide(
             sequence.path, now, travel, size, offer.fit, offer.identical, again, place.search.seen
         )
