@@ -49,11 +49,17 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
         connect = partial(connect, iterations=options.iterations)
     job, counts, waits, sticky = f"{name}-{load.job}", Counter[str](), [], []
     extras: dict[bool, list[float]] = {True: [], False: []}  # of hits, and of other calls
-    with connect(
-        team.cluster.spec, job=job, geometry={}, tolerance=workload.TOLERANCE, node=team.node
-    ) as cache:
-        operator = cache.operator("double", solver="plain-fista")
+    cache, operator, busy = None, None, []
+    with ExitStack() as stack:
+        began = time.perf_counter()
+        if how != "none":
+            cluster = team.cluster.spec if design else team.cluster
+            cache = connect(
+                cluster, job=job, geometry={}, tolerance=workload.TOLERANCE, node=team.node
+            )
+            operator = stack.enter_context(cache).operator("double", solver="plain-fista")
         call = way_to_call(how, operator, load)
+        ends = time.perf_counter() - began
         team.meet()
         marks = [time.perf_counter()]
         for iteration in range(options.iterations):
@@ -71,20 +77,26 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
                 counts["hits"] += load.computed == computed
                 counts["wrong"] += not load.is_right(y)
             waits.append(waited)
-            cache.next_iteration()
+            if cache:
+                cache.next_iteration()
+            busy.append(time.perf_counter() - marks[-1])
             team.meet()
             marks.append(time.perf_counter())
-        stats = cache.stats()
+        stats, began = cache.stats() if cache else {}, time.perf_counter()
+    ends += time.perf_counter() - began
     counts.update({each: stats.get(each, 0) for each in ("hits_remote", "late", "bypassed")})
     counts.update({n: stats.get("store", {}).get(n, 0) for n in ("connections", "prefetched")})
-    everyone = team.meet((counts, waits))
+    everyone = team.meet((counts, waits, busy, ends))
     for pid in sticky:
         with suppress(ProcessLookupError):
             os.kill(pid, signal.SIGCONT)
-    totals = sum((Counter(each) for each, _ in everyone), Counter[str]())
-    longest = np.max([each for _, each in everyone], 0) if everyone else []
+    totals = sum((Counter(each) for each, *_ in everyone), Counter[str]())
+    longest, slowest, ends = (
+        np.max([each[column] for each in everyone] or [0], 0) for column in (1, 2, 3)
+    )
     return Counter(
         {**totals, "seconds": np.diff(marks), "waits": longest, "clients": len(everyone)}
+        | {"busy": float(slowest.sum()), "ends": float(ends)}
         | {"hit": np.median(extras[True] or 0), "miss": np.median(extras[False] or 0)}
     )
 
@@ -136,7 +148,8 @@ def show(
             f" a hit {run['hit'] * 1e3:.2f} ms, a miss +{run['miss'] * 1e3:.2f} ms,"
             f" bypassed {run['bypassed'] / lookups:.0%},"
             f" prefetched {run['prefetched'] / lookups:.1%},"
-            f" links/client {run['connections'] / run['clients']:.0f}"
+            f" links/client {run['connections'] / run['clients']:.0f},"
+            f" connecting and closing {run['ends'] * 1e3:.0f} ms"
         )
     line += f"; wrong {run['wrong']} of {run['lookups']}"
     if run["clients"] < options.clients:

@@ -23,6 +23,7 @@ from itertools import count
 import numpy as np
 
 import nearhit
+from nearhit.cluster.handle import Cluster
 from tests.faults.history import Writer
 
 TOLERANCE = 0.01
@@ -188,11 +189,12 @@ def _describe(y):
 
 
 def run(options, note, stopping):
+    cluster = Cluster.open(options.cluster)  # one, so that the roster is read once
     with ExitStack() as stack:
         caches = [
             stack.enter_context(
                 nearhit.connect(
-                    options.cluster,
+                    cluster,
                     job=f"load-{options.seed}-{job}",
                     geometry={"tilt": tilt},
                     tolerance=TOLERANCE,
@@ -204,6 +206,7 @@ def run(options, note, stopping):
         ]
         client = Client(options, note, caches)
         note("load started", rank=options.rank, tolerance=TOLERANCE)
+        stopping.wait(options.begin - time.time())
         end = time.monotonic() + options.seconds
         while not stopping.wait(-time.time() % options.period) and time.monotonic() < end:
             client.iterate(round(time.time() / options.period))
@@ -218,6 +221,7 @@ def main():
     add("--ranks", type=int, required=True)
     add("--out", required=True, help="the history's folder")
     add("--seconds", type=float, default=60.0, help="SIGTERM ends it sooner")
+    add("--begin", type=float, default=0.0, help="by the wall clock; by default at once")
     add("--period", type=float, default=1.0, help="seconds from one iteration to the next")
     add("--lookups", type=int, default=30, help="for each client and iteration")
     add("--locations", type=int, help="by default four for each rank")

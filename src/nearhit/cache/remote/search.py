@@ -90,7 +90,7 @@ class Search:
         calls, rows_of, unanswered = [], [], set[int]()
         patience = deadline - time.monotonic()
         for (peer, table), wanted in parts.items():
-            if wait and not peer.round_trip.within(*wait):
+            if wait and not peer.round_trip.within(wait.seconds, wait.guess and not peer.way):
                 unanswered.update(wanted)
                 continue
             for start in range(0, len(wanted), protocol.MOST_KEYS):

@@ -226,7 +226,11 @@ def exchange(
         bundle.hand_out(patient)
     for call in calls:
         if call.seconds and isinstance(call.request, protocol.Query | protocol.Ping):
-            call.peer.round_trip.record(call.seconds * (1 + (call.reply is None)), patient)
+            trip = call.peer.round_trip
+            if call.reply is not None:
+                trip.record(call.seconds, patient)
+            elif 2 * call.seconds > trip.seconds:  # a relay's prompt refusal is no short trip
+                trip.record(2 * call.seconds, patient)
 
 
 class _Bundle:
