@@ -7,7 +7,7 @@ from nearhit.lamino.solver.fista import Fista, Sums
 from nearhit.lamino.solver.survey import tv_threshold
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.partition import length
-from nearhit.recon.solve.halos import HaloSwap
+from nearhit.recon.solve.halos import Neighbours
 from nearhit.recon.solve.normal import Normal
 from nearhit.recon.solve.workspace import Workspace
 
@@ -34,6 +34,7 @@ class Solver:
         ]
         shape = length(workspace.rows), geometry.nz, geometry.n
         self.data_term = workspace.local.array("data", shape, np.float32)
+        self.neighbours = Neighbours(workspace.mesh, workspace.couriers)
 
     @property
     def volumes(self) -> list[np.ndarray]:
@@ -48,9 +49,9 @@ class Solver:
         """Collective. Returns this node's `Sums` for each solve."""
         sums = []
         for number, solve in enumerate(self.solves):
-            halos = HaloSwap(self._workspace, solve)
             done = iteration - tally.discarded - 1
             planes = normal.apply(solve.ahead, number, zero=done == 0)
+            halos = self.neighbours.swap(solve, number, normal.bits(number))
             shortening, watcher = tally.shortening or 1.0, normal.watcher(number)
             sums.append(solve.step(done, planes, self.data_term, shortening, halos, watcher))
         normal.next_iteration()

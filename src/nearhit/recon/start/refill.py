@@ -12,7 +12,6 @@ from nearhit.lamino.solver import step_size
 from nearhit.lamino.solver.fista import Sums
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.stacks import Stack
-from nearhit.recon.solve.halos import HaloSwap
 from nearhit.recon.solve.normal import Normal
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
@@ -61,8 +60,8 @@ class Refill:
         w, solve = self._workspace, solver.solves[0]
         solve.reset()
         for done in range(_ROUGH_ITERATIONS):
-            halos = HaloSwap(w, solve)
             planes = normal.apply(solve.ahead, 0, zero=done == 0)
+            halos = solver.neighbours.swap(solve, 0, normal.bits(0))
             mine = solve.step(done, planes, solver.data_term, shortening, halos)
             if step_size.turned_back(Sums(*w.mesh.allreduce(np.array(mine)).tolist())):
                 return False

@@ -1,0 +1,91 @@
+"""Halos that travel as differences, over a real mesh."""
+
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from nearhit.lamino.solver.fista import AFTER, BEFORE, Fista
+from nearhit.recon.solve.halos import HaloSwap, Neighbours
+from tests.recon.test_halos import GEOMETRY, Rows
+from tests.recon.test_mesh import on_each_rank
+
+N, STEPS, THRESHOLDS = GEOMETRY.n, 12, (0.1, 0.5)
+SPANS = [slice(*ends) for ends in pairwise((0, 2, 4, 20, N))]
+DATA = np.random.default_rng(0).normal(size=(N, GEOMETRY.nz, N)).astype(np.float32)
+NO_PLANES = np.zeros((GEOMETRY.planes, N, 2, N), np.float32)
+
+
+def solved(bits, band=1000, upset=lambda *_: None):
+    """Two solves' volumes, and the bytes sent. `bits` is for each step."""
+
+    def node(mesh):
+        rows = SPANS[mesh.rank]
+        with ThreadPoolExecutor(2) as couriers:
+            neighbours = Neighbours(mesh, couriers)
+            solves = [Fista(Rows(rows, band, None), 1, each, True) for each in THRESHOLDS]
+            for step, width in enumerate(bits):
+                upset(step, mesh.rank, neighbours, solves)
+                for number, solve in enumerate(solves):
+                    halos = neighbours.swap(solve, number, width)
+                    towards = (DATA[rows] - solve.ahead) / 2
+                    solve.step(step, NO_PLANES[:, rows], towards, 1, halos)
+                mesh.barrier()
+        return solves, mesh.bytes_sent
+
+    nodes, sent = zip(*on_each_rank(len(SPANS), node), strict=True)
+    solves = list(zip(*nodes, strict=True))
+    for parts in solves:
+        for earlier, later in pairwise(parts):
+            np.testing.assert_array_equal(later.dual_before, earlier.dual[-1:])
+    return np.array([np.concatenate([p.volume for p in parts]) for parts in solves]), sum(sent)
+
+
+@pytest.fixture(scope="module")
+def exact():
+    return solved([None] * STEPS)
+
+
+def worst_row(volumes, exact):
+    return np.sqrt(np.square(volumes - exact).mean((2, 3)) / np.square(exact).mean((2, 3))).max()
+
+
+@pytest.mark.parametrize("bits", [4, 8, 16, 32])
+def test_each_width_saves_its_bytes_and_keeps_every_row_close(exact, bits):
+    volumes, sent = solved([bits] * STEPS)
+    assert worst_row(volumes, exact[0]) <= 2.0**-bits  # less than one rounding loses
+    assert sent <= exact[1] * min(1.001 * 2 * (2 + 4 * bits) / (4 * N) + 0.001, 1)
+
+
+def test_rounding_does_not_depend_on_bands_or_on_which_rows_are_late(monkeypatch):
+    expected, _ = solved([4] * STEPS)
+    monkeypatch.setattr(HaloSwap, "is_late", lambda self, side: side in self.sides)
+    for band in 1, 1000:
+        np.testing.assert_array_equal(solved([4] * STEPS, band)[0], expected)
+
+
+def test_the_width_may_change_and_rounding_may_stop(exact):
+    volumes, _ = solved([None, 16, 8, 32, 4, None, None, 16, 4, 4, 8, 4])
+    assert 0 < worst_row(volumes, exact[0]) < 2**-4
+
+
+def test_a_reset_solve_forgets_its_rows():
+    def reset(step, rank, neighbours, solves):
+        for solve in solves if step == 3 else ():
+            solve.reset()
+
+    after_one, after_other = (solved([first] * 3 + [4] * 3, upset=reset)[0] for first in (4, 16))
+    np.testing.assert_array_equal(after_one, after_other)
+
+
+@pytest.mark.parametrize("side", [BEFORE, AFTER])
+@pytest.mark.parametrize("which", ["own", "other"])
+def test_a_damaged_row_travels_whole(exact, side, which):
+    def damage(step, rank, neighbours, solves):
+        if step == STEPS - 2 and rank == 2:
+            getattr(neighbours.seams[1][side], which).values[0, 3] = np.nan
+
+    (_, usual), (volumes, sent) = solved([8] * STEPS), solved([8] * STEPS, upset=damage)
+    assert worst_row(volumes, exact[0]) < 2**-8
+    assert DATA[0].nbytes / 2 < sent - usual <= DATA[0].nbytes
