@@ -22,7 +22,7 @@ from nearhit.lamino.solver.fista import AFTER, BEFORE, Fista, Sums
 from nearhit.lamino.solver.serial import Operator
 from nearhit.recon.partition import split
 from nearhit.recon.solve.normal import DAMPING_TV_WEIGHT
-from nearhit.recon.solve.seam import Seam
+from nearhit.recon.solve.seam import Seam, halo_bits
 
 SHORT = [
     Case("chip", iterations=2),
@@ -34,7 +34,7 @@ SHORT = [
 
 
 class Shared:
-    """The product's design: both nodes use both rounded rows, with as many bits as the planes."""
+    """The product's design: both nodes use both rounded rows, with twice the planes' bits."""
 
     def __init__(self, rank, queues, shape):
         self.rank, self.queues, self.bits = rank, queues, WHOLE
@@ -42,7 +42,7 @@ class Shared:
         self.seams = {side: Seam(side, *shape) for side in self.sides}
 
     def choose(self, planes):
-        self.bits = planes or WHOLE
+        self.bits = halo_bits(planes) or WHOLE
 
     def send(self, side, row):
         own = self.seams[side].own
@@ -68,9 +68,9 @@ class Four(Shared):
         self.bits = 4
 
 
-class Finer(Shared):
+class AsPlanes(Shared):
     def choose(self, planes):
-        self.bits = min(2 * (planes or WHOLE), WHOLE)
+        self.bits = planes or WHOLE
 
 
 class OwnExact(Shared):
@@ -85,7 +85,7 @@ class OwnExact(Shared):
         return self.seams[side].other.values
 
 
-DESIGNS = {each.__name__: each for each in (Whole, Shared, Four, Finer, OwnExact)}
+DESIGNS = {each.__name__: each for each in (Whole, Shared, Four, AsPlanes, OwnExact)}
 
 
 class Split:
@@ -138,7 +138,9 @@ def measure(options, case):
             with cache:
                 stage = trial.stage(cache, operator, near=case.tv >= DAMPING_TV_WEIGHT)
                 solver = trial.solver(stage)
-                solver._fista = nodes = Split(solver._fista, rows, DESIGNS[name], operator._streams[0])
+                solver._fista = nodes = Split(
+                    solver._fista, rows, DESIGNS[name], operator._streams[0]
+                )
                 solver.run(case.iterations)
             volume = trial.output(solver)
             outcome = trial.judge(volume, 0, 0)

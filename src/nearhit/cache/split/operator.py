@@ -218,6 +218,11 @@ class SplitOperator:
         self.counts.hits_local -= hits
         self.counts.hits_remote += hits
 
+    def bits(self, stream: int) -> int | None:
+        """To which the last call rounded its near misses, on every node. None if there are none."""
+        solve = self._streams[stream]
+        return solve.bits[-1] if solve.near else None
+
     def lower_cap(self, stream: int, share: float) -> None:
         """Give a solve that removes errors slowly only this share of the cap on them."""
         self._streams[stream].cap = share

@@ -6,7 +6,7 @@ import numpy as np
 
 from nearhit.lamino.solver.fista import AFTER, BEFORE, Fista
 from nearhit.recon.comm.mesh import Mesh, Tag
-from nearhit.recon.solve.seam import Seam
+from nearhit.recon.solve.seam import Seam, halo_bits
 
 
 class Neighbours:
@@ -19,19 +19,19 @@ class Neighbours:
         """By the solve's number, then by side."""
         mesh.on("damaged halo", self._send_whole)
 
-    def swap(self, solve: Fista, number: int, bits: int | None) -> "HaloSwap":
-        """Collective. For the solve's next step. With `bits`, rows travel as differences.
+    def swap(self, solve: Fista, number: int, plane_bits: int | None) -> "HaloSwap":
+        """Collective. For the solve's next step. Rows travel as differences if planes do.
 
         The first of an epoch, or after a reset, also gives the solve its copy of the dual's row.
         """
-        shape = solve.ahead.shape[1:]
+        shape, bits = solve.ahead.shape[1:], halo_bits(plane_bits)
         if not solve.has_stepped:
             self._copy_dual(solve)
         if not (bits and solve.has_stepped):
             self.seams.pop(number, None)
         if bits and number not in self.seams:
             self.seams[number] = {side: Seam(side, *shape) for side in self.sides}
-        return HaloSwap(self, number, shape, bits or 0)
+        return HaloSwap(self, number, shape, bits)
 
     def _copy_dual(self, solve: Fista) -> None:
         """An empty message stands for zeros."""

@@ -136,6 +136,10 @@ class Normal:
         self._sketches[solve] = self._split.new_sketch(self._workspace.geometry.nz)
         return self._sketches[solve]
 
+    def bits(self, solve: int) -> int | None:
+        """Those of the last `apply`, if its misses travelled as differences."""
+        return self._split.bits(solve) if self._cache else None
+
     def exact(self, rows: np.ndarray) -> Stack:
         """Collective. The same with no reuse. It overwrites the first solve's entries in memory."""
         self._compute(rows, np.arange(self._workspace.geometry.planes), self._planes[0])

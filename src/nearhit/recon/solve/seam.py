@@ -7,9 +7,15 @@ the same bits, and what rounding leaves out is part of the next difference.
 import numpy as np
 
 from nearhit.cache.local.rows import SealedRows, code_bytes, pack_rows
+from nearhit.cache.policy.rounding import WHOLE
 from nearhit.lamino.solver.fista import AFTER
 
 _ONE = np.zeros(1, np.int64)
+
+
+def halo_bits(plane_bits: int | None) -> int:
+    """A halo's errors all fall on two rows. With only the planes' bits they show as a seam."""
+    return min(2 * (plane_bits or 0), WHOLE)
 
 
 class HeldRow:
