@@ -2,9 +2,9 @@
 
     python -m experiments.rounded_halos [--rows 2 32] [--designs ...] [--seed 11]
 
-Each scan of `benchmarks.reuse.drift` is solved through the cache, with a boundary every few rows. Drift is from the
-exact volume. `seam` is the error in the rows beside boundaries over that in the others, and `apart`
-the largest gap between a row of the dual and its copy, where a dual has length 1 at most.
+Each scan of `benchmarks.reuse.drift` is solved through the cache, with a boundary every few rows.
+`seam` is the error in the rows beside boundaries over that in the others, and `apart` the largest
+gap between a row of the dual and its copy, where a dual has length 1 at most.
 """
 
 import argparse

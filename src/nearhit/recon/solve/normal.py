@@ -30,6 +30,7 @@ from nearhit.recon.comm.stacks import InMemory, Stack
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.solve.disk_entries import DiskEntries
+from nearhit.recon.solve.seam import seam_bytes
 from nearhit.recon.solve.workspace import Workspace
 
 _COUNTS = (
@@ -86,6 +87,7 @@ class Normal:
             )
         most_rows = max(map(length, workspace.partition.rows))
         needed = solves * memory_needed(geometry.planes, most_rows, 2 * geometry.n)
+        needed += solves * seam_bytes(geometry.nz, geometry.n)
         apart = isinstance(workspace.exchange, SocketExchange) and workspace.mesh.size > 1
         self._differences = apart and needed <= workspace.budget.spare
 

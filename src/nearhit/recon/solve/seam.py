@@ -18,6 +18,11 @@ def halo_bits(plane_bits: int | None) -> int:
     return min(2 * (plane_bits or 0), WHOLE)
 
 
+def seam_bytes(nz: int, n: int) -> int:
+    """Of the two seams that a node holds for one solve."""
+    return 4 * nz * n * np.dtype(np.float32).itemsize
+
+
 class HeldRow:
     """One row `[1, z, x]` that two nodes hold alike, with checksums."""
 
