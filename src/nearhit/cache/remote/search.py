@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.cache.local.entry import Entry
+from nearhit.cache.local.entry import DEADLINE, Entry
 from nearhit.cache.local.index import MAX_LIMIT, within
 from nearhit.cache.remote.mirrors import Mirrors
 from nearhit.cache.remote.shard_ring import Ring, ShardRing
@@ -42,6 +42,11 @@ class Wait(NamedTuple):
 
     seconds: float
     guess: bool
+
+    def bears(self, peer: Peer) -> bool:
+        """Several hops take most of a deadline, so relays are not tried on a guess within one."""
+        guess = self.guess and (peer.way is None or self.seconds > DEADLINE)
+        return peer.round_trip.within(self.seconds, guess)
 
 
 class Search:
@@ -90,7 +95,7 @@ class Search:
         calls, rows_of, unanswered = [], [], set[int]()
         patience = deadline - time.monotonic()
         for (peer, table), wanted in parts.items():
-            if wait and not peer.round_trip.within(wait.seconds, wait.guess and not peer.way):
+            if wait and not wait.bears(peer):
                 unanswered.update(wanted)
                 continue
             for start in range(0, len(wanted), protocol.MOST_KEYS):
