@@ -156,7 +156,7 @@ class Mesh:
         return self._outboxes[peer].submit(self.send, peer, tag, *payload)
 
     def expect(self, peer: int, tag: Tag, into: Sequence[np.ndarray]) -> None:
-        """Have a message land in `into`, unless it has already begun to arrive."""
+        """Have a message land in `into`, unless it is empty or has already begun to arrive."""
         with self._lock:
             self.check()
             self._slots.setdefault((peer, tag), _Slot(into))
@@ -250,7 +250,7 @@ class Mesh:
         with self._lock:
             slot = self._slots.setdefault((peer, tag), _Slot())
         message = np.empty(0 if slot.into else size, np.uint8)
-        for part in _parts(slot.into or [message]):
+        for part in _parts(slot.into or [message]) if size else ():
             link.receive_into(*part)
             self.silence.heard(peer)
         with self._lock:

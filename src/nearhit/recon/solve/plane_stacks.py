@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.parallel import PhasedPool
+from nearhit.recon.comm.at_owners import AtOwners
 from nearhit.recon.comm.exchange import Exchange, Spread, Work, owned
 from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.comm.stacks import Group, InMemory, OnDisk, Stack
@@ -47,6 +48,11 @@ class PlaneStacks:
         room = self.room(self._budget.threads.setup, spans, tail, dtype)
         return OnDisk(self.banded(name, planes, cuts, tail, dtype), cuts, room, self._pool)
 
+    def nothing(self, like: InMemory) -> InMemory:
+        """A stack with one value a row, for work whose planes need to travel only one way."""
+        spread = self.exchange.spread(like.count, like.spread.spans, (1,), np.float32)
+        return InMemory(spread, like.cuts)
+
     def room(
         self, threads: int, spans: Sequence[slice], tail: tuple[int, ...], dtype: DTypeLike
     ) -> Spread:
@@ -75,7 +81,7 @@ class PlaneStacks:
 
     def each_plane(
         self,
-        source: Stack,
+        source: Stack | AtOwners,
         work: Work,
         target: Stack,
         chosen: Sequence[int] | None = None,
@@ -89,6 +95,9 @@ class PlaneStacks:
         planned = self._budget.threads.setup if table is None else self._budget.threads.planes
         self._pool.resize(min(threads or planned, self._cores))
         chosen = range(source.count) if chosen is None else chosen
+        if isinstance(source, AtOwners):
+            assert isinstance(target, InMemory)
+            source, work = self.nothing(target), partial(_from, source.planes, work)
         if isinstance(source, InMemory) and isinstance(target, InMemory):
             self.exchange.run(chosen, source.spread, work, target.spread)
             return
@@ -112,6 +121,12 @@ class PlaneStacks:
                     groups.append({})
                 groups[index // each][plane] = index % each * size + rank
         return [dict(sorted(group.items())) for group in groups]
+
+
+def _from(
+    sources: dict[int, np.ndarray], work: Work, plane: int, _: np.ndarray, target: np.ndarray
+) -> None:
+    work(plane, sources[plane], target)
 
 
 def _at(

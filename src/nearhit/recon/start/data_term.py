@@ -4,6 +4,7 @@ In a filtered backprojection they are filtered first, and the data term is the v
 """
 
 from collections.abc import Callable
+from contextlib import nullcontext
 from importlib import import_module
 from typing import TYPE_CHECKING
 
@@ -14,6 +15,8 @@ from nearhit.lamino.operators import spectra
 from nearhit.lamino.solver import margin
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.parallel import parallel_map
+from nearhit.recon.comm.at_owners import AtOwners
+from nearhit.recon.comm.socket_exchange import SocketExchange
 from nearhit.recon.comm.stacks import Stack
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.memory import BATCH_BYTES
@@ -127,7 +130,7 @@ def compute_data_term(
 
 def _spectra(
     workspace: Workspace, projections: _Projections, guess: Guess, fbp: "Fbp | None"
-) -> tuple[Stack, np.ndarray]:
+) -> tuple[Stack | AtOwners, np.ndarray]:
     """This node's spectra, and its share of the samples for the misfit."""
     g, mine = workspace.geometry, projections.angles
     projections.solve_for_gaps(guess)
@@ -146,28 +149,42 @@ def _spectra(
     cleaned = (
         _cleaned(workspace, projections, cuts).bands(read=True, write=False) if stripes else None
     )
-    angles = workspace.partition.angles
-    detector = workspace.stacks.new(
-        "spectra", g.planes, angles, cuts, (g.padded_width,), np.complex64
-    )
+    detector = _new_spectra(workspace, cuts, projections.gaps)
     probe = Probe(g)
     samples = np.zeros((len(probe.views), 2, *probe.shape[1:]), np.float32)
 
-    def transform(batch: slice, out: np.ndarray, held: np.ndarray | None = None) -> None:
+    def transform(batch: slice, *parts: np.ndarray) -> None:
+        span = shifted(batch, mine.start)
         if guess.is_wrong:
-            return
-        frames = projections.read(batch) if held is None else held.swapaxes(0, 1)
-        frames, span = upright(frames, g.axis, g.roll), shifted(batch, mine.start)
+            return detector.skip(span) if isinstance(detector, AtOwners) else None
+        frames = parts[0].swapaxes(0, 1) if cleaned else projections.read(batch)
+        frames = upright(frames, g.axis, g.roll)
         padded = spectra.pad(g, frames) if coarse is None else margin.fill(g, coarse, frames, span)
-        spectra.to_spectra(g, fbp.filter(padded, span) if fbp else padded, out)
+        place = detector.filling(span) if isinstance(detector, AtOwners) else nullcontext(parts[-1])
+        with place as out:
+            spectra.to_spectra(g, fbp.filter(padded, span) if fbp else padded, out)
         for number, view in enumerate(probe.views):
             if 0 <= (index := view - span.start) < len(frames):
                 samples[number] = probe.sample(frames[index], out[:, index])
 
-    passes = [detector.bands(read=False, write=True), *([cleaned] if cleaned else [])]
+    passes = [cleaned] if cleaned else []
+    if not isinstance(detector, AtOwners):
+        passes.append(detector.bands(read=False, write=True))
     for cut, *bands in zip(cuts, *passes, strict=True):
         _each_batch(workspace, transform, cut, bands)
+    if isinstance(detector, AtOwners):
+        detector.wait()
     return detector, samples
+
+
+def _new_spectra(workspace: Workspace, cuts: list[slice], gaps: Gaps | None) -> Stack | AtOwners:
+    """Between machines they travel while later frames are read, unless a refill needs them here."""
+    w, g, angles = workspace, workspace.geometry, workspace.partition.angles
+    travel = isinstance(w.exchange, SocketExchange) and w.mesh.size > 1
+    if not travel or w.budget.window or (gaps and gaps.needs_refill):
+        return w.stacks.new("spectra", g.planes, angles, cuts, (g.padded_width,), np.complex64)
+    every = [[shifted(batch, span.start) for batch in _batches(w, span)] for span in angles]
+    return AtOwners(w.mesh, g.planes, every, (g.padded_width,), np.complex64)
 
 
 def _cleaned(workspace: Workspace, projections: _Projections, cuts: list[slice]) -> Stack:
@@ -197,5 +214,9 @@ def _each_batch(workspace: Workspace, task: Callable[..., None], cut: slice, ban
     def run(batch: slice) -> None:
         task(shifted(batch, cut.start), *(band[:, batch] for band in bands))
 
+    parallel_map(run, _batches(workspace, cut), workspace.pool)
+
+
+def _batches(workspace: Workspace, cut: slice) -> list[slice]:
     frame = 4 * workspace.geometry.padded_height * workspace.geometry.padded_width
-    parallel_map(run, batches(length(cut), BATCH_BYTES // frame), workspace.pool)
+    return batches(length(cut), BATCH_BYTES // frame)

@@ -11,6 +11,7 @@ from nearhit.lamino.operators import spectra
 from nearhit.lamino.solver import step_size
 from nearhit.lamino.solver.fista import Sums
 from nearhit.parallel import parallel_map
+from nearhit.recon.comm.at_owners import AtOwners
 from nearhit.recon.comm.stacks import Stack
 from nearhit.recon.solve.normal import Normal
 from nearhit.recon.solve.solver import Solver
@@ -29,12 +30,15 @@ class Refill:
         self._workspace, self._fills = workspace, fills
 
     @classmethod
-    def if_needed(cls, workspace: Workspace, detector: Stack, gaps: Gaps | None) -> "Refill | None":
+    def if_needed(
+        cls, workspace: Workspace, detector: Stack | AtOwners, gaps: Gaps | None
+    ) -> "Refill | None":
         """`detector` holds the filled projections' spectra, and may be overwritten later."""
         fills: list[_Margin | _InGaps] = []
         if workspace.geometry.refilled and workspace.spec.request is not None:
             fills.append(_Margin(workspace, detector))
         if gaps and gaps.needs_refill:
+            assert not isinstance(detector, AtOwners)
             fills += [_InGaps(workspace, detector, gaps)] * _GAP_ROUNDS
         return cls(workspace, fills) if fills else None
 
@@ -71,7 +75,7 @@ class Refill:
 class _Margin:
     """The part of the data term that comes from the columns beside the detector."""
 
-    def __init__(self, workspace: Workspace, detector: Stack) -> None:
+    def __init__(self, workspace: Workspace, detector: Stack | AtOwners) -> None:
         self._workspace = w = workspace
         shape = (w.rows.stop - w.rows.start, w.geometry.nz, w.geometry.n)
         self._coarse = w.local.array("fill", shape, np.float32)
