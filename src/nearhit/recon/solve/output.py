@@ -12,13 +12,14 @@ from nearhit.parallel import parallel_map
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.partition import length, shifted
+from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.solve.misfit import measure_misfit
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.scans.volumes import writing
 
 _ROWS_AT_ONCE = 16
 _BYTES_AT_ONCE = 64 << 20
+_BYTES_IN_PLACE = 256 << 20
 
 
 def write_and_measure(
@@ -59,11 +60,13 @@ def _write_volumes(
         if spec.out_on_nodes:
             part = _part(labelled[number], place, Path(workspace.node.data_dir) / "volumes")
             writing.create(part)
-            _write(workspace, rows, 0, partial(writing.write_rows, part))
+            _write(workspace, rows, 0, partial(writing.write_rows, part), part.format == "h5")
             writing.finish(part)
             parts.append(f"{workspace.node.name}:{part.path}")
         else:
-            _write(workspace, rows, place.start, partial(files.write_rows, number))
+            volume = spec.volumes[number]
+            in_place = volume.format == "h5" and writing.is_staged(volume)
+            _write(workspace, rows, place.start, partial(files.write_rows, number), in_place)
     return parts
 
 
@@ -81,8 +84,14 @@ def _part(volume: writing.VolumeSpec, rows: slice, folder: Path) -> writing.Volu
 
 
 def _write(
-    workspace: Workspace, rows: np.ndarray, first: int, write: Callable[[int, np.ndarray], None]
+    workspace: Workspace,
+    rows: np.ndarray,
+    first: int,
+    write: Callable[[int, np.ndarray], None],
+    in_place: bool,
 ) -> None:
+    """`in_place` says that `write` puts the rows in one file, without a copy of them."""
+
     def write_batch(batch: slice) -> None:
         workspace.mesh.check()
         with workspace.pager.using([rows[batch]]):
@@ -97,4 +106,8 @@ def _write(
     # Batches end on multiples of a power of two, so that they hold whole rows of a Zarr pyramid.
     step = 2 ** (max(most, 1).bit_length() - 1)
     ends = [0, *range(step - first % step, len(rows), step), len(rows)]
-    parallel_map(write_batch, list(map(slice, ends, ends[1:])), threads)
+    cuts = list(map(slice, ends, ends[1:]))
+    if in_place and not window and workspace.node.memory is None:
+        # Threads would only spin on the file's lock. The second writes while the first syncs.
+        cuts, threads = batches(len(rows), _BYTES_IN_PLACE // rows.strides[0]), 2
+    parallel_map(write_batch, cuts, threads)
