@@ -22,6 +22,7 @@ _FILL = 0.92  # of the field of view, by a sample that fits
 _DEPTH = 0.8  # of the slices
 _ATTENUATION = 0.8  # along the longest ray through material of the mean density
 _DARK_LEVEL, _READ_NOISE, _BRIGHTEST = 100.0, 2.0, 40_000.0
+_PIXELS_AT_ONCE = 1 << 17
 _BEAM, _PROJECTION, _FLAT, _DARK = range(4)
 
 
@@ -93,13 +94,16 @@ class Simulator:
 
     def frame(self, index: int) -> np.ndarray:
         """The uint16 counts of projection `index`."""
-        return self._detect(self._beam * np.exp(-self.line_integrals(index)), _PROJECTION, index)
+        photons = self.line_integrals(index)
+        np.exp(np.negative(photons, out=photons), out=photons)
+        photons *= self._beam
+        return self._detect(photons, _PROJECTION, index)
 
     def flat(self, index: int) -> np.ndarray:
         return self._detect(self._beam, _FLAT, index)
 
     def dark(self, index: int) -> np.ndarray:
-        return self._detect(np.zeros_like(self._beam), _DARK, index)
+        return self._detect(None, _DARK, index)
 
     def attenuation(self, pool: Executor | None = None) -> np.ndarray:
         """The whole noisy scan after flat, dark and -log, for studies that need no file."""
@@ -129,16 +133,29 @@ class Simulator:
     def _beam(self) -> np.ndarray:
         """Photons a pixel: a smooth profile, times each pixel's own efficiency."""
         v, u = np.linspace(-1, 1, self.height)[:, None], np.linspace(-1, 1, self.width)
-        efficiency = self._random(_BEAM, 0).uniform(0.97, 1.03, (self.height, self.width))
-        profile = 1.1 * np.exp(-0.1 * u**2 - 0.2 * v**2)
-        return (self.simulation.dose * profile * efficiency).astype(np.float32)
+        rng, beam = self._random(_BEAM, 0), np.empty((self.height, self.width), np.float32)
+        for rows in self._bands():
+            profile = 1.1 * np.exp(-0.1 * u**2 - 0.2 * v[rows] ** 2)
+            beam[rows] = self.simulation.dose * profile * rng.uniform(0.97, 1.03, profile.shape)
+        return beam
+
+    def _bands(self) -> list[slice]:
+        """Ranges of detector rows, so that temporary arrays need no fresh pages."""
+        step = _PIXELS_AT_ONCE // self.width
+        return [slice(start, start + step) for start in range(0, self.height, step)]
 
     def _random(self, stream: int, index: int) -> np.random.Generator:
         return np.random.default_rng([self.simulation.seed, 1 + stream, index])
 
-    def _detect(self, photons: np.ndarray, stream: int, index: int) -> np.ndarray:
+    def _detect(self, photons: np.ndarray | None, stream: int, index: int) -> np.ndarray:
         rng = self._random(stream, index)
-        counts = rng.poisson(photons).astype(np.float32)
-        counts *= _BRIGHTEST / max(self.simulation.dose, _BRIGHTEST / 16)
-        counts += _READ_NOISE * rng.standard_normal(counts.shape, np.float32) + (_DARK_LEVEL + 0.5)
-        return counts.clip(0, 65535).astype(np.uint16)
+        frame = np.zeros((self.height, self.width), np.float32)
+        if photons is not None:
+            for rows in self._bands():
+                frame[rows] = rng.poisson(photons[rows])
+        for counts in (frame[rows] for rows in self._bands()):
+            counts *= _BRIGHTEST / max(self.simulation.dose, _BRIGHTEST / 16)
+            noise = rng.standard_normal(counts.shape, np.float32)
+            counts += _READ_NOISE * noise + (_DARK_LEVEL + 0.5)
+            counts.clip(0, 65535, out=counts)
+        return frame.astype(np.uint16)

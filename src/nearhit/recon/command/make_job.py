@@ -34,8 +34,13 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     nz, z_offset = (depth, 0) if window else written
     chosen = _spread_over(len(scan.angles), survey.SURVEY_FRAMES)
     preparer = Preparer(source, scan.references())
-    frames = in_threads(lambda i: preparer.prepare(scan.read_raw(i, i + 1), i)[0], chosen)
-    sample = np.concatenate(list(frames))
+    sample = np.empty((len(chosen), scan.height, scan.width), np.float32)
+
+    def read(place: int) -> None:
+        index = chosen[place]
+        sample[place] = preparer.prepare(scan.read_raw(index, index + 1), index)[0][0]
+
+    in_threads(read, list(range(len(chosen))))
     found = survey.survey(sample, options.lamino_angle)
     weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
     tolerance = DEFAULT_TOLERANCE if options.tolerance is None else options.tolerance
