@@ -31,6 +31,7 @@ from nearhit.recon.solve.output import write_and_measure
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.start.data_term import compute_data_term
+from nearhit.recon.start.fresh_memory import touch_ahead
 from nearhit.recon.start.guess import Known, WrongGuess
 from nearhit.recon.start.refill import Refill
 from nearhit.recon.worker.examination import Examination
@@ -139,6 +140,7 @@ class Epoch:
                 self._orders.settings.save_every,
                 sum(tile.nbytes for tile in self._tiles(Order.STATE).values()),
             )
+            stack.enter_context(touch_ahead(workspace, self._solver, saver))
             self._started = True
             refill = self._start(saver)
             if problem.direct:

@@ -18,6 +18,7 @@ from itertools import zip_longest
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster, Member
@@ -100,6 +101,10 @@ class Saver:
     def waiting_for(self) -> str | None:
         """What the save in flight is waiting for, in words for the user."""
         return next(iter(self._waits[:1]), None)
+
+    def reserve_snapshots(self) -> np.ndarray:
+        """The memory in which tiles will be staged, for the caller to touch before any save."""
+        return as_array(self._snapshots.reserve())
 
     def stage_all(
         self, iteration: int, tiles: Mapping[str, Buffer], pool: Executor | None

@@ -30,6 +30,7 @@ Buffer = np.ndarray | bytes | bytearray | memoryview
 
 _PACKS = 32
 """A mapping has room for the padding of so many packs. Pages that are never used cost nothing."""
+_USUAL_PADDING = 128 * PAGE
 
 
 def as_array(buffer: Buffer) -> np.ndarray:
@@ -90,6 +91,11 @@ class Snapshots:
         self._memory = memoryview(b"")
         self._end = self._lent = self._loans = 0
         self._lock = threading.Lock()
+
+    def reserve(self) -> memoryview:
+        """The memory from which packs will be lent. Call it before the first loan."""
+        self._memory = aligned_buffer(self._limit + _PACKS * _USUAL_PADDING)
+        return self._memory
 
     def borrow(self, size: int, padding: int) -> memoryview | None:
         """The `padding` within `size` is not held against the limit."""

@@ -1,0 +1,47 @@
+"""Having the kernel supply fresh memory while cores are idle, ahead of its first use.
+
+In a virtual machine a fresh gigabyte can take a thread two seconds.
+"""
+
+import mmap
+import os
+import threading
+from collections import deque
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+
+import numpy as np
+
+from nearhit.libc import advise
+from nearhit.state.offload.mapping import HUGE_PAGE
+
+_MADV_POPULATE_WRITE = 23
+_LOWEST_PRIORITY = 19
+
+
+@contextmanager
+def touching(arrays: Iterable[np.ndarray], threads: int) -> Iterator[None]:
+    """Works through the arrays in the background, until the block ends. No value changes."""
+    # In short calls, since no other thread can map or free memory during one.
+    pieces = deque(
+        memory[start : start + HUGE_PAGE]
+        for memory in (a.reshape(-1).view(np.uint8) for a in arrays if a.flags.c_contiguous)
+        for start in range(0, len(memory), HUGE_PAGE)
+    )
+
+    def touch() -> None:
+        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), _LOWEST_PRIORITY)
+        while True:
+            try:
+                piece = pieces.popleft()
+            except IndexError:
+                return
+            lead = piece.ctypes.data % mmap.PAGESIZE
+            advise(piece.ctypes.data - lead, len(piece) + lead, _MADV_POPULATE_WRITE)
+
+    for _ in range(threads):
+        threading.Thread(target=touch, name="first touch", daemon=True).start()
+    try:
+        yield
+    finally:
+        pieces.clear()

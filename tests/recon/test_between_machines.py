@@ -1,0 +1,49 @@
+"""The set-up and the misfit over sockets, which take other ways than on shared memory."""
+
+import os
+import time
+
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit.lamino.simulation.scan import Simulation, Simulator
+from nearhit.lamino.simulation.scan_file import write_scan
+from nearhit.state.offload.first_touch import touching
+from nearhit.state.offload.pager import in_memory
+from tests.recon.jobs import read
+
+
+@pytest.mark.parametrize(
+    ("recipe", "options"),
+    [
+        ({}, {}),
+        ({"axis": 60.5, "sample_width": 1.4}, {}),  # a wrong guess, and a refill
+        ({}, {"remove_stripe_method": "fw"}),
+    ],
+)
+def test_sockets_give_the_same_volume_and_misfit(tmp_path, monkeypatch, recipe, options):
+    scan = tmp_path / "scan.h5"
+    write_scan(Simulator(Simulation(size=128, slices=16, seed=3, **recipe)), scan)
+    options = options | {"slices": 16, "no_cache": True, "iterations": 20, "nodes": 3}
+    shared = nearhit.reconstruct(scan, lamino_angle=20, out=tmp_path / "shared.h5", **options)
+    monkeypatch.setenv("NEARHIT_SOCKETS_ONLY", "1")
+    apart = nearhit.reconstruct(scan, lamino_angle=20, out=tmp_path / "apart.h5", **options)
+    assert apart.bytes_sent > 5 * shared.bytes_sent
+    assert np.array_equal(read(apart.volumes[0]), read(shared.volumes[0]))
+    assert apart.misfit == pytest.approx(shared.misfit, rel=2e-3)
+
+
+@pytest.mark.skipif(
+    tuple(map(int, os.uname().release.split(".")[:2])) < (5, 14), reason="the kernel can't"
+)
+def test_touching_ahead_supplies_pages_and_changes_no_value():
+    array = in_memory((64, 1 << 20), np.uint8)
+    array[3] = 7
+    with open("/proc/self/pagemap", "rb", buffering=0) as pages, touching([array], 2):
+        last = 8 * ((array.ctypes.data + array.nbytes - 1) // os.sysconf("SC_PAGE_SIZE"))
+        deadline = time.monotonic() + 60
+        while not os.pread(pages.fileno(), 8, last)[7] >> 7:  # the bit for a present page
+            assert time.monotonic() < deadline
+            time.sleep(0.01)
+    assert array.sum(axis=1).tolist() == [(row == 3) * (7 << 20) for row in range(64)]
