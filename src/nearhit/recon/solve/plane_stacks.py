@@ -97,7 +97,8 @@ class PlaneStacks:
         chosen = range(source.count) if chosen is None else chosen
         if isinstance(source, AtOwners):
             assert isinstance(target, InMemory)
-            source, work = self.nothing(target), partial(_from, source.planes, work)
+            work = partial(_from, source.planes, work)
+            source = self.nothing(target)
         if isinstance(source, InMemory) and isinstance(target, InMemory):
             self.exchange.run(chosen, source.spread, work, target.spread)
             return
