@@ -18,6 +18,7 @@ import sys
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -25,6 +26,8 @@ import psutil
 
 from benchmarks import imitation
 from benchmarks.main_job import Job, run
+from benchmarks.state.meter import Meter
+from nearhit.cluster.handle import Cluster
 from nearhit.cluster.resources import parse_size
 from nearhit.recon.job.memory import size_text
 from nearhit.scans.volumes.drift import measure_drift
@@ -99,7 +102,12 @@ def measure(job, arguments, name, caches, fault=None, after=0.0):
         job.words = ["--cluster", place, "--iterations", arguments.iterations, *arguments.more]
         if fault:
             threading.Timer(after, job.machines.signal_caches, [SIGNALS[fault]]).start()
-        report = job.recon("volume")  # the same job each time, so that it has the same keys
+        meter = Meter(Cluster.open(str(place)))
+        with ThreadPoolExecutor(1) as pool:
+            running = pool.submit(job.recon, "volume")  # the same job has the same keys
+            while not wait([running], 0.1).done:
+                meter()
+        report = running.result()
         job.path("volume").rename(job.path(name))
         if fault == "pause":
             job.machines.signal_caches(signal.SIGCONT)
@@ -109,7 +117,7 @@ def measure(job, arguments, name, caches, fault=None, after=0.0):
         f"{statistics.median(times):.2f}, longest {max(times):.2f}), "
         f"{hits / max(report['lookups'] + report['bypassed'], 1):.0%} hits, "
         f"{report['hits_remote'] / max(hits, 1):.0%} of them from other nodes, "
-        f"largest worker {report['peak_memory'] >> 20} MiB",
+        f"peak {meter.memory / arguments.memory:.0%} of the limit",
         flush=True,
     )
     if arguments.verbose:
@@ -117,6 +125,8 @@ def measure(job, arguments, name, caches, fault=None, after=0.0):
         print("  " + " ".join(f"{seconds:.2f}" for seconds in times))
     with open_volume(job.path(name)) as volume, open_volume(job.path(ALONE)) as expected:
         distance = measure_drift(volume, expected).whole
+    if meter.memory > arguments.memory:
+        sys.exit("OVER THE LIMIT")
     if report["recoveries"] or distance:
         sys.exit(f"WRONG: recoveries {report['recoveries']}, volume off by {distance}")
     return report["seconds"]

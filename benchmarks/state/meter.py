@@ -27,7 +27,8 @@ class Meter:
     """The peak memory and disk of any node, sampled from outside."""
 
     def __init__(self, cluster):
-        self._nodes = [(psutil.Process(m.pids.agent), Path(m.data_dir)) for m in cluster.members()]
+        nodes = [member for member in cluster.members() if not member.cache_only]
+        self._nodes = [(psutil.Process(node.pids.agent), Path(node.data_dir)) for node in nodes]
         self._children = {}
         self._calls = 0
         self.memory = self.disk = 0

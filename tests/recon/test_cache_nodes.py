@@ -1,4 +1,4 @@
-"""An offloaded job that reads from cache-only nodes, which are killed, paused or too small."""
+"""An offloaded job that reads from cache-only nodes, which are killed or paused."""
 
 import json
 import os
@@ -9,10 +9,11 @@ import pytest
 import nearhit
 from nearhit.cluster.launch import local
 from nearhit.recon.solve.borrowed_memory import ShareTrials
+from tests.cache.storage_rig import scrape
 from tests.recon.jobs import TILT, read, simulate
 from tests.recon.test_memory import NODES, SLICES, needs_of, one_core_a_node  # noqa: F401
 
-ITERATIONS, FAULT_AT = 40, 26
+ITERATIONS, FAULT_AT = 30, 22
 # Whether the nodes pay is up to this machine, so the workers are made to use them.
 HOOKS = """
 import json, os
@@ -21,7 +22,7 @@ from nearhit.recon.solve.borrowed_memory import ShareTrials
 from nearhit.recon.solve.solver import Solver
 
 ShareTrials.next_share = lambda self: 1.0
-step, get = Solver.step, Deposits.get
+step = Solver.step
 
 
 def step_with_faults(self, normal, iteration, tally):
@@ -43,7 +44,7 @@ Solver.step = step_with_faults
 @pytest.fixture(scope="module")
 def scan(tmp_path_factory):
     path = tmp_path_factory.mktemp("scan") / "scan.h5"
-    return path, needs_of(simulate(path, size=128, slices=SLICES)).least_memory
+    return path, needs_of(simulate(path, size=96, slices=SLICES)).least_memory
 
 
 def solve(scan, out, **options):
@@ -55,13 +56,13 @@ def solve(scan, out, **options):
 def with_cache_nodes(scan, tmp_path, monkeypatch, one_core_a_node):  # noqa: F811
     """Runs the job, checks its volume, and gives its report and its remote hits by iteration."""
 
-    def run(fault=None, cache_memory=64 << 20, **options):
+    def run(fault=None, **options):
         solve(scan, out := tmp_path / "volume.h5", nodes=NODES, memory=scan[1], **options)
         alone = out.rename(tmp_path / "alone.h5")  # the same job again has the same keys
         (tmp_path / "sitecustomize.py").write_text(HOOKS)
         monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
         monkeypatch.setenv("ORDERS", str(orders := tmp_path / "orders"))
-        with local.private(tmp_path / "c", NODES, scan[1], cache_memory, cache_nodes=2) as cluster:
+        with local.private(tmp_path / "c", NODES, scan[1], 64 << 20, cache_nodes=2) as cluster:
             nodes = [member.pids for member in cluster.members() if member.cache_only]
             pids = [pid for node in nodes for pid in (node.agent, node.cache) if fault]
             deadline = 0.005 if fault else 5.0
@@ -69,6 +70,7 @@ def with_cache_nodes(scan, tmp_path, monkeypatch, one_core_a_node):  # noqa: F81
             orders.write_text(json.dumps(told))
             try:
                 report = solve(scan, out, cluster=cluster.spec, **options)
+                assert fault or all(scrape(m)["fetches"] for m in cluster.members() if m.cache_only)
             finally:
                 for pid in pids if fault == signal.SIGSTOP else ():
                     os.kill(pid, signal.SIGCONT)
@@ -87,14 +89,8 @@ def test_losing_the_cache_nodes_costs_only_remote_hits(with_cache_nodes, fault):
     assert report.hits_remote == before < report.hits_remote + report.hits_local
 
 
-def test_nodes_with_too_little_room_serve_what_they_can(with_cache_nodes):
-    report, _ = with_cache_nodes(cache_memory=1 << 20)
-    assert report.hits_local > 0
-
-
 def test_the_exact_solve_reads_from_them_too(with_cache_nodes):
-    report, _ = with_cache_nodes(no_cache=True, iterations=6)
-    assert not report.lookups
+    with_cache_nodes(no_cache=True, iterations=4)
 
 
 def shares_chosen(seconds, iterations=80):

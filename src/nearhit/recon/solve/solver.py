@@ -1,5 +1,7 @@
 """One node's rows of a job's solves, which advance in lockstep: one for each TV weight."""
 
+from typing import Any
+
 import numpy as np
 
 from nearhit.lamino.solver import step_size
@@ -10,6 +12,7 @@ from nearhit.recon.partition import length
 from nearhit.recon.solve.halos import Neighbours
 from nearhit.recon.solve.normal import Normal
 from nearhit.recon.solve.workspace import Workspace
+from nearhit.state.offload.constant import ConstantRows
 
 
 class Solver:
@@ -34,6 +37,8 @@ class Solver:
         ]
         shape = length(workspace.rows), geometry.nz, geometry.n
         self.data_term = workspace.local.array("data", shape, np.float32)
+        # The steps only read it, so they may take its rows from cache-only nodes.
+        self._data: Any = ConstantRows(self.data_term, workspace.local.cuts, workspace.pager)
         self.neighbours = Neighbours(workspace.mesh, workspace.couriers)
 
     @property
@@ -53,7 +58,7 @@ class Solver:
             planes = normal.apply(solve.ahead, number, zero=done == 0)
             halos = self.neighbours.swap(solve, number, normal.bits(number))
             shortening, watcher = tally.shortening or 1.0, normal.watcher(number)
-            sums.append(solve.step(done, planes, self.data_term, shortening, halos, watcher))
+            sums.append(solve.step(done, planes, self._data, shortening, halos, watcher))
         normal.next_iteration()
         return np.array(sums)
 

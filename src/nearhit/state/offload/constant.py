@@ -44,7 +44,7 @@ class ConstantRows:
 
     def _turns(self, pieces: list[list[Piece]]) -> Iterator[None]:
         sizes = [self._array[cut].nbytes for cut in self._cuts if cut.start in self._held]
-        buffers = [aligned_buffer(max(sizes, default=1)) for _ in range(2)]
+        buffers = [aligned_buffer(max(sizes)) for _ in range(2 if sizes else 0)]
         fetches: dict[int, tuple[Moving, list[list[Transfer]]]] = {}
         for number, cut in enumerate(self._cuts):
             for n in range(number, min(number + 2, len(pieces))):
