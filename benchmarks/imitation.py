@@ -5,6 +5,7 @@ They share this machine's memory bandwidth, disk and file system. Needs `ip`, `t
 
 import json
 import os
+import random
 import shutil
 import subprocess
 import sys
@@ -26,6 +27,11 @@ def add_arguments(parser):
     group.add_argument("--gbit", type=float, help="each link's rate, each way; turns them on")
     group.add_argument("--round-trip-ms", type=float, default=0)
     group.add_argument("--slow-links", type=int, default=0, help="at a quarter of the rate")
+    group.add_argument(
+        "--slowest-pair",
+        type=float,
+        help="also cap each pair of machines, at random between this share of the rate and all of it",
+    )
     group.add_argument("--slow-nodes", type=int, default=0, help="with half of the cores")
     group.add_argument(
         "--lose-at", type=float, help="also time runs that lose a machine at this share of the run"
@@ -99,6 +105,24 @@ class Machines(Network):
                     f"ip link set {device} mtu {_MTU};"
                     f"tc qdisc add dev {device} root tbf rate {rate}mbit burst 256k limit 8m",
                 )
+            if self._arguments.slowest_pair:
+                self._cap_pairs(machine, rate)
+
+    def pair_share(self, one, other):
+        """Of the rate. Its logarithm is uniform, and it is the same in every run."""
+        return self._arguments.slowest_pair ** random.Random(str(sorted((one, other)))).random()
+
+    def _cap_pairs(self, machine, rate):
+        """What a machine sends to each other one has its own queue, under the link's cap."""
+        add, sizes = "class add dev eth0 parent 1:", f"burst 64k cburst 64k quantum {_MTU}"
+        lines = ["qdisc replace dev eth0 root handle 1: htb"]
+        lines.append(f"{add} classid 1:1 htb rate {rate}mbit {sizes}")
+        for other in range(self._count):
+            cap = round(1e6 * self._arguments.gbit * self.pair_share(machine, other))
+            name, to = f"1:{other + 2:x}", f"match ip dst 10.0.0.{other + 1}"
+            lines.append(f"{add}1 classid {name} htb rate 8kbit ceil {cap}kbit {sizes}")
+            lines.append(f"filter add dev eth0 parent 1: protocol ip u32 {to} flowid {name}")
+        self.run(machine, "tc -batch - <<END\n" + "\n".join(lines) + "\nEND")
 
     def _cable(self, machine, pid):
         if not self._arguments.round_trip_ms:
