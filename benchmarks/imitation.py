@@ -30,7 +30,7 @@ def add_arguments(parser):
     group.add_argument(
         "--slowest-pair",
         type=float,
-        help="also cap each pair of machines, at random between this share of the rate and all of it",
+        help="also cap each pair of machines, at random from this share of the rate up",
     )
     group.add_argument("--slow-nodes", type=int, default=0, help="with half of the cores")
     group.add_argument(

@@ -92,7 +92,9 @@ def node(rank, options):
         seconds = float(np.median(times))
         if rank == 0:
             step = f"step {max(seconds, options.work):.3f} s" * (repeats > 1)
-            print(f"{name:34}{seconds:6.3f} s {rows / mesh.size:5.2f} rows a node  {step}", flush=True)
+            print(
+                f"{name:34}{seconds:6.3f} s {rows / mesh.size:5.2f} rows a node  {step}", flush=True
+            )
         return result
 
     chain, width = beside(every, rank), math.isqrt(mesh.size)

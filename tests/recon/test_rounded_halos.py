@@ -22,7 +22,7 @@ def solved(bits, band=1000, upset=lambda *_: None):
 
     def node(mesh):
         rows = SPANS[mesh.rank]
-        with ThreadPoolExecutor(2) as couriers:
+        with ThreadPoolExecutor(3) as couriers:
             neighbours = Neighbours(mesh, couriers)
             solves = [Fista(Rows(rows, band, None), 1, each, True) for each in THRESHOLDS]
             for step, width in enumerate(bits):
@@ -89,3 +89,13 @@ def test_a_damaged_row_travels_whole(exact, side, which):
     (_, usual), (volumes, sent) = solved([8] * STEPS), solved([8] * STEPS, upset=damage)
     assert worst_row(volumes, exact[0]) < 2**-8
     assert DATA[0].nbytes / 2 < sent - usual <= DATA[0].nbytes
+
+
+@pytest.mark.parametrize("bits", [None, 8])
+def test_detours_change_no_bit(bits):
+    def divert(step, rank, neighbours, solves):
+        neighbours.detours.slow = {0, 2}
+
+    (expected, usual), (volumes, sent) = solved([bits] * 3), solved([bits] * 3, upset=divert)
+    np.testing.assert_array_equal(volumes, expected)
+    assert sent > 1.3 * usual

@@ -7,6 +7,7 @@ different node. That nearly doubles its bytes, so it is used only where it has p
 
 import time
 from concurrent.futures import Executor
+from contextlib import suppress
 
 import numpy as np
 
@@ -39,7 +40,8 @@ class Detours:
         """The pairs that take detours, each by its lower rank. The same on every node."""
 
         def begin(source: int, tag: Tag) -> None:
-            relaying.submit(self._relay, source, *tag[1:])
+            with suppress(RuntimeError):  # it is shut down once the epoch has ended
+                relaying.submit(self._relay, source, *tag[1:])
 
         mesh.on("relay", begin)
 
@@ -48,7 +50,8 @@ class Detours:
         if size < _LEAST_BYTES or self._mesh.size < 4:
             return
         sample, seconds = np.zeros(min(size, _SAMPLE_BYTES), np.uint8), []
-        for self.slow in set(), set(range(self._mesh.size)):
+        for pairs in 0, self._mesh.size:
+            self.slow = set(range(pairs))
             seconds.append(np.min([self._time(sample) for _ in range(_TRIALS)], 0))
         self.slow = slow_pairs(*seconds)
 

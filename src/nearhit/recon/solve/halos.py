@@ -5,6 +5,7 @@ from concurrent.futures import Executor
 import numpy as np
 
 from nearhit.lamino.solver.fista import AFTER, BEFORE, Fista
+from nearhit.recon.comm.detours import Detours
 from nearhit.recon.comm.mesh import Mesh, Tag
 from nearhit.recon.solve.seam import Seam, halo_bits
 
@@ -17,6 +18,8 @@ class Neighbours:
         self.sides = [side for side in (BEFORE, AFTER) if mesh.rank + side in mesh.peers]
         self.seams: dict[int, dict[int, Seam]] = {}
         """By the solve's number, then by side."""
+        self.detours = Detours(mesh, couriers)
+        self._has_chosen = mesh.shortcut is not None  # nodes that share memory have no slow pairs
         mesh.on("damaged halo", self._send_whole)
 
     def swap(self, solve: Fista, number: int, plane_bits: int | None) -> "HaloSwap":
@@ -27,6 +30,10 @@ class Neighbours:
         shape, bits = solve.ahead.shape[1:], halo_bits(plane_bits)
         if not solve.has_stepped:
             self._copy_dual(solve)
+        elif not (bits or self._has_chosen):  # a first step is never rounded, so it tells nothing
+            with solve.domain.timed("halo"):
+                self.detours.choose(solve.ahead[0].nbytes)
+            self._has_chosen = True
         if not (bits and solve.has_stepped):
             self.seams.pop(number, None)
         if bits and number not in self.seams:
@@ -58,7 +65,11 @@ class HaloSwap:
     def __init__(
         self, neighbours: Neighbours, number: int, shape: tuple[int, ...], bits: int
     ) -> None:
-        self._mesh, self.sides = neighbours.mesh, neighbours.sides
+        self._mesh, self._detours, self.sides = (
+            neighbours.mesh,
+            neighbours.detours,
+            neighbours.sides,
+        )
         self._call, self._number = self._mesh.next_call(), number
         self._shape, self._seams, self._bits = shape, neighbours.seams.get(number, {}), bits
         self._rows = {side: neighbours.couriers.submit(self._take, side) for side in self.sides}
@@ -67,7 +78,7 @@ class HaloSwap:
         message = row
         if seam := self._seams.get(side):
             message, row = seam.own.follow(row, self._bits), seam.own.values
-        self._mesh.post(self._mesh.rank + side, ("halo", self._call, 0), message)
+        self._detours.post(self._mesh.rank + side, self._call, message)
         return row
 
     def is_late(self, side: int) -> bool:
@@ -78,7 +89,7 @@ class HaloSwap:
 
     def _take(self, side: int) -> np.ndarray:
         mesh, peer = self._mesh, self._mesh.rank + side
-        message = mesh.receive(peer, ("halo", self._call, 0))
+        message = self._detours.receive(peer, self._call)
         if not (seam := self._seams.get(side)):
             return message.view(np.float32).reshape(1, *self._shape)
         if not seam.other.take(message, self._bits):

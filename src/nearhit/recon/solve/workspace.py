@@ -43,7 +43,8 @@ class Workspace:
         self.rows = self.partition.rows[mesh.rank]
         self.pool = PhasedPool(min(node.cores, budget.threads.setup), "solver")
         """For frames and whole planes, whose scratch is large. `local.pool` is for rows."""
-        self.couriers = ThreadPoolExecutor(2, "halo")
+        self.couriers = ThreadPoolExecutor(6, "halo")
+        """Two wait for the neighbours' rows, and the others relay rows for other nodes."""
         self.pager = Pager(scratch, self.budget.arrays)
         self.timer = PhaseTimer()
         self.local = NodeRows(
