@@ -15,6 +15,7 @@ from dataclasses import replace
 import numpy as np
 
 from benchmarks.reuse.trials import Case, Outcome, Trial, head_file, on_each_core
+from nearhit.cache.policy.rounding import both_ways
 
 CASES = [
     Case("chip"),
@@ -77,7 +78,8 @@ def measure(case: Case) -> tuple[list[Outcome], float]:
     hits, bits = (stats["streams"][0][name] for name in ("hits", "bits"))
     bits = bits or [32] * len(hits)  # without TV, misses travel whole
     missed = 1 - np.mean(hits, axis=1)[len(hits) - len(bits) :]
-    share = missed @ np.minimum(np.add(bits, 0.5), 32) / 32 / len(hits)
+    mean = np.mean([both_ways(each) for each in bits], axis=1)
+    share = missed @ np.minimum(mean + 0.5, 32) / 32 / len(hits)
     return [trial.cached()[0], near], float(share)
 
 

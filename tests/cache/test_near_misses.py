@@ -47,7 +47,8 @@ class Node(Threads):
             self.sent += source[p].nbytes
             if p % self.size == self.rank:
                 joined = np.concatenate([theirs[p] for theirs, _ in self._board])
-                result = joined if target is source else np.empty_like(joined)
+                apart = np.empty((NY, *target.shape[2:]), target.dtype)
+                result = joined if target is source else apart
                 work(p, joined, result)
                 for (_, theirs), part in zip(
                     self._board, np.split(result, CUTS[1:-1]), strict=True
@@ -76,7 +77,9 @@ def conjugate_gradient(normal, data, total):
     return x
 
 
-def solve(method=fista, solver="plain-fista", meddle=lambda *_: None, watch=False, **options):
+def solve(
+    method=fista, solver="plain-fista", meddle=lambda *_: None, watch=False, pool=None, **options
+):
     """The volume, the last node's figures, and its bytes as a share of whole locations'."""
     board, barrier = [None] * (len(CUTS) - 1), threading.Barrier(len(CUTS) - 1, timeout=30)
 
@@ -84,7 +87,7 @@ def solve(method=fista, solver="plain-fista", meddle=lambda *_: None, watch=Fals
         group, rows = Node(rank, board, barrier), slice(*CUTS[rank : rank + 2])
         out = np.full((PLANES, len(DATA[rows]), 1, NX), np.nan, np.float32)
         settings = {"tolerance": 0.1, "iterations": 80, "cost_rule": False} | options
-        calls = []
+        damped, calls = settings.pop("damped", False), []
 
         def operate(p, whole, *_):
             whole[:, 0] = OPERATORS[p] @ whole[:, 0]
@@ -99,8 +102,8 @@ def solve(method=fista, solver="plain-fista", meddle=lambda *_: None, watch=Fals
 
             meddle(rank, len(calls), op._streams[0].near, out)
             calls.append(None)
-            stages = Stages(make, group.exchange, operate)
-            op.apply(op.keys(v, MATRIX[:, None]), out, compute, stages=stages)
+            stages = Stages(make, group.exchange, operate, damped)
+            op.apply(op.keys(v, MATRIX[:, None]), out, compute, pool, stages=stages)
             cache.next_iteration()
             return MATRIX.T @ out[:, :, 0].swapaxes(0, 1)
 
@@ -119,8 +122,8 @@ def solve(method=fista, solver="plain-fista", meddle=lambda *_: None, watch=Fals
             x = method(normal, DATA[rows], lambda a: float(group.allreduce(a.sum(dtype=float))))
             return x, op.stats(), group.sent / max(len(calls) * out.nbytes, 1)
 
-    with ThreadPoolExecutor(len(board)) as pool:
-        volumes, stats, shares = zip(*pool.map(node, range(len(board))), strict=True)
+    with ThreadPoolExecutor(len(board)) as nodes:
+        volumes, stats, shares = zip(*nodes.map(node, range(len(board))), strict=True)
     return np.concatenate(volumes), stats[-1], shares[-1]
 
 
@@ -133,7 +136,7 @@ def patient(monkeypatch):
     monkeypatch.setattr("nearhit.cache.split.results.DEADLINE", 10.0)
 
 
-@pytest.mark.parametrize("bits", [4, 8, 16])
+@pytest.mark.parametrize("bits", [2, 3, 4, 5, 6, 8, 16])
 @pytest.mark.parametrize("width", [1, 32, 70])
 @pytest.mark.parametrize("scale", [0, 1e-20, 1, 1e20])
 def test_what_is_held_is_what_was_sent_and_closes_in_on_the_input(bits, width, scale):
@@ -167,6 +170,12 @@ def test_fista_stays_on_course_with_a_fraction_of_the_bytes():
     assert share < 8.5 / 32  # nothing damps this solve, so it takes 8 bits
 
 
+def test_a_damped_solver_gets_fewer_bits_for_inputs_than_for_answers():
+    x, stats, _ = solve(damped=True)
+    assert distance(x, fista(exact, DATA, None)) < 0.01
+    assert min(stats["streams"][0]["bits"]) == 2
+
+
 def test_by_default_a_solver_whose_steps_bend_gets_no_rounding():
     x, stats, _ = solve(conjugate_gradient, solver=None, watch=True)
     assert distance(x, TRUTH) < 1e-3
@@ -188,6 +197,22 @@ def test_a_location_with_a_damaged_piece_travels_whole(what):
             stored.view(np.uint32)[0, 0] ^= 1 << 30
 
     x, stats, _ = solve(meddle=meddle)
+    assert stats["lookups"] - stats["hits_local"] - stats["near_misses"] == 1
+    assert distance(x, fista(exact, DATA, None)) < 0.01
+
+
+def test_a_hit_that_is_damaged_is_found_while_the_misses_travel():
+    hits = np.array(solve()[1]["streams"][0]["hits"], bool)
+    call = np.flatnonzero(hits.any(1) & ~hits.all(1))[-1]
+    place = hits[call].argmax()
+
+    def meddle(rank, number, _, out):
+        if (rank, number) == (3, call):
+            out[place].view(np.uint32)[0, 0] ^= 1 << 30
+
+    with ThreadPoolExecutor(8) as pool:
+        x, stats, _ = solve(meddle=meddle, pool=pool)
+    assert not stats["streams"][0]["hits"][call][place]
     assert stats["lookups"] - stats["hits_local"] - stats["near_misses"] == 1
     assert distance(x, fista(exact, DATA, None)) < 0.01
 

@@ -5,7 +5,7 @@
 #include <time.h>
 
 enum { SEAL, CHECK, SEND, OPEN, ANSWER, TAKE, CLOSE };
-enum { BLOCK = 32, OWED_BITS = 16, PIECE = 4 << 20 };
+enum { BLOCK = 32, OWED_BITS = 16, PIECE = 4 << 20, TINY = 0x05000000, STRIP = 16, PARTS = BLOCK / VECTOR };
 
 static double now(void) {
     struct timespec time;
@@ -25,14 +25,14 @@ INLINE size_t block_bytes(int bits) { return 2 + BLOCK * bits / 8; }
 
 /* Adding SHIFT to a float leaves its nearest integer in the low bits. */
 #define SHIFT 12582912.0f
-#define CONVERT(v, Type) (Type){v[0], v[1], v[2], v[3], v[4], v[5], v[6], v[7]}
-enum { TINY = 0x05000000, STRIP = 16, PARTS = BLOCK / VECTOR };
 typedef int32_t Word __attribute__((may_alias)); /* a float's bits */
-typedef int32_t Words __attribute__((vector_size(4 * VECTOR)));
+typedef uint32_t Words __attribute__((vector_size(4 * VECTOR)));
+typedef uint32_t Nibbles __attribute__((aligned(1), may_alias)); /* one from each lane */
+#define NIBBLE_SHIFTS (Words){0, 4, 8, 12, 16, 20, 24, 28}
 typedef uint16_t Shorts __attribute__((vector_size(2 * VECTOR), aligned(1), may_alias));
 
 /* Rounds `values` into blocks, and leaves in them what the rounding lost. Each lane's four integers
- * lie side by side, so that none moves between lanes. Separate loops keep dependent chains short. */
+ * lie side by side, in shorts and then nibbles. Separate loops keep dependent chains short. */
 INLINE void pack(Vector *values, uint8_t *block, int blocks, const int bits) {
     const float half = 1 << (bits - 1);
     float unit[STRIP] = {0}, inverse[STRIP];
@@ -50,24 +50,30 @@ INLINE void pack(Vector *values, uint8_t *block, int blocks, const int bits) {
     }
     for (int b = 0; b < STRIP; b++) inverse[b] = unit[b] == 0 ? 0 : 1 / unit[b];
     for (int b = 0; b < blocks; b++, values += PARTS, block += block_bytes(bits)) {
-        Words packed[PARTS] = {0};
+        Words packed[2] = {0};
         const float step = unit[b], over = inverse[b];
         UNROLLED for (int p = 0; p < PARTS; p++) {
             Vector level = (values[p] * over + (half - 0.5f)) + SHIFT;
             values[p] -= ((level - SHIFT) - (half - 0.5f)) * step;
-            packed[p * bits / 16] |= ((Words)level & ((1 << bits) - 1)) << p * bits % 16;
+            packed[p * bits / 32] |= ((Words)level & ((1 << bits) - 1)) << p * bits % 32;
         }
         block[0] = word[b] >> 16, block[1] = word[b] >> 24;
-        for (int i = 0; i < bits / 4; i++) ((Shorts *)(block + 2))[i] = CONVERT(packed[i], Shorts);
+        UNROLLED for (int i = 0; i < bits / 4; i++) ((Shorts *)(block + 2))[i] = __builtin_convertvector(packed[i / 2] >> i % 2 * 16, Shorts);
+        UNROLLED for (int i = bits / 4 * 4; i < bits; i++) {
+            Words n = (packed[0] >> 4 * i & 15) << NIBBLE_SHIFTS;
+            ((Nibbles *)(block + 2))[i] = n[0] | n[1] | n[2] | n[3] | n[4] | n[5] | n[6] | n[7];
+        }
     }
 }
 
 INLINE void unpack(const uint8_t *block, Vector values[PARTS], const int bits) {
     union { uint32_t word; float value; } unit = {(uint32_t)(block[0] | block[1] << 8) << 16};
+    Words packed[2] = {0};
+    UNROLLED for (int i = 0; i < bits / 4; i++) packed[i / 2] |= __builtin_convertvector(((Shorts *)(block + 2))[i], Words) << i % 2 * 16;
+    UNROLLED for (int i = bits / 4 * 4; i < bits; i++) packed[0] |= (((Nibbles *)(block + 2))[i] >> NIBBLE_SHIFTS & 15) << 4 * i;
     UNROLLED for (int p = 0; p < PARTS; p++) {
-        Words packed = CONVERT(((Shorts *)(block + 2))[p * bits / 16], Words);
-        packed = packed >> p * bits % 16 & ((1 << bits) - 1);
-        values[p] = (CONVERT(packed, Vector) - ((1 << (bits - 1)) - 0.5f)) * unit.value;
+        Words level = packed[p * bits / 32] >> p * bits % 32 & ((1 << bits) - 1);
+        values[p] = (((Vector)(level | (Words)((Vector){0} + SHIFT)) - SHIFT) - ((1 << (bits - 1)) - 0.5f)) * unit.value;
     }
 }
 
@@ -75,6 +81,7 @@ INLINE void unpack(const uint8_t *block, Vector values[PARTS], const int bits) {
 INLINE void code_blocks(const int action, const int bits, Py_ssize_t width, const float *given,
                         char *kept, uint8_t *codes, double *totals) {
     _Alignas(64) float d[STRIP * BLOCK];
+    const int read = action == ANSWER ? OWED_BITS : bits; /* the width of the codes that come in */
     for (Py_ssize_t first = 0; first < width; first += STRIP * BLOCK) {
         const int count = Py_MIN(width - first, STRIP * BLOCK), blocks = (count + BLOCK - 1) / BLOCK;
         const float *restrict new = given + first;
@@ -82,18 +89,12 @@ INLINE void code_blocks(const int action, const int bits, Py_ssize_t width, cons
         uint8_t *block = codes + first / BLOCK * block_bytes(bits);
         uint8_t *owed = (uint8_t *)kept + first / BLOCK * block_bytes(OWED_BITS);
         for (int b = 0; b < blocks && action != SEND && action != CLOSE; b++)
-            if (action == ANSWER)
-                unpack(owed + b * block_bytes(OWED_BITS), (Vector *)d + b * PARTS, OWED_BITS);
-            else
-                unpack(block + b * block_bytes(bits), (Vector *)d + b * PARTS, bits);
+            unpack((action == ANSWER ? owed : block) + b * block_bytes(read), (Vector *)d + b * PARTS, read);
         for (int i = count; i < blocks * BLOCK; i++) d[i] = 0;
-        if (action == SEND) {
-            for (int i = 0; i < count; i++) d[i] = new[i] - old[i];
+        if (action == SEND || action == CLOSE) {
+            for (int i = 0; i < count; i++) d[i] = action == SEND ? new[i] - old[i] : old[i];
             pack((Vector *)d, block, blocks, bits);
-            for (int i = 0; i < count; i++) old[i] = new[i] - d[i];
-        } else if (action == CLOSE) {
-            memcpy(d, old, 4 * count);
-            pack((Vector *)d, block, blocks, bits);
+            for (int i = 0; i < count && action == SEND; i++) old[i] = new[i] - d[i];
         } else if (action == ANSWER) {
             for (int i = 0; i < count; i++) d[i] += new[i];
             pack((Vector *)d, block, blocks, bits), pack((Vector *)d, owed, blocks, OWED_BITS);
@@ -110,7 +111,7 @@ INLINE void code_blocks(const int action, const int bits, Py_ssize_t width, cons
 ALSO_FOR("avx2") static void code_row(int action, int bits, Py_ssize_t width, const float *given,
                                       char *kept, uint8_t *codes, double *totals) {
 #define CASE(a, b) if (action == a && bits == b) code_blocks(a, b, width, given, kept, codes, totals);
-#define CASES(a) CASE(a, 4) CASE(a, 8) CASE(a, 16)
+#define CASES(a) CASE(a, 2) CASE(a, 3) CASE(a, 4) CASE(a, 5) CASE(a, 6) CASE(a, 8) CASE(a, 16)
     CASES(SEND) CASES(OPEN) CASES(ANSWER) CASES(TAKE) CASES(CLOSE)
 }
 
@@ -130,7 +131,7 @@ static PyObject *run(PyObject *self, PyObject *args) {
     PyObject *arrays[ARRAYS];
     Py_buffer views[ARRAYS] = {0}, BORROWED(places), BORROWED(found);
     Py_ssize_t width;
-    int action, bits, usable = 1;
+    int action, bits;
     if (!PyArg_ParseTuple(args, "iinOOOOy*w*", &action, &bits, &width, arrays, arrays + 1,
                           arrays + 2, arrays + 3, &places, &found))
         return NULL;
@@ -138,12 +139,12 @@ static PyObject *run(PyObject *self, PyObject *args) {
     size_t size = 4 * (action == ANSWER ? (blocks * block_bytes(OWED_BITS) + 3) / 4 : (size_t)width);
     size_t bytes[ARRAYS] = {size, 8, 4 * width, blocks * block_bytes(bits)};
     int used[ARRAYS] = {1, action != OPEN && action != CLOSE, action == SEND || action == ANSWER, action >= SEND};
+    int usable = width > 0 && found.len == count * 4 * 8;
     for (int i = 0; i < ARRAYS && usable; i++)
         usable = !used[i] || (!PyObject_GetBuffer(arrays[i], views + i, i == GIVEN
                                   ? PyBUF_STRIDED_RO : PyBUF_STRIDED) && fits(views + i, views, bytes[i]));
     const int64_t *place = places.buf;
     for (Py_ssize_t i = 0; i < count && usable; i++) usable = (uint64_t)place[i] < (uint64_t)views->shape[0];
-    usable = usable && width > 0 && found.len == count * 4 * 8;
     Py_BEGIN_ALLOW_THREADS
     for (Py_ssize_t i = 0; i < count && usable; i++) {
         double *figures = (double *)found.buf + 4 * i, began = now(); /* as `rows.Found` */

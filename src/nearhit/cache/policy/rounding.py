@@ -1,11 +1,14 @@
 """How finely a near miss must be rounded, and when it is better sent whole."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 WHOLE = 32
-WIDTHS = (4, 8, 16, WHOLE)
+WIDTHS = (2, 3, 4, 5, 6, 8, 16, WHOLE)
+_LEAST_ANSWER = 3  # an answer's error, unlike an input's, reaches what the operator doesn't see
 _LOST = 1.4  # rounding to b bits loses about this over 2**b of a difference's norm
-UNDAMPED = 0.1  # of the allowance
+_UNDAMPED = 0.1  # of the allowance
 FAINTEST = 0.035
 """The least `share_of_cap` at which whole inputs may be rounded to 16 bits. Hits are rare below."""
 # The same where the operator's own work is rounded too, which more than doubles the noise. It must
@@ -17,14 +20,28 @@ _SHRINKING = 16.0
 _READS = 8.0
 
 
-def bits_for(distance: np.ndarray, allowed: np.ndarray, pooled: bool) -> int:
+class Bits(NamedTuple):
+    """The widths of one call's differences, on their way to the owners and back."""
+
+    inputs: int
+    answers: int
+
+
+def bits_for(distance: np.ndarray, allowed: np.ndarray, pooled: bool, damped: bool) -> int:
     """The fewest bits that round differences of these norms to within the `allowed` errors.
 
-    `pooled` locations are parts of one unknown, so only their total error matters.
+    `pooled` locations are parts of one unknown, so only their total error matters. Only a `damped`
+    solver uses up its allowance.
     """
+    widths = WIDTHS[:-1] if pooled and damped else (4, 8, 16)
     if pooled:
         distance, allowed = np.array([np.linalg.norm(distance), np.linalg.norm(allowed)])
-    return next((b for b in WIDTHS[:-1] if np.all(_LOST / 2**b * distance <= allowed)), WHOLE)
+        allowed = allowed * (1 if damped else _UNDAMPED)
+    return next((b for b in widths if np.all(_LOST / 2**b * distance <= allowed)), WHOLE)
+
+
+def both_ways(bits: int) -> Bits:
+    return Bits(bits, max(bits, _LEAST_ANSWER))
 
 
 def bears_16_bits(contrast: float, tolerance: float, already: bool) -> bool:

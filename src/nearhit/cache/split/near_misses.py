@@ -13,6 +13,7 @@ own into the next message. If a stored row fails its checksum, the location trav
 import math
 import threading
 import time
+import timeit
 from collections.abc import Callable
 from concurrent.futures import Executor
 from typing import NamedTuple
@@ -20,12 +21,14 @@ from typing import NamedTuple
 import numpy as np
 
 from nearhit.cache.local.rows import OWED_BITS, Owed, SealedRows, code_bytes, unpack
+from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.split.results import InPlace, SplitLayout
 from nearhit.parallel import in_runs
 
 Take = Callable[[slice, np.ndarray], None]
 Work = Callable[[int, np.ndarray, np.ndarray], None]
-_WIDEST = 16  # bits
+_WIDEST = 16  # bits, of one code or of two unequal ones together
+_SAMPLE_BYTES = 8 << 20  # the most that a node sends to time its link
 
 
 class Stages(NamedTuple):
@@ -37,7 +40,8 @@ class Stages(NamedTuple):
     exchange: Callable[[list[int], np.ndarray, Work, np.ndarray], None]
     """`exchange(locations, source, work, target)` is collective. It joins all nodes' rows of each
     `source[location]` on one node, always the same, calls `work(location, joined, result)` there,
-    and deals the rows of `result` out to `target[location]`. The two may be the same array."""
+    and deals the rows of `result` out to `target[location]`. The two may be the same array, or
+    have rows of different sizes."""
     operate: Callable[[int, np.ndarray], None]
     """`operate(location, whole)` replaces a whole input by its result."""
     damped: bool = False
@@ -79,38 +83,39 @@ class NearMisses:
         in_runs(clear, count, pool)
 
     def send(
-        self, places: np.ndarray, bits: int, out: np.ndarray, stages: Stages, pool: Executor | None
+        self, places: np.ndarray, bits: Bits, out: np.ndarray, stages: Stages, pool: Executor | None
     ) -> tuple[np.ndarray, np.ndarray]:
         """Collective. Bring `out[places]` up to date by differences.
 
         Returns where this node found damage, and its share of `compare_results` for `places`.
         """
-        shape = (*out.shape[:2], code_bytes(self._width, bits))
-        codes = self._codes[: math.prod(shape)].reshape(shape)
+        codes = answers = self._code_array(bits.inputs, 0)
+        if bits.answers != bits.inputs:
+            answers = self._code_array(bits.answers, codes.size)
         damaged, squares = np.zeros(len(out), bool), np.zeros((3, len(places)))
 
         def encode(rows: slice, block: np.ndarray) -> None:
             held = self._held[:, rows]
-            found = self._held_sums.send(held, block, codes[:, rows], bits, places, rows)
+            found = self._held_sums.send(held, block, codes[:, rows], bits.inputs, places, rows)
             damaged[places[found.damaged > 0]] = True
 
         def answer(location: int, difference: np.ndarray, reply: np.ndarray) -> None:
             if (whole := getattr(self._scratch, "whole", None)) is None:
                 whole = self._scratch.whole = np.empty(self._shape, np.float32)
-            unpack(difference, bits, whole)
+            unpack(difference, bits.inputs, whole)
             stages.operate(location, whole)
             if location not in self._owed:
                 self._owed[location] = Owed(len(whole), self._width)
-            if self._owed[location].answer(whole, reply, bits).damaged.any():
+            if self._owed[location].answer(whole, reply, bits.answers).damaged.any():
                 damaged[location] = True
 
         def add(part: slice) -> None:
-            found = self._results.sums.take(out, codes, bits, places[part])
+            found = self._results.sums.take(out, answers, bits.answers, places[part])
             damaged[places[part][found.damaged > 0]] = True
             squares[:, part] = found.added, found.added, found.size
 
         stages.make(places, encode)
-        stages.exchange(places.tolist(), codes, answer, codes)
+        stages.exchange(places.tolist(), codes, answer, answers)
         in_runs(add, len(places), pool)
         return damaged, squares
 
@@ -130,14 +135,21 @@ class NearMisses:
         stages.exchange(places.tolist(), self._held, operate, out)
         self._results.sums.seal(out, places)
 
+    def _code_array(self, bits: int, start: int) -> np.ndarray:
+        shape = (*self._held.shape[:2], code_bytes(self._width, bits))
+        return self._codes[start : start + math.prod(shape)].reshape(shape)
+
 
 def time_link(layout: SplitLayout, nodes: int, out: np.ndarray, stages: Stages) -> np.ndarray:
     """Collective. Seconds for one location to travel whole, and to be read once on this node."""
     sample = np.arange(min(nodes, layout.locations))
-    out[sample] = 0
-    sums = SealedRows(layout.locations, layout.rows, layout.width)
+    # Only the start of each row travels, since a slow link is slow for a few megabytes too.
+    share = _SAMPLE_BYTES / (4 * len(sample) * math.prod(layout.shape) / nodes)
+    width = math.ceil(min(share, 1) * layout.width)
+    pieces = np.full((len(sample), layout.rows, width), 0, np.float32)
+    sums = SealedRows(len(sample), layout.rows, width)
     began = time.perf_counter()
-    stages.exchange(sample.tolist(), out, lambda *_: None, out)
-    travelled = time.perf_counter()
-    sums.seal(out, sample)
-    return np.diff([began, travelled, time.perf_counter()]) / len(sample)
+    stages.exchange(sample.tolist(), pieces, lambda *_: None, pieces)
+    travelling = time.perf_counter() - began
+    reading = min(timeit.repeat(lambda: sums.seal(pieces, sample), number=1, repeat=3))
+    return np.array([travelling, reading]) / len(sample) * layout.width / width

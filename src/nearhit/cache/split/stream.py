@@ -18,7 +18,7 @@ from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.policy.solver_watch import SolverWatch
 from nearhit.cache.split.group import Group, any_node
-from nearhit.cache.split.near_misses import NearMisses, Stages
+from nearhit.cache.split.near_misses import NearMisses, Stages, Work
 from nearhit.cache.split.results import SplitResults
 
 
@@ -44,7 +44,7 @@ class Stream:
     cap: float = 1.0  # the share of the cap on errors that it gets
     contrast: float = 0.0  # the `share_of_cap` of its last inputs
     near: NearMisses | None = None
-    bits: list[int] = field(default_factory=list)  # of each call's near misses
+    bits: list[int] = field(default_factory=list)  # of the inputs of each call's near misses
 
     def by_computing(
         self,
@@ -74,35 +74,53 @@ class Stream:
         stages: Stages,
         pool: Executor | None,
     ) -> Outcome:
-        """The nodes vote on what to send, and afterwards on whether all they used was sound."""
-        fit, wanted = decision.fit, np.flatnonzero(decision.reuse)
-        missing = np.ones(len(out), bool)
-        missing[wanted] = ~self.results.fetch(wanted, fit, out, pool)
+        """The nodes vote on what to send, and afterwards on whether all they used was sound.
+
+        Hits are verified ahead of need, while the misses travel.
+        """
+        fit = decision.fit
         # Without an entry, the difference is from zero.
-        distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * missing
-        undamped = decision.pooled and not stages.damped
-        allowed = decision.allowed_rounding * (rounding.UNDAMPED if undamped else 1)
-        bits = rounding.bits_for(distance, allowed, decision.pooled)
+        distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * ~decision.reuse
+        allowed = decision.allowed_rounding
+        width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped)
         shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
         missing, shrunk, widths = any_node(
-            self.group, missing, shrunk, np.equal(rounding.WIDTHS, bits)
+            self.group, ~decision.reuse, shrunk, np.equal(rounding.WIDTHS, width)
         )
-        bits = rounding.WIDTHS[np.flatnonzero(widths)[-1]]
+        bits = rounding.both_ways(rounding.WIDTHS[np.flatnonzero(widths)[-1]])
         if self.watch:
             shrunk |= self.watch.due_whole(missing, decision)
-        whole = missing & (shrunk | (bits == rounding.WHOLE))
+        whole = missing & (shrunk | (bits.answers == rounding.WHOLE))
+        unverified, late = ~missing, self.results.late
+
+        def verify() -> None:
+            places = np.flatnonzero(unverified)
+            unverified[places] = ~self.results.fetch(places, fit, out, pool)
+
+        def exchange(places: list[int], source: np.ndarray, work: Work, into: np.ndarray) -> None:
+            ahead = pool.submit(verify) if pool else None
+            stages.exchange(places, source, work, into)
+            if ahead:
+                ahead.result()
+                self.results.late = late  # nothing was waiting for those
 
         began = time.perf_counter()
         sent, squares = np.flatnonzero(missing & ~whole), np.zeros((3, 0))
+        damaged = np.zeros(len(out), bool)
         if len(sent):
-            damaged, squares = near.send(sent, bits, out, stages, pool)
-            whole |= any_node(self.group, damaged)[0]
-            sent, squares = sent[~whole[sent]], squares[:, ~whole[sent]]
+            damaged, squares = near.send(sent, bits, out, stages._replace(exchange=exchange), pool)
+        computing = time.perf_counter() - began
+        verify()
+        whole |= any_node(self.group, damaged | unverified)[0]
+        missing |= whole
+        sent, squares = sent[~whole[sent]], squares[:, ~whole[sent]]
+        began = time.perf_counter()
         if whole.any():
             near.send_whole(np.flatnonzero(whole), out, stages)
+        computing += time.perf_counter() - began
         near.largest = np.where(whole, fit.norm, np.maximum(near.largest, fit.norm))
         self.results.keys[missing, 0] = keys[missing]
-        self.bits.append(bits)
+        self.bits.append(bits.inputs)
         if self.watch and decision.pooled and len(sent):
             self.path.has_reused = True  # coarse rounding can upset a solver as a hit can
-        return Outcome(~missing, sent, squares, time.perf_counter() - began)
+        return Outcome(~missing, sent, squares, computing)

@@ -3,7 +3,7 @@
 An owner takes its planes in groups: it asks every node for its pieces of a group, works on the
 group and sends the pieces back. A few groups are under way at a time, so transfers overlap work, a
 node holds only a few whole planes, and nothing is sent that the receiver has no room for. One
-message carries all of a node's pieces of a group, since a message costs as much as 300 KB.
+message carries all of a node's pieces of a group, since a message costs as much as 100 KB.
 Where memory is spare, the first groups are sent unasked, so a node that is ready doesn't wait.
 """
 
@@ -21,9 +21,10 @@ from nearhit.recon.comm.mesh import Mesh, Tag
 from nearhit.recon.partition import batches, length
 from nearhit.state.offload.pager import in_memory
 
-_LANES = 4  # groups under way at a time, if they are small; otherwise half as many
+_LANES = 4  # groups under way at a time, if they are small or memory is spare; otherwise half
 _GROUP_BYTES = 24 << 20
-_MESSAGE_BYTES = 256 << 10
+_MESSAGE_BYTES = 128 << 10
+_MOST_SPARE = 512 << 20
 
 
 def group_size(plane_bytes: int, threads: int, nodes: int) -> int:
@@ -39,7 +40,7 @@ class SocketExchange:
         self, mesh: Mesh, pool: Executor, threads: int, allocate: Allocate, spare: int = 0
     ) -> None:
         """`threads`, and the `spare` bytes for unasked pieces, must be the same on every node."""
-        self._spare = min(spare, 2 * _GROUP_BYTES)
+        self.spare = min(spare, _MOST_SPARE)
         self._mesh, self._pool, self._threads, self._allocate = mesh, pool, threads, allocate
         self._owners = {n: ThreadPoolExecutor(n, "owner") for n in (_LANES // 2, _LANES)}
         self._offered: dict[tuple[int, int], list[np.ndarray]] = {}
@@ -67,14 +68,16 @@ class SocketExchange:
         call = mesh.next_call()
         each = max(_plane_bytes(source), _plane_bytes(target))
         most = group_size(each, self._threads, mesh.size)
-        lanes = _LANES if most * each <= _GROUP_BYTES // 2 else _LANES // 2
+        # A lane holds a group's sources and targets, and early pieces wait beside them.
+        roomy = 3 * _LANES * most * each <= self.spare
+        lanes = _LANES if roomy or most * each <= _GROUP_BYTES // 2 else _LANES // 2
         groups = [self._groups(planes, rank, most) for rank in range(mesh.size)]
         awaited = [(peer, n, group) for peer in self._order for n, group in enumerate(groups[peer])]
         for peer, number, group in awaited:
             self._offered[peer, number] = [source.local[plane] for plane in group]
             mesh.expect(peer, ("result", call, number), [target.local[plane] for plane in group])
         # An owner asks for a later group only once it has every node's pieces of an earlier one.
-        unasked = lanes if lanes * most * each <= self._spare else 0
+        unasked = lanes if lanes * most * each <= self.spare else 0
         if not unasked:
             mesh.barrier()
         for peer, number, _ in sorted(awaited, key=lambda each: each[1]):
@@ -90,7 +93,8 @@ class SocketExchange:
                 lambda i: work(group[i], sources[i], targets[i]), range(len(group)), self._pool
             )
             self._push(("result", call, number), group, target, targets)
-            release("target")
+            if not roomy:
+                release("target")
 
         parallel_map(process, range(len(groups[mesh.rank])), self._owners[lanes])
         for peer, number, _ in awaited:

@@ -89,6 +89,7 @@ class Normal:
         needed = solves * memory_needed(geometry.planes, most_rows, 2 * geometry.n)
         needed += solves * seam_bytes(geometry.nz, geometry.n)
         apart = isinstance(workspace.exchange, SocketExchange) and workspace.mesh.size > 1
+        needed += workspace.exchange.spare if isinstance(workspace.exchange, SocketExchange) else 0
         self._differences = apart and needed <= workspace.budget.spare
 
     def apply(self, rows: np.ndarray, solve: int, zero: bool = False) -> Stack:

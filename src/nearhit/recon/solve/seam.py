@@ -15,7 +15,7 @@ _ONE = np.zeros(1, np.int64)
 
 def halo_bits(plane_bits: int | None) -> int:
     """A halo's errors all fall on two rows. With only the planes' bits they show as a seam."""
-    return min(2 * (plane_bits or 0), WHOLE)
+    return next((bits for bits in (8, 16) if bits >= 2 * plane_bits), WHOLE) if plane_bits else 0
 
 
 def seam_bytes(nz: int, n: int) -> int:
