@@ -28,10 +28,12 @@ _SHORT_SOLVE = 40  # rounds that are counted on where the length is not known
 PROBE_ROUNDS = 6
 _PROBE_SPACING = 3  # from the start of one probe to that of the next, in probes
 _OPENING = 2 * PROBE_ROUNDS  # rounds in which a solve's first hits are waited for
+_LASTING = 2 * _OPENING  # rounds over which an advance is spread
 _MANY_CALLS = 6  # in a round; with fewer, the locations can't be probed a part at a time
 _OVERRUN = 1.2  # of a round's budget, after which its further calls bypass the cache
 _CONVINCING_CALLS, _CONVINCING_RATIO = 6, 2.0  # enough to act on before the round ends
 _GROWTH = 3  # of the share, after a round that paid on thinner evidence
+_WARMING = 3  # rounds before a location's first hit
 _SEARCH_BUDGET = 0.01  # the share of the recompute time that may go on searches that find nothing
 _OVERDRAFT, _MOST_CREDIT = 4, 20  # recomputes
 _ONE_SEARCH = 0.0025  # seconds; the account's limits count a recompute as at least this
@@ -130,7 +132,7 @@ class CostModel:
         self._opened = -math.inf  # the round in which the share last rose to all locations
         self._probe = 0  # which locations are probed
         self._gain_on_opening = -math.inf
-        self._in_debt = False
+        self._in_debt = self._leapt = False
         self.settled = True  # whether the inputs have come near enough to try the advance on
         self._far = 0  # lookups in a row
         self._advanced = 0.0  # seconds of the advance that have been spent
@@ -189,7 +191,7 @@ class CostModel:
         share, gain = self.share, self._evidence[1] - self._evidence[2]
         self.rounds += 1
         if gain > max(0, -self._last_gain):
-            self._open(min(1.0, _GROWTH * share))
+            self._open(min(1.0, max(_GROWTH * share, self._leap())))
         elif gain > 0:  # hits may be starting
             self._open(share)
         elif gain < 0 and in_debt and self._evidence[0] >= _CONVINCING_CALLS:
@@ -206,7 +208,7 @@ class CostModel:
         due = self._iteration % PROBE_ROUNDS == 0 and self.rounds >= PROBE_ROUNDS
         if self._expected_rounds and not self._probe:  # the first lasts as long as the advance
             due = True
-        if due and not (self._advancing or self._paying):
+        if due and not (self._advancing or self._paying or self._scouting):
             self._probe = 1 + self._iteration // (_PROBE_SPACING * PROBE_ROUNDS)
         self._plan()
 
@@ -221,12 +223,26 @@ class CostModel:
     def _advancing(self) -> bool:
         return self.settled and self._far < _ALL_FAR and self._advanced <= self._advance
 
+    @property
+    def _scouting(self) -> bool:
+        """Whether the first locations stay in use, as a solver is believed only after a while."""
+        calls = self._last_round.calls
+        return self.rounds < _OPENING and calls >= _MANY_CALLS and self.share * calls >= 0.5
+
     def _owes(self) -> bool:
         return self.spent - self.saved > max(self._advance, _LOSS_LIMIT * self._work)
 
     @property
     def _paying(self) -> bool:
         return self.rounds < self._paying_until
+
+    def _leap(self) -> float:
+        """The share of locations that one more advance warms up. It is granted once."""
+        if self._leapt or not self._many_calls or self.share >= 1:
+            return 0.0
+        self._leapt = True
+        round_cost = self._round.work * self._recent_spent / self._recent_work
+        return self._advance / (_WARMING * round_cost) if round_cost else 1.0
 
     def _open(self, share: float) -> None:
         """Use the cache at this share of the locations, for long enough that they warm up.
@@ -269,7 +285,7 @@ class CostModel:
             return math.inf
         usual = _PROBE_SPACING * PROBE_BUDGET * self._caution
         if self._advancing:
-            lasting = _UNEVEN * _LOSS_LIMIT * (self._expected_rounds or _SHORT_SOLVE) / _OPENING
+            lasting = _UNEVEN * _LOSS_LIMIT * (self._expected_rounds or _SHORT_SOLVE) / _LASTING
             return max(lasting, usual) if self._many_calls else math.inf
         if self._recent_spent <= _LOSS_LIMIT * self._recent_work:
             return math.inf
