@@ -4,6 +4,7 @@
 
 A computation takes 2 ms. The ratio is of the whole loop's time to the time inside computations,
 both from the same run, so that a change in the machine's speed cancels. Answers are spot-checked.
+The control is the same loop with no cache, and nothing is taken off for it.
 """
 
 import logging
@@ -58,6 +59,16 @@ def wrapped(
         return (time.perf_counter() - started) / function.seconds, cache.stats()
 
 
+def control(size: int, locations: int, near: bool, told: bool) -> tuple[float, dict]:
+    xs, function = inputs(size, near), Doubling()
+    started = time.perf_counter()
+    for i in range(max(ITERATIONS, 2000 // locations)):
+        for location in range(locations):
+            x = xs[(i + location) % len(xs)]
+            assert function(x)[-1] == 2 * x[-1]
+    return (time.perf_counter() - started) / function.seconds, {"lookups": 0, "bypassed": 0}
+
+
 def undeclared(size: int, locations: int, near: bool, told: bool) -> tuple[float, dict]:
     """A symmetric operator with no `solver`, whose blends take further passes."""
     return wrapped(size, locations, near, told, None)
@@ -98,6 +109,7 @@ def main() -> None:
     logging.getLogger("nearhit").setLevel(logging.ERROR)
     worst = 0.0
     for run, kilobytes, locations in [
+        (control, 512, 32),
         (wrapped, 64, 32),
         (wrapped, 512, 32),
         (wrapped, 4096, 32),

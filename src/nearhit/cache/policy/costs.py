@@ -21,6 +21,7 @@ from nearhit.cache.policy.counts import Counts
 PROBE_BUDGET = 0.015
 _UNEVEN = 0.6  # of each budget, where clients probe different numbers of locations
 _LOSS_LIMIT = 0.0175  # of the compute time; probes are rarer while more has been lost
+_MOST_LOSS = 0.02  # of it, where a probe takes whole rounds and so can't be made small
 _FADE = 0.9
 _OUTLIER = 3  # times the cheapest miss; a dearer call has met new memory or lost its core
 _ALL_FAR = 8  # lookups in a row that found nothing near, after which little is hoped for
@@ -137,6 +138,7 @@ class CostModel:
         self._far = 0  # lookups in a row
         self._advanced = 0.0  # seconds of the advance that have been spent
         self._least_spent = math.inf  # on a miss
+        self._usual_loss = 0.0  # with outliers cut down, so that no one call ends all probing
 
     def record(
         self, work: float, spent: float | None, saved: float = 0.0, warming: bool = False
@@ -156,6 +158,7 @@ class CostModel:
             self._least_spent = min(self._least_spent, spent)
         usual = min(spent, _OUTLIER * self._least_spent)
         self._recent_spent = _FADE * self._recent_spent + usual
+        self._usual_loss += usual - saved
         self._advanced += spent * self._advancing
         self.spent += spent
         self.saved += saved
@@ -212,6 +215,10 @@ class CostModel:
             self._probe = 1 + self._iteration // (_PROBE_SPACING * PROBE_ROUNDS)
         self._plan()
 
+    def end_warm_up(self) -> None:
+        """The inputs show no sign of settling."""
+        self._warm_up_rounds = 0
+
     def settle(self) -> None:
         """The inputs have come near one another, so the advance starts now."""
         self.settled, self._far = True, 0
@@ -226,8 +233,14 @@ class CostModel:
     @property
     def _scouting(self) -> bool:
         """Whether the first locations stay in use, as a solver is believed only after a while."""
-        calls = self._last_round.calls
-        return self.rounds < _OPENING and calls >= _MANY_CALLS and self.share * calls >= 0.5
+        if self.rounds >= _OPENING or self._last_round.calls < _MANY_CALLS:
+            return False
+        return self._overhead <= _PROBE_SPACING * PROBE_BUDGET * _UNEVEN * self._last_round.calls
+
+    @property
+    def _overhead(self) -> float:
+        """What using the cache adds to a call, as a share of its work."""
+        return self._recent_spent / self._recent_work if self._recent_work else 0.0
 
     def _owes(self) -> bool:
         return self.spent - self.saved > max(self._advance, _LOSS_LIMIT * self._work)
@@ -241,7 +254,7 @@ class CostModel:
         if self._leapt or not self._many_calls or self.share >= 1:
             return 0.0
         self._leapt = True
-        round_cost = self._round.work * self._recent_spent / self._recent_work
+        round_cost = self._round.work * self._overhead
         return self._advance / (_WARMING * round_cost) if round_cost else 1.0
 
     def _open(self, share: float) -> None:
@@ -271,6 +284,13 @@ class CostModel:
         expected_work = self._work * (self._expected_rounds or _SHORT_SOLVE) / (self.rounds + 1)
         return max(self._grace, self._caution * _LOSS_LIMIT * expected_work)
 
+    def _can_afford_a_round(self) -> bool:
+        """A new probe must also be able to last until its first hit."""
+        rounds = 1 if self.share else _WARMING + 1
+        work = max(self._round.work, self._last_round.work)
+        whole = max(self._work, (self._expected_rounds or _SHORT_SOLVE) * work)
+        return self._usual_loss + rounds * self._overhead * work <= _MOST_LOSS * whole
+
     @property
     def _many_calls(self) -> bool:
         return self._round.calls >= _MANY_CALLS or self._last_round.calls >= _MANY_CALLS
@@ -289,6 +309,8 @@ class CostModel:
             return max(lasting, usual) if self._many_calls else math.inf
         if self._recent_spent <= _LOSS_LIMIT * self._recent_work:
             return math.inf
+        if not (self._many_calls or self._paying or self._can_afford_a_round()):
+            return 0.0
         if self.rounds >= _OPENING and self._iteration // PROBE_ROUNDS % _PROBE_SPACING:
             return 0.0
         return usual / 3 if self._in_debt or self._far >= _ALL_FAR else usual

@@ -11,6 +11,7 @@ from nearhit.cache.policy.gates import CAUTIOUS
 _MEMORY = 0.75  # of the heading, from one call to the next
 _SMOOTH_STEPS = 6  # in a row; inner loops and quasi-Newton methods take a few by chance
 _UNMISTAKABLE = 0.05  # a bend so slight that one step is enough
+_OBTUSE = 1.2  # at 1, two steps are at right angles
 _STRAIGHT_BACK = 0.99  # a cosine
 _LEAST_BACK = 0.02  # a smaller return is no trial, and one nearly in full is another sequence
 
@@ -75,6 +76,11 @@ class SolverPath:
     def is_smooth(self) -> bool:
         """Whether enough steps in a row have each been like the one before."""
         return self._smooth_steps >= _SMOOTH_STEPS
+
+    def turns_back(self, travel: Each) -> bool:
+        """Whether the step in `travel` goes against the last, as FISTA's first steps never do."""
+        step, _, turn = map(self.each.total, travel[:3])
+        return bool(turn > _OBTUSE * (step + self.each.total(self.step * self.step)))
 
     def count_smooth_steps(self, travel: Each) -> None:
         """Take in what `follow` last returned, summed over the parts of an input."""

@@ -83,7 +83,7 @@ class SplitOperator:
             for each in watches
         ]
         grace = _GRACE if context.cost_rule else math.inf
-        self._costs = CostModel(grace, context.iterations, _WARM_UP)
+        self._costs = CostModel(grace, context.iterations, _WARM_UP * gates.lag)
         self._unsummed: _Measurements | None = None
         self._key_seconds = 0.0
         self.wants_keys = True
@@ -308,6 +308,8 @@ class SplitOperator:
         decide = partial(solve.policy.decide, solve.path, len(solve.hits), travel, size, fit)
         if not watch:
             return decide()
+        if solve.path.turns_back(travel):
+            self._costs.end_warm_up()
         watch.contrast = solve.contrast
         watch.line_search.judge(retreat)
         decision = decide(again=watch.again, searching=watch.line_search.seen)
