@@ -180,4 +180,5 @@ class Operator:
 
     def stats(self) -> dict[str, Any]:
         """Counts, and for a wrapped function its audited errors and why the cache steps aside."""
-        return self._entries.counts.as_dict() | (self._wrapped.report() if self._wrapped else {})
+        report = self._wrapped.report() if self._wrapped else {}  # which also updates the counts
+        return self._entries.counts.as_dict() | report

@@ -116,6 +116,7 @@ class CostModel:
             iterations.start if iterations else 0
         ) + job % _PROBE_SPACING * PROBE_ROUNDS
         self.share = 1.0  # of the locations, that use the cache now
+        self.shift = 0.0  # those whose position plus this, modulo 1, is under the share
         self._allowed_loss = math.inf  # in this round, as a share of its work
         self.saved = 0.0
         self.spent = 0.0
@@ -318,7 +319,7 @@ class CostModel:
     def _plan(self) -> None:
         """Work out what `allows` needs. Most calls bypass the cache, and have no time for that."""
         budget = self._budget()
-        self.share, self._allowed_loss = 1.0, math.inf
+        self.share, self._allowed_loss, self.shift = 1.0, math.inf, self._probe * _GOLDEN
         if budget < math.inf:
             self.share = min(1.0, budget * self._recent_work / self._recent_spent)
             if self._paying:
@@ -328,7 +329,7 @@ class CostModel:
 
     def allows(self, position: float) -> bool:
         """Whether a location uses the cache now. `position` is its own fixed number in [0, 1)."""
-        if (position + self._probe * _GOLDEN) % 1 >= self.share:
+        if (position + self.shift) % 1 >= self.share:
             return False
         work = max(self._round.work, self._last_round.work)
         return self._allowed_loss == math.inf or self._round.loss <= self._allowed_loss * work

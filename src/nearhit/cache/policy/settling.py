@@ -4,7 +4,7 @@ A solver's first steps are too long for any reuse. This only tells the cost mode
 wrong guess costs time and never changes an answer.
 """
 
-from collections.abc import Hashable
+from collections.abc import Container, Hashable
 
 import numpy as np
 
@@ -27,19 +27,18 @@ class SettlingWatch:
         self._samples: dict[Hashable, tuple[np.ndarray, np.ndarray, int]] = {}
         self._last_round = 0  # in which there was something to compare
 
-    def ignores(self, site: Hashable, now: int) -> bool:
-        """Whether a call of round `now` can tell nothing, so that it need not be taken in."""
+    def watched(self, now: int) -> Container[Hashable] | None:
+        """The sites whose calls are to be taken in, in round `now`. None stands for all."""
         if now > _EARLY and now % _SELDOM > 1:
-            if self._last_round != now:
-                self._samples.clear()
-                self._last_round = now
-            return True
-        unwatched = len(self._samples) >= _LOCATIONS and site not in self._samples
-        return unwatched and now <= self._last_round + _PATIENCE
+            self._samples.clear()
+            self._last_round = now
+            return ()
+        chosen = len(self._samples) >= _LOCATIONS and now <= self._last_round + _PATIENCE
+        return self._samples if chosen else None
 
     def has_settled(self, site: Hashable, x: np.ndarray, now: int) -> bool:
         """Take in a call of round `now`. True if it is near the last, or nothing can be told."""
-        if self.ignores(site, now):
+        if (watched := self.watched(now)) is not None and site not in watched:
             return False
         known = self._samples.get(site)
         if known is None and len(self._samples) >= _LOCATIONS:

@@ -3,8 +3,8 @@
 import functools
 import logging
 import time
-from collections import OrderedDict
-from collections.abc import Callable, Hashable
+from collections import OrderedDict, deque
+from collections.abc import Callable, Container, Hashable
 from itertools import compress
 from typing import Any, NamedTuple
 
@@ -27,6 +27,7 @@ from nearhit.cache.wrap.offers import Offer, Offers
 log = logging.getLogger("nearhit.cache")
 
 _SETTLING_CALLS = 2  # these also pay, once, for connections and first use of memory
+_FLOATS = tuple(map(np.dtype, "fdFD"))
 _LONG_GAP = 4  # bypassed calls, whose mean step would make the next look like a sharp bend
 
 
@@ -59,16 +60,37 @@ class Reuser:
         self._locations: OrderedDict[Hashable, Location] = OrderedDict()
         self._idle_iterations = 0  # without a call
         self._calls = 0  # in this round
+        self._passed: deque[Location | None] = deque()  # of calls that are yet to be counted
+        self._watched: Container[Hashable] | None = None  # that may not pass by; None for all
         self._warnings: set[str] = set()
 
     def wrap(self, function: Callable[..., Any], copy: bool) -> Callable[..., Any]:
         described, costs = Function(function, self._declared.name), self._costs
+        alone, placed = described.takes_input_alone, described.takes_location_alone
+        locations, passed, plain = self._locations, self._passed, np.ndarray
 
         @functools.wraps(function, updated=())
         def reusing(*args: Any, **kwargs: Any) -> Any:
-            entered = time.monotonic()
-            if costs.share < 1 and (returned := self._pass_by(described, args, kwargs)):
+            # A plain call that bypasses the cache runs with cold processor caches, where each
+            # further function costs microseconds. So it only leaves a note, to be counted later.
+            if (
+                (share := costs.share) < 1
+                and (watched := self._watched) is not None
+                and len(args) == 1
+                and type(x := args[0]) is plain
+                and x.dtype in _FLOATS
+                and len(kwargs) == ("location" in kwargs)
+                and (alone or (placed and kwargs))
+                and type(location := kwargs.get("location")).__hash__ is not None
+                and (place := locations.get((location,))) not in watched
+                and (not share or (place and (place.position + costs.shift) % 1 >= share))
+            ):
+                passed.append(place)
+                returned = [function(x) if alone else function(x, **kwargs)]
+                if type(returned[0]) is not plain or returned[0].dtype not in _FLOATS:
+                    values.check_result(returned[0], described.result_label)
                 return values.private(returned)
+            entered = time.monotonic()
             result, hit = self._call(entered, call := Call(described, args, kwargs), copy)
             if hit and is_past(hit.due):
                 return self._withdraw(call, hit)
@@ -79,16 +101,18 @@ class Reuser:
 
     def next_iteration(self) -> None:
         with self._lock:
+            self._count_passed()
             self._offers.told_of_iterations = True
             if self._calls:
                 self._next_round()
             else:
                 self._idle_iterations += 1
                 self._costs.skip_round()
+            self._choose_watched()
 
     def finish(self) -> None:
         """Raise if a false declaration may have sent the solve off course."""
-        done = self._costs.rounds + self._idle_iterations + bool(self._calls)
+        done = self._costs.rounds + self._idle_iterations + bool(self._calls or self._passed)
         # Otherwise the rounds are just an estimate.
         counted = self._offers.told_of_iterations or len(self._locations) == 1
         check, self._check = self._check, None
@@ -97,61 +121,42 @@ class Reuser:
 
     def report(self) -> dict[str, Any]:
         with self._lock:
+            self._count_passed()
             return self._policy.report() | self._costs.report(self._counts)
 
-    def _pass_by(
-        self, function: Function, args: tuple[Any, ...], kwargs: dict[str, Any]
-    ) -> list[Any] | None:
-        """Compute as `Call.compute` does, if this is a plain call that is to bypass the cache.
-
-        This runs with cold processor caches, where each line that it touches counts.
-        """
-        if len(args) != 1 or type(x := args[0]) is not np.ndarray or x.dtype.kind not in "fc":
-            return None
-        if len(kwargs) != ("location" in kwargs) or not self._offers.told_of_iterations:
-            return None
-        if not (function.takes_input_alone or (kwargs and function.takes_location_alone)):
-            return None
-        costs = self._costs
-        try:
-            place = self._locations.get((kwargs.get("location"),))
-        except TypeError:  # `Call` says what is wrong with it
-            return None
-        if costs.share and (place is None or costs.allows(place.position)):
-            return None
-        if not (costs.settled or self._settling.ignores(place, costs.rounds)):
-            return None
-        self._calls += 1
-        started = time.perf_counter()
-        returned = [function.run(x) if function.takes_input_alone else function.run(x, **kwargs)]
-        if type(returned[0]) is not np.ndarray or returned[0].dtype.kind not in "fc":
-            values.check_result(returned[0], function.result_label)
-        self._count_bypassed(place, time.perf_counter() - started)
-        return returned
+    def _count_passed(self) -> None:
+        """Catch up with the calls that have passed by. Hold the lock."""
+        while self._passed:
+            self._calls += 1
+            self._count_bypassed(self._passed.popleft(), self._costs.recompute)
 
     def _count_bypassed(self, place: Location | None, seconds: float) -> None:
-        with self._lock:
-            self._counts.bypassed += 1
-            self._costs.record(seconds, None)
-            if place is not None:
-                place.bypassed += 1
-                if place.streak:
-                    place.streak = 0
-                    self._offers.forget(place)
+        self._counts.bypassed += 1
+        self._costs.record(seconds, None)
+        if place is not None:
+            place.bypassed += 1
+            place.streak = 0
+            self._offers.forget(place)
+
+    def _choose_watched(self) -> None:
+        costs = self._costs
+        watched = () if costs.settled else self._settling.watched(costs.rounds)
+        self._watched = watched if self._offers.told_of_iterations else None
 
     def _call(self, entered: float, call: Call, copy: bool) -> tuple[Any, _Hit | None]:
         started, counts = time.perf_counter(), self._counts
         with self._lock:
+            self._count_passed()
             costs, place = self._costs, self._locations.get(call.site)
             expected = place is not None or not costs.rounds
             if not self._offers.told_of_iterations:
                 self._guess_round(place)
             self._calls += 1
             place = place or self._new_location(call)
-            if not costs.settled and self._settling.has_settled(
-                place, call.inputs[0], costs.rounds
-            ):
-                costs.settle()
+            if not costs.settled:
+                if self._settling.has_settled(place, call.inputs[0], costs.rounds):
+                    costs.settle()
+                self._choose_watched()
             allowed = costs.allows(place.position) and self._is_own(call, place)
         deadline = deadline_for(entered, call.inputs, len(call.inputs) > 1) if allowed else 0.0
         x = Input.of(call, self._entries) if allowed else None
@@ -159,7 +164,8 @@ class Reuser:
             returned = call.compute()
             if type(returned[0]) is not np.ndarray or returned[0].dtype.kind not in "fc":
                 call.result(returned[0])  # refuses the same results as when the cache is in use
-            self._count_bypassed(place, time.perf_counter() - started)
+            with self._lock:
+                self._count_bypassed(place, time.perf_counter() - started)
             return call.private(returned), None
 
         offer = self._offers.repeated(place, x)
