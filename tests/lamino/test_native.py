@@ -134,6 +134,19 @@ def rounded_case(n):
     return geometry, volume, planes, np.zeros(planes.shape, rounded.DTYPE)
 
 
+@pytest.mark.parametrize("n", [260, 400])
+def test_a_rough_convolution_follows_the_exact_one(n):
+    operator = Planes(rounded_case(n)[0])
+    kernel = np.empty(operator.kernel_shape, np.float32)
+    operator.kernel(1, kernel)
+    exact = np.random.default_rng(n).standard_normal((n, 2, n), np.float32)
+    rough = exact.copy()
+    operator.apply(kernel, exact)
+    operator.apply(kernel, rough, rough=True)
+    assert_close(rough, exact, 1e-4)
+    assert not np.array_equal(rough, exact)
+
+
 @pytest.mark.parametrize("scale", [1e-20, 1, 1e20])
 @pytest.mark.parametrize("n", [16, 22, 64, 150])
 def test_rounded_planes_follow_whole_ones(n, scale):

@@ -126,7 +126,7 @@ INLINE PyObject *with_grid(PyObject *args, const Mode mode) {
                           &lines, &order, &values, &weights))
         return NULL;
     Arrays a = {0};
-    Plane p = take_plane(&a, tables, plane, work);
+    Plane p = take_plane(&a, tables, plane, work, 0);
     Grid g = {.size = 2 * p.m, .pitch = 2 * (2 * p.m + MARGIN)};
     g.cells = TAKE(&a, grid, WRITE, "Zf", 2, g.size + MARGIN, g.size + MARGIN)->buf;
     require(&a, (uintptr_t)g.cells % sizeof(vec) == 0 && g.size < 1 << 20, "grid");

@@ -7,7 +7,7 @@
  *
  * A large work array doesn't stay in the caches. Its strips are then transformed in a few *near*
  * panels that do, so that it is written once and read once by each of the two transforms.
- * A rounded plane's work array is rounded too, and always goes through near panels.
+ * A rounded work array always goes through near panels. A rounded plane has one.
  */
 enum { STRIP_GROUP = 64 / LANES, PANEL_GAP = 3, ROWS_AHEAD = 8 };
 enum { LARGE = 384 }; /* the least width of planes that are streamed past the caches */
@@ -20,7 +20,7 @@ typedef struct {
     Py_buffer *plane;
     cvec *work, *panel, *near; /* `near` is NULL for a small plane */
     Upcoming *upcoming;
-    int rounded;
+    int rounded, coded; /* whether the work array is rounded, and whether the plane is */
 } Plane;
 
 INLINE idx position(const Plane *p, idx sample) {
@@ -88,13 +88,13 @@ static void along_y(const Plane *plane, const Mode mode) {
         for (idx s = first; s < last && mode == INVERSE; s++) transform_strip(p, s, INVERSE);
         for (idx y = 0; y < p->n; y++) {
             float *re = at(p->plane, y, 0), *im = at(p->plane, y, 1);
-            for (int part = 0; part < 2 - p->rounded && (mode == FORWARD || !streaming); part++)
+            for (int part = 0; part < 2 - p->coded && (mode == FORWARD || !streaming); part++)
                 prefetch((float *)at(p->plane, MIN(y + ROWS_AHEAD, p->n - 1), part) + first * LANES,
                          STRIP_GROUP * LANES);
             for (idx s = first, x = s * LANES; s < last; s++, x += LANES)
-                if (p->rounded && mode == FORWARD) {
+                if (p->coded && mode == FORWARD) {
                     put_sample(p, strip_panel(p, s), y, unpacked(load(re + x)));
-                } else if (p->rounded) {
+                } else if (p->coded) {
                     vec codes = packed(get_sample(p, strip_panel(p, s), y));
                     streaming ? stream(re + x, codes) : store(re + x, codes);
                 } else if (mode == FORWARD) {
@@ -171,7 +171,7 @@ static void store_block(const Plane *p, idx block) {
 }
 
 /* Reads (radices, roots, order, factors, origin), the plane and the work array. */
-static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *work) {
+static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *work, int rough) {
     PyObject *radices, *roots, *order, *factors;
     Plane p = {0};
     if (!PyArg_ParseTuple(tables, "OOOOn", &radices, &roots, &order, &factors, &p.origin)) {
@@ -184,8 +184,8 @@ static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *
     Py_buffer *view = TAKE(a, factors, READ, "f", 2, ANY, 3);
     p.factors = view->buf, p.n = view->shape[0], p.strips = (p.n + LANES - 1) / LANES;
     require(a, p.n <= p.m && 0 <= p.origin && p.origin <= p.n, "tables");
-    p.rounded = is_rounded(a, plane);
-    p.plane = TAKE(a, plane, WRITE, p.rounded ? "i" : "f", 1, p.n, 2, p.n);
+    p.coded = is_rounded(a, plane), p.rounded = p.coded || (rough && LANES >= 8);
+    p.plane = TAKE(a, plane, WRITE, p.coded ? "i" : "f", 1, p.n, 2, p.n);
     p.work = take_work(a, work, (p.strips + 1 + STRIP_GROUP) * p.pitch * 2 * LANES + 32 * p.pitch);
     if (a->failed) return p;
     p.panel = p.work + p.strips * p.pitch;
@@ -198,11 +198,12 @@ static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *
 /* A kernel is [block, column, lane]. An even one holds only the first half of the blocks. */
 static PyObject *with_kernel(PyObject *args, int making) {
     PyObject *tables, *plane, *work, *kernel, *columns, *opposite;
-    if (!PyArg_ParseTuple(args, "O!OOOOO", &PyTuple_Type, &tables, &plane, &work, &kernel, &columns,
-                          &opposite))
+    int rough = 0;
+    if (!PyArg_ParseTuple(args, "O!OOOOO|p", &PyTuple_Type, &tables, &plane, &work, &kernel, &columns,
+                          &opposite, &rough))
         return NULL;
     Arrays a = {0};
-    Plane p = take_plane(&a, tables, plane, work);
+    Plane p = take_plane(&a, tables, plane, work, rough);
     Py_buffer *gains = TAKE(&a, kernel, making ? WRITE : READ, "f", 2, ANY, ANY, LANES);
     const int32_t *column = take_indices(&a, columns, 2 * p.m, gains->shape[1])->buf;
     const int32_t *negated = take_indices(&a, opposite, 2 * p.m, gains->shape[1])->buf;

@@ -124,15 +124,16 @@ class Planes:
         rows = frequency % blocks * columns * lanes + frequency // blocks
         return rows[:, None] + lanes * np.array(self._columns)[:, positions][negated.astype(int)]
 
-    def apply(self, kernel: np.ndarray, plane: np.ndarray) -> None:
-        """Replace `plane` by `backproject(project(plane))`."""
+    def apply(self, kernel: np.ndarray, plane: np.ndarray, rough: bool = False) -> None:
+        """Replace `plane` by `backproject(project(plane))`, if `rough` perhaps only to 16 bits."""
         if not self._convolves:
             p = int(kernel.flat[0])
             self.backproject(p, self.project(p, plane), plane)
             return
         release("grid", "quadrant")  # set-up is over, and they are five times a plane's size
         work = plane_work(self.geometry.n, self._fft)
-        self._native.convolve(self._convolution, plane[::-1], work, kernel, *self._columns)
+        rough = rough and self.rounds
+        self._native.convolve(self._convolution, plane[::-1], work, kernel, *self._columns, rough)
 
     def backproject(self, p: int, spectrum: np.ndarray, out: np.ndarray) -> None:
         """Weight plane `p`'s `[angle, column]` spectrum and apply the adjoint of `project`."""
