@@ -6,8 +6,10 @@ import os
 import weakref
 from ctypes import c_int, c_long, c_size_t, c_void_p
 
+HUGE_PAGE = 2 << 20
 _MFD_CLOEXEC = 1
 _MAP_FIXED = 0x10
+_MADV_POPULATE_WRITE, _MADV_COLLAPSE = 23, 25
 _M_MMAP_THRESHOLD = -3
 _MAP_FAILED = c_void_p(-1).value
 _MEMFD_SYSCALLS = {"x86_64": 319, "aarch64": 279, "ppc64le": 360}
@@ -52,6 +54,16 @@ def map_aligned(file: int, size: int, alignment: int, writable: bool) -> tuple[m
 def advise(address: int, size: int, advice: int) -> None:
     """`madvise`, which the kernel may decline. Unlike Python's, it lets other threads run."""
     _libc.madvise(address, size, advice)
+
+
+def populate_huge(address: int, size: int) -> None:
+    """Give shared memory one huge page, by collapsing, which needs a small one to be present.
+
+    Every step is advice: where the kernel declines, pages arrive on first touch.
+    """
+    advise(address, mmap.PAGESIZE, _MADV_POPULATE_WRITE)
+    advise(address, size, _MADV_COLLAPSE)
+    advise(address, size, _MADV_POPULATE_WRITE)
 
 
 def return_freed_arrays() -> None:

@@ -13,11 +13,10 @@ from bisect import bisect_left, insort
 
 from nearhit import libc
 from nearhit.cache.local.entry import EXTENT, Holder
+from nearhit.libc import HUGE_PAGE
 
 GRANULE = 64
-HUGE_PAGE = 2 << 20
 _MOST_EXTENTS = 64
-_MADV_POPULATE_WRITE, _MADV_COLLAPSE = 23, 25
 
 
 def footprint(size: int) -> int:
@@ -178,14 +177,7 @@ class Arena:
             self._populate(memory, resident, page)
 
     def _populate(self, memory: memoryview, resident: bytearray, page: int) -> None:
-        """Shared memory gets a huge page only by collapsing, which needs one page to be present.
-
-        Every step is advice: where the kernel declines, pages arrive on first touch. Holding
-        `memory` keeps the addresses mapped, even if the arena is closed meanwhile.
-        """
+        """Holding `memory` keeps the addresses mapped, even if the arena is closed meanwhile."""
         start = page * HUGE_PAGE
-        address, length = self._address + start, min(HUGE_PAGE, len(memory) - start)
-        libc.advise(address, mmap.PAGESIZE, _MADV_POPULATE_WRITE)
-        libc.advise(address, length, _MADV_COLLAPSE)
-        libc.advise(address, length, _MADV_POPULATE_WRITE)
+        libc.populate_huge(self._address + start, min(HUGE_PAGE, len(memory) - start))
         resident[page] = 1

@@ -9,10 +9,11 @@ from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 
-from nearhit.cache.local.arena import GRANULE, HUGE_PAGE, Arena, Space, footprint
+from nearhit.cache.local.arena import GRANULE, Arena, Space, footprint
 from nearhit.cache.local.entry import EXTENT, Entry
 from nearhit.cache.local.eviction import CROWD, CyclePolicy
 from nearhit.cache.local.index import Index
+from nearhit.libc import HUGE_PAGE
 
 _AHEAD = 64 << 20  # the most memory made resident ahead of need
 _SLACK = 2 << 20

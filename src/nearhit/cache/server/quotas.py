@@ -9,7 +9,7 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
 
-from nearhit.cache.local.arena import HUGE_PAGE, is_open_here, view_arena
+from nearhit.cache.local.arena import is_open_here, view_arena
 from nearhit.cache.local.entry import EXTENT, Entry, Holder, spans
 from nearhit.cache.remote.transport.protocol import (
     MOST_KEYS,
@@ -19,6 +19,7 @@ from nearhit.cache.remote.transport.protocol import (
     Report,
     end_of,
 )
+from nearhit.libc import HUGE_PAGE
 
 _LINGER = 600.0  # seconds for which the arena of a client that has left is still served
 _MOST_LEFT = 128  # such arenas; each takes a mapping and a huge page, however little it holds

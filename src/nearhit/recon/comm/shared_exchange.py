@@ -13,7 +13,7 @@ from concurrent.futures import Executor
 import numpy as np
 from numpy.typing import DTypeLike
 
-from nearhit.libc import memfd_create
+from nearhit.libc import HUGE_PAGE, map_aligned, memfd_create, populate_huge
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.exchange import Allocate, Spread, Work, owned, owned_table
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
@@ -78,10 +78,15 @@ class SharedExchange:
         memory = self._map(planes * stride)
         if memory is None:
             raise MeshBroken("the workers can no longer share memory")
-        rows = np.frombuffer(memory, np.uint8).reshape(planes, stride)[:, :size]
+        whole = np.frombuffer(memory, np.uint8)
+        if not self._allocate:
+            # Small pages take ten times as long to touch and to free, in every worker.
+            pages = range(whole.ctypes.data, whole.ctypes.data + whole.size - HUGE_PAGE, HUGE_PAGE)
+            self._deal(pages, lambda address: populate_huge(address, HUGE_PAGE))
+        rows = whole.reshape(planes, stride)[:, :size]
         return rows.view(dtype).reshape(planes, *shape)
 
-    def _map(self, size: int) -> mmap.mmap | None:
+    def _map(self, size: int) -> memoryview | None:
         """Rank 0 makes the memory, and the others open it through its descriptor."""
         mesh, memory = self._mesh, None
         name = f"nearhit-planes-{os.urandom(8).hex()}"
@@ -93,7 +98,7 @@ class SharedExchange:
             try:
                 if name in os.readlink(path):
                     with open(path, "r+b") as file:
-                        memory = mmap.mmap(file.fileno(), size)
+                        memory = map_aligned(file.fileno(), size, HUGE_PAGE, writable=True)[0]
             except OSError:
                 pass
             mapped = mesh.allreduce(np.array([memory is not None], np.int64))[0]

@@ -17,7 +17,7 @@ class SharedSums:
     Calls alternate between two sets of slots, so that one barrier is enough for each.
     """
 
-    def __init__(self, mesh: Mesh, memory: mmap.mmap) -> None:
+    def __init__(self, mesh: Mesh, memory: memoryview) -> None:
         self._mesh, self._memory, self._calls = mesh, memory, 0
         self._slots = np.frombuffer(memory, np.uint8, offset=mmap.PAGESIZE).reshape(2, -1, _SLOT)
 
