@@ -54,11 +54,12 @@ class Share:
         self.v, self.x, self.data = (in_memory((rows, geometry.nz, width), "f") for _ in range(3))
         self.dual = in_memory(tv.dual_shape(*self.v.shape), tv.DUAL_DTYPE)
         self.every, self.work = np.arange(geometry.planes), in_memory(self.z._work, "f")
-        padded = in_memory((geometry.planes, rows * 2 * width + 80), dtype)
-        self.planes = padded[:, :-80].reshape(-1, rows, 2, width)
+        padded = in_memory((geometry.planes, rows * 2 * width + 80), "f")
+        whole = padded[:, :-80].reshape(-1, rows, 2, width)
+        self.planes = rounded.view(whole) if dtype == "i" else whole
         self.data[...] = np.random.default_rng(0).random(self.data.shape[1:], np.float32)
         self.z.forward(self.data, self.every, self.planes)
-        self.used = rounded.codes(self.planes) if dtype == "i" else flat_rows(self.planes)
+        self.used = flat_rows(self.planes)
         self.sums = SealedRows(geometry.planes, rows, self.used.shape[2])
         self.sums.seal(self.used, self.every)
 

@@ -49,11 +49,11 @@ def on_disk(operator, v, missed, out):
 
 
 def in_memory(operator, v, missed, out):
-    words = out.view(rounded.DTYPE)
+    words = rounded.view(np.empty_like(out))
     operator.z.forward(v, missed, words)
     for p in missed:
         operator.planes.apply(operator.kernels[p], words[p])
-        out[p] = rounded.values(rounded.codes(words)[p], v.shape[2])
+        out[p] = rounded.values(words[p], v.shape[2])
 
 
 def solve(trial, way):

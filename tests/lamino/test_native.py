@@ -131,7 +131,7 @@ def rounded_case(n):
     geometry = make_geometry(np.arange(7.0), 20, 20, n, slices=6)
     volume = np.random.default_rng(n).standard_normal((n, 6, n), np.float32)
     planes = np.zeros((geometry.planes, n, 2, n), np.float32)
-    return geometry, volume, planes, np.zeros(planes.shape, rounded.DTYPE)
+    return geometry, volume, planes, rounded.view(planes.copy())
 
 
 @pytest.mark.parametrize("n", [260, 400])
@@ -161,7 +161,7 @@ def test_rounded_planes_follow_whole_ones(n, scale):
         results.append(np.zeros_like(volume))
         z.descend(stack, np.zeros_like(volume), results[-1], 1 / scale)
     assert_close(results[1], results[0], 1e-4)
-    assert_close(rounded.values(rounded.codes(words)[1], n) / scale, planes[1] / scale, 1e-4)
+    assert_close(rounded.values(words[1], n) / scale, planes[1] / scale, 1e-4)
 
 
 @pytest.mark.parametrize("value", [0, np.nan, np.inf, -np.inf])
@@ -170,7 +170,7 @@ def test_rounding_keeps_zeros_and_hides_nothing_that_is_not_finite(value):
     volume[3] = 0
     volume[3, 2, 5] = value
     ZTransform(geometry).forward(volume, np.arange(geometry.planes), words)
-    found = rounded.values(rounded.codes(words)[1], 32)
+    found = rounded.values(words[1], 32)
     assert not found[3].any() if value == 0 else not np.isfinite(found[3, :, 5]).any()
     assert np.isfinite(np.delete(found, 3, 0)).all()
 

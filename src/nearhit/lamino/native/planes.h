@@ -185,7 +185,7 @@ static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *
     p.factors = view->buf, p.n = view->shape[0], p.strips = (p.n + LANES - 1) / LANES;
     require(a, p.n <= p.m && 0 <= p.origin && p.origin <= p.n, "tables");
     p.coded = is_rounded(a, plane), p.rounded = p.coded || (rough && LANES >= 8);
-    p.plane = TAKE(a, plane, WRITE, p.coded ? "i" : "f", 1, p.n, 2, p.n);
+    p.plane = TAKE_PLANES(a, plane, WRITE, p.coded, 1, p.n, p.n);
     p.work = take_work(a, work, (p.strips + 1 + STRIP_GROUP) * p.pitch * 2 * LANES + 32 * p.pitch);
     if (a->failed) return p;
     p.panel = p.work + p.strips * p.pitch;

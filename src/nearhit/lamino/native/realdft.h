@@ -32,8 +32,8 @@ static Dft take_dft(Arrays *a, PyObject *tables, PyObject *work, PyObject *rows,
     z.rows = TAKE(a, rows, mode == FORWARD ? READ : WRITE, "f", 1, ANY, ANY, ANY);
     z.nz = z.rows->shape[1], z.n = z.rows->shape[2], z.pitch = z.fft.length + PANEL_GAP;
     z.rounded = is_rounded(a, planes);
-    z.planes = TAKE(a, planes, mode == FORWARD ? WRITE : READ, z.rounded ? "i" : "f", 2, ANY,
-                    z.rows->shape[0], 2, z.n);
+    z.planes = TAKE_PLANES(a, planes, mode == FORWARD ? WRITE : READ, z.rounded, 2, z.n, ANY,
+                           z.rows->shape[0]);
     z.count = z.planes->shape[0];
     z.before = TAKE(a, before, READ, "Zf", 1, z.nz)->buf;
     z.after = TAKE(a, after, READ, "Zf", 1, 2 * z.count - 1)->buf;

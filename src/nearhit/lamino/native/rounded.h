@@ -2,8 +2,7 @@
  * in its low half, as integers that count one unit for the whole vector. The lowest bit of each word
  * is a bit of that unit, so a vector needs nothing beside it, and at least 8 lanes.
  *
- * A *rounded* plane is int32, with a row's words where its real parts would be. The last vector of a
- * row is whole, and may reach into the place of the imaginary parts.
+ * A row of a *rounded* plane is int32 `[1, n]` in place of `[2, n]`, padded to whole vectors.
  */
 typedef uint32_t words __attribute__((vector_size(4 * LANES), may_alias, aligned(4)));
 typedef union {
@@ -65,18 +64,21 @@ INLINE cvec unpacked(vec both) {
     return (cvec){((vec)(zero + re) - NEAREST) * unit, ((vec)(zero + im) - NEAREST) * unit};
 }
 
-/* Whether rows `[..., 2, n]` of planes are rounded. */
 static int is_rounded(Arrays *a, PyObject *planes) {
     Py_buffer view;
     if (a->failed || PyObject_GetBuffer(planes, &view, PyBUF_RECORDS_RO) < 0) return a->failed = 1;
-    int rounded = strcmp(view.format, "i") == 0, last = view.ndim - 1;
-    require(a, !rounded || (LANES >= 8 && last > 0 && view.shape[last] >= LANES &&
-                            view.strides[last - 1] == 4 * view.shape[last]), "rounded planes");
+    int rounded = strcmp(view.format, "i") == 0;
+    require(a, !rounded || LANES >= 8, "rounded planes");
     PyBuffer_Release(&view);
     return rounded;
 }
 
-/* Writes the values of rounded rows `[r, 2, n]`, given only their words. */
+/* Borrows planes of either kind, given their shape short of a row's. */
+#define TAKE_PLANES(a, planes, access, rounded, dense, n, ...)                     \
+    TAKE(a, planes, access, rounded ? "i" : "f", dense, __VA_ARGS__, 2 - rounded, \
+         rounded ? whole_vectors(n) : n)
+
+/* Writes the values `[r, 2, n]` of the words of rounded rows. */
 static PyObject *py_unround(PyObject *self, PyObject *args) {
     PyObject *codes, *out;
     if (!PyArg_ParseTuple(args, "OO", &codes, &out)) return NULL;

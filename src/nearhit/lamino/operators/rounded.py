@@ -1,7 +1,6 @@
 """Planes in 16 bits, for results that may be approximate. `native/rounded.h` has the format.
 
-An int32 view of planes stands for the same memory holding rounded planes, of which only half is
-used. The z transform and the convolution take either kind.
+The z transform and the convolution take them in place of whole planes, and know them by their type.
 """
 
 import numpy as np
@@ -9,7 +8,6 @@ import numpy as np
 from nearhit.lamino.native import builds
 from nearhit.lamino.scratch import scratch
 
-DTYPE = np.dtype(np.int32)
 _LEAST_WIDTH = 256
 
 
@@ -18,14 +16,16 @@ def pays(n: int) -> bool:
     return bool(n >= _LEAST_WIDTH and builds.operators().lanes() >= 8)
 
 
-def codes(planes: np.ndarray) -> np.ndarray:
-    """The part of rounded `[planes, r, 2, n]` that is used, as a view `[planes, r, words]`."""
+def view(planes: np.ndarray) -> np.ndarray:
+    """Rounded planes in the first half of the memory of each of `planes[p, r, 2, n]`."""
     count, rows, _, n = planes.shape
-    return planes.reshape(count, rows, 2 * n)[..., : n + -n % builds.operators().lanes()]
+    words = n + -n % builds.operators().lanes()
+    halves = planes.reshape(count, -1)[:, : rows * words]
+    return halves.view(np.int32).reshape(count, rows, 1, words)
 
 
 def values(codes: np.ndarray, n: int) -> np.ndarray:
-    """One plane's `codes` as float32 `[r, 2, n]`, in the calling thread's scratch."""
+    """Rows of one rounded plane as float32 `[r, 2, n]`, in the calling thread's scratch."""
     out = scratch("unrounded", (len(codes), 2, n))
-    builds.operators().unround(codes, out)
+    builds.operators().unround(codes.reshape(len(codes), codes.shape[-1]), out)
     return out

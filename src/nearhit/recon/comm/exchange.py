@@ -30,11 +30,6 @@ class Spread:
     whole: np.ndarray | None = None
     """All of it, if the nodes share it."""
 
-    def view(self, dtype: DTypeLike) -> "Spread":
-        """The same memory, as another type of the same size."""
-        whole = None if self.whole is None else self.whole.view(dtype)
-        return Spread(self.local.view(dtype), self.spans, whole)
-
 
 class Exchange(Protocol):
     """Brings the pieces of each plane together on one node. Every method is collective."""

@@ -24,7 +24,6 @@ from nearhit.lamino.scratch import scratch
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.exchange import Spread, Work
-from nearhit.recon.comm.shared_exchange import SharedExchange
 from nearhit.recon.comm.socket_exchange import SocketExchange
 from nearhit.recon.comm.stacks import InMemory, Stack
 from nearhit.recon.job.run_report import Tally
@@ -115,14 +114,11 @@ class Normal:
             assert isinstance(planes, InMemory)
             with workspace.timer.timed("cache"):
                 keys = self._keys(rows, solve, zero)
-                out = planes.spread.local
-                if self._rounds(solve, keyed=keys is not None):
-                    planes = InMemory(planes.spread.view(rounded.DTYPE), planes.cuts)
-                    out = rounded.codes(planes.spread.local)
+                planes = self._rounded(planes, solve, keyed=keys is not None)
                 stages = Stages(partial(self._make, rows), self._exchange, self._convolve, True)
                 self._split.apply(
                     keys,
-                    out,
+                    planes.spread.local,
                     compute,
                     workspace.pool,
                     solve,
@@ -208,12 +204,16 @@ class Normal:
     def _is_damped(self, solve: int) -> bool:
         return self._workspace.spec.problem.tv_weights[solve] >= DAMPING_TV_WEIGHT
 
-    def _rounds(self, solve: int, keyed: bool) -> bool:
-        workspace = self._workspace
-        able = isinstance(workspace.exchange, SharedExchange) and workspace.operator.rounds
+    def _rounded(self, planes: InMemory, solve: int, keyed: bool) -> InMemory:
+        """The planes in 16 bits if nodes share them and the solve can bear it, or as they are."""
+        workspace, shared = self._workspace, planes.spread.whole
         decode = partial(rounded.values, n=workspace.geometry.n)
-        wanted = able and keyed and self._is_damped(solve)
-        return self._split.round_results(solve, decode if wanted else None)
+        able = shared is not None and workspace.operator.rounds and self._is_damped(solve)
+        if not self._split.round_results(solve, decode if able and keyed else None):
+            return planes
+        assert shared is not None
+        words = rounded.view(shared)
+        return InMemory(Spread(words[:, workspace.rows], planes.spread.spans, words), planes.cuts)
 
     def _keys(self, rows: np.ndarray, solve: int, zero: bool) -> np.ndarray | None:
         local, known = self._workspace.local, self._sketches.pop(solve, rows)
