@@ -1,4 +1,2 @@
-from mmap import mmap
-
-def meet(memory: mmap, arrivals: int, goal: int, nanoseconds: int, /) -> bool:
+def meet(memory: memoryview, arrivals: int, goal: int, nanoseconds: int, /) -> bool:
     """Add `arrivals` to the counter at the start of `memory`, and wait for it to reach `goal`."""
