@@ -99,7 +99,9 @@ def shares_chosen(seconds, iterations=80):
     for iteration in range(iterations):
         chosen.append(share := trials.next_share())
         missed, whole = 1 if iteration < 10 else 0.2 + iteration % 3 / 5, seconds(iteration, share)
-        trials.record(whole * (0.25 + missed) / 2, whole / 2, missed)
+        filling = share > min([0, 0, *chosen][-3:-1])  # which takes two slow iterations
+        whole *= 1 + filling
+        trials.record(whole * (0.25 + missed) / 2, whole / 2, missed, 1 + filling)
     return chosen
 
 

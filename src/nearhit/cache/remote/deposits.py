@@ -53,6 +53,10 @@ class Deposits:
     def available(self) -> bool:
         return bool(self._nodes.ring.peers)
 
+    @property
+    def count(self) -> int:
+        return len(self._held)
+
     def holds(self, name: int) -> bool:
         """As far as is known. What is on a node that has fallen silent doesn't count."""
         return name in self._held and self._held[name][0] in self._nodes.ring.peers
@@ -60,6 +64,9 @@ class Deposits:
     def forget(self, names: Iterable[int]) -> None:
         for name in names:
             self._held.pop(name, None)
+
+    def forget_all(self) -> None:
+        self._held.clear()
 
     def put(self, payloads: Mapping[int, memoryview], give_up: threading.Event) -> None:
         """Replace what these names hold, as far as there is room and time."""

@@ -18,9 +18,11 @@ from nearhit.recon.solve.normal import Normal
 from nearhit.recon.solve.workspace import Workspace
 
 SHARES = (0.0, 0.5, 1.0)
-_BETWEEN_TRIALS = 12  # iterations
+_BETWEEN_TRIALS = 8  # iterations; twice as many after each trial that changes nothing
+_MOST_BETWEEN = 64
 _ADVANTAGE = 1.03  # that a larger share needs, since it takes others' memory and links
 _FIXED = 0.25  # of the time to compute all planes, the part that is spent however few are missed
+_STILL_FILLING, _LONGEST_FILLING = 1.1, 3  # a growth, and iterations; these are not timed
 _COMPUTING = ("forward", "planes")
 
 
@@ -28,28 +30,36 @@ class ShareTrials:
     """Chooses each iteration's share from the times of earlier ones. It reads no clock."""
 
     def __init__(self) -> None:
-        self._level, self._filled = 0, 0
+        self._level = self._filling = 0
         self._times = [deque[tuple[float, float]](maxlen=2) for _ in SHARES]
         self._missed = deque[float](maxlen=_BETWEEN_TRIALS)
         self._trials = deque(reversed(range(len(SHARES))))
         self._since_trial = self._rounds = 0
+        self._kept, self._interval = -1, _BETWEEN_TRIALS
 
     def next_share(self) -> float:
         self._level = self._trials[0] if self._trials else self._best()
         return SHARES[self._level]
 
-    def record(self, computing: float, rest: float, missed: float) -> None:
-        """An iteration's seconds, and how many planes it computed, as a share of one solve's."""
-        filling, self._filled = self._level > self._filled, self._level
+    def record(self, computing: float, rest: float, missed: float, growth: float) -> None:
+        """An iteration's seconds, and how many planes it computed, as a share of one solve's.
+
+        `growth` is the factor by which the number of copies rose.
+        """
         self._missed.append(missed)
-        if filling:  # it had to make its copies first
+        if growth > _STILL_FILLING and self._filling < _LONGEST_FILLING:
+            self._filling += 1
             return
+        self._filling = 0
         self._times[self._level].append((computing / (_FIXED + missed), rest))
         if self._trials:
             self._trials.popleft()
             return
         self._since_trial += 1
-        if self._since_trial >= _BETWEEN_TRIALS:
+        if self._level != self._kept:
+            self._kept, self._interval = self._level, _BETWEEN_TRIALS
+        if self._since_trial >= self._interval:
+            self._interval = min(2 * self._interval, _MOST_BETWEEN)
             beside = [n for n in (self._level + 1, self._level - 1) if 0 <= n < len(SHARES)]
             self._trials.append(beside[self._rounds % len(beside)])
             self._since_trial, self._rounds = 0, self._rounds + 1
@@ -79,16 +89,19 @@ class BorrowedMemory:
         if self._deposits is None:
             yield
             return
-        workspace.pager.copies.share = trials.next_share() if trials else 0.0
+        workspace.pager.copies.share = share = trials.next_share() if trials else 0.0
+        if not share:  # the nodes drop what nobody asks for
+            self._deposits.forget_all()
         began, before, computed = time.perf_counter(), self._computing(), normal.computed
+        held = self._deposits.count
         yield
         computing = self._computing() - before
         rest = time.perf_counter() - began - computing
-        mine = np.array([self._deposits.available, computing, rest])
+        mine = np.array([self._deposits.available, computing, rest, held, self._deposits.count])
         with workspace.timer.timed("agree"):
-            available, computing, rest = workspace.mesh.allreduce(mine).tolist()
+            available, computing, rest, held, now = workspace.mesh.allreduce(mine).tolist()
         if trials:
-            trials.record(computing, rest, normal.computed - computed)
+            trials.record(computing, rest, normal.computed - computed, now / max(held, 1))
         self._trials = (trials or ShareTrials()) if available else None
 
     def close(self) -> None:
