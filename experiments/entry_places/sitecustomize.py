@@ -4,8 +4,8 @@
 
 remote-only: a piece that has a copy is not written to the disk. This is its best case: it waits for
     every copy, and has no way to recover a lost one.
-late-is-a-miss: if the solver waits over 5 ms for each 4 MB of a band of entries, the planes that hit
-    are computed after all, at most once in a pass. The benchmark then finds the volumes to differ.
+late-is-a-miss: if the solver waits over 5 ms for each 4 MB of a band of entries, the hits
+    are computed after all. The benchmark then finds the volumes to differ.
 """
 
 import os

@@ -64,7 +64,7 @@ def with_cache_nodes(scan, tmp_path, monkeypatch, one_core_a_node):  # noqa: F81
         monkeypatch.setenv("ORDERS", str(orders := tmp_path / "orders"))
         with local.private(tmp_path / "c", NODES, scan[1], 64 << 20, cache_nodes=2) as cluster:
             nodes = [member.pids for member in cluster.members() if member.cache_only]
-            pids = [pid for node in nodes for pid in (node.agent, node.cache) if fault]
+            pids = [pid for node in nodes for pid in (node.cache, node.agent) if fault]
             deadline = 0.005 if fault else 5.0
             told = {"at": FAULT_AT, "pids": pids, "signal": fault, "deadline": deadline}
             orders.write_text(json.dumps(told))
