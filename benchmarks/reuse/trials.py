@@ -171,7 +171,7 @@ class Trial:
         """With `near`, misses are rounded as between machines."""
 
         def through_cache(v: np.ndarray, out: np.ndarray, compute: serial.Compute) -> None:
-            keys = split.keys(v, self.operator.z.matrix, self.pool)
+            keys = split.keys(v, self.operator.z.of_row, self.pool)
             split.apply(keys, out, compute, self.pool, stream, self._stages(v) if near else None)
             if stream == 0:
                 cache.next_iteration()
@@ -192,10 +192,10 @@ class Trial:
         def exchange(planes: list[int], source: np.ndarray, work: Work, target: np.ndarray) -> None:
             parallel_map(lambda p: work(p, source[p], target[p]), planes, self.pool)
 
-        def convolve(p: int, plane: np.ndarray) -> None:
-            operator.planes.apply(operator.kernels[p], plane)
+        def convolve(p: int, plane: np.ndarray, rough: bool = False) -> None:
+            operator.planes.apply(operator.kernels[p], plane, rough)
 
-        return Stages(make, exchange, convolve, True)
+        return Stages(make, exchange, convolve, True, lambda *both: convolve(*both, True))
 
     def cached(self, near: bool = False, **options: Any) -> tuple[Outcome, dict[str, Any]]:
         """Solve through the cache, with these options of `connect`."""

@@ -86,6 +86,7 @@ def test_z_transform_into_a_large_stack(n, shift):
     planes = stack[:, start : start + 4 * n].reshape(-1, 2, 2, n)
     z.forward(rows, every, planes)
     assert_close(planes, np.einsum("pcz,yzx->pycx", z.matrix, rows), 2e-6)
+    assert_close(z.of_row(rows[0]), z.matrix @ rows[0], 2e-6)
     assert not stack[:, start + 4 * n : start + 5 * n].any()
 
 

@@ -7,6 +7,9 @@ import numpy as np
 WHOLE = 32
 WIDTHS = (2, 3, 4, 5, 6, 8, 16, WHOLE)
 _LEAST_ANSWER = 3  # an answer's error, unlike an input's, reaches what the operator doesn't see
+ROUGH = 6
+"""A difference that bears so few bits is so small that an error of 16 bits in its answer, which
+nothing makes up for, is about a thousandth of the allowance."""
 _LOST = 1.4  # rounding to b bits loses about this over 2**b of a difference's norm
 _UNDAMPED = 0.1  # of the allowance
 FAINTEST = 0.035

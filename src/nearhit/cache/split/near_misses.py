@@ -20,14 +20,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.cache.local.rows import OWED_BITS, Owed, SealedRows, code_bytes, unpack
-from nearhit.cache.policy.rounding import Bits
+from nearhit.cache.local.rows import OWED_BITS, Owed, SealedRows, code_bytes, pack_rows, unpack
+from nearhit.cache.policy.rounding import ROUGH, Bits
 from nearhit.cache.split.results import InPlace, SplitLayout
 from nearhit.parallel import in_runs
 
 Take = Callable[[slice, np.ndarray], None]
 Work = Callable[[int, np.ndarray, np.ndarray], None]
-_WIDEST = 16  # bits, of one code or of two unequal ones together
+_HALF = 8  # bits: there is room for two codes of this width, or one of twice as many
 _SAMPLE_BYTES = 8 << 20  # the most that a node sends to time its link
 
 
@@ -47,40 +47,33 @@ class Stages(NamedTuple):
     damped: bool = False
     """Whether a regulariser removes noise from whatever the operator doesn't see. Otherwise
     momentum piles the answers' rounding errors up there, so they are rounded more finely."""
+    operate_roughly: Callable[[int, np.ndarray], None] | None = None
+    """A faster `operate` that is right to about 16 bits, for the smallest differences."""
 
 
 def memory_needed(locations: int, rows: int, width: int) -> int:
     """The most bytes that one solve's near misses take on a node with these rows."""
     return (
-        locations * rows * (4 * width + code_bytes(width, OWED_BITS) + code_bytes(width, _WIDEST))
+        locations * rows * (4 * width + code_bytes(width, OWED_BITS) + 2 * code_bytes(width, _HALF))
     )
 
 
 class NearMisses:
     """One solve's held inputs and owed remainders, beside the results that it keeps in place."""
 
-    def __init__(
-        self, layout: SplitLayout, results: InPlace, out: np.ndarray, pool: Executor | None
-    ) -> None:
-        """Starts from the zero input, whose result it writes to `out`."""
+    def __init__(self, layout: SplitLayout, results: InPlace, shape: tuple[int, ...]) -> None:
+        """Starts with no entries, for results of this `shape`, so the first call must send all."""
         self._shape, self._results = layout.shape, results
         count, rows, self._width = layout.locations, layout.rows, layout.width
-        self._held = np.empty(out.shape, np.float32)
+        self._held = np.empty(shape, np.float32)
         self._held_sums = SealedRows(count, rows, self._width)
         self._owed: dict[int, Owed] = {}
-        self._codes = np.empty(count * rows * code_bytes(self._width, _WIDEST), np.uint8)
+        self._codes = np.empty(count * rows * 2 * code_bytes(self._width, _HALF), np.uint8)
         self._scratch = threading.local()
         self.largest = np.zeros(count)
         """The largest norm of each location's input since it last travelled whole."""
         results.keys[...] = 0
-
-        def clear(part: slice) -> None:
-            for place in np.arange(count)[part, None]:
-                for array, sums in ((out, results.sums), (self._held, self._held_sums)):
-                    array[place[0]] = 0
-                    sums.seal(array, place)
-
-        in_runs(clear, count, pool)
+        self._empty = True
 
     def send(
         self, places: np.ndarray, bits: Bits, out: np.ndarray, stages: Stages, pool: Executor | None
@@ -89,21 +82,34 @@ class NearMisses:
 
         Returns where this node found damage, and its share of `compare_results` for `places`.
         """
+        # Fresh memory is slow to touch, so the first differences travel while that is done.
+        first, self._empty = self._empty, False
         codes = answers = self._code_array(bits.inputs, 0)
-        if bits.answers != bits.inputs:
+        if bits.answers != bits.inputs or (first and bits.answers <= _HALF):
             answers = self._code_array(bits.answers, codes.size)
         damaged, squares = np.zeros(len(out), bool), np.zeros((3, len(places)))
+        operate = (bits.inputs <= ROUGH and stages.operate_roughly) or stages.operate
 
         def encode(rows: slice, block: np.ndarray) -> None:
+            if first:
+                pack_rows(block, codes[:, rows], bits.inputs, places)
+                return
             held = self._held[:, rows]
             found = self._held_sums.send(held, block, codes[:, rows], bits.inputs, places, rows)
             damaged[places[found.damaged > 0]] = True
+
+        def hold(part: slice) -> None:
+            for place in places[part, None]:
+                unpack(codes[place[0]], bits.inputs, self._held[place[0]])
+                self._held_sums.seal(self._held, place)
+                out[place[0]] = 0
+                self._results.sums.seal(out, place)
 
         def answer(location: int, difference: np.ndarray, reply: np.ndarray) -> None:
             if (whole := getattr(self._scratch, "whole", None)) is None:
                 whole = self._scratch.whole = np.empty(self._shape, np.float32)
             unpack(difference, bits.inputs, whole)
-            stages.operate(location, whole)
+            operate(location, whole)
             if location not in self._owed:
                 self._owed[location] = Owed(len(whole), self._width)
             if self._owed[location].answer(whole, reply, bits.answers).damaged.any():
@@ -115,12 +121,20 @@ class NearMisses:
             squares[:, part] = found.added, found.added, found.size
 
         stages.make(places, encode)
+        holding = None
+        if first and pool and answers is not codes:
+            holding = pool.submit(in_runs, hold, len(places), pool)
+        elif first:
+            in_runs(hold, len(places), pool)
         stages.exchange(places.tolist(), codes, answer, answers)
+        if holding:
+            holding.result()
         in_runs(add, len(places), pool)
         return damaged, squares
 
     def send_whole(self, places: np.ndarray, out: np.ndarray, stages: Stages) -> None:
         """Collective. Compute `out[places]` exactly, relying on nothing that is stored."""
+        self._empty = False
 
         def hold(rows: slice, block: np.ndarray) -> None:
             self._held[places, rows] = block[places]
@@ -140,7 +154,7 @@ class NearMisses:
         return self._codes[start : start + math.prod(shape)].reshape(shape)
 
 
-def time_link(layout: SplitLayout, nodes: int, out: np.ndarray, stages: Stages) -> np.ndarray:
+def time_link(layout: SplitLayout, nodes: int, stages: Stages) -> np.ndarray:
     """Collective. Seconds for one location to travel whole, and to be read once on this node."""
     sample = np.arange(min(nodes, layout.locations))
     # Only the start of each row travels, since a slow link is slow for a few megabytes too.

@@ -101,14 +101,15 @@ class SplitOperator:
     def keys(
         self,
         rows: np.ndarray | RowSketch,
-        matrix: np.ndarray,
+        matrix: np.ndarray | Callable[[np.ndarray], np.ndarray],
         pool: Executor | None = None,
         windows: Iterable[slice] = (slice(0, None),),
     ) -> np.ndarray | None:
         """This node's keys of the inputs that `matrix[locations, c, m]` makes from `rows[r, m, n]`.
 
-        A full sketch can stand for the rows, which are otherwise read in these `windows`. None, on
-        every node alike, while the cost rule has stepped aside.
+        A full sketch can stand for the rows, which are otherwise read in these `windows`, and a
+        fast function from `[m, n]` to `[locations, c, n]` for the matrix. None, on every node
+        alike, while the cost rule has stepped aside.
         """
         if not self._asks_for_keys():
             return None
@@ -120,10 +121,13 @@ class SplitOperator:
             for window in windows:
                 sketch.add(rows[window], window.start, pool)
         with np.errstate(all="ignore"):
-            keys = (matrix.reshape(-1, len(sketch.keys)) @ sketch.keys).reshape(len(matrix), -1)
+            if callable(matrix):
+                keys = matrix(sketch.keys)
+            else:
+                keys = matrix.reshape(-1, len(sketch.keys)) @ sketch.keys
         self._contrast = sketch.contrast
         self._key_seconds = time.perf_counter() - started
-        return keys
+        return keys.reshape(self._layout.locations, -1)
 
     def keys_of(self, inputs: np.ndarray) -> np.ndarray | None:
         """`keys` for inputs that exist: float32 or complex64 `inputs[locations, r, ...]`."""
@@ -157,7 +161,7 @@ class SplitOperator:
         if solve.watch:
             solve.watch.count_call()
         if keys is not None and stages and not solve.near:
-            self._start_near_misses(solve, out, stages, pool)
+            self._start_near_misses(solve, out, stages)
         decision = None if keys is None else self._decide(solve, keys)
         if keys is None or decision is None:
             self._bypass(solve, count)
@@ -260,19 +264,17 @@ class SplitOperator:
         )
         return self.wants_keys
 
-    def _start_near_misses(
-        self, solve: Stream, out: np.ndarray, stages: Stages, pool: Executor | None
-    ) -> None:
+    def _start_near_misses(self, solve: Stream, out: np.ndarray, stages: Stages) -> None:
         """Unless the link is so fast that rounding would cost more than it saves."""
         if not isinstance(solve.results, InPlace):
             return
         if self._travelling is None:
             size = self._group.size
-            seconds = self._group.allreduce(time_link(self._layout, size, out, stages)) / size
+            seconds = self._group.allreduce(time_link(self._layout, size, stages)) / size
             pays = not self._context.cost_rule or rounding.differences_pay(*seconds)
             self._travelling = float(seconds[0]) if pays else 0.0
         if self._travelling:
-            solve.near = NearMisses(self._layout, solve.results, out, pool)
+            solve.near = NearMisses(self._layout, solve.results, out.shape)
 
     def _bypass(self, solve: Stream, count: int) -> None:
         self.counts.bypassed += count

@@ -31,6 +31,12 @@ class ZTransform(RealDft):
         super().__init__(geometry.nz, geometry.nz // 2, period, plane_scales(geometry))
         self.geometry = geometry
 
+    def of_row(self, row: np.ndarray) -> np.ndarray:
+        """`matrix @ row` for one `row[nz, any width]`, by FFT."""
+        planes = np.empty((self.geometry.planes, 1, 2, row.shape[1]), np.float32)
+        self.forward(row[None], np.arange(len(planes)), planes)
+        return planes[:, 0]
+
     @cached_property
     def matrix(self) -> np.ndarray:
         """What `forward` applies, as float32 `[plane, real or imaginary, z]`."""

@@ -115,7 +115,8 @@ class Normal:
             with workspace.timer.timed("cache"):
                 keys = self._keys(rows, solve, zero)
                 planes = self._rounded(planes, solve, keyed=keys is not None)
-                stages = Stages(partial(self._make, rows), self._exchange, self._convolve, True)
+                make, roughly = partial(self._make, rows), partial(self._convolve, rough=True)
+                stages = Stages(make, self._exchange, self._convolve, True, roughly)
                 self._split.apply(
                     keys,
                     planes.spread.local,
@@ -218,7 +219,7 @@ class Normal:
     def _keys(self, rows: np.ndarray, solve: int, zero: bool) -> np.ndarray | None:
         local, known = self._workspace.local, self._sketches.pop(solve, rows)
         windows = local.each_window([rows])
-        return None if zero else self._split.keys(known, local.z.matrix, local.pool, windows)
+        return None if zero else self._split.keys(known, local.z.of_row, local.pool, windows)
 
     def _through_disk(self, rows: np.ndarray, keys: np.ndarray, solve: int) -> Stack:
         entries = self._on_disk[solve]
@@ -272,9 +273,9 @@ class Normal:
         with workspace.timer.timed("planes"):
             workspace.exchange.run(chosen, spread, work, into)
 
-    def _convolve(self, plane: int, content: np.ndarray, *_: np.ndarray) -> None:
+    def _convolve(self, plane: int, content: np.ndarray, *_: object, rough: bool = False) -> None:
         with self._workspace.pager.using([self._kernels[plane]]):
-            self._workspace.operator.apply(self._kernels[plane], content)
+            self._workspace.operator.apply(self._kernels[plane], content, rough)
 
     def _make_kernel(self, plane: int, out: np.ndarray) -> None:
         self._workspace.mesh.check()
