@@ -32,7 +32,7 @@ from nearhit.recon.worker.listener import Listener
 SIDE, REPEATS = 512, 5
 ROW = np.zeros(4 * SIDE * SIDE, np.uint8)
 ROUNDED = code_bytes(SIDE, 8) / (4 * SIDE)
-LOSSLESS = 0.75  # see lossless_halos.py
+LOSSLESS = 0.69  # see halo_costs.py
 
 
 def straight(mesh, peers, share):
@@ -112,7 +112,8 @@ def node(rank, options):
     report("ranks in a fast order", partial(straight, mesh, beside(order, rank), 1))
     report("blocks", partial(straight, mesh, blocks, 1 / width))
     report("blocks, 8 bits", partial(straight, mesh, blocks, ROUNDED / width))
-    time.sleep(1)
+    time.sleep(1)  # so that the last sum reaches every node
+    mesh.end("done")
 
 
 def main():

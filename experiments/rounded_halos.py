@@ -73,6 +73,20 @@ class AsPlanes(Shared):
         self.bits = planes or WHOLE
 
 
+class Forecast(AsPlanes):
+    """The difference is from the line through the last two rows."""
+
+    def choose(self, planes):
+        super().choose(planes)
+        lasts, self.lasts = getattr(self, "lasts", []), []
+        for seam in self.seams.values():
+            self.lasts += [seam.own.values.copy(), seam.other.values.copy()]
+        held = [row for seam in self.seams.values() for row in (seam.own, seam.other)]
+        for row, last in zip(held, lasts, strict=False):
+            if last.any():
+                row.take(2 * row.values - last, WHOLE)
+
+
 class OwnExact(Shared):
     """Each node uses its own row as it is, so TV needs no change."""
 
@@ -85,7 +99,7 @@ class OwnExact(Shared):
         return self.seams[side].other.values
 
 
-DESIGNS = {each.__name__: each for each in (Whole, Shared, Four, AsPlanes, OwnExact)}
+DESIGNS = {each.__name__: each for each in (Whole, Shared, Four, AsPlanes, Forecast, OwnExact)}
 
 
 class Split:
@@ -167,7 +181,7 @@ if __name__ == "__main__":
     parser.add_argument("--size", type=int, default=128)
     parser.add_argument("--few", action="store_true", help="only the ten most telling scans")
     options = parser.parse_args()
-    cases = [*SHORT, *HARD_CASES[1:3], CASES[0], *CASES[18:20]]
+    cases = [*SHORT, *HARD_CASES[:3], CASES[0], CASES[18]]
     cases = cases if options.few else [*SHORT, *HARD_CASES, *CASES]
     cases = [replace(c, size=options.size, seed=options.seed + i) for i, c in enumerate(cases)]
     for lines in on_each_core(partial(measure, options), cases):

@@ -1,14 +1,18 @@
 """Halos that travel as differences, over a real mesh."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
 import numpy as np
 import pytest
 
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.lamino.solver.fista import AFTER, BEFORE, Fista
 from nearhit.recon.solve.halos import HaloSwap, Neighbours
+from tests.recon.jobs import distance, read, simulate, start_recon, wait_for
 from tests.recon.test_halos import GEOMETRY, Rows
+from tests.recon.test_interruptions import finish, first_save
 from tests.recon.test_mesh import on_each_rank
 
 N, STEPS, THRESHOLDS = GEOMETRY.n, 12, (0.1, 0.5)
@@ -99,3 +103,23 @@ def test_detours_change_no_bit(bits):
     (expected, usual), (volumes, sent) = solved([bits] * 3), solved([bits] * 3, upset=divert)
     np.testing.assert_array_equal(volumes, expected)
     assert sent > 1.3 * usual
+
+
+def test_a_sweep_that_resumes_on_other_nodes_stays_on_course(tmp_path, monkeypatch):
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
+    scan, report = tmp_path / "scan.h5", tmp_path / "run.json"
+    simulate(scan, size=128, slices=16)
+    words = ("--tv-weight", "1,3", "--iterations", 120, "--save-every", 20, "--report", report)
+    finish(start_recon(scan, tmp_path / "e.h5", *words, "--no-cache", "--nodes", 1))
+    process = start_recon(scan, tmp_path / "v.h5", *words, "--nodes", 4)
+    work = tmp_path / "v.h5.work"
+    wait_for(lambda: first_save(work), "a save of the state")
+    process.terminate()
+    process.communicate(timeout=100)
+    finish(start_recon(scan, tmp_path / "v.h5", *words, "--nodes", 3))
+    run = json.loads(report.read_text())
+    assert min(run["resumed_from"]) > 0
+    assert run["near_misses"] > 0
+    for weight in "1.0", "3.0":
+        exact, cached = (read(tmp_path / f"{name}_tv{weight}.h5") for name in "ev")
+        assert distance(cached, exact) < 0.003
