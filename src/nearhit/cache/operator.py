@@ -10,10 +10,10 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from nearhit.cache.context import Context
-from nearhit.cache.local.entry import Entry
+from nearhit.cache.local.entry import PIECE, Entry
 from nearhit.cache.local.metadata import Metadata
 from nearhit.cache.operator_entries import Declaration, Hits, OperatorEntries, deadline_for, is_past
-from nearhit.cache.values import as_array, read_only
+from nearhit.cache.values import as_array, read_only, stacked
 from nearhit.cache.wrap.reuser import Reuser
 from nearhit.errors import NearhitError
 
@@ -136,21 +136,12 @@ class Operator:
         locations = [None] * len(xs) if locations is None else locations
         if len(locations) != len(xs):
             raise NearhitError(f"{len(xs)} inputs were given with {len(locations)} locations")
-        arrays = [as_array(x, "the input") for x in xs]
-        deadline = deadline_for(started, arrays)
-        encoded = self.context.sketch.encode_many(arrays, self.context.tolerance, scale)
-        asked = {
-            i: (self._entries.scope(arrays[i], locations[i], x.exact), x)
-            for i, x in enumerate(encoded)
-            if x
-        }
+        deadline, asked, scopes, keys, radii = self._ask(started, xs, locations, scale)
         results: list[np.ndarray | None] = [None] * len(xs)
         store, usage = self.context.store, self._entries.usage
         hits: Hits = []
         near: dict[int, Entry] = {}
         if asked:
-            scopes, inputs = zip(*asked.values(), strict=True)
-            keys, radii = np.array([x.key for x in inputs]), np.array([x.radius for x in inputs])
             answers = store.find_many(scopes, keys, radii, 1, deadline, usage=usage)
             near = {i: entries[0] for i, entries in zip(asked, answers, strict=True) if entries}
         if near:
@@ -161,7 +152,30 @@ class Operator:
                     results[i] = out if copy else read_only(out)
                     hits.append([near[i]])
         self._count(len(xs), len(near), hits)
-        return results, hits, deadline + max([entry.grace for (entry,) in hits], default=0.0)
+        grace = max([entry.grace for (entry,) in hits if entry.size > PIECE], default=0.0)
+        return results, hits, deadline + grace
+
+    def _ask(
+        self,
+        started: float,
+        xs: Sequence[ArrayLike] | np.ndarray,
+        locations: Sequence[Hashable],
+        scale: float | None,
+    ) -> tuple[float, Sequence[int], list[bytes], np.ndarray, list[float]]:
+        """The deadline, and the numbers, scopes, keys and radii of the inputs that are finite."""
+        sketch, tolerance, scope = self.context.sketch, self.context.tolerance, self._entries.scope
+        if (stack := stacked(xs)) is not None and (
+            alike := sketch.encode_alike(stack, tolerance, scale)
+        ):
+            first = stack[0]
+            known = {location: scope(first, location, False) for location in set(locations)}
+            deadline = deadline_for(started, [first], times=len(xs))
+            return deadline, range(len(xs)), [known[each] for each in locations], *alike
+        arrays = [as_array(x, "the input") for x in xs]
+        encoded = {i: e for i, x in enumerate(arrays) if (e := sketch.encode(x, tolerance, scale))}
+        scopes = [scope(arrays[i], locations[i], each.exact) for i, each in encoded.items()]
+        keys, radii = [e.key for e in encoded.values()], [e.radius for e in encoded.values()]
+        return deadline_for(started, arrays), list(encoded), scopes, np.array(keys), radii
 
     def _count(self, lookups: int, near: int, hits: Hits) -> None:
         counts = self._entries.counts

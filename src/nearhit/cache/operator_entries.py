@@ -28,7 +28,9 @@ Hits = list[list[Entry]]
 """For each hit, the entries that it is made of."""
 
 
-def deadline_for(started: float, inputs: Sequence[np.ndarray], joined: bool = False) -> float:
+def deadline_for(
+    started: float, inputs: Sequence[np.ndarray], joined: bool = False, times: int = 1
+) -> float:
     """When a lookup is due. Each further piece of input gets as long again.
 
     Inputs that must first be converted, or `joined` into one, count as larger than they are.
@@ -37,7 +39,7 @@ def deadline_for(started: float, inputs: Sequence[np.ndarray], joined: bool = Fa
     for x in inputs:
         ready = not joined and x.dtype.char in "fdFD" and x.flags.c_contiguous
         size += max(x.nbytes if ready else _CONVERTING * max(x.nbytes, 4 * x.size), _LEAST_INPUT)
-    return started + DEADLINE * max(size / PIECE, 1.0)
+    return started + DEADLINE * max(times * size / PIECE, 1.0)
 
 
 def is_past(due: float) -> bool:
@@ -102,7 +104,10 @@ class OperatorEntries:
         """Count hits, before the last look at the clock. Hold `lock`."""
         node, remote = self.context.store.node, 0
         for used in hits:
-            remote += {entry.node for entry in used} != {node}
+            for entry in used:
+                if entry.holder.node != node:
+                    remote += 1
+                    break
         self.counts.hits_remote += sign * remote
         self.counts.hits_local += sign * (len(hits) - remote)
 

@@ -12,6 +12,7 @@ from nearhit.errors import NearhitError
 
 _PLAIN = (np.ndarray, np.memmap)
 _NUMBERS = (bool, int, float, complex)
+_SMALL = 4096  # values
 _ONE_ARRAY = Form()
 
 
@@ -45,6 +46,17 @@ def as_array(value: Any, what: str) -> np.ndarray:
     if array.dtype.kind not in "biufc":
         raise NearhitError(f"{what} must be an array of numbers, not of {array.dtype}")
     return array
+
+
+def stacked(inputs: Any) -> np.ndarray | None:
+    """Many small inputs of one shape and type as one array, so that they can share each pass."""
+    if len(inputs) < 4 or not 0 < as_array(inputs[0], "the input").size < _SMALL:
+        return None
+    if type(inputs) is np.ndarray:
+        return as_array(inputs, "the input") if inputs.ndim > 1 else None
+    arrays = [as_array(x, "the input") for x in inputs]
+    alike = len({(x.shape, x.dtype) for x in arrays}) == 1 and arrays[0].ndim
+    return np.array(arrays, arrays[0].dtype) if alike else None
 
 
 def members(value: Any) -> tuple[Any, ...]:

@@ -92,16 +92,23 @@ class Sketch:
         digest = checksum.to_bytes(8) if in_one_pass else fingerprint(x) if digesting else b""
         return self._encoded(x, key, norm, tolerance, scale, digest)
 
-    def encode_many(
-        self, xs: list[np.ndarray], tolerance: float, scale: float | None
-    ) -> list[Encoded | None]:
-        """`encode` for each. Small inputs of one shape and type share a pass."""
-        if len(xs) < 4 or len({(x.shape, x.dtype) for x in xs}) > 1 or not 0 < xs[0].size < 4096:
-            return [self.encode(x, tolerance, scale) for x in xs]
-        lines = as_floats(np.array(xs)).reshape(len(xs), -1)
+    def encode_alike(
+        self, xs: np.ndarray, tolerance: float, scale: float | None
+    ) -> tuple[np.ndarray, list[float]] | None:
+        """The keys and radii of the inputs `xs[i]`, in one pass. None if any needs `encode`."""
+        lines = as_floats(xs).reshape(len(xs), -1)
         norms = np.sqrt(np.einsum("ij,ij->i", lines, lines)).tolist()
-        each = zip(xs, self.of_rows(lines[None], 0), norms, strict=True)
-        return [self._encoded(x, key, norm, tolerance, scale) for x, key, norm in each]
+        if not (math.isfinite(sum(norms)) and min(norms) > _SMALLEST and max(norms) < _LARGEST):
+            return None
+        keys = self.of_rows(lines[None], 0)
+        # If the largest can be told from its rounding, all can.
+        encoded = self._encoded(xs, keys, max(norms), tolerance, scale)
+        if encoded is None or encoded.exact:
+            return None
+        return keys, [
+            accepted_distance(tolerance * (norm if scale is None else scale), norm)
+            for norm in norms
+        ]
 
     def _encoded(
         self,

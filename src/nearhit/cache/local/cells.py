@@ -42,6 +42,8 @@ def probes(
     scopes: Sequence[bytes], keys: np.ndarray, radii: Sequence[float], spread: float | None
 ) -> list[list[int]]:
     """For each key, the bucket that it belongs in, then others where its matches may be."""
+    if spread is None and len(scopes) > 1 and scopes.count(scopes[0]) == len(scopes):
+        return probes(scopes[:1], keys, radii, None) * len(scopes)
     names = [[int.from_bytes(scope[:8], "little") & _NAME] for scope in scopes]
     if spread is not None and names:
         axes, spread = _axes(keys.shape[1]), min(max(spread, 1e-5), 1.0)

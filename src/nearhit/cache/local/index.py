@@ -139,15 +139,16 @@ class Index:
         self, probes: list[list[int]], keys: Any, radii: list[float], limit: int
     ) -> list[list[Entry]]:
         """For each key, its buckets' entries within its radius: nearest, then newest, first."""
-        if not probes:
-            return []
+        if not (probes and self._count):
+            return [[] for _ in probes]
         parts, found, flat = self._buckets, [], memoryview(keys).cast("B")
-        size = len(flat) // len(probes)
+        size, last, searched = len(flat) // len(probes), None, list[Any]()
         for row, (names, radius) in enumerate(zip(probes, radii, strict=True)):
-            searched = []
-            for name in names:
-                if bucket := parts[name % _PARTS].get(name):
-                    searched.append(bucket.searched)
+            if names != last:
+                searched, last = [], names
+                for name in names:
+                    if bucket := parts[name % _PARTS].get(name):
+                        searched.append(bucket.searched)
             found.append(nearest(searched, flat[row * size : (row + 1) * size], radius, limit))
         return found
 

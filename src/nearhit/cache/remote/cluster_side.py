@@ -100,14 +100,20 @@ class Remote:
             for row, entries in zip(rows, proposed, strict=True):
                 found[row] = entries
             costs.record_remote(time.monotonic() - started)
-        deferred = []
+        deferred, own = [], self._holder.arena
+        accepted: set[tuple[bytes, int]] = set()
         for row, (scope, entries) in enumerate(zip(lookups.scopes, found, strict=True)):
+            if entries and len(entries) == 1 and (entry := entries[0]).payload is not None:
+                # The usual answer to a burst: one small result, which came with its key.
+                kind = entry.metadata, entry.size
+                theirs = entry.scope == scope and entry.holder.arena != own
+                if theirs and (kind in accepted or usage.accepts(entry)):
+                    accepted.add(kind)
+                    continue
             usable = [
                 entry
                 for entry in entries or ()
-                if entry.scope == scope
-                and entry.holder.arena != self._holder.arena
-                and usage.accepts(entry)
+                if entry.scope == scope and entry.holder.arena != own and usage.accepts(entry)
             ]
             near = [entry for entry in usable if self._affordable(entry, deadline, worth)]
             if entries is not None:

@@ -87,7 +87,7 @@ class Prefetcher:
         if current.wishes and not lookups.partitioned:
             ahead = current.staged.find(*lookups.query, limit)
             current.hits += len(ahead) - ahead.count([])
-            current.passed([probes[0] for probes in lookups.probes])
+            current.passed({probes[0] for probes in lookups.probes})
             found = [first or second for first, second in zip(ahead, found, strict=True)]
         self.hits += len(found) - found.count([])
         return found
@@ -230,7 +230,7 @@ class _Round:
             if self.staged.add(entry):
                 self._size += entry.overhead
 
-    def passed(self, buckets: list[int]) -> None:
+    def passed(self, buckets: set[int]) -> None:
         """Free what was staged for these buckets, and for any that the cycle has skipped."""
         with self._changed:
             known = [bucket for bucket in buckets if bucket in self._places]
