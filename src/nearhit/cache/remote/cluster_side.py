@@ -4,7 +4,6 @@ A lookup is answered from what is here: inherited entries, mirrors, and what has
 It waits for another node only if the measured round trip is short enough for that to pay.
 """
 
-import itertools
 import random
 import threading
 import time
@@ -15,6 +14,7 @@ from contextlib import suppress
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.index import MAX_LIMIT
 from nearhit.cache.local.own_entries import OwnEntries
+from nearhit.cache.remote.beat import until_beat
 from nearhit.cache.remote.budget import in_background
 from nearhit.cache.remote.fetch import Fetcher
 from nearhit.cache.remote.mirrors import Mirrors
@@ -33,7 +33,7 @@ _SPARE_CANDIDATES = 3  # some may be this client's own, out of reach, or copies 
 _MOST_ASIDE = 64 << 20  # for mirrors, and again for prefetched payloads
 _MEASURED = 2  # round trips in one tick
 _UNTIMED = 1.0  # seconds
-_IDLE_TICKS = 4  # between the reports of a client that has stored nothing new
+_IDLE_TICK = 1.0  # also between the reports of a client that has stored nothing new
 _WARM_START = 0.05  # seconds for which a new client waits for what its node has kept
 # Shares of the time that a lookup has left:
 _SEARCH_TIME = 0.6  # after which a search is given up, so that the miss too is prompt
@@ -51,7 +51,7 @@ class Remote:
         own_entries: OwnEntries,
         counters: Callable[[], dict[str, int]],
     ) -> None:
-        self._cluster = cluster
+        self._cluster, self._job = cluster, job
         self._own_entries = own_entries
         self._holder = own_entries.arena.holder
         self._members = cluster.members(max_age=_TICK)
@@ -71,6 +71,7 @@ class Remote:
         )
         self._missed: list[bytes] = []  # the scopes of the last lookups that came here
         self._missed_at = self._miss_to_put = 0.0
+        self._active = True  # since the last tick
         self._closed = threading.Event()
         self.tenancy.report(time.monotonic() + _WARM_START, False)
         in_background(self._watch)
@@ -122,7 +123,7 @@ class Remote:
                 deferred.append(row)
         if deferred and not frugal:  # a frugal caller is about to store a result of its own
             self.prefetcher.defer(lookups.select(deferred))
-        self._missed, self._missed_at = lookups.scopes, started
+        self._missed, self._missed_at, self._active = lookups.scopes, started, True
         return found
 
     def add(self, entries: Sequence[Entry]) -> None:
@@ -132,6 +133,7 @@ class Remote:
             self._miss_to_put, self._missed_at = now - self._missed_at, now
         for entry in entries:
             self.publisher.budget.computed(self._worth(entry.cost))
+        self._active = True
         self.tenancy.add(entries)
         self.publisher.add(entries)
 
@@ -205,18 +207,23 @@ class Remote:
         """Follow the membership, and this client's share of its node's memory."""
         distant = [peer for peer in self.placement.peers.values() if peer.round_trip.like]
         _time_round_trips(random.sample(distant, min(len(distant), 1)))
-        for tick in itertools.count(1):
+        troubled, reported = False, time.monotonic()
+        while True:
             aside = self._aside() * (self._mirrors.used + self.prefetcher.used)
             self._own_entries.resize(self.tenancy.quota - aside)
-            if self._closed.wait(_TICK):
+            busy = troubled or self._active or not self.tenancy.up_to_date
+            self._active = False
+            if self._closed.wait(until_beat(_TICK if busy else _IDLE_TICK, self._job)):
                 break
-            if tick % _IDLE_TICKS == 0 or not self.tenancy.up_to_date:
-                self.tenancy.report(time.monotonic() + 2 * _TICK, self.publisher.published)
+            now = time.monotonic()
+            if not busy or now - reported > _IDLE_TICK - _TICK / 2 or not self.tenancy.up_to_date:
+                self.tenancy.report((reported := now) + 2 * _TICK, self.publisher.published)
             self.fetcher.forget_departed()
             self._measure_again()
             troubled = self.placement.tend()
             with suppress(NearhitError, OSError):  # the registry is not on the lookup path
-                members = self._cluster.members(self._cluster.poll_interval / (1 + 3 * troubled))
+                age = self._cluster.poll_interval / (1 + 3 * troubled)
+                members = self._cluster.members(age - _TICK / 2)
                 if members != self._members and not self._closed.is_set():
                     self.placement.follow(members)
                     self._members = members

@@ -13,6 +13,7 @@ import msgspec
 
 from nearhit.cache.local.entry import Entry, spans
 from nearhit.cache.local.own_entries import OwnEntries
+from nearhit.cache.remote.beat import until_beat
 from nearhit.cache.remote.budget import Budget, in_background
 from nearhit.cache.remote.shard_ring import Ring, ShardRing
 from nearhit.cache.remote.transport import protocol
@@ -91,7 +92,7 @@ class Publisher:
     def _run(self) -> None:
         pause = _SHORTEST_WAIT
         while not self._closed:
-            self._wake.wait(pause)
+            self._wake.wait(pause if pause < _LONGEST_WAIT else until_beat(pause, self._job))
             self._wake.clear()
             with self._progress:
                 self._rounds += 1
