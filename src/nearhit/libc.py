@@ -18,6 +18,7 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.argtypes = c_void_p, c_size_t, c_int, c_int, c_int, c_long
 _libc.mmap.restype = c_void_p
 _libc.munmap.argtypes = c_void_p, c_size_t
+_libc.mincore.argtypes = c_void_p, c_size_t, c_void_p
 _libc.madvise.argtypes = c_void_p, c_size_t, c_int
 
 
@@ -64,6 +65,13 @@ def populate_huge(address: int, size: int) -> None:
     advise(address, mmap.PAGESIZE, _MADV_POPULATE_WRITE)
     advise(address, size, _MADV_COLLAPSE)
     advise(address, size, _MADV_POPULATE_WRITE)
+
+
+def is_resident(mapping: memoryview, offset: int) -> bool:
+    """Whether a byte of what `map_aligned` gave is in memory. Reading it would bring it in."""
+    page = ctypes.addressof(mapping.obj) + offset - offset % mmap.PAGESIZE  # type: ignore[arg-type]
+    state = ctypes.c_ubyte()
+    return not _libc.mincore(page, 1, ctypes.byref(state)) and bool(state.value & 1)
 
 
 def return_freed_arrays() -> None:

@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections import OrderedDict
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import Executor
 from itertools import compress
@@ -9,7 +10,9 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from nearhit.cache.local.entry import DEADLINE, PIECE, Entry, StoreUsage
+from nearhit import libc
+from nearhit.cache.local.entry import DEADLINE, EXTENT, PIECE, Entry, StoreUsage
+from nearhit.cache.local.index import within
 from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.local.payloads import CORRUPT, GOOD, LATE, Source, read_payloads, read_piece
 from nearhit.cache.remote.cluster_side import Remote
@@ -18,7 +21,9 @@ from nearhit.parallel import parallel_map
 
 _TASK = 4 << 20  # bytes of output for each task given to a pool
 _UNCACHED = 16 << 20  # a batch this large would only flush the CPU caches
+_UNCACHED_ALONE = 2 << 20  # nor would one such result stay in a core's own
 _KEPT_SCRATCH = 16 << 20
+_MOST_BORROWED = 1024
 _Result = TypeVar("_Result")
 
 
@@ -47,13 +52,26 @@ class Reader:
         self._own_entries = own_entries
         self._adopt = adopt
         self._thread = threading.local()
+        self._borrowed: OrderedDict[bytes, Entry] = OrderedDict()  # by scope, the latest last
+
+    def borrowed(self, scope: bytes, key: np.ndarray, radius: float) -> list[Entry]:
+        """The scope's last hit in another arena on this machine, if that is near enough again."""
+        entry = self._borrowed.get(scope)
+        arena = self.remote.fetcher.arena(entry.holder) if entry and self.remote else None
+        if entry is None or arena is None:
+            return []
+        # Arenas shrink from the top, and reading there would take that memory again.
+        if not libc.is_resident(arena, max(map(sum, EXTENT.iter_unpack(entry.extents))) - 1):
+            return []
+        return within([entry], key, radius, 1)
 
     def read_one(self, entry: Entry, out: Any, deadline: float, usage: StoreUsage) -> bool:
         """`read` for one copy. The most common has no use for tasks, pieces or the network."""
         arena, sets = self._own_entries.arena, [[entry]]
         if entry.holder is not arena.holder or entry.size > PIECE:
             return self.read(sets, [None], [out], None, deadline, usage)[0]
-        outcome = read_piece((entry, arena.memory, entry.extents), out, deadline)
+        bypass = entry.size >= _UNCACHED_ALONE
+        outcome = read_piece((entry, arena.memory, entry.extents), out, deadline, bypass)
         return self._settle(sets, [outcome])[0]
 
     def read(
@@ -86,6 +104,7 @@ class Reader:
         if self.remote is not None:
             if foreign[0].size > INLINE:
                 self._adopt_distant(compress(sources, good), started, usage)
+            self._borrow(compress(sources, good))
             hits = sum(entries[0].holder is not holder for entries in compress(sets, good))
             self.remote.note_hits(hits, usage.costs.recompute)
             if not foreign[0].prefetched:  # which is no credit to searching
@@ -107,7 +126,7 @@ class Reader:
         size, allowance = memoryview(outs[0]).nbytes, DEADLINE
         if deadline is not None:
             allowance = sets[0][0].grace / ((size - 1) // PIECE) if sets and size > PIECE else 0.0
-        bypass = size * len(outs) >= _UNCACHED
+        bypass = size >= _UNCACHED_ALONE or size * len(outs) >= _UNCACHED
         return in_tasks(
             lambda part: read_payloads(
                 sources[part], weights[part], outs[part], deadline, allowance, bypass
@@ -192,7 +211,16 @@ class Reader:
             if entry.holder is self._own_entries.arena.holder:
                 self._own_entries.drop(entry)
             elif self.remote is not None:
+                self._borrowed.pop(entry.scope, None)
                 self.remote.publisher.remove(entry)
+
+    def _borrow(self, hits: Iterable[list[Source]]) -> None:
+        for entry, _, extents in (sources[0] for sources in hits):
+            if extents and entry.holder is not self._own_entries.arena.holder:
+                self._borrowed.pop(entry.scope, None)
+                self._borrowed[entry.scope] = entry
+                if len(self._borrowed) > _MOST_BORROWED:
+                    self._borrowed.popitem(last=False)
 
     def _adopt_distant(
         self, hits: Iterable[list[Source]], started: float, usage: StoreUsage

@@ -158,6 +158,8 @@ class EntryStore:
         for i, entries in enumerate(found):
             if entries:
                 found[i] = [entry for entry in entries if entry.scope == scopes[i]]
+            elif reach == "near" and limit == 1:
+                found[i] = self._reader.borrowed(scopes[i], keys[i], bounds[i])
         if self._remote is None or reach == "local":
             return found
         rows = [i for i, entries in enumerate(found) if not entries or reach == "all"]

@@ -33,11 +33,11 @@ def write_payloads(arena: Arena, entries: Sequence[Entry], payloads: Sequence[An
     return sums
 
 
-def read_piece(source: Source, out: Any, deadline: float) -> int:
+def read_piece(source: Source, out: Any, deadline: float, bypass: bool) -> int:
     """Copy a payload of one piece to `out`. Returns the outcome."""
     if time.monotonic() > deadline:
         return LATE
-    sums = _copy.run(out, None, [source], [source[0].description_sum()], None, 0, PIECE, False)
+    sums = _copy.run(out, None, [source], [source[0].description_sum()], None, 0, PIECE, bypass)
     return outcome_of(sums, source[0].sums, time.monotonic(), deadline)
 
 
