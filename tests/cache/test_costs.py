@@ -149,3 +149,16 @@ def test_a_solver_whose_first_steps_are_long_still_gets_its_hits(monkeypatch, ch
                 wrapped(start[p] + heading[p] * (1e-3 * i - 3 * 0.8**i), location=p)
             cache.next_iteration()
     assert clock[0] < 0.8 * 80 * chunks * 0.1
+
+
+def test_only_a_tenth_of_a_net_gain_is_put_into_sharing():
+    rule = CostModel()
+    rule.record_recompute(1.0)
+    rule.record(1.0, 2.0)
+    rule.record_remote(5.0)
+    assert rule.reinvest() == 0
+    assert not rule.searching_pays
+    for _ in range(22):
+        rule.record(1.0, 0.0, saved=1.0)
+    assert sum(rule.reinvest() for _ in range(100)) == pytest.approx(2.0)
+    assert rule.searching_pays

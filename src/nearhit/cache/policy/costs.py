@@ -36,6 +36,7 @@ _CONVINCING_CALLS, _CONVINCING_RATIO = 6, 2.0  # enough to act on before the rou
 _GROWTH = 3  # of the share, after a round that paid on thinner evidence
 _WARMING = 3  # rounds before a location's first hit
 _SEARCH_BUDGET = 0.01  # the share of the recompute time that may go on searches that find nothing
+_DIVIDEND = 0.1  # of the net gain, that may go on searching, and as much on publishing
 _OVERDRAFT, _MOST_CREDIT = 4, 20  # recomputes
 _ONE_SEARCH = 0.0025  # seconds; the account's limits count a recompute as at least this
 _DOUBT = 0.995  # an estimate that rules out a fetch fades, so that it is tested now and then
@@ -122,6 +123,7 @@ class CostModel:
         self.spent = 0.0
         self.recompute = 0.0  # seconds for one call's results; 0 if unknown
         self._remote_credit = 0.0  # what other nodes' entries have saved, less what they cost
+        self._reinvested = 0.0
         self._grace = grace
         self._work = 0.0  # what every call so far would have cost without the cache
         self._recent_work = self._recent_spent = 0.0  # fading sums, of calls that used the cache
@@ -182,6 +184,16 @@ class CostModel:
     def record_lookups(self, count: int) -> None:
         """Every lookup that this client can't answer adds a little to the budget for searches."""
         self.record_remote(-_SEARCH_BUDGET * self.recompute * count)
+
+    def reinvest(self) -> float:
+        """Put a little of the net gain into searches, and return as many seconds for publishing.
+
+        Neither pays until the other has begun, and their budgets alone are too small to start them.
+        """
+        seconds = min(_DIVIDEND * (self.saved - self.spent) - self._reinvested, self.recompute / 4)
+        self._reinvested += (seconds := max(seconds, 0.0))
+        self.record_remote(-seconds)
+        return seconds
 
     def record_remote(self, seconds: float, hits: int = 0) -> None:
         """Count time spent on other nodes, and the hits that it brought."""

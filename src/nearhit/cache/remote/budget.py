@@ -35,6 +35,9 @@ class Budget:
     def computed(self, seconds: float) -> None:
         self._left += self._share * seconds
 
+    def grant(self, seconds: float) -> None:
+        self._left += seconds
+
     def saved(self, seconds: float) -> None:
         self._left += _REINVESTED * seconds
 

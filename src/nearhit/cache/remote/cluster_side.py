@@ -91,6 +91,7 @@ class Remote:
             kept = inherited.find(*lookups.query, asked_for)
             found = [first or second for first, second in zip(found, kept, strict=True)]
         costs.record_lookups(len(found))
+        self.publisher.budget.grant(costs.reinvest())
         self.prefetcher.budget.computed(self._worth(costs.recompute))
         rows = [row for row, entries in enumerate(found) if not entries]
         if rows and (costs.searching_pays or not worth):

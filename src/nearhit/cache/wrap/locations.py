@@ -64,6 +64,7 @@ class Location:
     round: int = 0  # the last in which it used the cache
     symmetric: bool = True  # as far as its results have shown
     bears_lag: bool = False  # whether its last call had the gates for FISTA
+    wanting: bool = False  # whether this client's own entries failed its last new input
     bypassed: int = 0
     streak: int = 0  # calls that have used the cache since the last that did not
 

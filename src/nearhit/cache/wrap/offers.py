@@ -96,7 +96,7 @@ class Offers:
                 return own if own.sums == entry.sums else entry
         return entry
 
-    def find(self, x: Input, deadline: float, moved: bool) -> Offer:
+    def find(self, x: Input, deadline: float, shared: bool) -> Offer:
         store, (key, norm, radius, exact, _) = self._context.store, x.encoded
 
         def within(radius: float) -> list[Entry]:
@@ -104,7 +104,7 @@ class Offers:
             return store.find(x.scope, key, radius, self.depth, deadline, usage, "paying")
 
         entries = within(radius)
-        if moved and entries and entries[0].node == store.node:
+        if shared and entries and entries[0].node == store.node:
             # Other clients are asked only for what this one lacks: here, something nearer.
             distance = float(np.linalg.norm(key - entries[0].key))
             nearer = within(0.99 * distance) if distance > ROUNDING * norm else []

@@ -172,13 +172,13 @@ class Reuser:
         stored = self._offers.read(call, place, x, offer, deadline, copy) if offer else None
         if offer is None or stored is None:
             too_late = offer is not None and is_past(deadline)
-            # A location that was elsewhere last round has newer entries there than here.
-            offer = self._offers.find(x, deadline, moved=self._costs.rounds - place.round > 1)
+            offer = self._offers.find(x, deadline, self._others_have_newer(place))
             with self._lock:
                 decision = self._decide(place, x, offer)
             if decision.reuse and not too_late:
                 stored = self._offers.read(call, place, x, offer, deadline, copy)
             self._offers.remember(place, x, None if stored is None else offer)
+            place.wanting = stored is None or offer.entries[0].node != self._context.store.node
         with self._lock:
             counts.lookups += 1
             place.streak += 1
@@ -208,6 +208,11 @@ class Reuser:
                 spent = min(spent, seconds)
             self._costs.record(seconds, spent, 0.0, warming)
         return result, None
+
+    def _others_have_newer(self, place: Location) -> bool:
+        """Likely if the location was elsewhere last round, or is shared and outruns its entries."""
+        moved = self._costs.rounds - place.round > 1
+        return moved or (place.wanting and self._counts.hits_remote > 0)
 
     def _withdraw(self, call: Call, hit: _Hit) -> Any:
         """Undo a late hit and compute. The policy still counts it as reused, which errs safely."""
