@@ -42,6 +42,9 @@ class Bands:
     def timed(self, phase):
         return nullcontext()
 
+    def holding(self, views):
+        return nullcontext()
+
     def each_band(self, planes, arrays):
         ends = (int(share * self.rows.stop) for share in (0, *self.cuts, 1))
         return ((slice(a, b), planes[:, a:b]) for a, b in pairwise(ends))

@@ -1,7 +1,7 @@
 """`nearhit plan` beside the measured peaks of a node's memory and disk.
 
 The job runs with the memory that the plan gives for full speed, with the least that it allows, and
-with two limits between. It must stay within each, and give the same volume.
+with three limits between. It must stay within each, and give the same volume.
 """
 
 from meter import Meter
@@ -20,9 +20,8 @@ def main():
     with bench(arguments) as run:
         full = run.plan(*planning)
         least, between = full["least_memory"], full["state"]
-        for index, limit in enumerate(
-            [full["memory"], least + between * 2 // 3, least + between // 4, least]
-        ):
+        offloaded = [least + between * 2 // 3, least + between // 4, least]
+        for index, limit in enumerate([full["memory"], full["iterating_memory"], *offloaded]):
             plan = run.plan(*planning, "--memory", str(limit))
             with run.cluster(limit) as cluster:
                 meter = Meter(cluster)

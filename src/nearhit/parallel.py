@@ -6,8 +6,8 @@ for. So nothing still touches the caller's arrays when the first error is raised
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
-from contextlib import suppress
-from typing import Any, TypeVar
+from contextlib import AbstractContextManager, ExitStack, suppress
+from typing import Any, Self, TypeVar
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
@@ -37,6 +37,38 @@ class PhasedPool(Executor):
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         self._closed = True
         self._threads.shutdown(wait, cancel_futures=cancel_futures)
+
+
+class Trailer:
+    """Runs tasks in order, at most one behind the caller. Its `with` block ends with the last."""
+
+    def __init__(self, name: str) -> None:
+        self._thread, self._running = ThreadPoolExecutor(1, name), list[Future[None]]()
+
+    def run(self, task: Callable[[], None], during: AbstractContextManager, later: bool) -> None:
+        """`during` is entered at once, and left after the task, which may end `later` than this."""
+        self._wait()
+        held = ExitStack()
+        held.enter_context(during)
+
+        def work() -> None:
+            with held:
+                task()
+
+        if later:
+            self._running.append(self._thread.submit(work))
+        else:
+            work()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._wait()
+
+    def _wait(self) -> None:
+        while self._running:
+            self._running.pop().result()
 
 
 def parallel_map(

@@ -9,6 +9,10 @@ import pytest
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.local.packed import PackedEntries, Packing
 from nearhit.errors import NearhitError
+from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.operators.rounded import pays, view
+from nearhit.lamino.operators.ztransform import ZTransform
+from nearhit.recon.solve.entry_formats import PackedRows, RoundedRows
 from tests.recon.jobs import distance, read, simulate
 from tests.recon.test_memory import SLICES, needs_of, one_core_a_node, solve  # noqa: F401
 
@@ -128,3 +132,22 @@ def test_a_very_faint_sample_is_solved_without_rounding(tmp_path, one_core_a_nod
     least = needs_of(simulator, wide=True).least_memory
     assert not solve(tmp_path, "limited.h5", memory=least, **job).lookups
     assert distance(read(tmp_path / "limited.h5"), read(tmp_path / "exact.h5")) < 1e-6
+
+
+@pytest.mark.skipif(not pays(258), reason="this processor doesn't round planes")
+def test_rounded_rows_hold_the_same_planes_as_packed_ones():
+    geometry = make_geometry(np.linspace(0, 6, 8), 20, 40, 258, slices=12)
+    z, n, chosen = ZTransform(geometry), geometry.n, np.arange(1, geometry.planes)
+    rows = np.random.default_rng(0).standard_normal((3, geometry.nz, n), np.float32)
+    formats, results = (PackedRows(z, True), RoundedRows(z)), []
+    for each in formats:
+        codes = np.zeros((geometry.planes, 3, 2 * formats[0].row_bytes), np.uint8)
+        each.forward(rows, chosen, codes)
+        assert not codes[0].any() and not codes[..., each.row_bytes :].any()
+        room = np.zeros((1, 3, 2, n), np.float32)
+        each.unpack(codes[1], plane := (room if each is formats[0] else view(room))[0])
+        values = each.pack(plane, codes[1]).copy()
+        z.adjoint(each.planes(codes)[:, 0:3], back := np.empty_like(rows))
+        results.append((values, back))
+    for packed, native in zip(*results, strict=True):
+        assert np.linalg.norm(native - packed) < 2e-4 * np.linalg.norm(packed)

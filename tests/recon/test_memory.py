@@ -124,7 +124,7 @@ def test_no_budget_promises_more_than_its_limit(solves):
             held += budget.arrays - (30 << 20)  # the exchange's buffers
             paging = needs.convolving + 4.5 * needs.plane
             gridding = max(setup, misfit) * (paging + needs.setting_up)
-            held += max(6 * budget.window, planes * paging, gridding)
+            held += max(7 * budget.window, planes * paging, gridding)
         else:
             solving = needs.state + budget.snapshot
             held += planes * needs.convolving + max(
@@ -133,7 +133,9 @@ def test_no_budget_promises_more_than_its_limit(solves):
             )
         assert held <= limit
     assert needs.budget(needs.memory, "").threads[:3] == (16, 16, 16)
-    assert needs.budget(needs.memory, "").snapshot
+    assert needs.budget(needs.memory, "").snapshot >= needs.saved - needs.volume
+    iterating = needs.budget(needs.iterating_memory, "")
+    assert iterating.threads[1:3] == (16, 16) and not iterating.window
     assert needs.budget(needs.useful_memory, "").threads == (16, 16, 16, 16)
     assert needs.budget(needs.least_memory, "").threads == (1, 1, 1, 1)
 

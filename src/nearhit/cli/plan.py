@@ -55,6 +55,7 @@ def plan(
     rows = [
         ("state", needs.state, "solver state"),
         ("memory", needs.memory, "memory for full speed"),
+        ("iterating_memory", needs.iterating_memory, "  for the iterations only"),
         ("least_memory", needs.least_memory, "least --memory"),
         ("saves_disk", needs.saves_disk, "disk for saves"),
         ("scratch_disk", needs.scratch_disk(budget), "disk for offloaded state"),

@@ -5,7 +5,8 @@
     v = x + momentum (x - x_old)
 
 A step passes over the state once, a band of rows at a time. TV follows one row behind the gradient
-step, since it needs the next row's.
+step, since it needs the next row's. With several bands, TV on one runs beside the gradient step on
+the next.
 
 A `Domain` says where the rows live. `serial` has one for a single process, and `recon` one for a
 node of a job.
@@ -25,7 +26,7 @@ from numpy.typing import DTypeLike
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.solver import tv
-from nearhit.parallel import parallel_map
+from nearhit.parallel import Trailer, parallel_map
 
 BEFORE, AFTER = -1, 1
 """The two sides of a domain."""
@@ -33,6 +34,7 @@ BEFORE, AFTER = -1, 1
 _GOLDEN = 0.6180339887498949
 _TASKS_PER_THREAD = 8
 _LEAST_VOXELS = 1 << 17  # in a task, so that handing it to a thread is a small part of its time
+_WORTH_SHARING = 1 << 22  # voxels of a band; on less, threads spend longer waking than working
 
 
 def momentum(iteration: int) -> float:
@@ -143,7 +145,7 @@ class Fista:
     ) -> None:
         self.domain = domain
         self._size, self._threshold, self._nonnegative = size, threshold, nonnegative
-        self._name = name
+        self._name, self._trailer = name, Trailer("tv")
         rows, nz, n = shape = (
             domain.rows.stop - domain.rows.start,
             domain.geometry.nz,
@@ -196,25 +198,32 @@ class Fista:
         rest, sums = _Block(0, count, self.dual_before), np.zeros(4)
         late = []  # boundary rows, which wait for the neighbours' until the others are done
 
-        def finish(block: _Block) -> None:
-            sums[:] += self._prox(block, settings, halos, watcher)
+        def finish(block: _Block, later: bool = False) -> None:
+            rows, beside = slice(block.start, block.stop), self._beside(block, halos)
 
-        with domain.timed("tv"):
+            def prox() -> None:
+                sums[:] += self._prox(rows, *beside, settings, watcher, pool)
+
+            trailer.run(prox, domain.holding(self._rows(rows)), later)
+
+        with domain.timed("tv"), self._trailer as trailer:
             for rows, band in domain.each_band(planes, [data_term, *self.arrays().values()]):
+                streams = rows != slice(0, count) and domain.pool is not None
+                small = streams and self.ahead[rows].size < _WORTH_SHARING
+                pool = None if small else domain.pool
                 with domain.timed("descend"):
-                    self._descend(rows, band, data_term, size, settings, halos)
+                    self._descend(rows, band, data_term, size, settings, halos, pool)
                 if halos and rest.start == 0 and rows.stop > 1 and halos.is_late(BEFORE):
-                    late.append(self._cut_off(rest, 1, settings))
+                    late.append(self._cut_off(rest, 1, settings, pool))
                 if rows.stop == count and not (halos and halos.is_late(AFTER)):
                     finish(rest)
                     continue
                 if rest.start < rows.stop - 1:
-                    finish(self._cut_off(rest, rows.stop - 1, settings))
+                    finish(self._cut_off(rest, rows.stop - 1, settings, pool), later=streams)
                 if rows.stop == count:
                     late.append(rest)
             for block in late:
-                with domain.holding(self._rows(slice(block.start, block.stop))):
-                    finish(block)
+                finish(block)
         self._sent.clear()
         self.has_stepped = True
         return Sums(*sums.tolist())
@@ -227,6 +236,7 @@ class Fista:
         size: float,
         settings: _Settings,
         halos: Halos | None,
+        pool: Executor | None,
     ) -> None:
         """The gradient step. Boundary rows go first, so that they travel during the others'."""
         domain, whole = self.domain, _Block(0, len(self.ahead), self.dual_before)
@@ -241,11 +251,11 @@ class Fista:
                     self._sent[start] = halos.send(side, self._trial(whole, start, settings))
 
         first, stop = rows.start + (BEFORE in sides), rows.stop - (AFTER in sides)
-        tasks = _TASKS_PER_THREAD * getattr(domain.pool, "_max_workers", 1)
+        tasks = _TASKS_PER_THREAD * getattr(pool, "_max_workers", 1)
         each = max((stop - first) // tasks, _LEAST_VOXELS // self.ahead[0].size, 1)
         spans = [(row, row + 1) for row in {ends[side] for side in sides}]
         spans += [(row, min(row + each, stop)) for row in range(first, stop, each)]
-        parallel_map(lambda span: descend(*span), spans, domain.pool)
+        parallel_map(lambda span: descend(*span), spans, pool)
 
     def _trial(self, block: _Block, row: int, settings: _Settings) -> np.ndarray:
         if row in self._sent:
@@ -254,19 +264,21 @@ class Fista:
         before = block.dual_before if row == block.start else self.dual[row - 1 : row]
         return tv.trial_row(ahead, volume, dual, before, *settings)
 
-    def _cut_off(self, block: _Block, row: int, settings: _Settings) -> _Block:
+    def _cut_off(
+        self, block: _Block, row: int, settings: _Settings, pool: Executor | None
+    ) -> _Block:
         """Take the rows before `row` out of a block. The two parts can then step in any order."""
         trial = partial(self._trial, block, settings=settings)
-        before, after = parallel_map(trial, [row - 1, row], self.domain.pool)
+        before, after = parallel_map(trial, [row - 1, row], pool)
         first = replace(block, stop=row, trial_after=after)
         block.start, block.trial_before = row, before
         block.dual_before = self.dual[row - 1 : row].copy()
         return first
 
-    def _prox(
-        self, block: _Block, settings: _Settings, halos: Halos | None, watcher: Watcher | None
-    ) -> Sums:
-        before, after, rows = None, block.trial_after, slice(block.start, block.stop)
+    def _beside(
+        self, block: _Block, halos: Halos | None
+    ) -> tuple[tv.Before | None, np.ndarray | None]:
+        before, after = None, block.trial_after
         with self.domain.timed("halo"):
             if halos and AFTER in halos.sides and after is None:
                 after = halos.receive(AFTER)
@@ -275,14 +287,23 @@ class Fista:
             elif block.dual_before is not None and halos:
                 self.dual_before = np.empty_like(block.dual_before)
                 before = tv.Before(halos.receive(BEFORE), block.dual_before, self.dual_before)
+        return before, after
+
+    def _prox(
+        self,
+        rows: slice,
+        before: tv.Before | None,
+        after: np.ndarray | None,
+        settings: _Settings,
+        watcher: Watcher | None,
+        pool: Executor | None,
+    ) -> Sums:
         ahead, volume, dual = self._rows(rows)
         sample = np.arange(len(volume)), self._heights[rows]
-        old, readers = volume[sample], partial(watcher.reader, block.start) if watcher else None
-        change, size = tv.prox_step(
-            ahead, volume, dual, before, after, *settings, self.domain.pool, readers
-        )
+        old, readers = volume[sample], partial(watcher.reader, rows.start) if watcher else None
+        change, size = tv.prox_step(ahead, volume, dual, before, after, *settings, pool, readers)
         if watcher:
-            watcher.finished(ahead, block.start)
+            watcher.finished(ahead, rows.start)
         step, last = volume[sample] - old, self._last_step[rows].astype(np.float64)
         self._last_step[rows] = step
         return Sums(change, size, float((step * last).sum()), float((last * last).sum()))

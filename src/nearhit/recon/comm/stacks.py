@@ -11,7 +11,7 @@ import numpy as np
 
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.exchange import Spread
-from nearhit.recon.partition import shifted
+from nearhit.recon.partition import batches, length, shifted
 from nearhit.state.offload.banded import Banded
 
 _BRIEF_COPY = 256 << 10
@@ -46,7 +46,17 @@ class OnDisk:
     ) -> Iterator[np.ndarray]:
         """With `only`, the caller uses no other planes."""
         for number, band in enumerate(self._array.bands(read=read, write=write, only=only)):
-            yield from self._cut(number, band)
+            yield from self._cut(number, band, self.cuts)
+
+    def longer_cuts(self, most: int) -> list[slice]:
+        """Ranges of up to `most` rows, for a pass that has room for more than `cuts`."""
+        bands = self._array.cuts
+        return [shifted(part, band.start) for band in bands for part in batches(length(band), most)]
+
+    def fill(self, cuts: Sequence[slice], only: Sequence[int] | None) -> Iterator[np.ndarray]:
+        """As `bands` that only writes, in these `longer_cuts`."""
+        for number, band in enumerate(self._array.bands(read=False, write=True, only=only)):
+            yield from self._cut(number, band, cuts)
 
     def groups(self, groups: Sequence[Group], *, read: bool, write: bool) -> Iterator[Spread]:
         def each(copy: Callable[..., None]) -> None:
@@ -62,9 +72,9 @@ class OnDisk:
             if write:
                 each(self._store)
 
-    def _cut(self, number: int, band: np.ndarray) -> list[np.ndarray]:
+    def _cut(self, number: int, band: np.ndarray, cuts: Sequence[slice]) -> list[np.ndarray]:
         rows = self._array.cuts[number]
-        inside = (cut for cut in self.cuts if rows.start <= cut.start < rows.stop)
+        inside = (cut for cut in cuts if rows.start <= cut.start < rows.stop)
         return [band[:, shifted(cut, -rows.start)] for cut in inside]
 
     def _load(self, plane: int, pieces: list[np.ndarray], room: np.ndarray) -> None:

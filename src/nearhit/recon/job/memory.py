@@ -42,8 +42,8 @@ _FROM_DISK = 4.5
 """A plane and its kernel in use, another two being read, and two being written."""
 
 WINDOWS_AHEAD = 2
-_WINDOWS = WINDOWS_AHEAD + 4
-"""Of rows: those being read, one in use and one being written. Two more hold the planes' rows."""
+_WINDOWS = WINDOWS_AHEAD + 5
+"""Of rows: those being read, two in use and one being written. Two more hold the planes' rows."""
 _PHASE_SHARE = 0.45
 """Of an offloaded job's room, for windows and threads. The rest holds state, to spare the disk."""
 _ROW_THREAD_SHARE = 0.15
@@ -194,9 +194,19 @@ class MemoryNeeds:
 
     @property
     def memory(self) -> int:
-        """With this much, nothing is offloaded, every core works, and saves stay in memory."""
+        """With this much, nothing is offloaded, every core works, and saves of state are staged."""
         setup = self.arrays + self.cores * self.setting_up
-        return self.working + max(setup, self.state + self.saved + self.setting_up)
+        return self.working + max(setup, self.state + self._saved_again + self.setting_up)
+
+    @property
+    def iterating_memory(self) -> int:
+        """With this much, nothing is offloaded and every core iterates."""
+        return self.working + self.arrays + self.setting_up
+
+    @property
+    def _saved_again(self) -> int:
+        """A save without the data term, which is saved once and as a rule by itself."""
+        return self.saved - self.saves * self.volume
 
     @property
     def useful_memory(self) -> int:
@@ -256,7 +266,7 @@ class MemoryNeeds:
             return min(free // self.setting_up, cores) if self.setting_up else cores
 
         spare = room - self.state - self.setting_up
-        snapshot = self.saved if spare >= self.saved else 0
+        snapshot = max(size for size in (0, self._saved_again, self.saved) if size <= max(spare, 0))
         spare -= snapshot
         unused = spare - self._cache_extra if spare >= self._cache_extra else spare
         counts = Threads(

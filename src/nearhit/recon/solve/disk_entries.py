@@ -11,10 +11,12 @@ from typing import Any
 
 import numpy as np
 
-from nearhit.cache.local.packed import PackedEntries, Packing
+from nearhit.cache.local.packed import PackedEntries
 from nearhit.errors import NearhitError
 from nearhit.lamino.scratch import scratch
+from nearhit.recon.comm.exchange import Spread
 from nearhit.recon.comm.stacks import OnDisk
+from nearhit.recon.solve.entry_formats import PackedRows, RoundedRows
 from nearhit.recon.solve.workspace import Workspace
 
 _MOST_FAILURES = 3
@@ -32,24 +34,32 @@ class DiskEntries(OnDisk):
     def __init__(self, workspace: Workspace, entries: PackedEntries, damped: bool) -> None:
         g, cuts = workspace.geometry, workspace.local.cuts
         assert isinstance(workspace.planes, OnDisk)
-        self._packing = Packing(2 * g.n, damped)
-        tail = (self._packing.row_bytes,)
-        array = workspace.stacks.banded("entries", g.planes, cuts, tail, np.uint8)
+        self._packed = PackedRows(workspace.z, damped)
+        self._format: PackedRows | RoundedRows = self._packed
+        most = max(
+            self._packed.row_bytes, workspace.operator.rounds and RoundedRows(workspace.z).row_bytes
+        )
+        array = workspace.stacks.banded("entries", g.planes, cuts, (most + -most % 4,), np.uint8)
         super().__init__(array, cuts, workspace.planes.room, workspace.pool)
         self._workspace, self._entries = workspace, entries
 
+    def use_room(self, room: Spread) -> None:
+        """Entries take the form of its planes, whole or `rounded`. A change costs a call's hits."""
+        if room.local.dtype != self.room.local.dtype:
+            whole = room.local.dtype == np.float32
+            self._format = self._packed if whole else RoundedRows(self._workspace.z)
+            self._entries.reusable[:] = False
+        self.room = room
+
     def forward(self, rows: np.ndarray, chosen: np.ndarray, out: np.ndarray) -> None:
         """The z transform of `rows`, into those rows of a band that is being written."""
-        planes = scratch("unpacked", (self.count, 1, 2, rows.shape[2]))
-        for row in range(len(rows)):
-            self._workspace.z.forward(rows[row : row + 1], chosen, planes)
-            self._packing.pack(planes, out[:, row : row + 1], chosen)
+        self._format.forward(rows, chosen, out)
 
     def bands(self, *, read: bool, write: bool, only: Sequence[int] | None = None) -> Iterator[Any]:
         """Reading is collective, since every node has to help make a damaged plane again."""
         return super().bands(read=read, write=write, only=only) if write else self._verified()
 
-    def _verified(self) -> Iterator["_Unpacking"]:
+    def _verified(self) -> Iterator[Any]:
         number = failures = 0
         (fetched := self._array.copies.fetched).clear()
         while True:
@@ -58,10 +68,7 @@ class DiskEntries(OnDisk):
                 if (damaged := self._entries.damaged(number, band)).any():
                     failures += 1
                     break
-                n = self._workspace.geometry.n
-                yield from (
-                    _Unpacking(self._packing, codes, n) for codes in self._cut(number, band)
-                )
+                yield from map(self._format.planes, self._cut(number, band, self.cuts))
                 number, failures = number + 1, 0
             if failures == _MOST_FAILURES:
                 raise NearhitError(
@@ -77,26 +84,13 @@ class DiskEntries(OnDisk):
 
     def _load(self, plane: int, pieces: list[np.ndarray], room: np.ndarray) -> None:
         super()._load(plane, pieces, codes := self._codes())
-        self._packing.unpack(codes[None], room[None])
+        self._format.unpack(codes, room)
 
     def _store(self, plane: int, pieces: list[np.ndarray], room: np.ndarray) -> None:
         codes = self._codes()
-        self._packing.pack(room[None], codes[None], np.arange(1))
+        values = self._format.pack(room, codes)
         super()._store(plane, pieces, codes)
-        self._entries.seal(plane, room, pieces)
+        self._entries.seal(plane, values, pieces)
 
     def _codes(self) -> np.ndarray:
         return scratch("packed", self._array.shape[1:], np.uint8)
-
-
-class _Unpacking:
-    """Packed rows of every plane. `[:, rows]` unpacks some, into the calling thread's scratch."""
-
-    def __init__(self, packing: Packing, codes: np.ndarray, n: int) -> None:
-        self._packing, self._codes, self._n = packing, codes, n
-
-    def __getitem__(self, index: tuple[slice, slice]) -> np.ndarray:
-        codes = self._codes[index]
-        planes = scratch("unpacked", (*codes.shape[:2], 2, self._n))
-        self._packing.unpack(codes, planes)
-        return planes

@@ -12,7 +12,7 @@ from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.parallel import PhasedPool, parallel_map
 from nearhit.recon.comm.mesh import Mesh
-from nearhit.recon.comm.stacks import Stack
+from nearhit.recon.comm.stacks import OnDisk, Stack
 from nearhit.recon.job.memory import WINDOWS_AHEAD, Budget, row_bytes
 from nearhit.recon.partition import Partition, batches, length, split
 from nearhit.recon.solve.phases import PhaseTimer
@@ -52,7 +52,7 @@ class NodeRows:
 
     def each_window(self, arrays: list[np.ndarray]) -> Iterator[slice]:
         """The cuts in turn, each with its rows of the arrays in memory."""
-        yield from self._stream(lambda cut: [array[cut] for array in arrays])
+        yield from self._stream(self.cuts, lambda cut: [array[cut] for array in arrays])
 
     def each_band(
         self, planes: Stack, arrays: Sequence[np.ndarray | ConstantRows]
@@ -63,7 +63,7 @@ class NodeRows:
             return array[max(cut.start - 1, 0) : cut.stop]
 
         turns = [array.turns() for array in arrays if isinstance(array, ConstantRows)]
-        cuts = self._stream(lambda cut: [paged(array, cut) for array in arrays])
+        cuts = self._stream(self.cuts, lambda cut: [paged(array, cut) for array in arrays])
         for cut, band, *_ in zip(cuts, planes.bands(read=True, write=False), *turns, strict=True):
             self._mesh.check()
             yield cut, band
@@ -93,9 +93,15 @@ class NodeRows:
             self._mesh.check()
             return task(*parts)
 
-        results = []
-        bands = [planes.bands(read=not write, write=write, only=only)] if planes else []
-        for cut, *band in zip(self.each_window(volumes), *bands, strict=True):
+        results, cuts = [], self.cuts
+        if write and isinstance(planes, OnDisk) and self._budget.window:
+            row = 4 * self.geometry.nz * self.geometry.n * max(len(volumes), 1)
+            cuts = planes.longer_cuts(self._budget.window // row)
+            bands = [planes.fill(cuts, only)]
+        else:
+            bands = [planes.bands(read=not write, write=write, only=only)] if planes else []
+        windows = self._stream(cuts, lambda cut: [volume[cut] for volume in volumes])
+        for cut, *band in zip(windows, *bands, strict=True):
             count = length(cut)
             tiles = (
                 split(count, min(count, self._cores))
@@ -109,7 +115,9 @@ class NodeRows:
     def timed(self, phase: str) -> AbstractContextManager[None]:
         return self._timer.timed(phase)
 
-    def _stream(self, views_of: Callable[[slice], list[np.ndarray]]) -> Iterator[slice]:
+    def _stream(
+        self, cuts: list[slice], views_of: Callable[[slice], list[np.ndarray]]
+    ) -> Iterator[slice]:
         if self._budget.window:
             self._plane_pool.renew()  # windows take the memory that its scratch had
-        return self._pager.stream(self.cuts, views_of, WINDOWS_AHEAD)
+        return self._pager.stream(cuts, views_of, WINDOWS_AHEAD)

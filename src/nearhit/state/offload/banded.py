@@ -20,6 +20,7 @@ from numpy.typing import DTypeLike
 
 from nearhit.errors import NearhitError
 from nearhit.state.offload.copies import ArrayCopies, Moving, Piece, pieces_of
+from nearhit.state.offload.mapping import HUGE_PAGE
 from nearhit.state.offload.transfers import MOST_AT_ONCE, Transfer, transfer
 from nearhit.state.packs import aligned_buffer, whole_pages
 
@@ -113,6 +114,8 @@ class Banded:
     def _pass(
         self, steps: list[list[Transfer]], size: int, read: bool, write: bool
     ) -> Iterator[memoryview]:
+        if size > HUGE_PAGE:  # or its ends would be small pages, each a segment for the disk
+            size += -size % HUGE_PAGE
         buffers = [aligned_buffer(max(size, 1)) for _ in range(1 + read + write)]
         busy: list[list[Future[None] | Moving]] = [[] for _ in buffers]
 

@@ -37,7 +37,7 @@ class Mapping:
     """`size` zeroed bytes, of which those after the first `resident` are in a nameless file.
 
     Offsets count from the start of the file. It is paged in huge pages, which takes a fifth of the
-    CPU time. For each, `pins` counts its present users and `wanted` says that one is coming.
+    CPU time. For each, `pins` counts its present users and `wanted` has it if one is coming.
     `reads` has the transfers that were started for those who are coming.
     """
 
@@ -45,8 +45,8 @@ class Mapping:
         self._file = file
         weakref.finalize(self, os.close, file)
         self.size = size - resident
-        self.pins = np.zeros(-(-self.size // HUGE_PAGE), np.int32)
-        self.wanted = np.zeros(len(self.pins), bool)
+        self.pins = [0] * -(-self.size // HUGE_PAGE)
+        self.wanted = set[int]()
         self.reads: dict[int, Future[None]] = {}
         self._memory = mmap.mmap(-1, size + HUGE_PAGE, mmap.MAP_PRIVATE | _MAP_NORESERVE)
         base = np.frombuffer(self._memory, np.uint8).ctypes.data
@@ -64,6 +64,10 @@ class Mapping:
     def as_bytes(self) -> np.ndarray:
         """The whole mapping. Every view of it keeps this array, and the memory, alive."""
         return np.frombuffer(self._memory, np.uint8, self._length, self._lead)
+
+    def idle(self, pages: range) -> list[int]:
+        """Those that have no user, present or coming."""
+        return [page for page in pages if not self.pins[page] and page not in self.wanted]
 
     def read(self, start: int, stop: int) -> None:
         """Bring pages in."""

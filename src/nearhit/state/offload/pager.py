@@ -39,16 +39,18 @@ class _Span(NamedTuple):
     """The huge pages of a file that a view touches."""
 
     mapping: Mapping
-    pages: slice
+    pages: range
 
-    def ranges(self, chosen: np.ndarray) -> list[tuple[int, int]]:
-        """Byte ranges that cover the chosen ones."""
-        edges = np.flatnonzero(np.diff(chosen, prepend=False, append=False)) + self.pages.start
-        return [
-            (page * HUGE_PAGE, min(page + _PAGES_A_TASK, stop) * HUGE_PAGE)
-            for start, stop in edges.reshape(-1, 2).tolist()
-            for page in range(start, stop, _PAGES_A_TASK)
-        ]
+
+def _ranges(pages: list[int]) -> list[tuple[int, int]]:
+    """Byte ranges that cover these rising pages, each of which is one task."""
+    runs: list[list[int]] = []
+    for page in pages:
+        if runs and runs[-1][1] == page and page - runs[-1][0] < _PAGES_A_TASK:
+            runs[-1][1] += 1
+        else:
+            runs.append([page, page + 1])
+    return [(start * HUGE_PAGE, stop * HUGE_PAGE) for start, stop in runs]
 
 
 class Pager:
@@ -119,10 +121,10 @@ class Pager:
             reading: set[Future[None]] = set()
             for mapping, pages in used:
                 # A read that ended after its pages were dropped would bring them back for good.
-                started = (mapping.reads.pop(page, None) for page in range(pages.start, pages.stop))
-                reading.update(filter(None, started))
-                mapping.pins[pages] += 1
-                mapping.wanted[pages] = False
+                reading.update(filter(None, (mapping.reads.pop(page, None) for page in pages)))
+                for page in pages:
+                    mapping.pins[page] += 1
+                mapping.wanted.difference_update(pages)
             self._claim(ahead)
         try:
             for future in reading:
@@ -194,15 +196,14 @@ class Pager:
             if view.size and (mapping := self._mappings.get(id(view.base))):
                 low, high = (max(at - mapping.address, 0) for at in byte_bounds(view))
                 if high:
-                    spans.append(_Span(mapping, slice(low // HUGE_PAGE, -(-high // HUGE_PAGE))))
+                    spans.append(_Span(mapping, range(low // HUGE_PAGE, -(-high // HUGE_PAGE))))
         return spans
 
     def _claim(self, spans: list[_Span]) -> None:
         """Start reading whatever nobody has asked for yet."""
-        for span in spans:
-            mapping, pages = span
-            unread = span.ranges(~mapping.wanted[pages] & (mapping.pins[pages] == 0))
-            mapping.wanted[pages] = True
+        for mapping, pages in spans:
+            unread = _ranges(mapping.idle(pages))
+            mapping.wanted.update(pages)
             for start, stop in unread:
                 read = self._reads.submit(mapping.read, start, stop)
                 mapping.reads |= dict.fromkeys(range(start // HUGE_PAGE, stop // HUGE_PAGE), read)
@@ -211,10 +212,10 @@ class Pager:
         """Start writing these out, and wait for the writes that this thread started last."""
         writing = []
         with self._lock:
-            for span in used:
-                mapping, pages = span
-                mapping.pins[pages] -= 1
-                idle = span.ranges((mapping.pins[pages] == 0) & ~mapping.wanted[pages])
+            for mapping, pages in used:
+                for page in pages:
+                    mapping.pins[page] -= 1
+                idle = _ranges(mapping.idle(pages))
                 with suppress(RuntimeError):  # closed, by a failure that abandoned a `stream`
                     writing += [self._writes.submit(mapping.evict, *part) for part in idle]
             earlier = self._writing.get(threading.get_ident(), [])
