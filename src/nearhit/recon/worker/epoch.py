@@ -47,7 +47,7 @@ from nearhit.state.saves.saver import Saver
 _BEAT = 0.2
 _EXCHANGING = ("planes", "halo")
 """The phases in which the solver waits for the links."""
-_ON_A_GUESS = 1 / 6
+_ON_A_GUESS = 1 / 3
 """The share of the iterations that may run before the geometry is confirmed, and so unsaved."""
 _Usage = tuple[int, int, list[str]]
 """A worker's peak memory, the bytes that it sent, and the files that it keeps."""

@@ -76,6 +76,10 @@ class Examination:
         if asked.request is None:
             return
         stored = self._findings.settled.get() if mesh.rank == 0 else None
+        request = asked.request
+        is_moot = not request.checks and None not in (request.axis, request.roll, request.slab)
+        if mesh.rank == 0 and is_moot and not stored:
+            stored = self._findings.settled.keep(self._answer.settled)
         if settled := mesh.share(stored, Settled | None):
             self.spec = asked.settle(settled)
             return
