@@ -81,9 +81,7 @@ class Normal:
         elif cache:
             self._planes[1:] = [workspace.new_planes() for _ in range(1, solves)]
         with workspace.timer.timed("kernels"):
-            self._kernels = workspace.exchange.table(
-                "kernels", geometry.planes, workspace.operator.kernel_shape, self._make_kernel
-            )
+            self._kernels = workspace.kernels or workspace.new_kernels(self._make_kernel)
         most_rows = max(map(length, workspace.partition.rows))
         needed = solves * memory_needed(geometry.planes, most_rows, 2 * geometry.n)
         needed += solves * seam_bytes(geometry.nz, geometry.n)

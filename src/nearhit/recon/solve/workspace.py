@@ -1,6 +1,7 @@
 """What every phase of one worker's epoch works with."""
 
 import os
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -55,6 +56,16 @@ class Workspace:
         self.z = self.local.z
         self.stacks = PlaneStacks(self.exchange, budget, node.cores, mesh, self.pool, self.pager)
         self.planes = self.new_planes()
+        self.kernels: dict[int, np.ndarray] = {}
+        """If the set-up has made them already."""
+
+    @property
+    def has_room_beside_spectra(self) -> bool:
+        """Whether the state and kernels may be held early, while the spectra have their place."""
+        g = self.geometry
+        spectra = 8 * g.planes * g.padded_width * len(g.angles) / self.mesh.size
+        # Twice, for the frames that are held to remove stripes.
+        return self.node.memory is None and self.budget.spare >= 2 * spectra
 
     def close(self) -> None:
         self.pool.shutdown(cancel_futures=True)
@@ -62,6 +73,11 @@ class Workspace:
         self.couriers.shutdown(cancel_futures=True)
         self.exchange.close()
         self.pager.close()
+
+    def new_kernels(self, fill: Callable[[int, np.ndarray], None]) -> dict[int, np.ndarray]:
+        """Collective."""
+        shape = self.operator.kernel_shape
+        return self.exchange.table("kernels", self.geometry.planes, shape, fill)
 
     def new_planes(self) -> Stack:
         """Collective."""

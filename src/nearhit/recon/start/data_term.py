@@ -16,6 +16,7 @@ from nearhit.lamino.solver import margin
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.at_owners import AtOwners
+from nearhit.recon.comm.exchange import Work
 from nearhit.recon.comm.socket_exchange import SocketExchange
 from nearhit.recon.comm.stacks import Stack
 from nearhit.recon.job.findings import Findings
@@ -115,9 +116,10 @@ def compute_data_term(
         if workspace.mesh.rank == 0:
             guess.once_confirmed(lambda: findings.samples.keep(samples.tobytes()))
     with workspace.timer.timed("backproject"):
-        workspace.stacks.each_plane(
-            detector, (fbp or workspace.operator).backproject, workspace.planes
-        )
+        work: Work = (fbp or workspace.operator).backproject
+        if isinstance(detector, AtOwners) and not fbp and workspace.has_room_beside_spectra:
+            work = _with_kernels(workspace)
+        workspace.stacks.each_plane(detector, work, workspace.planes)
         workspace.local.each_tile(workspace.z.adjoint, workspace.planes, [data_term], write=False)
         guess.check(Known.NOTHING)
         if fbp:
@@ -126,6 +128,17 @@ def compute_data_term(
                     fbp.clear_corners(row, y)
         refill = None if fbp else Refill.if_needed(workspace, detector, projections.gaps)
     return sum(projections.repaired.values()), refill
+
+
+def _with_kernels(workspace: Workspace) -> Work:
+    """Collective. Between machines the links set the pace, so the cores have time for kernels."""
+    workspace.kernels = workspace.new_kernels(lambda *_: None)
+
+    def work(plane: int, spectrum: np.ndarray, out: np.ndarray) -> None:
+        workspace.operator.backproject(plane, spectrum, out)
+        workspace.operator.kernel(plane, workspace.kernels[plane])
+
+    return work
 
 
 def _spectra(

@@ -12,13 +12,12 @@ from nearhit.state.saves.saver import Saver
 
 
 def touch_ahead(workspace: Workspace, solver: Solver, saver: Saver) -> AbstractContextManager[None]:
-    """In the order of first use. The state needs spare memory, as the spectra have its place."""
+    """In the order of first use."""
     w, state = workspace, list(solver.arrays().values())
     size = sum(array.nbytes for array in state)
-    spectra = 8 * w.geometry.planes * w.geometry.padded_width * len(w.geometry.angles) / w.mesh.size
     arrays: list[np.ndarray] = []
     if w.node.memory is None and isinstance(w.planes, InMemory) and w.budget.snapshot:
         arrays = [w.planes.spread.local, solver.data_term]
-        if w.budget.spare >= 2 * spectra:  # with the frames that are held to remove stripes
+        if w.has_room_beside_spectra:
             arrays += [*state, saver.reserve_snapshots()[:size]]
     return touching(arrays, w.node.cores if arrays else 0)
