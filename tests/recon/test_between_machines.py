@@ -24,8 +24,8 @@ from tests.recon.jobs import read
 )
 def test_sockets_give_the_same_volume_and_misfit(tmp_path, monkeypatch, recipe, options):
     scan = tmp_path / "scan.h5"
-    write_scan(Simulator(Simulation(size=128, slices=16, seed=3, **recipe)), scan)
-    options = options | {"slices": 16, "no_cache": True, "iterations": 20, "nodes": 3}
+    write_scan(Simulator(Simulation(size=128, slices=48, seed=3, **recipe)), scan)
+    options = options | {"slices": 48, "no_cache": True, "iterations": 20, "nodes": 3}
     shared = nearhit.reconstruct(scan, lamino_angle=20, out=tmp_path / "shared.h5", **options)
     monkeypatch.setenv("NEARHIT_SOCKETS_ONLY", "1")
     apart = nearhit.reconstruct(scan, lamino_angle=20, out=tmp_path / "apart.h5", **options)

@@ -6,6 +6,7 @@ import threading
 from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from nearhit import NearhitError
@@ -73,3 +74,20 @@ def test_a_late_stop_leaves_no_volume_and_no_save(cluster, tmp_path, iterations)
         solve(scan, rotation_axis=44, slices=24, **options)
     assert list(tmp_path.iterdir()) == [scan]
     assert {progress.saved_iteration for progress in seen} == {None}
+
+
+def test_a_geometry_that_is_given_and_unchecked_is_not_examined(tmp_path):
+    scan = write(tmp_path / "scan.h5", balls())
+    given = {"slices": 24, "rotation_axis": 48.0, "rotation_axis_roll": 0.0, "iterations": 6}
+    checked = solve(scan, **given)
+    programs = Programs(worker=f"{__name__}:worker_that_cannot_examine")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=":")
+        with local.private(tmp_path / "cluster", 2, programs=programs) as cluster:
+            unchecked = solve(scan, name="u.h5", no_checks=True, cluster=cluster.spec, **given)
+    assert np.array_equal(read(unchecked.volumes[0]), read(checked.volumes[0]))
+
+
+def worker_that_cannot_examine():
+    del settling.settle
+    main.main()

@@ -61,11 +61,11 @@ class Workspace:
 
     @property
     def has_room_beside_spectra(self) -> bool:
-        """Whether the state and kernels may be held early, while the spectra have their place."""
-        g = self.geometry
-        spectra = 8 * g.planes * g.padded_width * len(g.angles) / self.mesh.size
-        # Twice, for the frames that are held to remove stripes.
-        return self.node.memory is None and self.budget.spare >= 2 * spectra
+        """Whether the state and kernels may be held early, as no save needs its memory yet."""
+        g, stripes = self.geometry, self.spec.source.remove_stripe_method != "none"
+        view = 8 * g.planes * g.padded_width + stripes * 4 * g.height * g.width
+        held = view * len(g.angles) / self.mesh.size
+        return self.node.memory is None and self.budget.snapshot >= held
 
     def close(self) -> None:
         self.pool.shutdown(cancel_futures=True)

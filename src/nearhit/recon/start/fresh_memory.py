@@ -1,8 +1,6 @@
-"""Which of a solve's memory is touched ahead, while the set-up waits for files and links."""
+"""Which of a solve's memory is touched ahead, while the job waits for files and links."""
 
 from contextlib import AbstractContextManager
-
-import numpy as np
 
 from nearhit.recon.comm.stacks import InMemory
 from nearhit.recon.solve.solver import Solver
@@ -11,13 +9,18 @@ from nearhit.state.offload.first_touch import touching
 from nearhit.state.saves.saver import Saver
 
 
-def touch_ahead(workspace: Workspace, solver: Solver, saver: Saver) -> AbstractContextManager[None]:
-    """In the order of first use."""
-    w, state = workspace, list(solver.arrays().values())
-    size = sum(array.nbytes for array in state)
-    arrays: list[np.ndarray] = []
-    if w.node.memory is None and isinstance(w.planes, InMemory) and w.budget.snapshot:
-        arrays = [w.planes.spread.local, solver.data_term]
-        if w.has_room_beside_spectra:
-            arrays += [*state, saver.reserve_snapshots()[:size]]
-    return touching(arrays, w.node.cores if arrays else 0)
+def touch_state(workspace: Workspace, solver: Solver) -> AbstractContextManager[None]:
+    """For the time of the set-up, in the order of first use."""
+    w, arrays = workspace, []
+    if isinstance(w.planes, InMemory) and w.has_room_beside_spectra:
+        arrays = [w.planes.spread.local, solver.data_term, *solver.arrays().values()]
+    return touching(arrays, w.node.cores)
+
+
+def touch_snapshot(
+    workspace: Workspace, solver: Solver, saver: Saver
+) -> AbstractContextManager[None]:
+    """For the first iterations, once the spectra are gone."""
+    size = sum(array.nbytes for array in solver.arrays().values())
+    roomy = workspace.has_room_beside_spectra
+    return touching([saver.reserve_snapshots()[:size]] if roomy else [], 1)

@@ -31,7 +31,7 @@ from nearhit.recon.solve.output import write_and_measure
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.start.data_term import compute_data_term
-from nearhit.recon.start.fresh_memory import touch_ahead
+from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
 from nearhit.recon.start.guess import Known, WrongGuess
 from nearhit.recon.start.refill import Refill
 from nearhit.recon.worker.examination import Examination
@@ -140,7 +140,7 @@ class Epoch:
                 self._orders.settings.save_every,
                 sum(tile.nbytes for tile in self._tiles(Order.STATE).values()),
             )
-            stack.enter_context(touch_ahead(workspace, self._solver, saver))
+            stack.enter_context(touch_state(workspace, self._solver))
             self._started = True
             refill = self._start(saver)
             if problem.direct:
@@ -154,6 +154,7 @@ class Epoch:
                 del refill  # it holds a volume
             borrowed = BorrowedMemory(self._cluster, self._job, workspace)
             stack.callback(borrowed.close)
+            stack.enter_context(touch_snapshot(workspace, self._solver, saver))
             if self._solve(normal, borrowed):
                 self._finish()
             else:

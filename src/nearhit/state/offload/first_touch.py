@@ -39,7 +39,7 @@ def touching(arrays: Iterable[np.ndarray], threads: int) -> Iterator[None]:
             lead = piece.ctypes.data % mmap.PAGESIZE
             advise(piece.ctypes.data - lead, len(piece) + lead, _MADV_POPULATE_WRITE)
 
-    for _ in range(threads):
+    for _ in range(min(threads, len(pieces))):
         threading.Thread(target=touch, name="first touch", daemon=True).start()
     try:
         yield
