@@ -24,7 +24,7 @@ from nearhit.state.offload.pager import in_memory
 _LANES = 4  # groups under way at a time, if they are small or memory is spare; otherwise half
 _GROUP_BYTES = 24 << 20
 _MESSAGE_BYTES = 128 << 10
-_MOST_SPARE = 512 << 20
+_MOST_LENT = 512 << 20
 
 
 def group_size(plane_bytes: int, threads: int, nodes: int) -> int:
@@ -40,13 +40,17 @@ class SocketExchange:
         self, mesh: Mesh, pool: Executor, threads: int, allocate: Allocate, spare: int = 0
     ) -> None:
         """`threads`, and the `spare` bytes for unasked pieces, must be the same on every node."""
-        self.spare = min(spare, _MOST_SPARE)
+        self._spare, self._lent = min(spare, 2 * _GROUP_BYTES), 0
         self._mesh, self._pool, self._threads, self._allocate = mesh, pool, threads, allocate
         self._owners = {n: ThreadPoolExecutor(n, "owner") for n in (_LANES // 2, _LANES)}
         self._offered: dict[tuple[int, int], list[np.ndarray]] = {}
         # Each node starts with its own neighbour, so that they don't all ask one node first.
         self._order = sorted(mesh.peers, key=lambda peer: (peer - mesh.rank) % mesh.size)
         mesh.on("want", self._answer)
+
+    def lend(self, memory: int) -> None:
+        """Bytes that nothing else will need, alike on every node, for more groups at a time."""
+        self._lent = min(memory, _MOST_LENT)
 
     def spread(
         self, planes: int, spans: Sequence[slice], tail: tuple[int, ...], dtype: DTypeLike
@@ -69,7 +73,7 @@ class SocketExchange:
         each = max(_plane_bytes(source), _plane_bytes(target))
         most = group_size(each, self._threads, mesh.size)
         # A lane holds a group's sources and targets, and early pieces wait beside them.
-        roomy = 3 * _LANES * most * each <= self.spare
+        roomy = 3 * _LANES * most * each <= self._lent
         lanes = _LANES if roomy or most * each <= _GROUP_BYTES // 2 else _LANES // 2
         groups = [self._groups(planes, rank, most) for rank in range(mesh.size)]
         awaited = [(peer, n, group) for peer in self._order for n, group in enumerate(groups[peer])]
@@ -77,7 +81,7 @@ class SocketExchange:
             self._offered[peer, number] = [source.local[plane] for plane in group]
             mesh.expect(peer, ("result", call, number), [target.local[plane] for plane in group])
         # An owner asks for a later group only once it has every node's pieces of an earlier one.
-        unasked = lanes if lanes * most * each <= self.spare else 0
+        unasked = lanes if roomy or lanes * most * each <= self._spare else 0
         if not unasked:
             mesh.barrier()
         for peer, number, _ in sorted(awaited, key=lambda each: each[1]):

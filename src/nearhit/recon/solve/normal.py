@@ -86,8 +86,10 @@ class Normal:
         needed = solves * memory_needed(geometry.planes, most_rows, 2 * geometry.n)
         needed += solves * seam_bytes(geometry.nz, geometry.n)
         apart = isinstance(workspace.exchange, SocketExchange) and workspace.mesh.size > 1
-        needed += workspace.exchange.spare if isinstance(workspace.exchange, SocketExchange) else 0
         self._differences = apart and needed <= workspace.budget.spare
+        if isinstance(workspace.exchange, SocketExchange):
+            taken = needed if cache and self._differences else 0
+            workspace.exchange.lend(workspace.budget.spare - taken)
 
     def apply(self, rows: np.ndarray, solve: int, zero: bool = False) -> Stack:
         """Collective. The normal operator of `rows`, short of its adjoint z transform.
