@@ -62,6 +62,7 @@ class ConstantRows:
                         values = np.frombuffer(buffers[number % 2], rows.dtype, rows.size)
                         self._fetched = cut, values.reshape(rows.shape)
                 elif new := [piece for piece in pieces[number] if not self._copies.holds(piece)]:
+                    stack.enter_context(self._pager.using([rows]))  # for as long as it is sent
                     stack.callback(self._copies.put(rows.data.cast("B"), new).result)
                 yield
                 self._fetched = slice(0, 0), self._array[:0]
