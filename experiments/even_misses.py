@@ -10,27 +10,19 @@ import sys
 
 import numpy as np
 
+from benchmarks.reuse import trials
 from benchmarks.reuse.trials import Case, Trial, on_each_core
-from nearhit.cache.policy.gates import Gates
+from nearhit.cache.split import owners
 
 SIZE, OWNERS = map(int, [*sys.argv[1:], *("256", "8")[len(sys.argv) - 1 :]])
 RULES = [(1, 1), (0.7, 1), (0.5, 1), (1, 1.3), (0.7, 1.3), (0.6, 1.6)]
-plain_load = Gates.load
-
-
-def evened(load, early, late):
-    load, mean = load.copy(), np.ceil(np.count_nonzero(load > 1) / OWNERS)
-    for owner in range(OWNERS):
-        theirs = load[owner::OWNERS]
-        due = np.argsort(np.argsort(-theirs)) < mean
-        theirs /= np.where(due, early, late)
-    return load
 
 
 def measure(case):
+    trials.OWNERS = OWNERS
     trial, lines = Trial(case), []
     for rule in RULES:
-        Gates.load = lambda *arguments, rule=rule: evened(plain_load(*arguments), *rule)
+        owners._EARLY, owners._LATE = rule
         outcome, stats = trial.cached(near=True)
         missed = 1 - np.array(stats["streams"][0]["hits"])[1:]
         each = np.array([missed[:, owner::OWNERS].sum(1) for owner in range(OWNERS)])

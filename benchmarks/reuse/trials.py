@@ -29,6 +29,7 @@ from nearhit.scans.volumes.drift import (
 )
 
 Result = TypeVar("Result")
+OWNERS = 8  # among which near misses are evened out
 
 
 @dataclass(frozen=True)
@@ -195,7 +196,7 @@ class Trial:
         def convolve(p: int, plane: np.ndarray, rough: bool = False) -> None:
             operator.planes.apply(operator.kernels[p], plane, rough)
 
-        return Stages(make, exchange, convolve, True, lambda *both: convolve(*both, True))
+        return Stages(make, exchange, convolve, True, lambda *both: convolve(*both, True), OWNERS)
 
     def cached(self, near: bool = False, **options: Any) -> tuple[Outcome, dict[str, Any]]:
         """Solve through the cache, with these options of `connect`."""

@@ -9,6 +9,7 @@ import pytest
 import nearhit
 from nearhit.cache.local.rows import SealedRows, code_bytes, unpack
 from nearhit.cache.split.near_misses import Stages
+from nearhit.cache.split.owners import evened_hits
 from tests.cache.test_split import Threads
 
 PLANES, NY, NX = 9, 20, 70
@@ -174,6 +175,16 @@ def test_a_damped_solver_gets_fewer_bits_for_inputs_than_for_answers():
     x, stats, _ = solve(damped=True)
     assert distance(x, fista(exact, DATA, None)) < 0.01
     assert min(stats["streams"][0]["bits"]) == 2
+
+
+def test_only_misses_that_are_nearly_or_just_due_move_to_even_out_the_owners():
+    busy, idle, lost = [5, 1.2, 1.1, 1.4], [0.9, 0.1, 0.6, 0.2], [np.inf, np.nan, np.inf]
+    load = np.r_[np.array([busy[:3], idle[:3], lost]).T.ravel(), busy[3], idle[3]]
+    missed = ~evened_hits(load, 3)
+    assert missed[0::3].tolist() == [True, True, False, True]
+    assert missed[1::3].tolist() == [True, False, False, False]
+    assert missed[2::3].all()
+    assert np.array_equal(evened_hits(load, 1), load <= 1)
 
 
 def test_by_default_a_solver_whose_steps_bend_gets_no_rounding():

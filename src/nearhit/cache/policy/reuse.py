@@ -72,6 +72,7 @@ class Decision(NamedTuple):
     allowed_error: Each  # in the result
     allowed_rounding: Each  # in the input of a near miss
     pooled: bool  # whether the locations share their allowances
+    load: Each  # the share of its allowance that a hit would use
 
 
 class ReusePolicy:
@@ -138,7 +139,7 @@ class ReusePolicy:
         path.reused = reuse & (not identical)
         path.has_reused |= gates.lag and bool(each.any(path.reused))
         allowed = each.full(path.locations, 0.0) if identical else gates.gain * single * unit
-        return Decision(path, iteration, fit, reuse, audited, allowed, rounding, gates.lag)
+        return Decision(path, iteration, fit, reuse, audited, allowed, rounding, gates.lag, load)
 
     def learn(
         self,

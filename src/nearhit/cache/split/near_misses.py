@@ -49,6 +49,8 @@ class Stages(NamedTuple):
     momentum piles the answers' rounding errors up there, so they are rounded more finely."""
     operate_roughly: Callable[[int, np.ndarray], None] | None = None
     """A faster `operate` that is right to about 16 bits, for the smallest differences."""
+    owners: int = 1
+    """If location `p` is joined on node `p % owners`, the misses are evened out among those."""
 
 
 def memory_needed(locations: int, rows: int, width: int) -> int:

@@ -19,6 +19,7 @@ from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.policy.solver_watch import SolverWatch
 from nearhit.cache.split.group import Group, any_node
 from nearhit.cache.split.near_misses import NearMisses, Stages, Work
+from nearhit.cache.split.owners import evened_hits
 from nearhit.cache.split.results import SplitResults
 
 
@@ -78,14 +79,18 @@ class Stream:
 
         Hits are verified ahead of need, while the misses travel.
         """
-        fit = decision.fit
+        fit, reuse = decision.fit, decision.reuse
+        if stages.owners > 1 and decision.pooled and not self.watch:
+            reuse = evened_hits(decision.load, stages.owners) & ~decision.audited
+            self.path.reused = reuse.copy()
+            self.path.has_reused |= bool(reuse.any())
         # Without an entry, the difference is from zero.
-        distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * ~decision.reuse
+        distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * ~reuse
         allowed = decision.allowed_rounding
         width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped)
         shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
         missing, shrunk, widths = any_node(
-            self.group, ~decision.reuse, shrunk, np.equal(rounding.WIDTHS, width)
+            self.group, ~reuse, shrunk, np.equal(rounding.WIDTHS, width)
         )
         bits = rounding.both_ways(rounding.WIDTHS[np.flatnonzero(widths)[-1]])
         if self.watch:

@@ -116,7 +116,8 @@ class Normal:
                 keys = self._keys(rows, solve, zero)
                 planes = self._rounded(planes, solve, keyed=keys is not None)
                 make, roughly = partial(self._make, rows), partial(self._convolve, rough=True)
-                stages = Stages(make, self._exchange, self._convolve, True, roughly)
+                owners = workspace.mesh.size
+                stages = Stages(make, self._exchange, self._convolve, True, roughly, owners)
                 self._split.apply(
                     keys,
                     planes.spread.local,
