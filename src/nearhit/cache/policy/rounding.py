@@ -30,13 +30,15 @@ class Bits(NamedTuple):
     answers: int
 
 
-def bits_for(distance: np.ndarray, allowed: np.ndarray, pooled: bool, damped: bool) -> int:
+def bits_for(
+    distance: np.ndarray, allowed: np.ndarray, pooled: bool, damped: bool, cap: float
+) -> int:
     """The fewest bits that round differences of these norms to within the `allowed` errors.
 
     `pooled` locations are parts of one unknown, so only their total error matters. Only a `damped`
-    solver uses up its allowance.
+    solver uses up its allowance, and only to the last bit if it has all of the `cap` on errors.
     """
-    widths = WIDTHS[:-1] if pooled and damped else (4, 8, 16)
+    widths = WIDTHS[:-1] if pooled and damped and cap >= 1 else (4, 8, 16)
     if pooled:
         distance, allowed = np.array([np.linalg.norm(distance), np.linalg.norm(allowed)])
         allowed = allowed * (1 if damped else _UNDAMPED)

@@ -87,7 +87,7 @@ class Stream:
         # Without an entry, the difference is from zero.
         distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * ~reuse
         allowed = decision.allowed_rounding
-        width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped)
+        width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped, self.cap)
         shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
         missing, shrunk, widths = any_node(
             self.group, ~reuse, shrunk, np.equal(rounding.WIDTHS, width)
