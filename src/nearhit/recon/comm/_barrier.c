@@ -35,7 +35,18 @@ static PyObject *meet(PyObject *self, PyObject *args) {
     return PyBool_FromLong(reached(count, goal));
 }
 
-static PyMethodDef methods[] = {{"meet", meet, METH_VARARGS, NULL}, {NULL}};
+static PyObject *draw(PyObject *self, PyObject *args) {
+    Py_buffer memory;
+    if (!PyArg_ParseTuple(args, "w*", &memory)) return NULL;
+    int usable = memory.len >= 4 && (uintptr_t)memory.buf % 4 == 0;
+    uint32_t count = usable ? __atomic_fetch_add((uint32_t *)memory.buf, 1, __ATOMIC_SEQ_CST) : 0;
+    PyBuffer_Release(&memory);
+    if (usable) return PyLong_FromUnsignedLong(count);
+    return PyErr_Format(PyExc_ValueError, "the counter needs four aligned bytes");
+}
+
+static PyMethodDef methods[] = {
+    {"meet", meet, METH_VARARGS, NULL}, {"draw", draw, METH_VARARGS, NULL}, {NULL}};
 static struct PyModuleDef module = {PyModuleDef_HEAD_INIT, "_barrier", NULL, 0, methods};
 
 PyMODINIT_FUNC PyInit__barrier(void) { return PyModuleDef_Init(&module); }

@@ -34,7 +34,7 @@ class SharedExchange:
         """Collective. False if containers or users keep the workers apart."""
         memory = self._map(SharedSums.size(self._mesh.size))
         if memory is not None:
-            self._mesh.shortcut = SharedSums(self._mesh, memory)
+            self._mesh.shortcut = self._sums = SharedSums(self._mesh, memory)
         return memory is not None
 
     def spread(
@@ -66,10 +66,18 @@ class SharedExchange:
         self._mesh.shortcut = None
 
     def _deal(self, planes: Sequence[int], task: Callable[[int], None]) -> None:
-        """Any node can take any plane, so misses are shared evenly wherever they bunch."""
-        rank, size = self._mesh.rank, self._mesh.size
-        mine = owned(planes, rank, size) if self._allocate else planes[rank::size]
-        parallel_map(task, mine, self._pool)
+        """Unless planes have owners, each goes to the first thread of any node that is free."""
+        if self._allocate:
+            parallel_map(task, owned(planes, self._mesh.rank, self._mesh.size), self._pool)
+        else:
+            draw = self._sums.new_counter()
+
+            def work(_: int) -> None:
+                while (number := draw()) < len(planes):
+                    self._mesh.check()
+                    task(planes[number])
+
+            parallel_map(work, range(getattr(self._pool, "_max_workers", 1)), self._pool)
         self._mesh.barrier()
 
     def _array(self, planes: int, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:

@@ -1,6 +1,8 @@
 """Small sums among workers that share memory. Over sockets each takes about a millisecond."""
 
 import mmap
+from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 
@@ -20,10 +22,18 @@ class SharedSums:
     def __init__(self, mesh: Mesh, memory: memoryview) -> None:
         self._mesh, self._memory, self._calls = mesh, memory, 0
         self._slots = np.frombuffer(memory, np.uint8, offset=mmap.PAGESIZE).reshape(2, -1, _SLOT)
+        self._counters = [memory[start : start + 4] for start in (128, 256)]
 
     @staticmethod
     def size(workers: int) -> int:
         return mmap.PAGESIZE + 2 * workers * _SLOT
+
+    def new_counter(self) -> Callable[[], int]:
+        """Collective, with a barrier before the next. Gives out 0, 1, ... to whoever asks first."""
+        self._counters.reverse()
+        if self._mesh.rank == 0:
+            self._counters[1][:] = bytes(4)
+        return partial(_barrier.draw, self._counters[0])
 
     def __call__(self, values: np.ndarray) -> np.ndarray | None:
         """The sum over workers, or None on all of them if `values` is too large."""
