@@ -25,7 +25,7 @@ from nearhit.lamino.solver import tv
 from nearhit.state.offload.pager import in_memory
 
 ROWS, SETTINGS = 32, (0.01, 0.5, True)
-# A line reader (see tv.h) that calls Python whenever TV has finished a row.
+# A line reader (see native.h) that calls Python whenever TV has finished a row.
 HOOK = """
 struct hook { void *read; long last; void (*call)(long); };
 void on_line(struct hook *hook, long y, long z) { if (z == hook->last) hook->call(y); }

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from nearhit.cache.keys.key import Sketch
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.native import builds
 from nearhit.lamino.operators import rounded, spectra
@@ -163,6 +164,16 @@ def test_rounded_planes_follow_whole_ones(n, scale):
         z.descend(stack, np.zeros_like(volume), results[-1], 1 / scale)
     assert_close(results[1], results[0], 1e-4)
     assert_close(rounded.values(words[1], n) / scale, planes[1] / scale, 1e-4)
+
+
+def test_a_reader_is_shown_the_values_of_rounded_planes():
+    geometry, volume, planes, words = rounded_case(150)
+    for stack in (planes, words):
+        ZTransform(geometry).forward(volume, np.arange(geometry.planes), stack)
+    sketch, chosen = Sketch(1), np.array([4, 1])
+    keys = np.zeros((2, sketch.size), np.float32)
+    rounded.show(words, chosen, sketch.reader(0, keys), 150)
+    assert_close(keys, sketch.of_rows(planes[chosen].reshape(2, 150, -1).swapaxes(0, 1), 0), 1e-4)
 
 
 @pytest.mark.parametrize("value", [0, np.nan, np.inf, -np.inf])

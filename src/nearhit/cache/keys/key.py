@@ -80,6 +80,10 @@ class Sketch:
             in_runs(fold, len(keys), pool)
         return keys
 
+    def reader(self, y0: int, keys: np.ndarray) -> object:
+        """A native reader that adds the lines that it is shown to `keys`, as `of_rows` would."""
+        return _key.folder(y0, self.signs, self.seed, self.size // WIDTH, keys)
+
     def encode(
         self, x: np.ndarray, tolerance: float, scale: float | None, digesting: bool = False
     ) -> Encoded | None:

@@ -5,8 +5,7 @@ from concurrent.futures import Executor
 import numpy as np
 
 from nearhit.cache.keys.contrast import contrast_of_rows
-from nearhit.cache.keys.key import WIDTH, Sketch
-from nearhit.cache.native import _key
+from nearhit.cache.keys.key import Sketch
 
 
 class RowSketch:
@@ -28,10 +27,8 @@ class RowSketch:
 
     def reader(self, start: int) -> object:
         """A native reader for a block's lines. Threads that share it must differ in `m`."""
-        sketch, keys = self._sketch, np.zeros_like(self.keys)
-        self._parts.append(keys)
-        folds = sketch.size // WIDTH
-        return _key.folder(self._first_row + start, sketch.signs, sketch.seed, folds, keys)
+        self._parts.append(keys := np.zeros_like(self.keys))
+        return self._sketch.reader(self._first_row + start, keys)
 
     def finished(self, rows: np.ndarray, start: int) -> None:
         """End a block, whose every line the readers have had."""

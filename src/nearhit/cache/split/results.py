@@ -22,9 +22,13 @@ from nearhit.parallel import in_runs
 
 _ENTRY_OVERHEAD = 6 << 10  # bookkeeping, and rounding up to a page
 _WORTH_THREADS = 1 << 20
+_AT_ONCE = 2 << 20  # bytes of values, whose codes are still in the CPU's cache for a second read
 
-Decode = Callable[[np.ndarray], np.ndarray]
-"""Gives the float32 values of one location's rows of codes. Several threads call it at once."""
+Decode = Callable[[np.ndarray, np.ndarray, object], None]
+"""`decode(out, places, reader)` shows a native reader row `y` of `out[places[i]]` as line `(y, i)`.
+
+Several threads call it at once.
+"""
 
 
 class SplitLayout(NamedTuple):
@@ -95,14 +99,18 @@ class SplitResults:
 
     def _seal(self, places: np.ndarray, out: np.ndarray, pool: Executor | None) -> np.ndarray:
         """Returns the results' keys."""
-        gauge, rows = self._context.gauge, flat_rows(out)
-        result_keys = np.empty((len(places), gauge.size), np.float32)
+        gauge, rows, decode = self._context.gauge, flat_rows(out), self.decode
+        result_keys = np.zeros((len(places), gauge.size), np.float32)
+        count = 1 + _AT_ONCE // max(self._layout.piece_bytes, 1) if decode else 1
 
         def seal(part: slice) -> None:
-            for i in range(len(places))[part]:  # each is read again while the CPU has it
-                self.sums.seal(out, places[i : i + 1])
-                piece = self.decode(rows[places[i]]) if self.decode else rows[places[i]]
-                result_keys[i] = gauge.of_rows(flat_rows(piece[:, None]), 0)
+            for i in range(part.start, part.stop, count):  # read again while the CPU has them
+                some = slice(i, min(i + count, part.stop))
+                self.sums.seal(out, places[some])
+                if decode:
+                    decode(out, places[some], gauge.reader(0, result_keys[some]))
+                else:
+                    result_keys[i] = gauge.of_rows(rows[places[i], :, None], 0)
 
         self._in_runs(seal, len(places), pool)
         return result_keys

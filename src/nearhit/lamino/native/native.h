@@ -79,6 +79,17 @@ static inline PyObject *finish(Arrays *arrays) {
     return arrays->failed ? NULL : Py_NewRef(Py_None);
 }
 
+/* What a "nearhit.line_reader" capsule points at. It is shown lines while they are in the cache. */
+typedef struct Reader {
+    void (*read)(const struct Reader *, idx y, idx z, const float *line, idx n);
+} Reader;
+
+/* Reads such a capsule or None, as a converter of `PyArg_ParseTuple`. */
+static inline int take_reader(PyObject *capsule, Reader **reader) {
+    *reader = capsule == Py_None ? NULL : PyCapsule_GetPointer(capsule, "nearhit.line_reader");
+    return capsule == Py_None || *reader;
+}
+
 #define MODULE(name, ...)                                                         \
     static PyMethodDef methods[] = {__VA_ARGS__, {NULL}};                         \
     static PyModuleDef module = {PyModuleDef_HEAD_INIT, #name, NULL, 0, methods}; \

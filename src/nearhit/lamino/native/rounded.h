@@ -78,20 +78,27 @@ static int is_rounded(Arrays *a, PyObject *planes) {
     TAKE(a, planes, access, rounded ? "i" : "f", dense, __VA_ARGS__, 2 - rounded, \
          rounded ? whole_vectors(n) : n)
 
-/* Writes the values `[r, 2, n]` of the words of rounded rows. */
+/* Writes the values of the chosen rounded planes to `out[r, 2, n]`, over and over if that is
+ * shorter. A reader is shown each row as one line, with the plane's place among the chosen as z. */
 static PyObject *py_unround(PyObject *self, PyObject *args) {
-    PyObject *codes, *out;
-    if (!PyArg_ParseTuple(args, "OO", &codes, &out)) return NULL;
+    PyObject *codes, *chosen, *out;
+    Reader *reader;
+    if (!PyArg_ParseTuple(args, "OOOO&", &codes, &chosen, &out, take_reader, &reader)) return NULL;
     Arrays a = {0};
-    Py_buffer *to = TAKE(&a, out, WRITE, "f", 1, ANY, 2, ANY);
+    Py_buffer *to = TAKE(&a, out, WRITE, "f", 2, ANY, 2, ANY);
     idx n = to->shape[2];
-    Py_buffer *from = TAKE(&a, codes, READ, "i", 1, to->shape[0], whole_vectors(n));
-    if (a.failed) return finish(&a);
+    Py_buffer *from = TAKE_PLANES(&a, codes, READ, 1, 1, n, ANY, ANY);
+    Py_buffer *places = take_indices(&a, chosen, ANY, from->shape[0]);
+    if (a.failed || !to->len) return finish(&a);
     PyThreadState *thread = PyEval_SaveThread();
-    for (idx y = 0; y < to->shape[0]; y++)
-        for (idx x = 0; x < n; x += LANES) {
-            cvec value = unpacked(load(at(from, y, x)));
-            store_clipped(at(to, y, 0), x, n, value.re), store_clipped(at(to, y, 1), x, n, value.im);
+    for (idx i = 0; i < places->shape[0]; i++)
+        for (idx y = 0; y < from->shape[1]; y++) {
+            float *words = at(from, ((int32_t *)places->buf)[i], y), *re = at(to, y % to->shape[0], 0);
+            for (idx x = 0; x < n; x += LANES) {
+                cvec value = unpacked(load(words + x));
+                store_clipped(re, x, n, value.re), store_clipped(re + n, x, n, value.im);
+            }
+            if (reader) reader->read(reader, y, i, re, 2 * n);
         }
     PyEval_RestoreThread(thread);
     return finish(&a);

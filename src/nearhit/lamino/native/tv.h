@@ -31,11 +31,6 @@ typedef struct {
     float weight, gain, floor, momentum;
 } Step;
 
-/* What a "nearhit.line_reader" capsule points at. It is shown each new line of v. */
-typedef struct Reader {
-    void (*read)(const struct Reader *, idx y, idx z, const float *line, idx n);
-} Reader;
-
 static idx line_floats(idx n) { return (n + 15) / 16 * 16 + 16; }
 static idx line_bytes(idx n) { return (14 * n + 63) / 64 * 64; }
 static idx rim_bytes(idx rows, idx depth, idx n) {
@@ -276,12 +271,11 @@ static PyObject *py_tv_trial(PyObject *self, PyObject *args) {
 }
 
 static PyObject *py_tv_step(PyObject *self, PyObject *args) {
-    PyObject *tile, *work, *capsule;
+    PyObject *tile, *work;
+    Reader *reader;
     double sums[2] = {0, 0};
     Step s;
-    if (!PyArg_ParseTuple(args, "OOO&O", &tile, &work, take_step, &s, &capsule)) return NULL;
-    Reader *reader = NULL;
-    if (capsule != Py_None && !(reader = PyCapsule_GetPointer(capsule, "nearhit.line_reader")))
+    if (!PyArg_ParseTuple(args, "OOO&O&", &tile, &work, take_step, &s, take_reader, &reader))
         return NULL;
     Arrays a = {0};
     Tile t = take_tile(&a, tile);

@@ -27,5 +27,11 @@ def view(planes: np.ndarray) -> np.ndarray:
 def values(codes: np.ndarray, n: int) -> np.ndarray:
     """Rows of one rounded plane as float32 `[r, 2, n]`, in the calling thread's scratch."""
     out = scratch("unrounded", (len(codes), 2, n))
-    builds.operators().unround(codes.reshape(len(codes), codes.shape[-1]), out)
+    builds.operators().unround(codes[None], np.zeros(1, np.int32), out, None)
     return out
+
+
+def show(planes: np.ndarray, chosen: np.ndarray, reader: object, n: int) -> None:
+    """Show a native reader the values of rounded `planes[chosen[i]]`: row `y` as line `(y, i)`."""
+    line = scratch("unrounded", (1, 2, n))
+    builds.operators().unround(planes, chosen.astype(np.int32), line, reader)

@@ -87,8 +87,8 @@ def prox_step(
     `after` is the trial volume's row after the block. The result is the same, bit for bit,
     however the volume is split into blocks. Returns the squared norms of `x - x_old` and of `x`.
 
-    `new_reader` makes a native reader (see `tv.h`), which is shown new lines of `v` while they are
-    in the CPU's cache. Threads share one only for lines that differ in z.
+    `new_reader` makes a native reader (see `native.h`), which is shown new lines of `v` while they
+    are in the CPU's cache. Threads share one only for lines that differ in z.
     """
     if not v.size:
         return 0.0, 0.0

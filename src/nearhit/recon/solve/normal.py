@@ -209,7 +209,7 @@ class Normal:
     def _rounded(self, planes: InMemory, solve: int, keyed: bool) -> InMemory:
         """The planes in 16 bits if nodes share them and the solve can bear it, or as they are."""
         workspace, shared = self._workspace, planes.spread.whole
-        decode = partial(rounded.values, n=workspace.geometry.n)
+        decode = partial(rounded.show, n=workspace.geometry.n)
         able = shared is not None and workspace.operator.rounds and self._is_damped(solve)
         if not self._split.round_results(solve, decode if able and keyed else None):
             return planes
