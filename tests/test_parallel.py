@@ -1,10 +1,12 @@
+import os
 import threading
 import time
 from concurrent.futures import CancelledError, ThreadPoolExecutor
 
 import pytest
 
-from nearhit.parallel import in_runs, parallel_map
+from nearhit.parallel import PhasedPool, in_runs, parallel_map
+from nearhit.recon.solve.binding import own_cores
 
 
 @pytest.fixture(params=["pool", "number", "none"])
@@ -55,3 +57,28 @@ def test_runs_cover_every_item_once(count):
     with ThreadPoolExecutor(3) as pool:
         in_runs(lambda run: done.extend(range(count)[run]), count, pool)
     assert sorted(done) == list(range(count))
+
+
+def test_each_thread_of_a_bound_pool_has_a_core_to_itself():
+    allowed = os.sched_getaffinity(0)
+    cores = sorted(allowed)[:3]
+    pool = PhasedPool(len(cores), "test", cores)
+
+    def where(count):
+        together = threading.Barrier(count, timeout=30)
+        found = parallel_map(
+            lambda _: (together.wait(), os.sched_getaffinity(0)), range(count), pool
+        )
+        return sorted(sorted(each) for _, each in found)
+
+    assert where(len(cores)) == [[core] for core in cores]
+    pool.resize(4)
+    assert where(4) == [sorted(allowed)] * 4
+    pool.shutdown()
+
+
+def test_only_a_large_job_that_fills_its_cores_shares_them_out():
+    allowed, large = {9, 2, 4, 5, 7}, 512 * 512 * 128
+    assert [own_cores([3, 2], rank, allowed, large) for rank in (0, 1)] == [[2, 4, 5], [7, 9]]
+    assert not own_cores([2, 2], 0, allowed, large) and not own_cores([3, 3], 0, allowed, large)
+    assert not own_cores([3, 2], 0, allowed, 64 * 64 * 16)

@@ -4,7 +4,8 @@ After a call fails, those that have not started are skipped and those that are r
 for. So nothing still touches the caller's arrays when the first error is raised.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+import os
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, suppress
 from typing import Any, Self, TypeVar
@@ -14,18 +15,25 @@ Result = TypeVar("Result")
 
 
 class PhasedPool(Executor):
-    """A pool whose threads can be ended between phases, which frees the scratch that they keep."""
+    """A pool whose threads can be ended between phases, which frees the scratch that they keep.
 
-    def __init__(self, threads: int, name: str) -> None:
-        self._max_workers, self._name, self._closed = threads, name, False
-        self._threads = ThreadPoolExecutor(threads, name)
+    While it has a thread for each of `cores`, each stays on its own.
+    """
+
+    def __init__(self, threads: int, name: str, cores: Sequence[int] = ()) -> None:
+        self._max_workers, self._name, self._closed, self._cores = threads, name, False, cores
+        self._threads = self._new_threads()
+
+    @property
+    def is_bound(self) -> bool:
+        return len(self._cores) == self._max_workers
 
     def renew(self, threads: int | None = None) -> None:
         """Go on with new threads, by default as many. Nobody may be using the pool."""
         self._threads.shutdown()
         if not self._closed:
             self._max_workers = threads or self._max_workers
-            self._threads = ThreadPoolExecutor(self._max_workers, self._name)
+            self._threads = self._new_threads()
 
     def resize(self, threads: int) -> None:
         if threads != self._max_workers:
@@ -37,6 +45,17 @@ class PhasedPool(Executor):
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         self._closed = True
         self._threads.shutdown(wait, cancel_futures=cancel_futures)
+
+    def _new_threads(self) -> ThreadPoolExecutor:
+        free = list(self._cores)
+        start = (lambda: bind_thread([free.pop()])) if self.is_bound else None
+        return ThreadPoolExecutor(self._max_workers, self._name, start)
+
+
+def bind_thread(cores: Collection[int]) -> None:
+    """Keep the calling thread, and those that it starts, on these cores, if it still has any."""
+    with suppress(OSError):
+        os.sched_setaffinity(0, cores)
 
 
 class Trailer:
@@ -98,13 +117,16 @@ def in_rounds(
 
 
 def in_runs(work: Callable[[slice], object], count: int, pool: Executor | None) -> None:
-    """Do `count` items, in one run for each of the pool's threads. The caller takes the first."""
+    """Do `count` items, in one run for each of the pool's threads.
+
+    The caller takes the first, unless it would share a core with a thread that can't move away.
+    """
     runs = max(1, min(count, getattr(pool, "_max_workers", 1)))
     if pool is None or runs == 1:
         work(slice(0, count))
     else:
         parts = [slice(count * i // runs, count * (i + 1) // runs) for i in range(runs)]
-        _run(work, parts, pool, here=1)
+        _run(work, parts, pool, here=0 if getattr(pool, "is_bound", False) else 1)
 
 
 def _run(

@@ -1,7 +1,6 @@
 """Passes over one node's rows."""
 
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
 from typing import Any
 
@@ -33,11 +32,12 @@ class NodeRows:
         cores: int,
         pager: Pager,
         timer: PhaseTimer,
+        own_cores: Sequence[int],
     ) -> None:
         self.geometry, self.z, self.rows = geometry, ZTransform(geometry), partition.rows[mesh.rank]
         self._plane_pool, self._timer = plane_pool, timer
         self._cores = min(cores, budget.threads.rows)
-        self.pool = ThreadPoolExecutor(self._cores, "rows")
+        self.pool = PhasedPool(self._cores, "rows", own_cores)
         self._partition, self._budget, self._mesh, self._pager = partition, budget, mesh, pager
         self.cuts = self.windows(length(self.rows), row_bytes(geometry))
         """The ranges of its rows that this node has in memory at a time."""

@@ -10,7 +10,7 @@ import numpy as np
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.membership.member import Member
 from nearhit.lamino.operators.planes import Planes
-from nearhit.parallel import PhasedPool
+from nearhit.parallel import PhasedPool, bind_thread
 from nearhit.recon.comm.exchange import Exchange
 from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.comm.shared_exchange import SharedExchange
@@ -19,6 +19,7 @@ from nearhit.recon.comm.stacks import InMemory, OnDisk, Stack
 from nearhit.recon.job.memory import Budget
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.partition import Partition, even_shares, shares_by_speed
+from nearhit.recon.solve.binding import own_cores
 from nearhit.recon.solve.node_rows import NodeRows
 from nearhit.recon.solve.node_speeds import node_speeds
 from nearhit.recon.solve.phases import PhaseTimer
@@ -42,14 +43,26 @@ class Workspace:
             counts = shares_by_speed(spec.tiles, speeds, budget.extra_tiles)
         self.partition = Partition.of(geometry, counts, mesh.rank)
         self.rows = self.partition.rows[mesh.rank]
-        self.pool = PhasedPool(min(node.cores, budget.threads.setup), "solver")
+        self._allowed, own = os.sched_getaffinity(0), []
+        if not budget.window and all(member.host == node.host for member in team):
+            shares = [member.cores for member in team]
+            own = own_cores(shares, mesh.rank, self._allowed, geometry.n**2 * geometry.nz)
+        self.pool = PhasedPool(min(node.cores, budget.threads.setup), "solver", own)
         """For frames and whole planes, whose scratch is large. `local.pool` is for rows."""
         self.couriers = ThreadPoolExecutor(6, "halo")
         """Two wait for the neighbours' rows, and the others relay rows for other nodes."""
         self.pager = Pager(scratch, self.budget.arrays)
         self.timer = PhaseTimer()
         self.local = NodeRows(
-            geometry, self.partition, budget, mesh, self.pool, node.cores, self.pager, self.timer
+            geometry,
+            self.partition,
+            budget,
+            mesh,
+            self.pool,
+            node.cores,
+            self.pager,
+            self.timer,
+            own,
         )
         self.exchange = self._choose_exchange(team)
         self.operator = Planes(geometry)
@@ -58,6 +71,7 @@ class Workspace:
         self.planes = self.new_planes()
         self.kernels: dict[int, np.ndarray] = {}
         """If the set-up has made them already."""
+        bind_thread(own or self._allowed)
 
     @property
     def has_room_beside_spectra(self) -> bool:
@@ -68,6 +82,7 @@ class Workspace:
         return self.node.memory is None and self.budget.snapshot >= held
 
     def close(self) -> None:
+        bind_thread(self._allowed)
         self.pool.shutdown(cancel_futures=True)
         self.local.pool.shutdown(cancel_futures=True)
         self.couriers.shutdown(cancel_futures=True)

@@ -6,7 +6,7 @@ The leader decides and tells the others with each iteration's sums. One save run
 import logging
 import threading
 from collections.abc import Callable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Executor
 from contextlib import contextmanager
 from enum import IntFlag
 
@@ -130,7 +130,7 @@ class Saving:
         return False
 
     def start(
-        self, iteration: int, tiles: Mapping[str, np.ndarray], meta: bytes, pool: ThreadPoolExecutor
+        self, iteration: int, tiles: Mapping[str, np.ndarray], meta: bytes, pool: Executor
     ) -> None:
         """Every rank calls this on the leader's order. The solver may change `tiles` afterwards."""
         self._began = awake()
