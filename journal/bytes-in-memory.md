@@ -45,12 +45,81 @@ a second each. Keys explain part of that; a third save may explain the rest.
 | Skipping zeros, or stores that change nothing | From iteration 20 on, at most 1% of cache lines are unchanged, at 256²×64 |
 | The data term held as planes | Counted: planes are 8.5 bytes a voxel, so a third of them cost nearly the 4 saved, and an exact solve would read more |
 
+## Misses and entries in 16 bits
+
+We meant to round only the entries. But the largest traffic is the convolution's work array, and a
+result that will be rounded needs no more than 16 bits there either. So the forward transform writes
+rounded planes, the convolution keeps them so, and the gradient step reads them. By count a miss moves
+44 bytes a pixel in place of 84. The unit hides in the words' lowest bits, so a block is one cache line
+and can be stored past the cache, which the 66-byte blocks of near misses can't.
+
+The cached 1024²×256 job took 35.8 s rounded and 38.5 s whole, one run each: planes 8.7 against 10.7,
+the gradient step 5.5 against 6.6. That is half of what the count promised. At 512²×128 it gained nothing.
+This gain needs no reuse, but `--no-cache` must be exact, so it can't have it.
+
+The noise is a little over twice that of [entries on disk](entries-on-disk.md), so the guard is three
+times as strict. Drift in the sample with no guard (`python -m experiments.sixteen_bits`; the limit is 2%):
+
+| Scan and solve | Least `share_of_cap` | Whole | Rounded | Allowed |
+|---|---|---|---|---|
+| Faint tissue, plain, no TV | 0.016 | 0 | **6.5%** | no |
+| Faint tissue, plain, TV 1 | 0.004 | 0 | **2.3%** | no |
+| Faint tissue, plain, TV 0.3, 300 iterations | 0.034 | 0.08% | 1.1% | no |
+| Chip, 300 iterations | 1 | 0.02% | 0.02% | yes |
+
+Eight further cases, run after the guard was set, changed by at most 0.7 points. That was tissue at the
+guard's limit, plain, with TV 0.3 and 1,000 iterations.
+
+Our first layout left each rounded row where its real parts had been. Checks then got *slower* than on
+whole planes, 4.8 s against 4.1. Reading ahead ran into the gaps, and sealing took the interpreter's
+lock three times a plane. We mended both.
+
+## Fusing gains nothing
+
+`python experiments/fused_step.py` on the idle 32 cores: milliseconds to check all planes and take both
+steps at 1024²×256. One run, of five steps each; differences under about 15 mean little.
+
+| | 32 bits | 16 bits | 16 bits, in tiles of 128 columns |
+|---|---|---|---|
+| Three passes | 230 | **194** | 201 |
+| Each row checked just before its gradient step | 215 | 206 | |
+| TV one row behind the gradient step | | 277 | 194 |
+| Both | 301 | 256 | 201 |
+| No data term | | 171 | |
+
+We had counted 2 s for each of the two fusions. Whole rows make TV's wavefront 6 MB, so it too goes
+through memory. Narrow tiles fit the cache, and still only draw level, although they skip the rims in x
+that real ones would need. Checking late also stands for sealing late, as each row is read once for
+both. It would need a step that can be undone, and in 16 bits there is little left to save.
+
+Holding results less the data term would gain at most the last row's 23 ms, which leaves the term out
+altogether. By count, misses would spend three quarters of that on reading the term's planes, which
+would also add 8.5 bytes a voxel to memory. We stopped there.
+
+## Not everything is bytes: waking threads
+
+At 512²×128 every phase took about 5 ms more than its bytes could explain, and the job had become slower
+than in 0.1.0. We blamed late halo rows and small tasks. But with four cores the delay was absent, and
+it went when threads could not move. So we believe that this kernel wakes two threads on one core.
+
+| Cached, seconds, one run each | 512²×128 | 1024²×256, 30 iterations, set-up aside |
+|---|---|---|
+| Threads free | 10.8 | 15.7 |
+| The same, with planes going to the first free thread, few tasks and no late rows | 9.5 | |
+| Each worker on four cores | 8.5 | 14.4, with planes as below |
+| Each thread on one core | 7.1 | 14.5 |
+| **The same, with planes going to the first free thread** | 7.2 | |
+| The same, with few tasks and no late rows | 7.5 | 14.6 |
+
+Dealing planes as threads come free took 5% off their phase at both sizes. Threads are bound only when
+a large job has been given every core, since otherwise they could do better by moving.
+
+Huge pages did nothing for the gradient step, but we had not looked at making and freeing the memory.
+A gigabyte of small shared pages takes 1.0 s to touch, 0.2 s for each further worker to map and 0.55 s to
+free. In huge pages all that takes 0.13 s.
+
 ## Not built
 
-These are counts, not measurements.
-
-- **All cores on one plane.** Its 16 MB work array would stay in a shared cache, which might save 6 s.
-  It needs barriers between processes every 0.2 ms, which fail badly on a busy machine, and it helps
-  only where one plane just fits that cache.
-- **The gradient step and TV fused in tiles of whole columns**: 8 of their 52 bytes a voxel, about 2 s.
-- **Verifying hits while the gradient step reads them**: about 2 s, but a step that fails must be undone.
+- **Sealing by the thread that convolves.** It writes a plane in columns, past the cache, and
+  checksums are by row, so it would have to read the plane again too.
+- **Fewer barriers.** An iteration has five, in shared memory. Each follows work that all nodes need.

@@ -61,11 +61,5 @@ Threads take tiles in z and sweep along y, so memory is read in long runs. Each 
 the rim that its neighbours will overwrite. That makes the result the same, bit for bit, for any
 split over threads and nodes.
 
-## Not built: the gradient step and TV in one pass through a core's cache
-
-Fusing them would save writing and reading `v` once, 8 of the 49 bytes a voxel that the two move. But
-the z transform needs whole columns, so threads would have to split in y, with whole rows in the
-wavefront: about 2.4 MB a thread at 512²×128 and 9 MB at 1024²×256, far beyond a core's 1 MB cache.
-With 16 rows a thread the rims would also cost about 7 bytes a voxel, against under 2 now. This is
-arithmetic, not a measurement. Offloaded state does take one pass for both; see
-[bytes in memory](bytes-in-memory.md).
+Fusing this pass with the gradient step, through a core's cache, gained nothing. Offloaded state does
+take one pass for both. See [bytes in memory](bytes-in-memory.md).
