@@ -71,8 +71,8 @@ Eight further cases, run after the guard was set, changed by at most 0.7 points.
 guard's limit, plain, with TV 0.3 and 1,000 iterations.
 
 Our first layout left each rounded row where its real parts had been. Checks then got *slower* than on
-whole planes, 4.8 s against 4.1. Reading ahead ran into the gaps, and sealing took the interpreter's
-lock three times a plane. We mended both.
+whole planes, 4.8 s against 4.1. We blamed reading ahead into the gaps, and sealing that took the
+interpreter's lock three times a plane, and mended both.
 
 ## Fusing gains nothing
 
