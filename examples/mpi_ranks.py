@@ -15,7 +15,7 @@ from radial import blobs, drift, spokes
 import nearhit
 from nearhit.cluster.handle import Cluster
 
-N = int(sys.argv[2]) if len(sys.argv) > 2 else 128
+N = int(sys.argv[2]) if len(sys.argv) > 2 else 256
 SLICES, ITERATIONS = 6, 120
 world = MPI.COMM_WORLD
 scans = [spokes(N, turn=z / SLICES) for z in range(SLICES)]

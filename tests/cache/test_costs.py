@@ -1,5 +1,6 @@
 """The cost model, on a simulated clock where a computation takes one second."""
 
+import itertools
 import time
 
 import numpy as np
@@ -45,6 +46,31 @@ def test_reuse_is_found_when_it_starts_to_pay_and_dropped_when_it_stops(location
 def test_a_solve_of_known_length_may_wait_for_its_first_hits(overhead):
     assert run(1, overhead, lambda i: float(i >= 8), rounds=80, told=True) < 0.35
     assert run(1, overhead, lambda i: 0, rounds=80, told=True) <= 1.05
+
+
+@pytest.mark.parametrize("overhead", [0.05, 0.2, 0.5])
+@pytest.mark.parametrize("told", [False, True])
+def test_whole_rounds_of_probing_cost_a_short_solve_two_percent(overhead, told):
+    assert run(1, overhead, lambda i: 0, rounds=80, told=told) <= 1.021
+
+
+@pytest.mark.parametrize("overhead", [0.1, 0.2, 0.35])
+def test_a_solver_that_is_believed_only_after_a_long_run_of_calls_gets_its_hits(overhead):
+    """As a declared FISTA: nothing hits until one location has been followed for 12 rounds."""
+    rule, streaks, believed, total = CostModel(0.0, range(80), job=1), np.zeros(16), False, 0.0
+    rule.settled = False
+    for i in range(80):
+        if i == 9:
+            rule.settle()
+        for p in range(16):
+            used = rule.allows(p * 0.618 % 1)
+            believed |= streaks[p] >= 12
+            hit = used and believed and streaks[p] >= 2
+            streaks[p] = (streaks[p] + 1) * used
+            rule.record(1.0, overhead if used else None, float(hit), streaks[p] <= 3)
+            total += used * overhead + (not hit)
+        rule.next_round()
+    assert total / (80 * 16) < 0.23 + 0.85 * overhead
 
 
 def lockstep(clients, rounds, told, near=True):
@@ -162,3 +188,18 @@ def test_only_a_tenth_of_a_net_gain_is_put_into_sharing():
         rule.record(1.0, 0.0, saved=1.0)
     assert sum(rule.reinvest() for _ in range(100)) == pytest.approx(2.0)
     assert rule.searching_pays
+
+
+@pytest.mark.parametrize("jumping", [False, True])
+def test_a_split_operator_waits_for_hits_only_while_its_inputs_head_somewhere(monkeypatch, jumping):
+    """Only the clock's own readings move it, so using the cache costs far more than computing."""
+    monkeypatch.setattr(time, "perf_counter", itertools.count().__next__)
+    start, heading, *noise = np.random.default_rng(0).standard_normal((82, 3, 8, 64), np.float32)
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.001, iterations=80) as cache:
+        layout = {"locations": 3, "rows": (0, 8), "shape": (8, 64)}
+        split = cache.split_operator("f", None, solver="plain-fista", **layout)
+        for i in range(80):
+            x = start + (noise[i] if jumping else i * heading)
+            split.apply(split.keys_of(x), np.zeros_like(x), lambda missed: None)
+            cache.next_iteration()
+        assert cache.stats()["lookups"] == 3 * (3 if jumping else 12)

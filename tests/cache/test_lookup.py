@@ -161,3 +161,20 @@ def test_misuse_is_named(cache, op, x):
         op.lookup(x, scale=-1.0)
     with pytest.raises(NearhitError, match="2 inputs"):
         op.lookup_many([x, x], [1])
+
+
+@pytest.mark.parametrize("scale", [None, 30.0])
+@pytest.mark.parametrize("odd", [1.0, 0.0, np.nan, 1e6, 1e30])
+@pytest.mark.parametrize("form", [np.array, list])
+def test_a_batch_of_small_inputs_gets_the_answers_of_single_lookups(monkeypatch, scale, odd, form):
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
+    xs, noise = np.random.default_rng(0).standard_normal((2, 8, 256), np.float32)
+    xs[3] = abs(xs[3]) * odd
+    asked = xs + noise * np.float32([0.001, 0.1, 0.001, 0, 0.001, 0.1, 0, 0])[:, None]
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.01) as cache:
+        operator, locations = cache.operator("f"), [0, 1, 0, 1, 2, 2, 0, 1]
+        for i, x in enumerate(xs[:7]):
+            operator.put(x, np.full(3, i), locations[i], scale)
+        answers = operator.lookup_many(form(asked), locations, scale)
+    expected = [0, None, 2, None if np.isnan(odd) else 3, 4, None, 6, None]
+    assert [None if y is None else y[0] for y in answers] == expected
