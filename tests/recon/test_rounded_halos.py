@@ -98,6 +98,7 @@ def test_a_damaged_row_travels_whole(exact, side, which):
 @pytest.mark.parametrize("bits", [None, 8])
 def test_detours_change_no_bit(bits):
     def divert(step, rank, neighbours, solves):
+        neighbours.mesh.barrier()  # as in `choose`, so that every node is ready to relay
         neighbours.detours.slow = {0, 2}
 
     (expected, usual), (volumes, sent) = solved([bits] * 3), solved([bits] * 3, upset=divert)
