@@ -19,7 +19,7 @@ from typing import Any
 from nearhit.cache.policy.counts import Counts
 
 PROBE_BUDGET = 0.015
-_UNEVEN = 0.6  # of each budget, where clients probe different numbers of locations
+_UNEVEN = 0.4  # of each budget, where clients probe different numbers of locations
 _LOSS_LIMIT = 0.0175  # of the compute time; probes are rarer while more has been lost
 _MOST_LOSS = 0.02  # of it, where a probe takes whole rounds and so can't be made small
 _FADE = 0.9
@@ -29,7 +29,8 @@ _SHORT_SOLVE = 40  # rounds that are counted on where the length is not known
 PROBE_ROUNDS = 6
 _PROBE_SPACING = 3  # from the start of one probe to that of the next, in probes
 _OPENING = 2 * PROBE_ROUNDS  # rounds in which a solve's first hits are waited for
-_LASTING = 2 * _OPENING  # rounds over which an advance is spread
+_LASTING = 20  # rounds over which an advance is spread
+_SCOUT = 0.03  # of a round's compute time, that one location may cost throughout the opening
 _MANY_CALLS = 6  # in a round; with fewer, the locations can't be probed a part at a time
 _OVERRUN = 1.2  # of a round's budget, after which its further calls bypass the cache
 _CONVINCING_CALLS, _CONVINCING_RATIO = 6, 2.0  # enough to act on before the round ends
@@ -248,7 +249,7 @@ class CostModel:
         """Whether the first locations stay in use, as a solver is believed only after a while."""
         if self.rounds >= _OPENING or self._last_round.calls < _MANY_CALLS:
             return False
-        return self._overhead <= _PROBE_SPACING * PROBE_BUDGET * _UNEVEN * self._last_round.calls
+        return self._overhead <= _SCOUT * self._last_round.calls
 
     @property
     def _overhead(self) -> float:
@@ -263,8 +264,8 @@ class CostModel:
         return self.rounds < self._paying_until
 
     def _leap(self) -> float:
-        """The share of locations that one more advance warms up. It is granted once."""
-        if self._leapt or not self._many_calls or self.share >= 1:
+        """The share of locations that a second advance warms up, if the first has found a gain."""
+        if self._leapt or not (self._many_calls and self._advancing) or self.share >= 1:
             return 0.0
         self._leapt = True
         round_cost = self._round.work * self._overhead

@@ -9,10 +9,10 @@ from itertools import compress
 from typing import Any, NamedTuple
 
 import numpy as np
+import xxhash
 
 from nearhit.cache import values
 from nearhit.cache.keys.contrast import contrast_of_array, share_of_cap
-from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for, is_past
 from nearhit.cache.policy.costs import PROBE_ROUNDS
@@ -29,6 +29,11 @@ log = logging.getLogger("nearhit.cache")
 _SETTLING_CALLS = 2  # these also pay, once, for connections and first use of memory
 _FLOATS = tuple(map(np.dtype, "fdFD"))
 _LONG_GAP = 4  # bypassed calls, whose mean step would make the next look like a sharp bend
+
+
+def _position(place: Location | None, site: Hashable) -> float:
+    """A location's own number in [0, 1), which is the same on every client."""
+    return place.position if place else xxhash.xxh32_intdigest(repr(site).encode()) / 2**32
 
 
 class _Hit(NamedTuple):
@@ -83,7 +88,7 @@ class Reuser:
                 and (alone or (placed and kwargs))
                 and type(location := kwargs.get("location")).__hash__ is not None
                 and (place := locations.get((location,))) not in watched
-                and (not share or (place and (place.position + costs.shift) % 1 >= share))
+                and (not share or (_position(place, (location,)) + costs.shift) % 1 >= share)
             ):
                 passed.append(place)
                 returned = [function(x) if alone else function(x, **kwargs)]
@@ -230,7 +235,7 @@ class Reuser:
             self._next_round()
 
     def _new_location(self, call: Call) -> Location:
-        position = int.from_bytes(digest(*call.site)[:4], "little") / 2**32
+        position = _position(None, call.site)
         # A solve with one location must not wait for its first probe.
         place = Location(position if self._locations else 0.0, call.function.run, call.unplaced)
         if not self._declared.per_location and self._locations:
