@@ -25,9 +25,9 @@ INLINE size_t block_bytes(int bits) { return 2 + BLOCK * bits / 8; }
 
 /* Adding SHIFT to a float leaves its nearest integer in the low bits. */
 #define SHIFT 12582912.0f
-typedef int32_t Word __attribute__((may_alias)); /* a float's bits */
+#define CONVERT(v, Type) (Type){(v)[0], (v)[1], (v)[2], (v)[3], (v)[4], (v)[5], (v)[6], (v)[7]}
+typedef int32_t Word __attribute__((aligned(1), may_alias)); /* a float's bits, or a nibble from each lane */
 typedef uint32_t Words __attribute__((vector_size(4 * VECTOR)));
-typedef uint32_t Nibbles __attribute__((aligned(1), may_alias)); /* one from each lane */
 #define NIBBLE_SHIFTS (Words){0, 4, 8, 12, 16, 20, 24, 28}
 typedef uint16_t Shorts __attribute__((vector_size(2 * VECTOR), aligned(1), may_alias));
 
@@ -58,10 +58,10 @@ INLINE void pack(Vector *values, uint8_t *block, int blocks, const int bits) {
             packed[p * bits / 32] |= ((Words)level & ((1 << bits) - 1)) << p * bits % 32;
         }
         block[0] = word[b] >> 16, block[1] = word[b] >> 24;
-        UNROLLED for (int i = 0; i < bits / 4; i++) ((Shorts *)(block + 2))[i] = __builtin_convertvector(packed[i / 2] >> i % 2 * 16, Shorts);
+        UNROLLED for (int i = 0; i < bits / 4; i++) ((Shorts *)(block + 2))[i] = CONVERT(packed[i / 2] >> i % 2 * 16, Shorts);
         UNROLLED for (int i = bits / 4 * 4; i < bits; i++) {
             Words n = (packed[0] >> 4 * i & 15) << NIBBLE_SHIFTS;
-            ((Nibbles *)(block + 2))[i] = n[0] | n[1] | n[2] | n[3] | n[4] | n[5] | n[6] | n[7];
+            ((Word *)(block + 2))[i] = n[0] | n[1] | n[2] | n[3] | n[4] | n[5] | n[6] | n[7];
         }
     }
 }
@@ -69,8 +69,8 @@ INLINE void pack(Vector *values, uint8_t *block, int blocks, const int bits) {
 INLINE void unpack(const uint8_t *block, Vector values[PARTS], const int bits) {
     union { uint32_t word; float value; } unit = {(uint32_t)(block[0] | block[1] << 8) << 16};
     Words packed[2] = {0};
-    UNROLLED for (int i = 0; i < bits / 4; i++) packed[i / 2] |= __builtin_convertvector(((Shorts *)(block + 2))[i], Words) << i % 2 * 16;
-    UNROLLED for (int i = bits / 4 * 4; i < bits; i++) packed[0] |= (((Nibbles *)(block + 2))[i] >> NIBBLE_SHIFTS & 15) << 4 * i;
+    UNROLLED for (int i = 0; i < bits / 4; i++) packed[i / 2] |= CONVERT(((Shorts *)(block + 2))[i], Words) << i % 2 * 16;
+    UNROLLED for (int i = bits / 4 * 4; i < bits; i++) packed[0] |= ((uint32_t)((Word *)(block + 2))[i] >> NIBBLE_SHIFTS & 15) << 4 * i;
     UNROLLED for (int p = 0; p < PARTS; p++) {
         Words level = packed[p * bits / 32] >> p * bits % 32 & ((1 << bits) - 1);
         values[p] = (((Vector)(level | (Words)((Vector){0} + SHIFT)) - SHIFT) - ((1 << (bits - 1)) - 0.5f)) * unit.value;
