@@ -84,11 +84,24 @@ difference that we could measure: the 512²×128 job on imitation links took 10.
 Our first runs were spoilt by our own script. Only one machine had the scan's recipe, so the command made every
 frame for all 64, and held 10 GB doing so. Its reads for nodes are now bounded.
 
-## Not built
+## Fewer bits
 
-- Two bits for the input alone. Its error passes through the operator, so the missing cone doesn't see it.
-  By count it would save 22% of what is left.
-- Sending rows while the z transform makes the rest, and descending while answers arrive.
-- Giving slower processors fewer rows, and routing round a slow link.
-- Evening out the misses among owners. Dealt to 32 owners, the misses of a 1024³ job were 5.7 each on
-  average and 8.7 for the busiest.
+The first rule had only 4, 8 and 16 bits to choose from, and mostly left its allowance unused. With every width
+from 2 to 6 as well, we multiplied the allowance by a factor for inputs and one for answers. 39 scans with TV at
+128 pixels; bytes are the chip's, as a share of the exact exchange:
+
+| Factors | Bytes | Mean hits | Worst drift | Worst contrast change |
+|---|---|---|---|---|
+| Hits alone | | 45.8% | 0.20% | 4.9% |
+| **1 and 1, answers at least 3 bits** | 4.5% | 45.0% | 0.44% | 3.7% |
+| 2 and 1 | 4.1% | 44.1% | 0.48% | 6.8% |
+| 4 and 2 | 4.1% | 44.1% | 0.49% | 8.4% |
+| 8 and 4 | 4.1% | 43.9% | 0.50% | 17% |
+| 8 and 4, answers from 2 bits | 3.5% | 42.7% | 1.01% | 13% |
+
+We had expected inputs to bear much more error than answers. They do as far as drift goes, but their noise
+costs hits, so the allowance stayed. On eight other seeds, 3-bit answers took an untilted chip without weighting
+from 0.20% to 0.38%, and one with a TV weight of 0.3 from 0.24% to 0.36%. Solves with a lower cap therefore keep
+4, 8 and 16. A 3-bit pass takes about 15% longer than a 4-bit one.
+
+[The rest of the path between two steps](between-two-steps.md) has its own entry.
