@@ -103,5 +103,3 @@ We had expected inputs to bear much more error than answers. They do as far as d
 costs hits, so the allowance stayed. On eight other seeds, 3-bit answers took an untilted chip without weighting
 from 0.20% to 0.38%, and one with a TV weight of 0.3 from 0.24% to 0.36%. Solves with a lower cap therefore keep
 4, 8 and 16. A 3-bit pass takes about 15% longer than a 4-bit one.
-
-[The rest of the path between two steps](between-two-steps.md) has its own entry.

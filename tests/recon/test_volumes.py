@@ -1,5 +1,7 @@
 """The distributed job gives the right volume."""
 
+import os
+
 import numpy as np
 import pytest
 
@@ -112,6 +114,18 @@ def test_between_machines_misses_travel_as_differences(tmp_path, monkeypatch):
     assert run.near_misses == run.lookups - run.hits_local
     assert run.bytes_sent < 0.2 * exact_run.bytes_sent
     assert distance(cached, exact) <= 0.003
+
+
+def test_nodes_of_one_core_have_the_memory_for_differences(tmp_path, monkeypatch):
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
+    simulate(tmp_path / "scan.h5", size=128, slices=32)
+    allowed = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(allowed)[-2:])
+    try:
+        _, run = solve(tmp_path / "scan.h5", tmp_path / "c.h5", slices=32, nodes=2, iterations=4)
+    finally:
+        os.sched_setaffinity(0, allowed)
+    assert run.near_misses > 0
 
 
 def test_without_tv_misses_travel_whole(scan, tmp_path, monkeypatch):
