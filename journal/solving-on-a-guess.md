@@ -59,5 +59,4 @@ Particles at 500 photons and 7% off drifted by 0.18%, and by 0.47% without TV.
 - Deleting the saves takes 0.05 to 0.4 s. We held the files open, to free their space in the background.
   The deletion fell to 0.02 to 0.04 s, but the registry writes after it then took 0.1 s, and the queue
   could see less room than there is. It was taken out again.
-- Kernels could be made while the spectra travel, for at most 0.15 s. The memory plan counts on their
-  not being held together, so that was not built.
+- Between machines, [more of the set-up overlaps](set-up-between-machines.md).

@@ -34,6 +34,10 @@ Allocating first saves a quarter of a second a gigabyte. It is left out because,
 system lacks the call, glibc imitates it by writing to every block, which would write the volume
 twice on just the network file systems that are slowest.
 
+Threads that write one file spin on its lock. A node's 32 rows of 2048×2048 took 0.7 s and 2.2 s of CPU
+as four threads' batches of 4 rows, and 0.4 to 0.5 s and 0.6 s of CPU as two threads' batches of 16. So
+a node with no limit on memory writes HDF5 in batches of up to 256 MiB, on two threads.
+
 For TIFF and Zarr each call syncs one file for each slice. Starting every file's write-back before
 waiting for any took 400²×100 from 0.48 to 0.28–0.32 s on two cores of a shared machine.
 
