@@ -3,6 +3,7 @@
 import os
 import signal
 import threading
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
@@ -57,6 +58,14 @@ def test_each_client_gets_its_own_last_payloads(join):
         put(deposits, range(8), version)
     for version, deposits in enumerate(clients):
         assert found(deposits, range(10), version) == set(range(8))
+
+
+def test_idle_links_keep_no_buffers(join):
+    put(deposits := join(), [0])
+    watched = weakref.ref(buffer := floats(0, COUNT))
+    assert deposits.get({0: buffer.data.cast("B")}, NEVER)
+    del buffer
+    assert watched() is None
 
 
 def test_a_payload_that_has_changed_on_its_node_is_absent(join, cluster):

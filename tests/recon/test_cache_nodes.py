@@ -21,7 +21,8 @@ from nearhit.cache.remote.deposits import Deposits
 from nearhit.recon.solve.borrowed_memory import ShareTrials
 from nearhit.recon.solve.solver import Solver
 
-ShareTrials.next_share = lambda self: 1.0
+shares = iter([1.0, 1.0, 0.5, 1.0, 0.0])  # a copy that missed a write must not come back
+ShareTrials.next_share = lambda self: next(shares, 1.0)
 step = Solver.step
 
 
@@ -90,7 +91,7 @@ def test_losing_the_cache_nodes_costs_only_remote_hits(with_cache_nodes, fault):
 
 
 def test_the_exact_solve_reads_from_them_too(with_cache_nodes):
-    with_cache_nodes(no_cache=True, iterations=4)
+    with_cache_nodes(no_cache=True, iterations=9)
 
 
 def shares_chosen(seconds, iterations=80):

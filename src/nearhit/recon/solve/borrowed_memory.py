@@ -89,9 +89,7 @@ class BorrowedMemory:
         if self._deposits is None:
             yield
             return
-        workspace.pager.copies.share = share = trials.next_share() if trials else 0.0
-        if not share:  # the nodes drop what nobody asks for
-            self._deposits.forget_all()
+        workspace.pager.copies.set_share(trials.next_share() if trials else 0.0)
         began, before, computed = time.perf_counter(), self._computing(), normal.computed
         held = self._deposits.count
         yield

@@ -33,6 +33,8 @@ class Lender(Protocol):
 
     def forget(self, names: Iterable[int]) -> None: ...
 
+    def forget_all(self) -> None: ...
+
     def put(self, payloads: Mapping[int, memoryview], give_up: threading.Event) -> None: ...
 
     def get(self, buffers: Mapping[int, memoryview], give_up: threading.Event) -> set[int]:
@@ -71,6 +73,12 @@ class Copies:
         self.network = ThreadPoolExecutor(_THREADS, "copies")
         self._arrays = count()
 
+    def set_share(self, share: float) -> None:
+        """Only between passes."""
+        self.share = share
+        if not share:  # writes no longer come by, to say which copies are out of date
+            self.lender.forget_all()
+
     def of_array(self) -> "ArrayCopies":
         return ArrayCopies(self, next(self._arrays) << _ARRAY_BITS)
 
@@ -81,12 +89,12 @@ class ArrayCopies:
     def __init__(self, copies: Copies, first_name: int) -> None:
         self.fetched = Counter[int]()
         self._copies, self._first_name = copies, first_name
-        self._lock, self._used = threading.Lock(), False
+        self._lock = threading.Lock()
 
     @property
     def in_use(self) -> bool:
-        """Until then, reads and writes needn't come here."""
-        return self._used or self._copies.share > 0
+        """If not, reads and writes needn't come here."""
+        return self._copies.share > 0
 
     def covers(self, layer: int) -> bool:
         return (layer + 0.5) * _GOLDEN % 1 < self._copies.share
@@ -98,7 +106,7 @@ class ArrayCopies:
         self, buffer: memoryview, pieces: Sequence[Piece], after: Sequence[Future[None]] = ()
     ) -> Moving:
         """Start replacing the pieces' copies, `after` the reads that fill the buffer."""
-        lender, self._used = self._copies.lender, True
+        lender = self._copies.lender
         lender.forget(map(self._name, pieces))
 
         def put(some: list[Piece], give_up: threading.Event) -> None:

@@ -65,6 +65,8 @@ class Link:
     def abandon(self) -> None:
         """Stop using the caller's buffers. The rest of the reply will be discarded."""
         self._choose_sinks, self._sinks = None, []
+        for unsent in (self._outgoing, self._held):
+            unsent[:] = [memoryview(bytes(view)) for view in unsent]
 
     def advance(self, until: float = float("inf")) -> protocol.Reply | None:
         """Do what can be done without waiting, and return a reply once it is whole."""
@@ -80,6 +82,7 @@ class Link:
         except BlockingIOError:
             return None
         reply, self.header = self.header, None
+        self._choose_sinks = None  # or an idle link would keep the caller's buffers in memory
         return reply
 
     def close(self) -> None:
