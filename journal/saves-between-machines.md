@@ -54,6 +54,12 @@ found the later save uncommitted, and the job went back to iteration 14. Saves w
 bytes. A crash at a given time is helped only by the last save before it, so one save does as well as
 two. A second, later one would help only crashes in the last fifth, and cost every run 14 bytes a voxel.
 
+We tried the second save again once iterations had become cheaper, with `--save-every 29`: saves after
+29 and 58, the first with the data term. At 320²×80 on 4 imitation machines at 0.5 Gbit/s the job took
+6.7 to 7.6 s instead of 6.5 to 6.9 s, in three runs each, and sent 17% more. On 64 machines a save costs
+about 5 s, and a second one would spare a crash in the last fifth some 25 s. That pays only if one job
+in five crashes so late.
+
 The save starts early by its expected duration, taken from the data term's, and by a tenth of the
 iterations at most. Longer jobs still save whenever that takes 5% of the time.
 
