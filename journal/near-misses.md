@@ -102,4 +102,5 @@ from 2 to 6 as well, we multiplied the allowance by a factor for inputs and one 
 We had expected inputs to bear much more error than answers. They do as far as drift goes, but their noise
 costs hits, so the allowance stayed. On eight other seeds, 3-bit answers took an untilted chip without weighting
 from 0.20% to 0.38%, and one with a TV weight of 0.3 from 0.24% to 0.36%. Solves with a lower cap therefore keep
-4, 8 and 16. A 3-bit pass takes about 15% longer than a 4-bit one.
+4, 8 and 16. So do faint samples: at 256 pixels, one's features changed by 8.6%, against 6.3% with hits
+alone and a limit of 10%. A 3-bit pass takes about 15% longer than a 4-bit one.

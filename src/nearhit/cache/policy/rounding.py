@@ -18,6 +18,7 @@ FAINTEST = 0.035
 # be passed by a margin, so that an input at the limit doesn't keep changing its form.
 _FAINTEST_THROUGHOUT, _MARGIN = 0.1, 1.5
 _FINEST_TOLERANCE = 0.01
+_CLEAR = 0.5  # the `share_of_cap` of a sample that is not faint
 _SHRINKING = 16.0
 # Rounding, checking and adding up a difference takes about as long as this many reads of it.
 _READS = 8.0
@@ -30,15 +31,20 @@ class Bits(NamedTuple):
     answers: int
 
 
+def is_ordinary(cap: float, contrast: float) -> bool:
+    """Whether a solve with these shares of the cap has room to spare within the drift limits."""
+    return cap >= 1 and contrast >= _CLEAR
+
+
 def bits_for(
-    distance: np.ndarray, allowed: np.ndarray, pooled: bool, damped: bool, cap: float
+    distance: np.ndarray, allowed: np.ndarray, pooled: bool, damped: bool, ordinary: bool
 ) -> int:
     """The fewest bits that round differences of these norms to within the `allowed` errors.
 
     `pooled` locations are parts of one unknown, so only their total error matters. Only a `damped`
-    solver uses up its allowance, and only to the last bit if it has all of the `cap` on errors.
+    solver uses up its allowance, and only an `ordinary` one to the last bit.
     """
-    widths = WIDTHS[:-1] if pooled and damped and cap >= 1 else (4, 8, 16)
+    widths = WIDTHS[:-1] if pooled and damped and ordinary else (4, 8, 16)
     if pooled:
         distance, allowed = np.array([np.linalg.norm(distance), np.linalg.norm(allowed)])
         allowed = allowed * (1 if damped else _UNDAMPED)

@@ -80,14 +80,15 @@ class Stream:
         Hits are verified ahead of need, while the misses travel.
         """
         fit, reuse = decision.fit, decision.reuse
-        if stages.owners > 1 and decision.pooled and not self.watch:
+        ordinary = rounding.is_ordinary(self.cap, self.contrast)
+        if stages.owners > 1 and ordinary and decision.pooled and not self.watch:
             reuse = evened_hits(decision.load, stages.owners) & ~decision.audited
             self.path.reused = reuse.copy()
             self.path.has_reused |= bool(reuse.any())
         # Without an entry, the difference is from zero.
         distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * ~reuse
         allowed = decision.allowed_rounding
-        width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped, self.cap)
+        width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped, ordinary)
         shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
         missing, shrunk, widths = any_node(
             self.group, ~reuse, shrunk, np.equal(rounding.WIDTHS, width)
