@@ -25,7 +25,7 @@ from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.exchange import Spread, Work
 from nearhit.recon.comm.socket_exchange import SocketExchange
-from nearhit.recon.comm.stacks import InMemory, Stack
+from nearhit.recon.comm.stacks import InMemory, OnDisk, Stack
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.solve.disk_entries import DiskEntries
@@ -114,7 +114,9 @@ class Normal:
             assert isinstance(planes, InMemory)
             with workspace.timer.timed("cache"):
                 keys = self._keys(rows, solve, zero)
-                planes = self._rounded(planes, solve, keyed=keys is not None)
+                planes = InMemory(
+                    self._rounded(planes.spread, solve, keys is not None), planes.cuts
+                )
                 make, roughly = partial(self._make, rows), partial(self._convolve, rough=True)
                 owners = workspace.mesh.size
                 stages = Stages(make, self._exchange, self._convolve, True, roughly, owners)
@@ -206,16 +208,16 @@ class Normal:
     def _is_damped(self, solve: int) -> bool:
         return self._workspace.spec.problem.tv_weights[solve] >= DAMPING_TV_WEIGHT
 
-    def _rounded(self, planes: InMemory, solve: int, keyed: bool) -> InMemory:
+    def _rounded(self, planes: Spread, solve: int, keyed: bool) -> Spread:
         """The planes in 16 bits if nodes share them and the solve can bear it, or as they are."""
-        workspace, shared = self._workspace, planes.spread.whole
+        workspace, shared = self._workspace, planes.whole
         decode = partial(rounded.show, n=workspace.geometry.n)
         able = shared is not None and workspace.operator.rounds and self._is_damped(solve)
         if not self._split.round_results(solve, decode if able and keyed else None):
             return planes
         assert shared is not None
         words = rounded.view(shared)
-        return InMemory(Spread(words[:, workspace.rows], planes.spread.spans, words), planes.cuts)
+        return Spread(words[:, workspace.rows], planes.spans, words)
 
     def _keys(self, rows: np.ndarray, solve: int, zero: bool) -> np.ndarray | None:
         local, known = self._workspace.local, self._sketches.pop(solve, rows)
@@ -223,12 +225,14 @@ class Normal:
         return None if zero else self._split.keys(known, local.z.of_row, local.pool, windows)
 
     def _through_disk(self, rows: np.ndarray, keys: np.ndarray, solve: int) -> Stack:
-        entries = self._on_disk[solve]
+        entries, exact = self._on_disk[solve], self._workspace.planes
 
         def recompute(damaged: np.ndarray) -> None:
             self._split.withdraw_hits(damaged, solve)
             self._compute(rows, damaged, entries)
 
+        assert isinstance(exact, OnDisk)
+        entries.use_room(self._rounded(exact.room, solve, keyed=True))
         entries.recompute = recompute
         entries.count_as_remote = partial(self._split.count_as_remote, stream=solve)
         self._split.apply_packed(keys, lambda missed: self._compute(rows, missed, entries), solve)
