@@ -23,8 +23,8 @@ The real job read and wrote about 40 bytes a voxel, since half of one volume sta
 that volume saves three, so it gets the memory first. The earlier middle way, whole planes in memory
 and the volumes on disk, moves more bytes than this at every limit, and is gone.
 
-It took 158 s against 249 s exact (one run each, on a shared disk). The aim of three times the old speed is
-missed: the state alone is over a third of the old bytes.
+It took 158 s against 249 s exact (one run each, on a shared disk). The state alone is over a third of
+the old bytes. [Offloading](offloading.md#keeping-the-disk-busy) has the later figures and trials.
 
 ## When an entry fails
 

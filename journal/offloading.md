@@ -53,6 +53,8 @@ One number of threads, sized for the set-up's scratch of a dozen planes, left on
 now has its own count, and an offloaded job ends the plane threads before each pass over rows, so that
 windows and scratch take turns with one share of the memory. Without a limit, the set-up's scratch and a
 staged save are no longer counted together: the everyday slab asks for 27.7 GiB, not 34.5.
+The data term is as a rule saved alone, so room to stage it with the state went too: 25.9 GiB. Of that,
+6.4 serve only the set-up's threads and staged saves, so `plan` also prints the 19.5 without them.
 
 ## The time is the disk's
 
@@ -61,6 +63,43 @@ The first target, 1.5 times the time in memory, is missed for that reason. The g
 one pass. Fusing the next z transform too would save 4 of those bytes in the exact solve, and was not
 built: the cached solve can't know its misses until the pass has ended.
 [Entries on disk](entries-on-disk.md) bring a cached iteration to 46.
+
+## Keeping the disk busy
+
+We had believed that the disk set the pace. A profile of 768²×192 in 430 MiB showed the solver's thread
+waiting for it in about 4% of samples, with 1.3 cores busy. A window is 7 rows, and each had five rounds
+of handing work to threads: the step took 0.86 s on three threads for about 0.45 s of arithmetic.
+
+Seconds for 8 iterations of misses only, one run each, on 32 quiet cores and a disk of 4.7 GB/s:
+
+| Design | Step | Forward | Planes |
+|---|---|---|---|
+| Before | 9.8 | 2.3 | 7.8 |
+| **TV beside the next window's gradient step, a thread each; longer forward windows; `rounded` entries** | 6.0 | 1.5 | 7.4 |
+| The same, with pages made writable as they are read ahead | 6.6 | 1.5 | 8.0 |
+| That, with both stages shared among threads | 6.6 | 1.5 | 7.5 |
+| That, with TV alone shared, and 70% of the room for windows and threads (7 MiB over the limit) | 6.6 | 1.9 | 13.9 |
+
+The step now runs near the disk's rate. Entries that the transforms read and write as they are spare
+two conversions, but the planes gained little: we suspect their short transfers. Side by side, 60
+iterations took 108 s cached, 168 s exact and 310 s with 0.1.0, so three times is just missed. On five
+cores and a disk shared with other work, runs of the cached job took 124 s before and 135 and 186 s after,
+so no gain is shown there.
+
+Ways to move fewer bytes (`python -m experiments.fewer_bytes`, serial solves at 128²). None is in the
+offloaded path, so their savings, of about 43 bytes a voxel, are by count:
+
+| Way | Saves | Measured |
+|---|---|---|
+| The last step in 16 bits in place of `ahead` | 2 | No added drift |
+| **The same in 8 bits, all in memory** | 5 | At most 0.08% in the sample, and 0.5% of contrast. The best next step |
+| The dual in 8 bits | 6 | Contrast in faint tissue is 27% off, where 10% is the limit |
+| The data term in 16 bits | 2 | 1.98% drift in a faint sample, where 2% is the limit |
+| Compressing the dual | 0.5 at most | LZ4 leaves 98 to 99% at 1.8 GB/s, and Zstandard 96 to 99% at 0.4 |
+| Making foreseen misses during TV | 2 | On the chip, the last two steps' misses are 76% of the planes, and name every miss in 0 to 4% of steps |
+
+Passes in alternating directions were not built: the plane threads take over the windows' memory between
+passes, so no window is left to use again. The agent and the cache process hold only 27 and 23 MiB.
 
 ## What went wrong
 
