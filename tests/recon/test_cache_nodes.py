@@ -118,3 +118,8 @@ def test_nodes_that_gain_nothing_are_left_alone():
 def test_a_link_that_slows_down_is_given_up():
     chosen = shares_chosen(lambda i, share: 1 + share * (1 if i >= 30 else -0.3))
     assert chosen[29] == 1 and chosen[36:].count(0.0) >= 36
+
+
+def test_a_passing_disturbance_is_soon_forgotten():
+    chosen = shares_chosen(lambda i, share: 1.6 if 20 <= i < 24 else 1.5 - share / 2)
+    assert chosen[24] < 1 and chosen[36:].count(1.0) >= 40

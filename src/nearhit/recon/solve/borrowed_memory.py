@@ -31,7 +31,7 @@ class ShareTrials:
 
     def __init__(self) -> None:
         self._level = self._filling = 0
-        self._times = [deque[tuple[float, float]](maxlen=2) for _ in SHARES]
+        self._times = [deque[tuple[float, float]](maxlen=3) for _ in SHARES]
         self._missed = deque[float](maxlen=_BETWEEN_TRIALS)
         self._trials = deque(reversed(range(len(SHARES))))
         self._since_trial = self._rounds = 0
@@ -56,7 +56,8 @@ class ShareTrials:
             self._trials.popleft()
             return
         self._since_trial += 1
-        if self._level != self._kept:
+        if self._level != self._kept:  # a passing disturbance may be why, so look back first
+            self._rounds, self._since_trial = int(self._kept < self._level), 0
             self._kept, self._interval = self._level, _BETWEEN_TRIALS
         if self._since_trial >= self._interval:
             self._interval = min(2 * self._interval, _MOST_BETWEEN)
@@ -65,7 +66,7 @@ class ShareTrials:
             self._since_trial, self._rounds = 0, self._rounds + 1
 
     def _best(self) -> int:
-        """By the better of each share's last two times, as a save can slow any iteration."""
+        """By the best of each share's last three times, as a save can slow any iteration."""
         weight = _FIXED + fmean(self._missed)
         seconds = [min(weight * each + rest for each, rest in times) for times in self._times]
         return min(range(len(SHARES)), key=lambda n: seconds[n] * _ADVANTAGE**n)
