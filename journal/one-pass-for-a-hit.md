@@ -121,6 +121,10 @@ These changed nothing, or too little:
 
 ## Left
 
-The aims for 8 clients are not met. A miss of `lookup` makes the key twice, since the input may have
+None of the aims is met. A lone `lookup` took 0.47 ms at its best on Zen 5, and 0.7 to 1.3 ms in most runs.
+The designs above were compared only on a shared machine; Zen 3 may rank them differently. With 4 clients
+there, a hit of the replay went from 1.20 to 0.88 ms, and `wrap` lost 16 to 21% of the time.
+
+A miss of `lookup` makes the key twice, since the input may have
 changed before `put`. Two thirds of that load's hits are other clients' entries, which `copy=False` has
 to copy. Pinning those would bring the floor down to the figures in place; it was not built.
