@@ -10,7 +10,6 @@ import inspect
 import os
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 
 
@@ -157,21 +156,6 @@ def one_sum():
         return totals
 
     Mesh.allreduce, operator.sums = closing, with_closing
-
-
-def pinned():
-    """Each thread of the solver's pools keeps to one of the node's cores."""
-    cores, start = sorted(os.sched_getaffinity(0)), ThreadPoolExecutor.__init__
-
-    def starting(self, threads=None, name="", *more, **options):
-        if name in ("solver", "rows"):
-            turn = count()
-            options["initializer"] = lambda: os.sched_setaffinity(
-                0, [cores[next(turn) % len(cores)]]
-            )
-        start(self, threads, name, *more, **options)
-
-    ThreadPoolExecutor.__init__ = starting
 
 
 def spare_the_last():
