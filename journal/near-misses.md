@@ -104,3 +104,5 @@ costs hits, so the allowance stayed. On eight other seeds, 3-bit answers took an
 from 0.20% to 0.38%, and one with a TV weight of 0.3 from 0.24% to 0.36%. Solves with a lower cap therefore keep
 4, 8 and 16. So do faint samples: at 256 pixels, one's features changed by 8.6%, against 6.3% with hits
 alone and a limit of 10%. A 3-bit pass takes about 15% longer than a 4-bit one.
+
+[The rest of the path between two steps](between-two-steps.md) has its own entry.
