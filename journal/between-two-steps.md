@@ -56,7 +56,8 @@ Seconds for 384²×48 on two imitation machines of 4 cores, in turns on a shared
 No difference is outside the noise. The pipeline moves its waiting into the z transform, and a sum takes only
 about 2 ms on 8 machines and 3 ms on 64. Neither was worth its risks, though neither was timed on more machines.
 Binding was kept because it gained much on one machine, and the 8-machine trace showed the same late starts.
-When other programs used the same cores, bound runs took 12 to 13 s against 9 to 11.
+When other programs used the same cores, bound runs took 12 to 13 s against 9 to 11, and once 16 and 26 against
+15 and 16. Those runs are not in the table.
 
 ## A slow link
 
