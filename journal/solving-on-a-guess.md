@@ -38,6 +38,25 @@ We had taken the examination for 1.2 s of arithmetic. In fact the depths took 0.
 threads queued for the interpreter's lock. With a dozen views in each call they take 0.26 to 0.31 s on
 four threads, and give the same bits.
 
+## The smallest job
+
+`experiments/timeline/run.sh` on 256²×64, with four cores of a shared machine, in seconds:
+
+| Command's imports | Launcher's imports, beside the screening | Submitting | Set-up | Iterations | Writing | Ending |
+|---|---|---|---|---|---|---|
+| 0.24 | 0.39 | 0.07 | 0.54 | 2.69 | 0.05 | 0.09 |
+
+The imports are spread thinly: NumPy takes 52 ms, h5py 22 ms, and no module of ours 5 ms. The
+examination runs for 1.0 to 1.7 s beside the set-up and the iterations, so a job now waits for it after a
+third of them instead of a sixth. We also tried examining on one thread, which halves its 1 s of CPU.
+Neither change showed above this machine's noise of 0.5 s, and the second was not kept.
+
+In five runs each the job took 3.4 s (3.2 to 4.2), `--no-cache` 3.8 s (3.1 to 4.2) and version 0.1.0
+3.4 s (3.3 to 3.5). So no gain is established at this size.
+
+With `--no-checks` and the axis, roll and slab all given, the examination could change nothing, and is
+skipped. At 1024²×256 it takes 0.5 s alone on four cores, and the command's screening 0.36 s.
+
 ## The refill
 
 An axis a little off the middle of a wide sample, which is the usual real scan, began with 20 exact
