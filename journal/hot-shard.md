@@ -52,3 +52,9 @@ what it cannot send in time, nobody waits past the deadline, and each reader tha
 keeps and publishes it. Readers prefer a copy on their own node, and otherwise spread over the
 copies. With 512 KB, real answers went 12%, 12%, 30%, 95%, 100% over the first five bursts. Before
 readers chose among copies and prefetched, they all went to the newest one and it took 22 bursts.
+
+## Keeping a burst cheap
+
+Checks that were added for each input made a burst a quarter slower than in version 0.1.0 (p50 2.1 ms against
+1.7), all of it in the client's Python. A batch of like inputs is now checked, keyed and scoped once, and a
+result's form is checked once for each kind. Both versions then gave 1.6 to 1.8 ms, with no new C.

@@ -37,3 +37,26 @@ flat area is what it protects.
 
 A call that bypasses the cache is not free. Its Python runs with cold caches, and took 16 µs at best
 and 100 µs on an overloaded machine, which is 0.8 to 5% of a 2 ms computation.
+
+## Aiming at 1.03
+
+| Change | Before | After |
+|---|---|---|
+| A bypassed call, as a short method that skips sorting the arguments | 43 µs | 28 µs |
+| The same inside the wrapper, leaving a note that is counted later | 28 µs | 9 µs (20 after 4 MB) |
+| Split operator: whole-round probes held to 2%, and a warm-up that ends when a step turns back | 1.074 | 1.027, 1.033 |
+| 3 clients, all chunks moving, 20 ms: budgets of 40% in place of 60%, and a cheap position for a new location | 1.04 to 1.06 | 1.015, one run |
+
+With cold caches each Python function costs about 3 µs, so the number of functions mattered, not their work.
+Background ticks now fall at moments that a job's clients share. That gain was not measured by itself.
+
+It was not enough: on a quiet machine, 10 and 64 clients took 1.02 to 1.08, mostly 1.05, with uncached
+runs up to 8% apart. In a 3-client trace before the last change, probes took 2% and the client's other
+threads 0.8%, probably touching the arena. Lockstep then pays for the slowest. Not built: charging that
+thread to the probes, and closing without waiting (77 ms with connecting, at a round trip of 20 ms).
+
+The mpi4py FISTA had lost all its gain (0.91 to 0.94 on a busy machine). A declared solver is believed
+after six smooth steps at one location, and probes changed location every six rounds. Now the first
+locations stay in use through the opening, the advance is spread over 20 rounds, and its first gain buys
+a second advance. Hits start at iteration 12 or 13, as without the cost rule. Four ranks gain 1.26 alone
+and 1.28 through a cluster, short of 1.4. Granting the second advance at any time cost 1.5% on one stray hit.
