@@ -17,7 +17,7 @@ solver's own state is 28 of them in every row.
 | **Entries and missed inputs in 16 bits** | 46 | default |
 | The same, less the data term | 45 | not built: a miss must read the data term's plane, and saves don't hold those |
 | Misses made during the last pass, on a guess | 42 | not built: a wrong guess costs the pass anyway, and memory already holds half of the volume that it reads |
-| Entries and misses in other nodes' memory, at no cost | 37 | not built: at best 1.25 times as fast |
+| Entries and misses in other nodes' memory, at no cost | 37 | [built as copies](entries-on-other-nodes.md) |
 
 The real job read and wrote about 40 bytes a voxel, since half of one volume stays in memory. Each byte of
 that volume saves three, so it gets the memory first. The earlier middle way, whole planes in memory
@@ -51,8 +51,4 @@ showed otherwise (`python -m experiments.sixteen_bits`; the limits are 2% and 10
 So entries stay whole under the TV weight that near misses also need, and an input as faint as the last
 four rows is solved exactly. It had next to no hits to lose. The threshold comes from these same cases.
 
-## Not built
-
-- **Entries on other nodes.** See the last row above. Only moving the state itself there would gain more.
-- **Entries that outlive a team.** A recovery goes back to the last save, while surviving entries belong
-  to the iteration of the fault, so they would seldom be near. A cold cache costs two exact iterations.
+[Entries on other nodes](entries-on-other-nodes.md) also covers late entries, and those that outlive a team.

@@ -126,7 +126,8 @@ def measure(job, arguments, name, caches, fault=None, after=0.0):
     with open_volume(job.path(name)) as volume, open_volume(job.path(ALONE)) as expected:
         distance = measure_drift(volume, expected).whole
     if meter.memory > arguments.memory:
-        sys.exit("OVER THE LIMIT")
+        print("OVER THE LIMIT")
+        arguments.over = True
     if report["recoveries"] or distance:
         sys.exit(f"WRONG: recoveries {report['recoveries']}, volume off by {distance}")
     return report["seconds"]
@@ -147,7 +148,7 @@ def parse_arguments():
     parser.add_argument("--verbose", action="store_true")
     parser.add_argument("more", nargs="*", help="after --, more options for recon")
     imitation.add_arguments(parser)
-    parser.set_defaults(gbit=25, phantom="chip", sample_width=None, weighting=None)
+    parser.set_defaults(over=False, gbit=25, phantom="chip", sample_width=None, weighting=None)
     arguments = parser.parse_args()
     arguments.slices, arguments.python = arguments.size // 4, sys.executable
     return arguments
@@ -168,6 +169,7 @@ def main():
         for fault in arguments.faults:
             measure(job, arguments, fault, arguments.cache_nodes, fault, helped / 2)
         print(f"{alone / helped:.2f} times as fast with cache nodes")
+    sys.exit(arguments.over)
 
 
 if __name__ == "__main__":
