@@ -11,7 +11,7 @@ import nearhit
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver.survey import wide_grid
-from nearhit.recon.job.memory import MemoryNeeds, size_text
+from nearhit.recon.job.memory import MemoryNeeds, differences_bytes, size_text
 from nearhit.recon.queue import capacity
 from nearhit.state.disks.protocol import Space
 from tests.recon.jobs import TILT, command, distance, read, simulate
@@ -108,6 +108,15 @@ def test_too_little_memory_or_disk_is_refused_before_the_solve(tmp_path, monkeyp
     with pytest.raises(NearhitError, match=r"on the disk of .*node0.*1 MiB free"):
         solve(tmp_path, "volume.h5")
     assert os.listdir(tmp_path) == ["scan.h5"]
+
+
+@pytest.mark.parametrize(("size", "nodes"), [(64, 4), (512, 2), (1024, 64), (2048, 128)])
+@pytest.mark.parametrize("cores", [1, 8])
+def test_a_job_reserves_the_room_for_near_misses_however_few_its_rows(size, nodes, cores):
+    geometry = make_geometry(np.linspace(0, 6, size), 20, size, size, slices=size // 4)
+    needs = MemoryNeeds.of(geometry, nodes, cores)
+    spare = needs.budget(needs.useful_memory, "").spare
+    assert spare >= differences_bytes(geometry, geometry.n // nodes)
 
 
 @pytest.mark.parametrize("solves", [1, 4])

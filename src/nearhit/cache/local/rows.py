@@ -14,6 +14,8 @@ from nearhit.cache.native import _rows
 _SEAL, _CHECK, _SEND, _OPEN, _ANSWER, _TAKE, _CLOSE = range(7)
 _BLOCK = 32
 OWED_BITS = 16
+HALF_BITS = 8
+"""A near miss has room for two codes of this width, or one of twice as many."""
 _FIRST = np.zeros(1, np.int64)
 
 
@@ -29,6 +31,11 @@ class Found(NamedTuple):
 def code_bytes(width: int, bits: int) -> int:
     """Of one rounded row of `width` values."""
     return math.ceil(width / _BLOCK) * (2 + _BLOCK * bits // 8)
+
+
+def near_miss_bytes(width: int) -> int:
+    """The most that near misses hold for a row: its input, what is owed, and its codes."""
+    return 4 * width + code_bytes(width, OWED_BITS) + 2 * code_bytes(width, HALF_BITS)
 
 
 def flat_rows(array: np.ndarray) -> np.ndarray:

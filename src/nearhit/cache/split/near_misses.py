@@ -20,14 +20,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.cache.local.rows import OWED_BITS, Owed, SealedRows, code_bytes, pack_rows, unpack
+from nearhit.cache.local.rows import HALF_BITS, Owed, SealedRows, code_bytes, pack_rows, unpack
 from nearhit.cache.policy.rounding import ROUGH, Bits
 from nearhit.cache.split.results import InPlace, SplitLayout
 from nearhit.parallel import in_runs
 
 Take = Callable[[slice, np.ndarray], None]
 Work = Callable[[int, np.ndarray, np.ndarray], None]
-_HALF = 8  # bits: there is room for two codes of this width, or one of twice as many
 _SAMPLE_BYTES = 8 << 20  # the most that a node sends to time its link
 
 
@@ -53,13 +52,6 @@ class Stages(NamedTuple):
     """If location `p` is joined on node `p % owners`, the misses are evened out among those."""
 
 
-def memory_needed(locations: int, rows: int, width: int) -> int:
-    """The most bytes that one solve's near misses take on a node with these rows."""
-    return (
-        locations * rows * (4 * width + code_bytes(width, OWED_BITS) + 2 * code_bytes(width, _HALF))
-    )
-
-
 class NearMisses:
     """One solve's held inputs and owed remainders, beside the results that it keeps in place."""
 
@@ -70,7 +62,7 @@ class NearMisses:
         self._held = np.empty(shape, np.float32)
         self._held_sums = SealedRows(count, rows, self._width)
         self._owed: dict[int, Owed] = {}
-        self._codes = np.empty(count * rows * 2 * code_bytes(self._width, _HALF), np.uint8)
+        self._codes = np.empty(count * rows * 2 * code_bytes(self._width, HALF_BITS), np.uint8)
         self._scratch = threading.local()
         self.largest = np.zeros(count)
         """The largest norm of each location's input since it last travelled whole."""
@@ -87,7 +79,7 @@ class NearMisses:
         # Fresh memory is slow to touch, so the first differences travel while that is done.
         first, self._empty = self._empty, False
         codes = answers = self._code_array(bits.inputs, 0)
-        if bits.answers != bits.inputs or (first and bits.answers <= _HALF):
+        if bits.answers != bits.inputs or (first and bits.answers <= HALF_BITS):
             answers = self._code_array(bits.answers, codes.size)
         damaged, squares = np.zeros(len(out), bool), np.zeros((3, len(places)))
         operate = (bits.inputs <= ROUGH and stages.operate_roughly) or stages.operate

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from nearhit.cache.local.rows import near_miss_bytes
 from nearhit.errors import NearhitError
 from nearhit.lamino.checks.sampling import Sampling
 from nearhit.lamino.geometry import Geometry
@@ -50,8 +51,12 @@ _ROW_THREAD_SHARE = 0.15
 _PADDING = 1.1
 """Thin bands on disk are rounded up to whole pages."""
 _LARGEST_WINDOW = 512 << 20
-_CACHE_EXTRA = 2.1
-"""The most that the cache adds when it has room, as a multiple of the planes."""
+
+
+def differences_bytes(geometry: Geometry, rows: int) -> int:
+    """What a node with these `rows` holds so that one solve's misses and halos can be rounded."""
+    seams = 4 * geometry.nz * geometry.n * np.dtype(np.float32).itemsize  # two rows at each side
+    return geometry.planes * rows * near_miss_bytes(2 * geometry.n) + seams
 
 
 def size_text(size: float) -> str:
@@ -109,6 +114,8 @@ class MemoryNeeds:
     row: int
     examining: int
     """What the leader needs for that, which it gives back before the solve."""
+    differences: int
+    """What the cache adds when it has room."""
     fill: int = 0
     """One more volume, if the columns beside the detector are filled again."""
 
@@ -157,6 +164,7 @@ class MemoryNeeds:
             plane=max(plane, spectrum, frame),
             row=row_bytes(g),
             examining=_examining(g),
+            differences=cached * solves * differences_bytes(g, rows),
             fill=bool(solves) * g.refilled * rows * row,
         )
 
@@ -211,7 +219,7 @@ class MemoryNeeds:
     @property
     def useful_memory(self) -> int:
         """With this much, the cache has its extra room, and the misfit has every core."""
-        held = self.state + self.saved + self._cache_extra + self.cores * self.setting_up
+        held = self.state + self.saved + self.differences + self.cores * self.setting_up
         return max(self.memory, self.working + held)
 
     @property
@@ -220,10 +228,6 @@ class MemoryNeeds:
         offloaded = self.row_thread + _EXCHANGED * self.plane + self._least_phase
         solving = self.fixed + min(in_memory, offloaded - _IDLE_BUFFERS)
         return max(solving, _BEFORE_THE_SOLVE + self.examining)
-
-    @property
-    def _cache_extra(self) -> int:
-        return int(self.cached * _CACHE_EXTRA * self.solves * self.planes)
 
     @property
     def _paged_plane(self) -> int:
@@ -268,7 +272,7 @@ class MemoryNeeds:
         spare = room - self.state - self.setting_up
         snapshot = max(size for size in (0, self._saved_again, self.saved) if size <= max(spare, 0))
         spare -= snapshot
-        unused = spare - self._cache_extra if spare >= self._cache_extra else spare
+        unused = spare - self.differences if spare >= self.differences else spare
         counts = Threads(
             threads(room - self.arrays), cores, cores, threads(unused + self.setting_up)
         )

@@ -16,7 +16,7 @@ import numpy as np
 
 from nearhit.cache.client import Cache
 from nearhit.cache.keys.row_sketch import RowSketch
-from nearhit.cache.split.near_misses import Stages, Take, memory_needed
+from nearhit.cache.split.near_misses import Stages, Take
 from nearhit.cache.split.operator import SplitOperator
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators import rounded
@@ -26,10 +26,10 @@ from nearhit.parallel import parallel_map
 from nearhit.recon.comm.exchange import Spread, Work
 from nearhit.recon.comm.socket_exchange import SocketExchange
 from nearhit.recon.comm.stacks import InMemory, OnDisk, Stack
+from nearhit.recon.job.memory import differences_bytes
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.solve.disk_entries import DiskEntries
-from nearhit.recon.solve.seam import seam_bytes
 from nearhit.recon.solve.workspace import Workspace
 
 _COUNTS = (
@@ -83,8 +83,7 @@ class Normal:
         with workspace.timer.timed("kernels"):
             self._kernels = workspace.kernels or workspace.new_kernels(self._make_kernel)
         most_rows = max(map(length, workspace.partition.rows))
-        needed = solves * memory_needed(geometry.planes, most_rows, 2 * geometry.n)
-        needed += solves * seam_bytes(geometry.nz, geometry.n)
+        needed = solves * differences_bytes(geometry, most_rows)
         apart = isinstance(workspace.exchange, SocketExchange) and workspace.mesh.size > 1
         self._differences = apart and needed <= workspace.budget.spare
         if isinstance(workspace.exchange, SocketExchange):

@@ -18,11 +18,6 @@ def halo_bits(plane_bits: int | None) -> int:
     return next((bits for bits in (8, 16) if bits >= 2 * plane_bits), WHOLE) if plane_bits else 0
 
 
-def seam_bytes(nz: int, n: int) -> int:
-    """Of the two seams that a node holds for one solve."""
-    return 4 * nz * n * np.dtype(np.float32).itemsize
-
-
 class HeldRow:
     """One row `[1, z, x]` that two nodes hold alike, with checksums."""
 
