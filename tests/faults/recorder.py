@@ -296,6 +296,7 @@ def _misfit(answer, results):
 
     if any(np.array_equal(answer, result) for result in results):
         return 0
+    results = [result for result in results if len(result) == len(answer)]  # whole, or in 16 bits
     if not results or not np.isfinite(answer).all():
         return 1
     basis, answer = np.array(results).T, answer.astype(float)

@@ -62,6 +62,7 @@ def run(scenario, folder, scans):
             found.append(Violation(broken.args[0], f"{broken.args[1]} (after {during})"))
     violations, figures = check(rig.history.refresh())
     figures["faults"] = len(rig.history.of("fault"))
+    figures.update({f"runs with {event.name}" for event in rig.history.of("path")})
     return Outcome(found + violations, figures, time.monotonic() - began, off)
 
 

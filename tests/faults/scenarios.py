@@ -2,8 +2,8 @@
 
 Seeds take the entries of `CATALOGUE` in turn as their first fault, so any `len(CATALOGUE)` seeds
 in a row cover them all. Seeds from `HARDER_FROM` on take those of `HARDER` instead, under one
-more of `HARDSHIPS` each, and seeds from `TEAMS_FROM` on those of `OF_TEAMS`. Everything else is
-drawn from the seed. The seed doesn't fix the timing.
+more of `HARDSHIPS` each, and seeds from `TEAMS_FROM` on those of `OF_TEAMS`. Seeds from
+`WIDE_FROM` on have `wide_planes`. Everything else is drawn from the seed, but not the timing.
 """
 
 import random
@@ -42,6 +42,8 @@ class Scenario:
     """The others solve the same problem on the same nodes, and are held at the same gate."""
     queued: bool = False
     """Each job claims a whole node's memory, so the others wait until the first has ended."""
+    wide_planes: bool = False
+    """Planes may be rounded to 16 bits, halos take detours, and the last node seems slow."""
     one_core: bool = False
     """For all processes together."""
     scan: str = "chip"
@@ -120,13 +122,40 @@ HARDSHIPS = [
 
 TEAMS_FROM = 319
 OF_TEAMS = [("silent_link", 7), ("silent_link", 12), ("outvoted",), ("regrow",)]
-RUNS = 347
+
+WIDE_FROM = 347
+_WIDE = [
+    {"cached": True},
+    {"cached": True, "sockets": True},
+    {"cached": True, "memory": "1G", "offload": "planes"},
+    {"sockets": True},
+]
+RUNS = 371
 
 
 def scenario(seed):
+    if seed >= WIDE_FROM:
+        return _wide(seed)
     if seed >= TEAMS_FROM:
         return _of_teams(seed)
     return _first_set(seed) if seed < HARDER_FROM else _harder(seed)
+
+
+def _wide(seed):
+    """Detours need four nodes, and uneven rows two hosts."""
+    chance, kind = random.Random(seed), _WIDE[(seed - WIDE_FROM) % len(_WIDE)]
+    first = ("flip_arenas",) if "cached" in kind else chance.choice(_FOR_ANY_JOB)
+    return Scenario(
+        (first, *chance.sample(_FOR_ANY_JOB, 2)),
+        seed,
+        nodes=5,
+        paired="sockets" in kind,
+        wide_planes=True,
+        scan=chance.choice(list(SCANS)),
+        save_every=chance.randint(1, 4),
+        clients=0,
+        **kind,
+    )
 
 
 def _of_teams(seed):

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from nearhit.lamino.operators import rounded
 from tests.faults.check import summary
 from tests.faults.scenarios import CATALOGUE, HARDER, OF_TEAMS, RUNS, Scenario, scenario
 
@@ -85,6 +86,25 @@ def test_no_promise_is_broken(play, name):
     assert outcome.distance is not None and outcome.figures["commits"] > 1
     assert outcome.figures["hits"] > 0 or not SHORT[name].clients
     assert outcome.figures["solver hits"] > 0 or not SHORT[name].cached
+
+
+@pytest.mark.parametrize(
+    ("path", "setting"),
+    [
+        ("16-bit planes", {"cached": True}),
+        ("rounded halos", {"cached": True, "sockets": True}),
+        ("detours", {"sockets": True, "nodes": 4}),
+        ("uneven speeds", {"sockets": True, "nodes": 4, "paired": True}),
+    ],
+)
+def test_no_promise_is_broken_with_wide_planes(play, path, setting):
+    if path == "16-bit planes" and not rounded.pays(1024):
+        pytest.skip("this processor doesn't round planes")
+    faults = ("flip_arenas",), ("kill", "worker", "member")
+    outcome = play(Scenario(faults, wide_planes=True, clients=0, **setting))
+    assert not outcome.violations, summary(outcome.violations)
+    assert outcome.figures[f"runs with {path}"]
+    assert outcome.figures["solver hits"] > 0 or "cached" not in setting
 
 
 def test_a_campaign_covers_the_catalogue_and_its_seeds_repeat():

@@ -8,6 +8,7 @@ from tests.faults.scenarios import Scenario
 
 _SAVING = {"faults": (("saves",),), "clients": 0}
 _LOAD = {"faults": (("lookups",),)}
+_PLANES = {"faults": (("flip_arenas",),), "cached": True}
 _EXCHANGE = {"faults": (("kill_in_exchange",),), "sockets": True, "groups": True, "clients": 0}
 CASES = [
     ("deaf_to_cancelling", "no hang", _EXCHANGE),
@@ -18,7 +19,9 @@ CASES = [
     ("older_save_resumed", "no rollback", {"faults": (("saves",), ("kill", "worker", "member"))}),
     ("skipped_tile_checksum", "intact resume", {"faults": (("flip_tiles", "leader"),)}),
     ("skipped_entry_checksum", "intact hit", {"faults": (("flip_arenas",),)}),
-    ("skipped_plane_checksum", "intact hit", {"faults": (("flip_arenas",),), "cached": True}),
+    ("skipped_plane_checksum", "intact hit", _PLANES),
+    ("skipped_plane_checksum", "intact hit", _PLANES | {"wide_planes": True, "clients": 0}),
+    ("skipped_plane_checksum", "intact hit", _PLANES | {"sockets": True, "clients": 0}),
     ("scope_without_job", "isolation", _LOAD),
     ("scope_without_geometry", "isolation", _LOAD),
     ("loose_tolerance", "near hit", _LOAD),

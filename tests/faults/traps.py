@@ -6,6 +6,7 @@ RIG/traps/NAME      one trap: step, action, and optionally node, role and times
 """
 
 import errno
+import functools
 import json
 import os
 import random
@@ -47,6 +48,8 @@ def install(rig, note):
     _add_steps(rig, reach, note)
     _insist_on_reuse(settings["blend"])
     _act_large(settings["groups"], settings["offload"], settings["queued"])
+    if settings["wide_planes"]:
+        _act_wide(note)
     if settings["seed"] % 2:
         _spread_saves()
     if settings["plant"]:
@@ -217,6 +220,37 @@ def _act_large(groups, offload, queued):
                 return budget(self, *arguments)
             kept = self.planes if offload == "volumes" else 0
             return module.Budget(module.Threads(*[self.cores] * 4), kept, self.least_window)
+
+
+def _act_wide(note):
+    """Take the paths of wide planes on uneven nodes with slow links, and note each one taken."""
+    took = functools.cache(lambda path: note("path", name=path))
+
+    def watch(owner, name, path):
+        around(owner, name)(lambda call, *arguments: took(path) or call(*arguments))
+
+    @on_import("nearhit.lamino.operators.rounded")
+    def _(module):
+        module._LEAST_WIDTH = 16
+        watch(module, "view", "16-bit planes")
+
+    @on_import("nearhit.recon.comm.detours")
+    def _(module):
+        module._LEAST_BYTES, module.slow_pairs = 1, lambda straight, _: set(range(len(straight)))
+        watch(module.Detours, "_relay", "detours")
+
+    @on_import("nearhit.recon.solve.seam")
+    def _(module):
+        watch(module.Seam, "__init__", "rounded halos")
+
+    @on_import("nearhit.recon.solve.node_speeds")
+    def _(module):
+        @around(module, "node_speeds")
+        def _(measure, *arguments):
+            speeds = measure(*arguments)
+            speeds[-1] /= 2
+            took("uneven speeds")
+            return speeds
 
 
 def _spread_saves():
