@@ -47,15 +47,16 @@ Seconds for 384²×48 on two imitation machines of 4 cores, in turns on a shared
 
 | Design | Runs | Median | Range |
 |---|---|---|---|
-| Groups of planes, threads not bound | 6 | 7.4 | 5.8–8.2 |
-| **The same, each thread bound to a core** | 6 | 6.8 | 6.4–7.8 |
+| **Groups of planes, threads not bound** | 6 | 7.4 | 5.8–8.2 |
+| The same, each thread bound to a core | 6 | 6.8 | 6.4–7.8 |
 | Half of the rows sent while the rest are made, and answers added as they arrive; not bound | 4 | 7.4 | 6.0–7.9 |
 | The same, bound | 4 | 7.6 | 7.2–7.9 |
 | No vote before the exchange, and the closing sum sent with the keys; bound | 4 | 7.0 | 6.4–7.3 |
 
 No difference is outside the noise. The pipeline moves its waiting into the z transform, and a sum takes only
 about 2 ms on 8 machines and 3 ms on 64. Neither was worth its risks, though neither was timed on more machines.
-Binding was kept because it gained much on one machine, and the 8-machine trace showed the same late starts.
+Binding had gained much on one machine, so we expected it to here. On 8 imitation machines, traced, it took 11.0
+and 12.0 s against 10.8 and 12.0, though on a host that was busier just then. It was not kept.
 When other programs used the same cores, bound runs took 12 to 13 s against 9 to 11, and once 16 and 26 against
 15 and 16. Those runs are not in the table.
 
@@ -63,6 +64,11 @@ When other programs used the same cores, bound runs took 12 to 13 s against 9 to
 
 With one of four links at a quarter of 0.25 Gbit/s, a 256²×64 job took 13.2 s. Giving that node no planes made it
 12.5 s, in single runs, since the others then have a third more. It was told which link was slow, and was not kept.
+
+## Where it stands
+
+One pair of runs at 512²×128 on 8 imitation machines, with bound threads: 10.4 s against 28.3 s without the cache,
+which is 2.7 times, with 6.9% of the bytes. A plane still takes 7 ms of processor time there.
 
 ## Not built
 

@@ -44,10 +44,9 @@ class Workspace:
         self.partition = Partition.of(geometry, counts, mesh.rank)
         self.rows = self.partition.rows[mesh.rank]
         self._allowed, own = os.sched_getaffinity(0), []
-        if not budget.window:
-            here = [member for member in team if member.host == node.host]
-            shares, voxels = [member.cores for member in here], geometry.n**2 * geometry.nz
-            own = own_cores(shares, here.index(node), self._allowed, voxels)
+        if not budget.window and all(member.host == node.host for member in team):
+            shares = [member.cores for member in team]
+            own = own_cores(shares, mesh.rank, self._allowed, geometry.n**2 * geometry.nz)
         self.pool = PhasedPool(min(node.cores, budget.threads.setup), "solver", own)
         """For frames and whole planes, whose scratch is large. `local.pool` is for rows."""
         self.couriers = ThreadPoolExecutor(6, "halo")
