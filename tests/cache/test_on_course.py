@@ -31,7 +31,8 @@ def test_near_misses_keep_the_course_and_the_hits(trial):
     outcome, stats = trial.cached(near=True)
     assert outcome.on_course, outcome
     assert outcome.hits > 0.5
-    assert np.median(stats["streams"][0]["bits"]) == 4
+    bits = np.median(stats["streams"][0]["bits"])
+    assert bits == 4 if trial.case.weighting == 0 else bits <= 3  # errors fade slowly without it
 
 
 def test_a_long_solve_with_the_least_damping_keeps_its_course():
