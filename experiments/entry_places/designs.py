@@ -15,8 +15,8 @@ import numpy as np
 
 from nearhit.cache.local.entry import DEADLINE, PIECE
 from nearhit.cache.remote.deposits import Deposits
-from nearhit.recon.solve.borrowed_memory import ShareTrials
-from nearhit.recon.solve.disk_entries import DiskEntries
+from nearhit.recon.solve.entries.borrowed_memory import ShareTrials
+from nearhit.recon.solve.entries.disk_entries import DiskEntries
 from nearhit.recon.solve.normal import Normal
 from nearhit.state.offload.banded import Banded
 

@@ -4,7 +4,8 @@ from scipy.optimize import nnls
 
 from benchmarks import varied_scans
 from benchmarks.geometry_checks import right_geometry, verdict
-from nearhit.lamino.checks import examine, shadow
+from nearhit.lamino.checks import examine
+from nearhit.lamino.checks.slab import shadow
 
 
 def examined(scan, share=1.0):

@@ -8,7 +8,7 @@ import pytest
 
 import nearhit
 from nearhit.cluster.launch import local
-from nearhit.recon.solve.borrowed_memory import ShareTrials
+from nearhit.recon.solve.entries.borrowed_memory import ShareTrials
 from tests.cache.storage_rig import scrape
 from tests.recon.jobs import TILT, read, simulate
 from tests.recon.test_memory import NODES, SLICES, needs_of, one_core_a_node  # noqa: F401
@@ -18,7 +18,7 @@ ITERATIONS, FAULT_AT = 30, 22
 HOOKS = """
 import json, os
 from nearhit.cache.remote.deposits import Deposits
-from nearhit.recon.solve.borrowed_memory import ShareTrials
+from nearhit.recon.solve.entries.borrowed_memory import ShareTrials
 from nearhit.recon.solve.solver import Solver
 
 shares = iter([1.0, 1.0, 0.5, 1.0, 0.0])  # a copy that missed a write must not come back

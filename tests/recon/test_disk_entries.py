@@ -12,13 +12,13 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators.rounded import pays, view
 from nearhit.lamino.operators.ztransform import ZTransform
-from nearhit.recon.solve.entry_formats import PackedRows, RoundedRows
+from nearhit.recon.solve.entries.entry_formats import PackedRows, RoundedRows
 from tests.recon.jobs import distance, read, simulate
 from tests.recon.test_memory import SLICES, needs_of, one_core_a_node, solve  # noqa: F401
 
 DAMAGE = """
 import os, random
-from nearhit.recon.solve.disk_entries import DiskEntries
+from nearhit.recon.solve.entries.disk_entries import DiskEntries
 from nearhit.state.packs import PAGE, aligned_buffer
 
 passes, verified, load = [], DiskEntries._verified, DiskEntries.groups

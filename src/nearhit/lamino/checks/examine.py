@@ -14,7 +14,6 @@ import numpy as np
 
 from nearhit.lamino.checks.agreement import Fit
 from nearhit.lamino.checks.axis import find_axis
-from nearhit.lamino.checks.depth import Depths, find_depths
 from nearhit.lamino.checks.explanation import (
     SAME,
     Explanation,
@@ -29,7 +28,8 @@ from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.outline import Lean
 from nearhit.lamino.checks.roll import upright_with_white_noise
 from nearhit.lamino.checks.sampling import Sampling, is_arc, usual_step
-from nearhit.lamino.checks.shadow import needed_depths
+from nearhit.lamino.checks.slab.depth import Depths, find_depths
+from nearhit.lamino.checks.slab.shadow import needed_depths
 from nearhit.lamino.checks.symptoms import is_negative
 from nearhit.lamino.sheets import is_featureless, is_sheet, stands_out
 

@@ -29,7 +29,7 @@ from nearhit.recon.comm.stacks import InMemory, OnDisk, Stack
 from nearhit.recon.job.memory import differences_bytes
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.partition import batches, length, shifted
-from nearhit.recon.solve.disk_entries import DiskEntries
+from nearhit.recon.solve.entries.disk_entries import DiskEntries
 from nearhit.recon.solve.workspace import Workspace
 
 _COUNTS = (

@@ -25,7 +25,7 @@ from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import RunReport, Tally
 from nearhit.recon.job.spec import JobSpec, read_spec
 from nearhit.recon.queue.admission import agree_on_budget
-from nearhit.recon.solve.borrowed_memory import BorrowedMemory
+from nearhit.recon.solve.entries.borrowed_memory import BorrowedMemory
 from nearhit.recon.solve.normal import Normal
 from nearhit.recon.solve.output import write_and_measure
 from nearhit.recon.solve.solver import Solver

@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.lamino.checks.faces import find_faces
-from nearhit.lamino.checks.focus import Focus
+from nearhit.lamino.checks.slab.faces import find_faces
+from nearhit.lamino.checks.slab.focus import Focus
 from nearhit.lamino.checks.symptoms import block_means
 from nearhit.lamino.sheets import is_sheet, stands_out
 from nearhit.lamino.solver.survey import SURVEY_FRAMES, survey

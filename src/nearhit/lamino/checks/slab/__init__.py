@@ -1,0 +1,1 @@
+"""Finding and checking the range of slices that holds the sample."""
