@@ -90,3 +90,20 @@ pair of runs, calls within 5 ms went from 99.85% to 99.92%, which is weak eviden
   3.8 s, until the allocator was put in the same state for every run.
 - **A test that wanted one answer in 50 lookups.** One late answer opens the breaker, and the other 49
   are then over in 4 ms. With the shards paused, all 50 were late within 9 ms.
+
+## On 1,000 machines
+
+Version 0.1.0 had run on 716 one-core machines: 95% of calls took over 5 ms (median 6.0 ms), a useless load took 1.21
+times as long, and a client opened 125 connections. On 1,000, this design gave 1.4% (median 0.26 ms), 1.06 times and
+under two connections. So the network is out of a lookup's way, but the targets of 0.1% and 1.03 are missed.
+
+- **The core is what is left.** 95% of the slow calls would have been prompt without their wait for it. The waits
+  cluster at 4 to 8 ms, about a scheduler's slice or two, and a few machines have most of them: 168 on the worst, and 2
+  on a quiet one. We guess that those relay for others, and that the cache process or the tunnel takes the core from
+  the client. We did not record which process ran. Running the cache process at idle priority is untried.
+- **Two calls failed the checker**, at 106 and 24 ms, with only 5 and 6 ms in the run queue. The host may have
+  stopped the virtual machine, which the record can't show. It should record stolen time too.
+- **We were wrong that 47% hits must be a gain.** `wrap` took 1.07 times as long on the useful load, though 0.80 on
+  three imitation machines. The likely cause is that among 1,000 clients one always misses nearly everything in an
+  iteration, while each client's cost model sees only its own saving. `lookup`, with 94% hits, took 0.34 times.
+  Clients could refresh in the same iterations, as they already probe together. That is not built.
