@@ -26,7 +26,10 @@ recipe)
 job)
   url=$2 nodes=$3 size=$4 results=$5 name=$6
   until [ "$(python -m nearhit cluster status "$url" --json | grep -o '"metrics"' | wc -l)" -ge "$nodes" ]
-  do [ $SECONDS -lt 120 ] && sleep 1; done
+  do
+    [ $SECONDS -lt 120 ] || { echo "fewer than $nodes nodes are up" >&2 && exit 1; }
+    sleep 1
+  done
   time python -m nearhit recon "$results/scan$size.json" --lamino-angle 20 --slices "$size" \
     --cluster "$url" --nodes "$nodes" --out-on-nodes --out "$results/$name.h5" \
     --report "$results/$name.json" "${@:7}"
