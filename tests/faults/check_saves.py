@@ -73,6 +73,7 @@ def check(history, figures, skew=0.0):
         yield from _resumes(history, record, staged, figures)
     yield from _announcements(history, skew)
     yield from _synced_swaps(history)
+    figures["reads of the record"] += len(history.of("read"))
     figures["fsyncs"] += len(history.of("fsync"))
     figures["collected packs"] += len(history.of("delete"))
 

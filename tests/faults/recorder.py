@@ -169,7 +169,9 @@ def _watch_registry(registry):
 
 
 on_import("nearhit.cluster.registry.folder")(lambda module: _watch_registry(module.FolderRegistry))
-on_import("nearhit.cluster.registry.etcd")(lambda module: _watch_registry(module.EtcdRegistry))
+on_import("nearhit.cluster.registry.etcd_large_values")(
+    lambda module: _watch_registry(module.LargeValueRegistry)
+)
 
 
 def _sums(tiles):
