@@ -2,8 +2,9 @@ import ctypes
 import errno
 import mmap
 import os
+import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, thread
 
 import numpy as np
 import psutil
@@ -114,3 +115,22 @@ def test_freeing_an_array_never_waits_for_the_pager(folder):
     with ThreadPoolExecutor(1) as other, pager._lock:
         other.submit(arrays.clear).result(5)
     assert (pager._left, pager._mappings) == (4 * MB, {})
+
+
+@pytest.mark.parametrize("closed", [False, True])
+def test_freeing_an_abandoned_stream_never_waits_for_a_pool(folder, closed):
+    """The collector may free one inside any pool's `submit`, which holds a lock of all pools."""
+    pager = Pager(folder, 0)
+    array = pager.array("a", (4, 4 * MB), np.uint8)
+    streams = [pager.stream(range(4), lambda y: [array[y]], ahead=0)]
+    next(streams[0])
+    if closed:
+        pager.close()
+    freeing = threading.Thread(target=streams.clear)
+    with pager._lock, thread._global_shutdown_lock:
+        freeing.start()
+        freeing.join(5)
+        assert not freeing.is_alive()
+    if not closed:
+        with pager, pager.using([]):
+            assert not any(any(mapping.pins) for mapping in pager._mappings.values())

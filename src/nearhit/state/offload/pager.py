@@ -70,6 +70,7 @@ class Pager:
         self._reads = ThreadPoolExecutor(_QUEUE_DEPTH, "prefetch")
         self._writes = ThreadPoolExecutor(_QUEUE_DEPTH, "write-behind")
         self._writing: dict[int, list[Future[None]]] = {}  # by the thread that started them
+        self._abandoned: list[list[_Span]] = []  # still pinned, until the next use
 
     def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
         """An ordinary array, right to read and write at any time, for use in ranges of rows.
@@ -115,6 +116,9 @@ class Pager:
         if not self._mappings:
             yield
             return
+        with suppress(IndexError):
+            while self._abandoned:
+                self._release(self._abandoned.pop())
         used, ahead = self._spans(views), self._spans(upcoming)
         with self._lock:
             self._claim(used)
@@ -130,8 +134,14 @@ class Pager:
             for future in reading:
                 future.result()
             yield
-        finally:
+        except GeneratorExit:
+            # The collector may close a `stream` in a thread that holds any lock, such as a pool's.
+            self._abandoned.append(used)
+            raise
+        except BaseException:
             self._release(used)
+            raise
+        self._release(used)
 
     def stream(
         self,
