@@ -1,12 +1,14 @@
 """The cost model, on a simulated clock where a computation takes one second."""
 
 import itertools
+import threading
 import time
 
 import numpy as np
 import pytest
 
 import nearhit
+from nearhit import libc
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.policy.costs import CostModel
 
@@ -103,6 +105,63 @@ def test_a_lockstep_job_pays_for_a_probe_once(clients, told):
 @pytest.mark.parametrize("told", [False, True])
 def test_inputs_that_are_never_near_cost_a_short_lockstep_job_one_percent(told):
     assert lockstep(64, 40, told, near=False).mean() <= 1.012
+
+
+def skewed_lockstep(miss, hit, rounds, seed):
+    """The job's time over the uncached, where a few locations are hot and the warm ones hit.
+
+    Each client has locations of its own, so each finds its gain in another round.
+    """
+    rng = np.random.default_rng(seed)
+    weights = np.arange(1, 301) ** -0.8
+    seconds = np.zeros((8, rounds))
+    for client in seconds:
+        rule, positions, streaks = CostModel(0.0, range(rounds)), rng.random(300), np.zeros(300)
+        rule.record_recompute(1.0)
+        chunks = rng.choice(300, 300, p=weights / weights.sum()).tolist()
+        for i in range(rounds):
+            for p in chunks:
+                used = rule.allows(positions[p], bool(streaks[p]))
+                found = used and streaks[p] >= 3 and rng.random() < 0.9
+                streaks[p] = (streaks[p] + 1) * used
+                spent = (hit if found else miss) * used
+                rule.record(1.0, spent or None, float(found), not found and streaks[p] <= 3)
+                client[i] += spent + (not found)
+            rule.next_round()
+    return seconds.max(0).mean() / 300
+
+
+@pytest.mark.parametrize("rounds", [10, 40])
+@pytest.mark.parametrize(("miss", "hit"), [(1.0, 0.6), (1.5, 0.6), (1.5, 0.8)])
+def test_clients_that_warm_a_dear_cache_in_turn_do_not_hold_the_job_up(miss, hit, rounds):
+    assert skewed_lockstep(miss, hit, rounds, seed=0) <= 1.03
+
+
+def test_a_cheap_cache_is_warmed_all_at_once():
+    assert skewed_lockstep(0.2, 0.1, 20, seed=0) < 0.55
+
+
+def test_memory_that_is_touched_in_the_background_counts_as_spent(monkeypatch):
+    """On clocks that only the arena's thread moves, by a second for each page."""
+    clock, populate = [0.0], libc.populate_huge
+
+    def slowly(*arguments):
+        clock[0] += threading.current_thread().name == "arena"
+        populate(*arguments)
+
+    monkeypatch.setattr(libc, "populate_huge", slowly)
+    monkeypatch.setattr(time, "thread_time", lambda: clock[0])
+    monkeypatch.setattr(time, "perf_counter", lambda: 1.0)
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1) as cache:
+        cache.operator("idle").wrap(lambda x: x)
+        cache.operator("f").wrap(lambda x: 2 * x)(np.ones(1 << 19), location=0)
+        for thread in threading.enumerate():
+            if thread.name == "arena":
+                thread.join()
+        cache.next_iteration()
+        operators = cache.stats()["operators"]
+        assert operators["f"]["seconds_spent"] == clock[0] > 0
+        assert operators["idle"]["seconds_spent"] == 0
 
 
 def test_a_client_that_was_idle_or_resumed_probes_with_the_others():

@@ -266,7 +266,7 @@ def test_a_line_search_that_has_never_failed_does_not_stall_at_a_hit(dtype, chun
 
 
 def test_calls_that_bypass_the_cache_are_not_taken_for_a_restart(monkeypatch, caplog):
-    monkeypatch.setattr(CostModel, "allows", lambda self, _: not 25 <= self.rounds < 100)
+    monkeypatch.setattr(CostModel, "allows", lambda self, *_: not 25 <= self.rounds < 100)
     start, heading = np.random.default_rng(8).random((2, SIZE))
     with connect() as cache:
         wrapped = cache.operator("n", linear=True, solver="plain-fista").wrap(normal)

@@ -287,6 +287,7 @@ class EntryStore:
     def _offer(
         self, scope: bytes, key: np.ndarray, size: int, metadata: bytes, usage: StoreUsage
     ) -> Entry:
+        self._own_entries.arena.filler = usage
         key = np.ascontiguousarray(key, np.float32)
         return Entry(
             next(self._own_entries.ids),

@@ -9,10 +9,11 @@ import mmap
 import os
 import secrets
 import threading
+import time
 from bisect import bisect_left, insort
 
 from nearhit import libc
-from nearhit.cache.local.entry import EXTENT, Holder
+from nearhit.cache.local.entry import EXTENT, Holder, StoreUsage
 from nearhit.libc import HUGE_PAGE
 
 GRANULE = 64
@@ -124,6 +125,7 @@ class Arena:
         os.ftruncate(self.holder.file, size)
         self.memory, self._address = libc.map_aligned(self.holder.file, size, HUGE_PAGE, True)
         self.resident = bytearray(-(-size // HUGE_PAGE))
+        self.filler = StoreUsage()  # who put last, and so pays for the memory touched ahead
         self._wanted = 0
         self._lock = threading.Lock()
         self._toucher: threading.Thread | None = None
@@ -174,7 +176,10 @@ class Arena:
                 if page < 0:
                     self._toucher = None
                     return
+            began = time.thread_time()
             self._populate(memory, resident, page)
+            seconds = time.thread_time() - began
+            self.filler.touching += seconds
 
     def _populate(self, memory: memoryview, resident: bytearray, page: int) -> None:
         """Holding `memory` keeps the addresses mapped, even if the arena is closed meanwhile."""

@@ -125,3 +125,5 @@ class StoreUsage:
     """Whether other clients can find its entries."""
     accepts: Callable[[Entry], bool] = lambda entry: True
     """Whether another client's entry has metadata that the operator can use, or is a miss."""
+    touching: float = 0.0
+    """Processor seconds that the arena's thread has spent on new memory after its puts."""

@@ -34,6 +34,7 @@ _SCOUT = 0.03  # of a round's compute time, that one location may cost throughou
 _MANY_CALLS = 6  # in a round; with fewer, the locations can't be probed a part at a time
 _OVERRUN = 1.2  # of a round's budget, after which its further calls bypass the cache
 _CONVINCING_CALLS, _CONVINCING_RATIO = 6, 2.0  # enough to act on before the round ends
+_DEAR = 1 / _CONVINCING_RATIO  # an overhead at which a client's gain may well be the job's loss
 _GROWTH = 3  # of the share, after a round that paid on thinner evidence
 _WARMING = 3  # rounds before a location's first hit
 _SEARCH_BUDGET = 0.01  # the share of the recompute time that may go on searches that find nothing
@@ -118,6 +119,7 @@ class CostModel:
             iterations.start if iterations else 0
         ) + job % _PROBE_SPACING * PROBE_ROUNDS
         self.share = 1.0  # of the locations, that use the cache now
+        self.shares = 1.0, 1.0  # that of cold and of warm ones; 0 once the round has lost too much
         self.shift = 0.0  # those whose position plus this, modulo 1, is under the share
         self._allowed_loss = math.inf  # in this round, as a share of its work
         self.saved = 0.0
@@ -173,6 +175,12 @@ class CostModel:
                 self._open(1.0)
             elif calls >= 2 * _CONVINCING_CALLS and all_saved < all_spent / 4 and self._owes():
                 self._close()
+        self._plan()
+
+    def record_background(self, seconds: float) -> None:
+        """Count another thread's work on new memory. It is paid once, so it is no evidence."""
+        self._round.loss += seconds
+        self.spent += seconds
         self._plan()
 
     def record_nearness(self, near: bool) -> None:
@@ -333,19 +341,36 @@ class CostModel:
         """Work out what `allows` needs. Most calls bypass the cache, and have no time for that."""
         budget = self._budget()
         self.share, self._allowed_loss, self.shift = 1.0, math.inf, self._probe * _GOLDEN
-        if budget < math.inf:
+        if budget < math.inf and self._recent_spent:
             self.share = min(1.0, budget * self._recent_work / self._recent_spent)
             if self._paying:
                 self.share = max(self.share, self._paying_share)
-            elif self._many_calls:
+                budget = max(budget, _PROBE_SPACING * PROBE_BUDGET * self._caution)
+            if self._many_calls and (self._overhead > _DEAR or not self._paying):
                 self._allowed_loss = _OVERRUN * budget
+        self._ration()
 
-    def allows(self, position: float) -> bool:
-        """Whether a location uses the cache now. `position` is its own fixed number in [0, 1)."""
-        if (position + self.shift) % 1 >= self.share:
-            return False
-        work = max(self._round.work, self._last_round.work)
-        return self._allowed_loss == math.inf or self._round.loss <= self._allowed_loss * work
+    def _ration(self) -> None:
+        """Hold the round to its loss. A dear cache is held to it even while it pays.
+
+        Its cold locations then stop at half of that, so that the warm ones can earn it back.
+        In debt they wait until the round has gained a recompute.
+        """
+        cold = warm = math.inf
+        if self._allowed_loss < math.inf:
+            cold = warm = self._allowed_loss * max(self._round.work, self._last_round.work)
+            if self._paying:
+                cold = -self.recompute if self._owes() else warm / 2
+        loss = self._round.loss
+        self.shares = self.share * (loss <= cold), self.share * (loss <= warm)
+
+    def allows(self, position: float, warm: bool = True) -> bool:
+        """Whether a location uses the cache now. `position` is its own fixed number in [0, 1).
+
+        It is `warm` if its last call did.
+        """
+        self._ration()
+        return (position + self.shift) % 1 < self.shares[warm]
 
     @property
     def searching_pays(self) -> bool:

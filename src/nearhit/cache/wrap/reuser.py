@@ -65,6 +65,7 @@ class Reuser:
         self._locations: OrderedDict[Hashable, Location] = OrderedDict()
         self._idle_iterations = 0  # without a call
         self._calls = 0  # in this round
+        self._touching = 0.0  # the arena's seconds that have been counted
         self._passed: deque[Location | None] = deque()  # of calls that are yet to be counted
         self._watched: Container[Hashable] | None = None  # that may not pass by; None for all
         self._warnings: set[str] = set()
@@ -79,7 +80,7 @@ class Reuser:
             # A plain call that bypasses the cache runs with cold processor caches, where each
             # further function costs microseconds. So it only leaves a note, to be counted later.
             if (
-                (share := costs.share) < 1
+                (shares := costs.shares)[0] < 1
                 and (watched := self._watched) is not None
                 and len(args) == 1
                 and type(x := args[0]) is plain
@@ -88,7 +89,10 @@ class Reuser:
                 and (alone or (placed and kwargs))
                 and type(location := kwargs.get("location")).__hash__ is not None
                 and (place := locations.get((location,))) not in watched
-                and (not share or (_position(place, (location,)) + costs.shift) % 1 >= share)
+                and (
+                    not (share := shares[place is not None and place.streak > 0])
+                    or (_position(place, (location,)) + costs.shift) % 1 >= share
+                )
             ):
                 passed.append(place)
                 returned = [function(x) if alone else function(x, **kwargs)]
@@ -106,7 +110,7 @@ class Reuser:
 
     def next_iteration(self) -> None:
         with self._lock:
-            self._count_passed()
+            self._catch_up()
             self._offers.told_of_iterations = True
             if self._calls:
                 self._next_round()
@@ -126,11 +130,14 @@ class Reuser:
 
     def report(self) -> dict[str, Any]:
         with self._lock:
-            self._count_passed()
+            self._catch_up()
             return self._policy.report() | self._costs.report(self._counts)
 
-    def _count_passed(self) -> None:
-        """Catch up with the calls that have passed by. Hold the lock."""
+    def _catch_up(self) -> None:
+        """Catch up with the calls that have passed by, and with the arena. Hold the lock."""
+        if (touching := self._entries.usage.touching) > self._touching:
+            self._costs.record_background(touching - self._touching)
+            self._touching = touching
         while self._passed:
             self._calls += 1
             self._count_bypassed(self._passed.popleft(), self._costs.recompute)
@@ -151,7 +158,7 @@ class Reuser:
     def _call(self, entered: float, call: Call, copy: bool) -> tuple[Any, _Hit | None]:
         started, counts = time.perf_counter(), self._counts
         with self._lock:
-            self._count_passed()
+            self._catch_up()
             costs, place = self._costs, self._locations.get(call.site)
             expected = place is not None or not costs.rounds
             if not self._offers.told_of_iterations:
@@ -162,7 +169,7 @@ class Reuser:
                 if self._settling.has_settled(place, call.inputs[0], costs.rounds):
                     costs.settle()
                 self._choose_watched()
-            allowed = costs.allows(place.position) and self._is_own(call, place)
+            allowed = costs.allows(place.position, place.streak > 0) and self._is_own(call, place)
         deadline = deadline_for(entered, call.inputs, len(call.inputs) > 1) if allowed else 0.0
         x = Input.of(call, self._entries) if allowed else None
         if x is None:
