@@ -60,3 +60,38 @@ after six smooth steps at one location, and probes changed location every six ro
 locations stay in use through the opening, the advance is spread over 20 rounds, and its first gain buys
 a second advance. Hits start at iteration 12 or 13, as without the cost rule. Four ranks gain 1.26 alone
 and 1.28 through a cluster, short of 1.4. Granting the second advance at any time cost 1.5% on one stray hit.
+
+## A dear cache, warmed in turn
+
+With 4 MB results that take 2 ms, four clients ran at 0.79 to 0.92 times the uncached speed, though most
+calls bypassed the cache. Two runs without it differed by 1 to 3%. Each client's rounds were logged, with
+the model's figures beside the thread's and the process's processor time:
+
+| Cause | In a round of 680 ms |
+|---|---|
+| A client that found a gain opened with no limit on its loss. Each did so in another round, and the job waited for each. A client's later gains were of no use while another still computed everything. | Up to 140 ms |
+| The thread that touches the arena ahead of need was not counted. | 20 to 400 ms while a client warmed up |
+| Calls that bypass | 7 ms, or 15 when the loss limit sent them the slow way |
+| Page faults outside the cache's calls, probably the allocator regrowing 4 MB blocks | Up to 100 ms, now and then |
+| The first two calls, which the model forgives | 30 ms, once |
+
+Where using the cache costs over half a recompute, a round's loss limit now holds while reuse pays too.
+Cold locations stop at half of it, and in debt they wait for the round to gain. The arena's thread is
+charged to the operator that put last. Calls past the limit take the short way. The last two causes remain.
+
+Time over the uncached time in `skewed_lockstep` of `tests/cache/test_costs.py`, seeds 1 and 2:
+
+| A miss, a hit, in recomputes | 10 rounds, before | After | 40 rounds, before | After |
+|---|---|---|---|---|
+| 0.45, 0.3 | 0.84, 0.92 | the same | 0.56, 0.56 | the same |
+| 0.7, 0.3 | 1.10, 1.13 | 1.02, 1.02 | 0.59, 1.03 | 0.75, 1.01 |
+| 1.0, 0.4 | 1.28, 1.22 | 1.02, 1.02 | 0.76, 1.07 | 1.02, 1.02 |
+| 1.5, 0.6 | 1.15, 1.11 | 1.02, 1.02 | 1.09, 1.13 | 1.02, 1.02 |
+
+So a long solve gives up a gain that it sometimes had. Clients that agreed on when to warm up could
+have both; that was not built.
+
+The limit alone still gave 0.86 times the uncached speed, because of the arena's thread. Counting that
+gave 0.94, and holding cold locations back in debt 0.94 to 0.99. Those versions limited cheap caches
+too, whose hits fell from 59-68% to 36-41% while the machine's load was rising; hence the threshold. The
+final version ran only on an overloaded machine, where results of up to 512 KB had 51% hits against 49% before.

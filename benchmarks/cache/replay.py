@@ -49,7 +49,7 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
         connect = partial(connect, iterations=options.iterations)
     job, counts, waits, sticky = f"{name}-{load.job}", Counter[str](), [], []
     extras: dict[bool, list[float]] = {True: [], False: []}  # of hits, and of other calls
-    cache, operator, busy = None, None, []
+    cache, operator, busy, cpu = None, None, [], []
     with ExitStack() as stack:
         began = time.perf_counter()
         if how != "none":
@@ -65,7 +65,7 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
         for iteration in range(options.iterations):
             if team.rank == 0 and how != "none" and iteration == options.iterations // 2:
                 sticky = inflict(options.fault, team)
-            waited = 0.0
+            waited, used = 0.0, time.process_time()
             for location in load.next_locations():
                 x = load.input(location, iteration)
                 computed, before = load.computed, time.perf_counter() - load.compute_seconds
@@ -80,23 +80,24 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
             if cache:
                 cache.next_iteration()
             busy.append(time.perf_counter() - marks[-1])
+            cpu.append(time.process_time() - used)
             team.meet()
             marks.append(time.perf_counter())
         stats, began = cache.stats() if cache else {}, time.perf_counter()
     ends += time.perf_counter() - began
     counts.update({each: stats.get(each, 0) for each in ("hits_remote", "late", "bypassed")})
     counts.update({n: stats.get("store", {}).get(n, 0) for n in ("connections", "prefetched")})
-    everyone = team.meet((counts, waits, busy, ends))
+    everyone = team.meet((counts, waits, busy, ends, cpu))
     for pid in sticky:
         with suppress(ProcessLookupError):
             os.kill(pid, signal.SIGCONT)
     totals = sum((Counter(each) for each, *_ in everyone), Counter[str]())
-    longest, slowest, ends = (
-        np.max([each[column] for each in everyone] or [0], 0) for column in (1, 2, 3)
+    longest, slowest, ends, most_cpu = (
+        np.max([each[column] for each in everyone] or [0], 0) for column in (1, 2, 3, 4)
     )
     return Counter(
         {**totals, "seconds": np.diff(marks), "waits": longest, "clients": len(everyone)}
-        | {"busy": float(slowest.sum()), "ends": float(ends)}
+        | {"busy": float(slowest.sum()), "ends": float(ends), "cpu": float(most_cpu.sum())}
         | {"hit": np.median(extras[True] or 0), "miss": np.median(extras[False] or 0)}
     )
 
@@ -151,6 +152,7 @@ def show(
             f" links/client {run['connections'] / run['clients']:.0f},"
             f" connecting and closing {run['ends'] * 1e3:.0f} ms"
         )
+    line += f"; slowest client's CPU {run['cpu']:.2f} s"
     line += f"; wrong {run['wrong']} of {run['lookups']}"
     if run["clients"] < options.clients:
         line += f"; {run['clients']} clients finished"
