@@ -141,7 +141,7 @@ class Agreement:
         _, height, self._width = views.shape
         self._origin = complex(self._width // 2, height // 2 - centre_row)
         window = taper(self._width * _AXIS_STEPS // 2)
-        overlap = np.append(np.convolve(window, window), 0)
+        overlap = np.pad(np.convolve(window, window).astype(np.float64), (0, 1))
         self._overlap = np.maximum(overlap / overlap.max(), _LEAST_OVERLAP)
         # What stands still on the detector, such as rings, would agree with itself anywhere.
         still = views.mean(axis=0)
