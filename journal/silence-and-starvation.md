@@ -66,7 +66,7 @@ for a team that still works. Each now has a test that fails without it.
 ## Fault runs
 
 On 4 cores, seven at a time: seeds 200 to 242 but 239, and the even seeds from 0 to 26. All 56 passed,
-before the campaign was stopped for time. They cover every new fault and every hardship, but not every
+before the campaign was cut short. They cover every new fault and every hardship, but not every
 pair of the two. Without the agent's word, the run that starves the leader rolls back and fails.
 
 ## One silent link

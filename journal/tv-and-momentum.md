@@ -2,7 +2,7 @@
 
 ## The problem
 
-The design called for FISTA with two warm-started dual steps for TV. With a strong TV weight the
+The first plan was FISTA with two warm-started dual steps for TV. With a strong TV weight the
 exact solve never settled: the step between iterations stalled and then grew, the error from the
 truth rose, and the cache's hits fell to nothing. It showed first in the reuse study, then in the
 search for a default weight.
