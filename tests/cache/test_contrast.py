@@ -28,3 +28,17 @@ def test_a_wide_plate_with_weak_structure_stays_on_course():
     outcome, _ = Trial(Case("tissue", 96, width=3, contrast=0.05, plate=1.25, dose=1e5)).cached()
     assert outcome.on_course, outcome
     assert outcome.hits > 0.1
+
+
+def test_noise_does_not_pass_for_structure():
+    random = np.random.default_rng(0)
+    noisy = 1 + 0.1 * random.standard_normal((24, 32, 256), np.float32)
+    blocks = np.kron(random.random((24, 4, 32), np.float32), np.ones((1, 8, 8), np.float32))
+    assert share_of_cap(contrast_of_rows(noisy, 0)) < 0.1
+    assert share_of_cap(contrast_of_rows(noisy * blocks, 0)) == 1
+
+
+def test_a_noisy_plate_keeps_its_faint_features_with_room_to_spare():
+    case = Case("chip", width=3, contrast=0.05, plate=1.25, seed=914)
+    outcome, _ = Trial(case).cached()
+    assert outcome.contrast < 0.02 and outcome.sample_drift < 0.002, outcome

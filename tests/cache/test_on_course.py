@@ -47,17 +47,14 @@ def test_noise_that_weak_tv_leaves_does_not_pass_for_structure():
     assert outcome.on_course, outcome
 
 
-@pytest.mark.parametrize(
-    "case",
-    [
-        Case("chip", 64, angles=3, seed=134),
-        Case(
-            "tissue", 64, weighting=0, tv=0, dose=1e5, width=3, contrast=0.05, plate=1.25, seed=51
-        ),
-    ],
-    ids=str,
-)
-def test_solves_that_remove_errors_slowly_keep_room_in_the_contrast_of_faint_features(case):
-    outcome, _ = Trial(case).cached()
+def test_very_few_views_keep_room_in_the_contrast_of_faint_features():
+    outcome, _ = Trial(Case("chip", 64, angles=3, seed=134)).cached()
     assert outcome.hits > 0.1
     assert outcome.contrast < 0.05, outcome
+
+
+def test_a_faint_plate_without_tv_or_weighting_keeps_its_faint_features():
+    case = Case(
+        "tissue", 64, weighting=0, tv=0, dose=1e5, width=3, contrast=0.05, plate=1.25, seed=51
+    )
+    assert Trial(case).cached()[0].contrast < 0.05

@@ -4,6 +4,8 @@ Errors are capped at a share of the input's norm. In a faint sample on a bright,
 that norm is mostly background, so the cap has to shrink with the contrast. The contrast is the
 geometric mean of second differences relative to the values, weighted by the values. Unlike a
 standard deviation, it is not dominated by the sample's edges or the empty margin around it.
+
+Noise passes for structure in that measure. So rows are also measured in means over small patches.
 """
 
 import math
@@ -13,17 +15,29 @@ import numpy as np
 
 _ORDINARY = 0.045  # the least contrast at which the whole cap is safe
 _STEEPNESS = 1.5
+# The same for patches. Errors hardly shrink until the cap is a small share, so it falls steeply.
+_ORDINARY_PATCHES, _PATCHES_STEEPNESS, _PATCHES_LEAST = 0.04, 4.0, 0.05
+_PATCH = 8  # the most values along a side
+_SHORT = 64  # in lines no longer than this, patches blur ordinary structure as much as noise
 _FLOOR = 1e-4
 _SAMPLES = 1024
 _GOLDEN = 0.618034
 
 
 def contrast_of_rows(rows: np.ndarray, first_row: int) -> np.ndarray:
-    """The sums for one line of each of `rows[r, m, n]`. They add up over blocks of rows."""
-    numbers = np.arange(len(rows))
-    lines = rows[numbers, ((first_row + numbers) * _GOLDEN % 1 * rows.shape[1]).astype(int)]
-    lag = _lag(rows.shape[-1])
-    return _sums(np.array([lines[:, : -2 * lag], lines[:, lag:-lag], lines[:, 2 * lag :]]))
+    """Four sums, for one line of each of `rows[r, m, n]` and for the patches along it.
+
+    They add up over blocks of rows.
+    """
+    (count, m, n), lag = rows.shape, _lag(rows.shape[-1])
+    numbers, side = np.arange(count), max(min(lag - 1, _PATCH), 1)
+    chosen = ((first_row + numbers) * _GOLDEN % 1 * m).astype(int)
+    lines, depth = rows[numbers, chosen], min(side, m)
+    first = np.minimum(np.maximum(chosen - depth // 2, 0), m - depth)
+    bands = rows[numbers[:, None], first[:, None] + np.arange(depth)].sum(1)
+    singles = np.array([lines[:, : -2 * lag], lines[:, lag:-lag], lines[:, 2 * lag :]])
+    patches = _sums(bands.T[_patches(n, side)].sum(0))
+    return np.concatenate([_sums(singles), patches * (n > _SHORT)])
 
 
 def contrast_of_array(x: np.ndarray) -> np.ndarray:
@@ -37,10 +51,26 @@ def contrast_of_array(x: np.ndarray) -> np.ndarray:
 
 def share_of_cap(sums: np.ndarray) -> float:
     """How much of the cap on errors an input with these sums can bear."""
-    logs, weight = sums.tolist()
+    logs, weight, *patches = sums.tolist()
+    share = _share(logs, weight, _ORDINARY) ** _STEEPNESS
+    if patches:
+        smooth = _share(patches[0], patches[1], _ORDINARY_PATCHES) ** _PATCHES_STEEPNESS
+        share = min(share, max(smooth, _PATCHES_LEAST))
+    return share
+
+
+def _share(logs: float, weight: float, ordinary: float) -> float:
     if not 0 < weight < math.inf:
         return 1.0
-    return min(1.0, math.exp(min(logs / weight, 0.0)) / _ORDINARY) ** _STEEPNESS
+    return min(1.0, math.exp(min(logs / weight, 0.0)) / ordinary)
+
+
+@lru_cache(64)
+def _patches(length: int, side: int) -> np.ndarray:
+    """The places `[side, 3, count]` in a line of each patch and its two neighbours."""
+    lag = _lag(length)
+    starts = np.arange(0, length - 2 * lag - side + 1, side)
+    return starts + lag * np.arange(3)[:, None] + np.arange(side)[:, None, None]
 
 
 @lru_cache(64)

@@ -16,7 +16,7 @@ class RowSketch:
 
     def __init__(self, sketch: Sketch, first_row: int, images: int) -> None:
         self.keys = np.zeros((images, sketch.size), np.float32)
-        self.contrast = np.zeros(2)
+        self.contrast = np.zeros(4)
         self._sketch, self._first_row = sketch, first_row
         self._parts: list[np.ndarray] = []
 
