@@ -3,8 +3,9 @@
     python -m benchmarks.reuse.drift [--scale 2] [--seed 11] [--hard]
 
 Each scan is solved exactly, with hits alone, and with hits and near misses, for which the plane
-exchange's bytes are counted as a share of the exact solve's. Fails if any of the
-three drift limits is broken. Flags plain least squares under 60% hits on a tilted scan.
+exchange's bytes are counted as a share of the exact solve's. The hard scans also go through
+`nearhit recon` on one machine, between machines and offloaded. Fails if any of the three drift
+limits is broken. Flags plain least squares under 60% hits on a tilted scan.
 The head scans need NEARHIT_TEST_DATA.
 """
 
@@ -14,6 +15,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from benchmarks.reuse.jobs import WAYS, through_recon
 from benchmarks.reuse.trials import Case, Outcome, Trial, head_file, on_each_core
 from nearhit.cache.policy.rounding import both_ways
 
@@ -68,6 +70,14 @@ HARD_CASES = [
     Case("particles", angles=6),
     Case("tissue", angles=4, tilt=0),
     Case("chip", angles=2, tilt=30),
+    # Noise or small dense parts hide how faint these are. They straddle the end of rounding.
+    Case("chip", width=3, contrast=0.05, plate=1.25, dose=1e5),
+    Case("chip", width=3, contrast=0.13, plate=1.25),
+    Case("particles", width=3, contrast=0.1, plate=1.25, dose=1e5),
+    Case("particles", width=3, contrast=0.15, plate=1.25, dose=1e5),
+    Case("tissue", width=3, contrast=0.03, plate=1.25, dose=1e3),
+    Case("tissue", width=3, contrast=0.05, plate=1.25, tv=0.3, weighting=0),
+    Case("tissue", width=3, contrast=0.5, plate=1.25, dose=1e5),
 ]
 PLAIN_HITS = 0.6
 
@@ -98,22 +108,28 @@ def main() -> None:
         for i, case in enumerate(scaled + HARD_CASES)
     ]
     cases += HARD_CASES
-    failures, everything = 0, []
-    for case, (outcomes, share) in zip(cases, on_each_core(measure, scaled), strict=True):
-        for way, outcome in zip(
-            ("hits alone      ", f"near, {share:4.1%} sent"), outcomes, strict=True
-        ):
-            few = case.weighting == 0 and case.tilt != 0 and outcome.hits < PLAIN_HITS
-            verdict = "OFF COURSE" if not outcome.on_course else "FEW HITS" if few else ""
-            failures += not outcome.on_course
-            print(f"{case!s:42} {way}  {outcome}  {verdict}", flush=True)
-        everything += outcomes
-    _, drift, sample, contrast, _ = map(max, zip(*everything, strict=True))
-    print(
-        f"{len(cases)} scans of width {size}: worst drift {drift:.2%}, over the sample "
-        f"{sample:.2%}, contrast {contrast:.1%}; {failures} off course"
-    )
-    sys.exit(bool(failures))
+    found: dict[str, list[Outcome]] = {}
+
+    def show(case: Case, way: str, note: str, outcome: Outcome) -> None:
+        few = case.weighting == 0 and case.tilt != 0 and outcome.hits < PLAIN_HITS
+        verdict = "OFF COURSE" if not outcome.on_course else "FEW HITS" if few else ""
+        print(f"{case!s:70} {way:16} {note:13} {outcome}  {verdict}", flush=True)
+        found.setdefault(way, []).append(outcome)
+
+    for case, ((alone, near), share) in zip(cases, on_each_core(measure, scaled), strict=True):
+        show(case, "hits alone", "", alone)
+        show(case, "near misses", f"{share:.1%} sent", near)
+    jobs = on_each_core(through_recon, scaled[-len(HARD_CASES) :])
+    for case, results in zip(HARD_CASES, jobs, strict=True):
+        for way, (note, outcome) in zip(WAYS, results, strict=True):
+            show(case, way, note, outcome)
+    for way, outcomes in found.items():
+        _, drift, sample, contrast, _ = map(max, zip(*outcomes, strict=True))
+        print(
+            f"{way}, {len(outcomes)} scans of width {size}: worst drift {drift:.2%}, "
+            f"over the sample {sample:.2%}, contrast {contrast:.1%}"
+        )
+    sys.exit(not all(outcome.on_course for each in found.values() for outcome in each))
 
 
 if __name__ == "__main__":

@@ -44,6 +44,7 @@ class Case:
     contrast: float = 1.0  # of the structure, against the plate that holds it
     plate: float = 1.0  # the plate's thickness, in that of the structure; 1.25 fills the slab
     angles: int = 0
+    slices: int = 0
     iterations: int = 80
     nonnegative: bool = True
     seed: int = 0
@@ -88,7 +89,7 @@ def _head(size: int) -> phantoms.Phantom:
     return phantoms.volume_phantom(projector.voxel_shapes(volume, spacing=spacing))
 
 
-def _simulator(case: Case) -> Simulator:
+def simulator_of(case: Case) -> Simulator:
     head = case.phantom == "head"
     simulation = Simulation(
         phantom="chip" if head else case.phantom,
@@ -97,6 +98,7 @@ def _simulator(case: Case) -> Simulator:
         dose=case.dose,
         sample_width=case.width,
         angles=case.angles,
+        slices=case.slices,
         seed=case.seed,
     )
     if head:
@@ -113,7 +115,7 @@ class Trial:
 
     def __init__(self, case: Case, pool: Executor | None = None) -> None:
         self.case, self.pool = case, pool
-        self.simulator = simulator = _simulator(case)
+        self.simulator = simulator = simulator_of(case)
         scan = PreparedScan(simulator, pool)
         self.truth, self.geometry = scan.truth, scan.geometry(case.weighting)
         self.operator = serial.Operator(self.geometry, pool)
@@ -213,18 +215,20 @@ class Trial:
         self, volume: np.ndarray, hits: float, seconds: float, exact: np.ndarray | None = None
     ) -> Outcome:
         exact = self.exact if exact is None else exact
-        drift = measure_drift(volume, exact)
-        contrasts = self.simulator.phantom.contrasts
-        wanted = contrasts(exact)
-        # The exact solve may itself smooth a feature away, and leave nothing to divide by.
-        yardstick = np.maximum(np.abs(wanted), 0.25 * np.abs(self.true_contrasts))
         return Outcome(
-            hits,
-            drift.whole,
-            drift.sample,
-            float((np.abs(contrasts(volume) - wanted) / yardstick).max(initial=0)),
-            seconds,
+            hits, *drifts(volume, exact, self.simulator.phantom, self.true_contrasts), seconds
         )
+
+
+def drifts(
+    volume: np.ndarray, exact: np.ndarray, phantom: phantoms.Phantom, true_contrasts: np.ndarray
+) -> tuple[float, float, float]:
+    """The three measures that are limited, in the order of `Outcome`."""
+    drift, wanted = measure_drift(volume, exact), phantom.contrasts(exact)
+    # The exact solve may itself smooth a feature away, and leave nothing to divide by.
+    yardstick = np.maximum(np.abs(wanted), 0.25 * np.abs(true_contrasts))
+    change = np.abs(phantom.contrasts(volume) - wanted) / yardstick
+    return drift.whole, drift.sample, float(change.max(initial=0))
 
 
 def on_each_core(work: Callable[[Any], Result], items: Iterable[Any]) -> Iterator[Result]:
