@@ -55,7 +55,52 @@ over 7%. Two kinds stood out. A faint plate with neither TV nor weighting reache
 9.8% under default settings. With 0.75 of the cap it gives at most 1.4%, and its hits fall from 57% to 47%; half of
 the cap would leave 20%. One seed for each kind had hidden how close both were.
 
+## Noise and small dense parts pass for structure
+
+Once planes, near misses and halos were all rounded, we took 13 hard scans of 256 pixels through the real command
+in each of its ways. Drift was at most 0.14%, and 1.2% over the sample. But three plates, three times as wide as the
+detector, broke the limit on contrast:
+
+| Plate | Share of the cap | One machine | Between machines | Offloaded | Worst with patches |
+|---|---|---|---|---|---|
+| Chip at 5% | 0.23 | **10.1%** | 8.6% | **11.0%** | 0.5% |
+| Particles at 10% | 0.34 | 9.9% | 7.2% | **10.6%** | 0.3% |
+| Tissue at 5%, plain, TV 0.3 | 1 | 8.9% | 6.9% | **14.3%** | 0.4% |
+
+**Wrong guess:** that rounding was the cause. Hits alone, with nothing rounded, gave 5 to 9% on the same scans, and
+the same drift over the sample within 0.2 points. Our faint plates had been mostly tissue at a high dose, which gets a
+small cap. These get a large one. A feature's error is random, 1 to 3% of its true contrast, and counts fourfold where
+the exact solve has nearly lost the feature.
+
+| Remedy, on the chip with hits alone | Hits | Contrast |
+|---|---|---|
+| None | 64% | 7.3 to 7.7% |
+| No hits in the last 4, or 20, iterations | 60%, 47% | 8.7%, 6.6% |
+| A quarter of the allowance in the last 30 | 55% | 5.8% |
+| 0.6, 0.35 or 0.2 of the cap throughout | 60%, 43%, 15% | 2.9%, 2.0%, 0.5% |
+
+So these errors don't fade, and only a lower cap helps. On the noisy plates it does nothing until it is about a tenth.
+That needs a measure that tells them from ordinary tissue:
+
+| At 256 pixels | Five faint plates | Ordinary tissue, contained or wide |
+|---|---|---|
+| Single voxels | 0.018 to 0.058 | 0.061 to 0.068 |
+| Means over 5×5 | 0.016 to 0.028 | 0.047 to 0.048 |
+| **Means over 8×8** | 0.012 to 0.022 | 0.040 to 0.041 |
+
+The cap now also falls as the fourth power of the patches' measure under 0.04, down to 0.05. It costs about half a
+millisecond an iteration for 128 rows of 1024. Chips, particles, the head and ordinary tissue keep their whole cap, and
+wide tissue 0.83, or 0.48 at 512 pixels, where its near misses then take 4 bits.
+The first two plates fall from 65% to 14% hits, and the third to none. The rule is too wary of
+a wide plate of tissue at 60% contrast, which gets 24% hits at 512 pixels and drifts 0.04% over the sample.
+A floor of 0.08 may be enough; we did not try it.
+
+It is not a whole cure. Small grids have small patches, and a 5% chip at 1,000 photons still gave 1.5% and 10.3% in two
+runs at 128 pixels, and 12% at 64. Grids of up to 64 pixels use no patches, since ordinary tissue measures only 0.023
+there. Taking the noise's share out of the patches' measure might work, but would also cut the hits of ordinary scans
+at a low dose.
+
 ## The price
 
-The 34 ordinary scans of the drift benchmark went from 55.8% to 53.9% hits at 128 pixels. Plates with 1%
+With the first three rules, the 34 ordinary scans of the drift benchmark went from 55.8% to 53.9% hits at 128 pixels. Plates with 1%
 structure get no hits at all. `python -m benchmarks.reuse.drift --hard` runs the hard scans.
