@@ -39,6 +39,14 @@ from nearhit.recon.agent import caretaker, stuck_jobs
 stuck_jobs.SILENCE = 8
 start = caretaker.start
 """
+SMALL_DISK = """
+from pathlib import Path
+from nearhit.recon.agent.caretaker import start
+from nearhit.recon.queue import capacity
+from nearhit.state.disks.protocol import Space
+free = Path(__file__).with_name("free")
+capacity.free_space = lambda _, nodes: [(node, Space(-1, int(free.read_text()))) for node in nodes]
+"""
 
 
 @pytest.fixture
@@ -189,10 +197,14 @@ def test_a_job_starts_although_its_command_ended_before_telling_the_nodes(
 
 
 def test_a_job_waits_for_disk_that_another_has_reserved(up, scan, tmp_path, monkeypatch):
-    cluster, notices = up(), []
+    """A node's caretaker moves the queue too, so it must see the same disk as the command."""
+    (tmp_path / "small_disk.py").write_text(SMALL_DISK)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    cluster, notices = up(programs=Programs(caretaker="small_disk:start")), []
     first = submit_and_leave(cluster, scan, tmp_path / "first.h5", *ENDLESS)
     [held] = Queue(cluster).holdings(but="")
     space = Space(-1, 3 * held.reservation.disk)  # for one job on two nodes, but not for two
+    (tmp_path / "free").write_text(str(space.free))
     monkeypatch.setattr(capacity, "free_space", lambda _, nodes: [(node, space) for node in nodes])
 
     def make_room(progress):
