@@ -175,3 +175,62 @@ excused, 26 more needed the new one, and 2 failed.
 
 The recorder takes a near miss's result as computed, so only the drift rule judges it. A sheet's slab may
 now be two slices short. That applies to three of the 17 good scans, and one of them is cut, by 1.6 slices.
+
+## Two more campaigns
+
+Both are a model's work, by models that wrote none of the code under test.
+
+**The first** ran seeds 0 to 346 once each: 309 on `263d4d9` and 38 on `1d10035`. 343 passed.
+
+| Seeds | Rule | What happened | State |
+|---|---|---|---|
+| 165, 204, 338 | job survives, no hang | On `263d4d9`, the command crashed or hung after its summary | The cause is unproven. `sys._current_frames` was suspected, and `1d10035` changed its use. It has not come back in the 527 runs below |
+| 236 | no hang | A thread held the pager's lock while a pool's new thread started, and a collection in that thread waited for the lock | Fixed in `70d1dbf` |
+
+In a partition of two nodes against two, the membership flapped for about 8 s. One job did not iterate
+during a cut of 35 s, possibly because neither half held the whole save. Neither is explained.
+
+**The second** followed rounded halos, detours, 16-bit planes and uneven rows. It ran on the shared
+32-core machine, at a load of up to 255. Each seed ran once on each commit listed.
+
+| Commit | Suite | Seeds | Failed |
+|---|---|---|---|
+| `aa2fb88` | campaign | 0 to 370 | 1 of 371: seed 58 |
+| `aa2fb88` | `tests.promises` | 0 to 27 | 1 of 28: seed 5 |
+| `a8b1418` | `tests.promises` | 28 to 59, and 5 | none of 33 |
+| `a8b1418` | campaign | All that use etcd or offload | none of 95 |
+| `ec2bc92` | campaign | Those with the cache, among every third seed | none of 61 |
+
+The 371 took 702 s. They had 1,075 faults, 17,196 commits, 747 resumes, 1,131,996 lookups with 486,663 hits,
+and 635,885 reused planes. All 169 `--no-cache` volumes were exact, and the 202 cached ones were within 0.068%.
+
+**Seed 5: a worker that answered probes and never joined.** After a node's loss, an offloaded worker logged
+the end of its epoch and nothing more. The others took it into four more epochs, and waited for it in each.
+There is no stack trace from that run. But an ended epoch leaves `Pager.stream` generators to the collector,
+and their clean-up submitted writes. The collector can run inside any pool's `submit`, which holds a lock
+that all pools share, and an election submits its probes just then. A loop of abandoned streams and submits
+deadlocked in that way, and ran 1,500 rounds after the fix in `a8b1418`. Seed 236 was of the same kind:
+whatever the collector may run must take no lock. One gap remains. The watchdog covers a worker only inside
+an epoch, so one that is stuck between two, for another reason, would still hold up its job.
+
+**Seed 58: the recorder's fault.** A leader was killed after etcd had taken its commit, and before it noted
+that. The checker first saw the save in the next epoch's record, and called it a commit from an old epoch.
+It should have seen another worker read it. But the recorder hooked a base class whose reads the cluster's
+registry bypasses, so no read on etcd was recorded, and the rule on stale reads judged only swaps there.
+`c6bf183` moves the hook. The rules are unchanged, and the 95 runs checked 12,798 reads.
+
+**Paths that no run took.** These jobs are too small for 16-bit planes, detours or uneven rows, so seeds 347
+to 370 force them. The short tests assert that each path was taken, and that found a fault: rounded halos
+never were. A job reserved 2.1 times its planes for near misses, and the held halos had taken the need to
+2.11 at 32 rows a node, and 2.17 at 16. Nodes of one core have no other slack, so they sent every plane
+whole, in silence. Since `18a7131` the reservation and the solver share one formula.
+
+**Changes to tests, reviewed.** None of those that came with the new paths loosens a limit.
+
+- The barrier in `test_detours_change_no_bit` is right: the product has one at the same place.
+- `2033081` had moved `test_a_false_declaration_is_noticed` to an easier problem. `2899221` restores the old
+  one. For restarted FISTA it now asks for an error on closing, where it had asked for a warning.
+- A test of cache-only nodes with too little room was dropped. `tests/cache/test_deposits.py` covers that
+  for the cache alone, and nothing does for a whole job.
+- Two tests were wrong. One expected 4 bits where near misses now take 2 or 3. The other showed a small disk
+  to the command alone, so a node's caretaker sometimes admitted the job that was to wait.
