@@ -106,3 +106,16 @@ from 0.20% to 0.38%, and one with a TV weight of 0.3 from 0.24% to 0.36%. Solves
 alone and a limit of 10%. A 3-bit pass takes about 15% longer than a 4-bit one.
 
 [The rest of the path between two steps](between-two-steps.md) has its own entry.
+
+## On 64 machines again
+
+Before shortening anything, we traced every node and timed the bare network with the job's own messages. All-to-all
+of 25 MB a node took 0.10 s, and the same in two hops over an 8 × 8 grid 0.27 s. A 16 MB halo took 0.44 s, and a 4 MB
+one 0.11 s. So the halo was the dearest message, and cores were idle 55% of the time. We guessed that BBR's pacing
+caused the slow iterations. With Cubic they stayed, and iterations took about 1.25 s instead of 1.1.
+
+Those machines ran the job in 114 and 117 s. The next set, with rounded halos and fewer bits, took 199 and 181 s, but
+needed 1.8 times the processor time for the same gradient step. We lost the direct comparison by not keeping the
+machines, and can't rule out that part of that is ours. Waits for halos fell from up to 16 s to 0.3 s, and bytes from
+0.57 to 0.35 TB. Against `--no-cache` the job gained 3.1 and 3.4 times, where we wanted 4. The plane stage is still a
+third of the job, and now mostly processor time: 69 s on the median node, and 129 s on the busiest.
