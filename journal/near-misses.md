@@ -117,5 +117,6 @@ caused the slow iterations. With Cubic they stayed, and iterations took about 1.
 Those machines ran the job in 114 and 117 s. The next set, with rounded halos and fewer bits, took 199 and 181 s, but
 needed 1.8 times the processor time for the same gradient step. We lost the direct comparison by not keeping the
 machines, and can't rule out that part of that is ours. Waits for halos fell from up to 16 s to 0.3 s, and bytes from
-0.57 to 0.35 TB. Against `--no-cache` the job gained 3.1 and 3.4 times, where we wanted 4. The plane stage is still a
+0.57 to 0.35 TB. Against `--no-cache` the job gained 3.1 and 3.4 times, where we wanted 4, and against
+version 0.1.0 2.2 and 2.4 times, where we wanted 3. Set-up took 27 to 31 s against that version's 24. The plane stage is still a
 third of the job, and now mostly processor time: 69 s on the median node, and 129 s on the busiest.
