@@ -16,9 +16,10 @@ def tables(page):
         if rows and "Ratio" in rows[0]:
             ratio = rows[0].index("Ratio")
             yield [
-                (float(r[-1].split(",")[0].rstrip("%")), float(r[ratio]))
+                (float(r[-1].split(",")[0].rstrip("%")), float(each))
                 for r in rows[2:]
-                if r[ratio]
+                for each in r[ratio].split(" and ")
+                if each
             ]
 
 
