@@ -28,6 +28,31 @@ def test_only_a_worker_that_cannot_leave_its_ended_epoch_exits(stuck):
     assert ("still in an epoch" in result.stderr) == stuck
 
 
+ELECTING = """
+import threading, time
+from nearhit.recon.worker import main as worker
+worker.BETWEEN_STEPS = 1
+watch = worker.BetweenEpochs()
+with watch.paused():
+    time.sleep(2)
+print("left the epoch", flush=True)
+for _ in range(100):
+    watch.note_step()
+    time.sleep(0.02)
+if {stuck}:
+    threading.Event().wait()
+"""
+
+
+@pytest.mark.parametrize("stuck", [False, True])
+def test_only_a_worker_that_stops_between_epochs_exits(stuck):
+    program = [sys.executable, "-c", ELECTING.format(stuck=stuck)]
+    result = subprocess.run(program, capture_output=True, text=True, timeout=100)
+    assert result.stdout == "left the epoch\n"
+    assert result.returncode == stuck
+    assert ("no step towards an epoch" in result.stderr) == stuck
+
+
 # The parent of a child that has yet to start its program is in disk wait, as far as /proc shows.
 STALLER = """
 import ctypes, sys, threading, time

@@ -2,6 +2,7 @@
 
 import logging
 import time
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 
@@ -42,13 +43,14 @@ class Elector:
         self._joined: Join | None = None
         self._retrying: dict[str, Future[None]] = {}
 
-    def next_epoch(self, reason: str) -> Join | None:
+    def next_epoch(self, reason: str, on_step: Callable[[], None]) -> Join | None:
         """Wait, as a spare if need be, for a new epoch with this worker. None if the job ends."""
         machine = Election(
             self._name, self._listener.endpoint, self._most, self._joined, reason, awake()
         )
         event: Event = None
         while not isinstance(instruction := machine.handle(event, awake()), Join | Leave):
+            on_step()
             try:
                 event = self._carry_out(instruction)
             except RegistryUnavailable:

@@ -3,6 +3,7 @@
 import faulthandler
 import gc
 import logging
+import math
 import os
 import sys
 import threading
@@ -41,6 +42,8 @@ for _name in ("nearhit.scans.opening", "numpy.fft", "numpy.ma"):
 
 LEAVING = 10.0
 """Seconds in which a worker must be out of an epoch that has ended."""
+BETWEEN_STEPS = 120.0
+"""The same for one step of an election, each of which has far shorter timeouts of its own."""
 
 
 def serve(assignment: jobs.Assignment) -> None:
@@ -55,14 +58,14 @@ def serve(assignment: jobs.Assignment) -> None:
     job_records = JobRecords(cluster.registry, job)
     job_records.endpoint(node.name).post(listener.endpoint)
     elector = Elector(cluster, job, node.name, listener, spec)
-    reason, lost = "", None
-    while elected := elector.next_epoch(reason):
+    reason, lost, watch = "", None, BetweenEpochs()
+    while elected := elector.next_epoch(reason, watch.note_step):
         record, team = elected.record, elected.team
         mesh = _mesh_of(cluster, job, record.epoch, team, listener)
         log.info("epoch %d: rank %d of %d", record.epoch, mesh.rank, mesh.size)
         try:
             step_out = partial(_step_out, node, mesh, listener, job_records)
-            with replaced_if_stuck(mesh.ended, step_out):
+            with watch.paused(), replaced_if_stuck(mesh.ended, step_out):
                 listener.open_mesh(record.epoch, mesh, team.endpoints)
                 if team.recoveries:
                     gc.collect()  # or cycles would keep the last epoch's planes and threads
@@ -129,9 +132,7 @@ def replaced_if_stuck(
         deadline = awake() + LEAVING
         while not left.wait(0.1):
             if awake() > deadline:
-                log.error("still in an epoch that ended %.0f s ago; starting afresh", LEAVING)
-                faulthandler.dump_traceback()
-                os._exit(1)
+                _start_afresh(f"still in an epoch that ended {LEAVING:.0f} s ago")
 
     threading.Thread(target=watch, name="watchdog", daemon=True).start()
     try:
@@ -139,6 +140,36 @@ def replaced_if_stuck(
     finally:
         with stepping_out:  # a worker that has closed its port must not join another election
             left.set()
+
+
+class BetweenEpochs:
+    """Ends a worker that stops taking steps outside an epoch, and so answers but never joins."""
+
+    def __init__(self) -> None:
+        self.note_step()
+        threading.Thread(target=self._watch, name="watchdog", daemon=True).start()
+
+    def note_step(self) -> None:
+        self._deadline = awake() + BETWEEN_STEPS
+
+    @contextmanager
+    def paused(self) -> Iterator[None]:
+        self._deadline = math.inf
+        try:
+            yield
+        finally:
+            self.note_step()
+
+    def _watch(self) -> None:
+        while awake() <= self._deadline:
+            time.sleep(min(BETWEEN_STEPS / 4, 1.0))
+        _start_afresh(f"no step towards an epoch for {BETWEEN_STEPS:.0f} s")
+
+
+def _start_afresh(reason: str) -> None:
+    log.error("%s; starting afresh", reason)
+    faulthandler.dump_traceback()
+    os._exit(1)
 
 
 def main() -> None:
