@@ -36,5 +36,6 @@ Tiles, saves and the exact volume don't depend on who holds which rows.
 
 On 64 slower machines with this change, the slowest node still took 1.5 times the mean, and the per-iteration
 slowest added up to 1.8 times the mean, as before. We had no run without it on those machines, and didn't record
-the shares. So **no gain is established on real machines**. The probe may be misled by the set-up that runs beside
+the shares. On 8 imitation machines, one with half the cores, the 512²×128 job took 11.2 to 11.6 s before and
+11.2 to 11.3 s after, in three runs each. So **no gain is established**, and it should go if none can be shown. The probe may be misled by the set-up that runs beside
 it. Planes are still dealt out equally, so a slow node convolves as many as the others.
