@@ -79,3 +79,9 @@ Particles at 500 photons and 7% off drifted by 0.18%, and by 0.47% without TV.
   The deletion fell to 0.02 to 0.04 s, but the registry writes after it then took 0.1 s, and the queue
   could see less room than there is. It was taken out again.
 - Between machines, [more of the set-up overlaps](set-up-between-machines.md).
+
+## Retired
+
+The guess gained 0.6 s, and only with a centred axis, which real scans don't have. That is within the
+spread of alternating runs. It cost a second path through every step of the set-up, so it went to
+`experiments/solving_on_a_guess/`, which runs at commit a86eac3. The nodes now wait for the examination.

@@ -208,23 +208,6 @@ def _(module):
         note("load", iteration=manifest.iteration, tiles=_sums(into), **self.recorded_as)
 
 
-@on_import("nearhit.recon.worker.epoch")
-def _(module):
-    if RIG in os.environ:  # scenarios count on a job that can save from its first iteration on
-        module._ON_A_GUESS = 0
-
-    @around(module.Epoch, "_is_confirmed")
-    def _(is_confirmed, self, iteration, *more):
-        """Iterations that ran on a guess count once it has proved right."""
-        unconfirmed = vars(self).pop("unconfirmed", [])
-        if not (confirmed := is_confirmed(self, iteration, *more)):
-            self.unconfirmed = [*unconfirmed, iteration]
-        elif self._leads:
-            for earlier in unconfirmed:
-                note("iteration", iteration=earlier, **self._saving._saver.recorded_as)
-        return confirmed
-
-
 @on_import("nearhit.recon.worker.saving")
 def _(module):
     @around(module.Saving, "decide")

@@ -18,7 +18,7 @@ from tests.recon.jobs import read
     ("recipe", "options"),
     [
         ({}, {}),
-        ({"axis": 60.5, "sample_width": 1.4}, {}),  # a wrong guess, and a refill
+        ({"axis": 60.5, "sample_width": 1.4}, {}),  # a refill
         ({}, {"remove_stripe_method": "fw"}),
     ],
 )

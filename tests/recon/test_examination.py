@@ -1,37 +1,41 @@
-"""The leader's examining thread ends with its epoch."""
+"""A job examines its scan before it solves, unless that could change nothing."""
 
-import threading
-import time
-from types import SimpleNamespace
-from unittest.mock import MagicMock
+from pathlib import Path
 
 import numpy as np
+import pytest
 
-from nearhit.lamino.geometry import make_geometry
-from nearhit.recon.worker import settling
-from nearhit.recon.worker.examination import Examination
+from nearhit import NearhitError
+from nearhit.cluster.launch import local
+from nearhit.cluster.options import Programs
+from nearhit.recon.worker import main, settling
+from tests.recon.jobs import read
+from tests.recon.test_geometry import balls, solve, write
 
 
-def test_closing_stops_the_examination_and_does_not_fail_the_job(monkeypatch):
-    working, failures = threading.Event(), []
+@pytest.fixture(autouse=True)
+def importable_workers(monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=":")
 
-    def for_ever(_spec, _sampling, _copy, pool, _on_axis):
-        try:
-            while True:
-                pool.submit(working.set).result()
-        finally:
-            time.sleep(0.2)  # a step that needs no pool
 
-    monkeypatch.setattr(settling, "settle", for_ever)
-    monkeypatch.setattr(Examination, "_shrink", lambda *_: 0)
-    monkeypatch.setattr(Examination, "check", lambda *_: None)
-    spec, mesh = MagicMock(), MagicMock(rank=0, size=1, **{"share.return_value": None})
-    spec.problem.geometry = make_geometry(np.linspace(0, 6, 16), 20, 16, 16, slices=8)
-    team = [SimpleNamespace(cores=2, memory=1 << 30)]
-    examination = Examination(MagicMock(), "job", spec, MagicMock(), team, mesh)
-    before = set(threading.enumerate())
-    examination.begin(MagicMock(), failures.append)
-    assert working.wait(60)
-    examination.close()
-    assert not [each for each in set(threading.enumerate()) - before if "examine" in each.name]
-    assert not failures
+def test_a_stop_leaves_no_volume_and_no_save(tmp_path):
+    scan, seen = write(tmp_path / "scan.h5", balls()), []
+    with pytest.raises(NearhitError, match="--rotation-axis"):
+        solve(scan, rotation_axis=44, slices=24, nodes=2, progress=seen.append)
+    assert not list(tmp_path.glob("*.h5*"))[1:]
+    assert {progress.saved_iteration for progress in seen} <= {None}
+
+
+def test_a_geometry_that_is_given_and_unchecked_is_not_examined(tmp_path):
+    scan = write(tmp_path / "scan.h5", balls())
+    given = {"slices": 24, "rotation_axis": 48.0, "rotation_axis_roll": 0.0, "iterations": 6}
+    checked = solve(scan, **given)
+    programs = Programs(worker=f"{__name__}:worker_that_cannot_examine")
+    with local.private(tmp_path / "cluster", 2, programs=programs) as cluster:
+        unchecked = solve(scan, name="u.h5", no_checks=True, cluster=cluster.spec, **given)
+    assert np.array_equal(read(unchecked.volumes[0]), read(checked.volumes[0]))
+
+
+def worker_that_cannot_examine():
+    del settling.settle
+    main.main()

@@ -10,7 +10,6 @@ import pytest
 import nearhit
 from benchmarks import varied_scans
 from nearhit import NearhitError
-from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cli.progress import summary
 from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.simulation import projector
@@ -249,31 +248,3 @@ def test_a_resumed_job_keeps_what_it_found(tmp_path):
     assert resumed.resumed_from[-1] >= 20
     assert resumed.misfit == pytest.approx(whole.misfit, rel=1e-3)
     assert distance(read(resumed.volumes[0]), read(whole.volumes[0])) < 1e-4
-
-
-@pytest.mark.parametrize(
-    ("scanned", "given"),
-    [({}, {}), ({"axis": 50.3}, {}), ({"axis": 50.3, "roll": 3}, {"rotation_axis": 50.3})],
-    ids=["right guess", "another axis", "a roll"],
-)
-@pytest.mark.parametrize("sockets", ["", "1"])
-def test_a_guess_leaves_no_trace(tmp_path, monkeypatch, scanned, given, sockets):
-    """Under a limit on memory, the nodes wait for the examination instead of guessing."""
-    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, sockets)
-    scan = write(tmp_path / "scan.h5", balls(), **scanned)
-    options = {"slices": 24, "nodes": 3, "iterations": 300} | given
-    guessed = solve(scan, **options)
-    waited = solve(scan, name="waited.h5", memory="1G", **options)
-    assert guessed.parameters | {"job": ""} == waited.parameters | {"job": ""}
-    assert distance(read(guessed.volumes[0]), read(waited.volumes[0])) < 1e-4
-    assert guessed.misfit == pytest.approx(waited.misfit, rel=1e-3)
-    assert len(guessed.change) == 300
-    assert len(guessed.saved) >= 2
-    assert not guessed.recoveries
-
-
-def test_the_cache_starts_afresh_after_a_wrong_guess(tmp_path):
-    scan = write(tmp_path / "scan.h5", balls(), axis=50.3)
-    exact, cached = solve(scan, slices=24), solve(scan, name="c.h5", slices=24, no_cache=False)
-    assert cached.hits_local
-    assert distance(read(cached.volumes[0]), read(exact.volumes[0])) < 0.01

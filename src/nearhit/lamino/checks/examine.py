@@ -5,7 +5,6 @@ another explanation fits decisively better than the user's.
 """
 
 import math
-from collections.abc import Callable
 from concurrent.futures import Executor
 from typing import NamedTuple
 
@@ -69,12 +68,8 @@ def examine(
     copy: np.ndarray,
     given: Given,
     pool: Executor | None = None,
-    on_axis: Callable[[float, float], None] = lambda *_: None,
 ) -> Verdict:
-    """`copy` holds `sampling.shrink` of each frame in `sampling.views`.
-
-    `on_axis` gets the verdict's axis and roll early, unless a finding cuts the examination short.
-    """
+    """`copy` holds `sampling.shrink` of each frame in `sampling.views`."""
     views = np.asarray(copy, np.float32).reshape(-1, *sampling.shape)
     axis = sampling.width / 2 if given.axis is None else given.axis
     roll = given.roll or 0.0
@@ -128,8 +123,6 @@ def examine(
         elif lean is not None:
             wrong = Finding("roll", lean)
     wrong = wrong or wrong_axis
-    if not (wrong or finding):
-        on_axis(float(axis), float(roll))
     if wrong or not given.tilt:
         return Verdict(axis, roll, None, finding or wrong)
     trusted = fit.is_clear or not (is_sheet(views) and is_featureless(views))

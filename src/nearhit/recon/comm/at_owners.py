@@ -17,7 +17,7 @@ from nearhit.state.offload.pager import in_memory
 class AtOwners:
     """This node's whole planes. Rank `r` makes `batches[r]` of the rows of every plane.
 
-    Making one is collective. Each batch must then be filled or skipped, before all nodes `wait`.
+    Making one is collective. Each batch must then be filled, before all nodes `wait`.
     """
 
     def __init__(
@@ -54,10 +54,6 @@ class AtOwners:
         ]
         for plane, whole in self.planes.items():
             whole[batch] = rows[plane]
-
-    def skip(self, batch: slice) -> None:
-        for peer in self._order:
-            self._mesh.post(peer, self._tag(batch))
 
     def wait(self) -> None:
         for peer, batch in self._awaited:

@@ -5,7 +5,6 @@ In a filtered backprojection they are filtered first, and the data term is the v
 
 from collections.abc import Callable
 from contextlib import nullcontext
-from importlib import import_module
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -25,7 +24,6 @@ from nearhit.recon.job.relay import Files, FrameSource
 from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.start.gaps import Gaps
-from nearhit.recon.start.guess import Guess, Known
 from nearhit.recon.start.refill import Refill
 from nearhit.scans.content import added, content_part
 from nearhit.scans.prepare.preparer import Preparer
@@ -50,7 +48,7 @@ class _Projections:
         """The gaps that are being filled."""
         return self._gaps[0] if self._gaps else None
 
-    def solve_for_gaps(self, guess: Guess) -> None:
+    def solve_for_gaps(self) -> None:
         """Collective. From now on, wide gaps are filled from what other views saw."""
         w, g = self._workspace, self._workspace.geometry
         if w.spec.request is None:
@@ -61,7 +59,6 @@ class _Projections:
         lines = w.mesh.allreduce(np.r_[missing.mean(axis=1), missing.mean(axis=0)])
         gaps = Gaps(lines[: g.height], lines[g.height :])
         if gaps.wide:
-            guess.check(Known.EVERYTHING)  # a wrong guess could fail the gaps' check
             with w.timer.timed("margin"):
                 self._gaps = gaps, gaps.solve(g, self, self.angles, w.mesh, w.pool)
             if w.spec.request.checks:
@@ -91,7 +88,7 @@ class _Projections:
 
 
 def compute_data_term(
-    workspace: Workspace, files: Files, findings: Findings, guess: Guess, data_term: np.ndarray
+    workspace: Workspace, files: Files, findings: Findings, data_term: np.ndarray
 ) -> tuple[int, Refill | None]:
     """Collective. Fills this node's rows.
 
@@ -106,22 +103,20 @@ def compute_data_term(
         preparer = files.preparer(last_use=True)
         with files.frames() as frames:
             projections = _Projections(workspace, frames, preparer)
-            detector, samples = _spectra(workspace, projections, guess, fbp)
+            detector, samples = _spectra(workspace, projections, fbp)
         samples = workspace.mesh.allreduce(samples)
-        guess.check(Known.NOTHING)
         if workspace.spec.outline:
             content = workspace.mesh.allreduce(added(projections.content))
             if workspace.mesh.rank == 0:
                 findings.content.keep(content.tobytes())
         if workspace.mesh.rank == 0:
-            guess.once_confirmed(lambda: findings.samples.keep(samples.tobytes()))
+            findings.samples.keep(samples.tobytes())
     with workspace.timer.timed("backproject"):
         work: Work = (fbp or workspace.operator).backproject
         if isinstance(detector, AtOwners) and not fbp and workspace.has_room_beside_spectra:
             work = _with_kernels(workspace)
         workspace.stacks.each_plane(detector, work, workspace.planes)
         workspace.local.each_tile(workspace.z.adjoint, workspace.planes, [data_term], write=False)
-        guess.check(Known.NOTHING)
         if fbp:
             for y, row in enumerate(data_term, workspace.rows.start):
                 with workspace.pager.using([row]):
@@ -142,17 +137,12 @@ def _with_kernels(workspace: Workspace) -> Work:
 
 
 def _spectra(
-    workspace: Workspace, projections: _Projections, guess: Guess, fbp: "Fbp | None"
+    workspace: Workspace, projections: _Projections, fbp: "Fbp | None"
 ) -> tuple[Stack | AtOwners, np.ndarray]:
     """This node's spectra, and its share of the samples for the misfit."""
     g, mine = workspace.geometry, projections.angles
-    projections.solve_for_gaps(guess)
+    projections.solve_for_gaps()
     coarse, stripes = None, workspace.spec.source.remove_stripe_method != "none"
-    if g.wide:
-        import_module("scipy.sparse")  # the margin's, and slow enough to fill the wait below
-    if g.wide or stripes:  # long steps, which can't be cut short
-        with workspace.timer.timed("examine"):
-            guess.check(Known.AXIS)
     if g.wide:
         with workspace.timer.timed("margin"):
             coarse = margin.solve_coarse(g, projections, mine, workspace.mesh, workspace.pool)
@@ -168,8 +158,6 @@ def _spectra(
 
     def transform(batch: slice, *parts: np.ndarray) -> None:
         span = shifted(batch, mine.start)
-        if guess.is_wrong:
-            return detector.skip(span) if isinstance(detector, AtOwners) else None
         frames = parts[0].swapaxes(0, 1) if cleaned else projections.read(batch)
         frames = upright(frames, g.axis, g.roll)
         padded = spectra.pad(g, frames) if coarse is None else margin.fill(g, coarse, frames, span)

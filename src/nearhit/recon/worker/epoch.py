@@ -1,6 +1,5 @@
 """What one worker does in one epoch: load or set up, iterate and save, write the volume."""
 
-import gc
 import math
 import resource
 import threading
@@ -32,7 +31,6 @@ from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
-from nearhit.recon.start.guess import Known, WrongGuess
 from nearhit.recon.start.refill import Refill
 from nearhit.recon.worker.examination import Examination
 from nearhit.recon.worker.file_stalls import FileStalls
@@ -47,8 +45,6 @@ from nearhit.state.saves.saver import Saver
 _BEAT = 0.2
 _EXCHANGING = ("planes", "halo")
 """The phases in which the solver waits for the links."""
-_ON_A_GUESS = 1 / 3
-"""The share of the iterations that may run before the geometry is confirmed, and so unsaved."""
 _Usage = tuple[int, int, list[str]]
 """A worker's peak memory, the bytes that it sent, and the files that it keeps."""
 
@@ -87,18 +83,12 @@ class Epoch:
         if self._leads:
             threading.Thread(target=self._beat, daemon=True).start()
         with ExitStack() as stack:
-            stack.callback(self._examination.close)
             stack.push(self._end_on_failure)
-            self._examination.begin(self._files, self._fail)
-            while True:
-                with suppress(WrongGuess):
-                    return self._work(time.perf_counter() - began)
-                del self._workspace, self._solver
-                gc.collect()  # or cycles would keep the wrong guess's arrays
+            self._spec = self._examination.run(self._files)
+            self._work(time.perf_counter() - began)
 
     def _work(self, examining: float) -> None:
-        mesh, self._spec = self._mesh, self._examination.spec
-        problem, self._tally, self._progress.iteration = self._spec.problem, Tally(), 0
+        mesh, problem = self._mesh, self._spec.problem
         with ExitStack() as stack:
             stack.push(self._end_on_failure)
             scratch = Path(self._node.data_dir) / "scratch" / self._job
@@ -144,11 +134,8 @@ class Epoch:
             self._started = True
             refill = self._start(saver)
             if problem.direct:
-                self._examination.check(Known.EVERYTHING)
                 return self._finish()
             normal = Normal(workspace, cache)
-            with workspace.timer.timed("examine"):
-                self._examination.check(Known.EVERYTHING if refill else Known.NOTHING)
             if refill:
                 refill.sharpen(self._solver, normal)
                 del refill  # it holds a volume
@@ -161,7 +148,7 @@ class Epoch:
                 self._suspend()
 
     def _end_on_failure(self, _: object, error: BaseException | None, __: object) -> None:
-        if error is not None and not isinstance(error, WrongGuess):
+        if error is not None:
             self._fail(error)
 
     def _fail(self, error: BaseException) -> None:
@@ -197,7 +184,7 @@ class Epoch:
         else:
             self._progress.state = "reading"
             repaired, refill = compute_data_term(
-                workspace, self._files, self._findings, self._examination, self._solver.data_term
+                workspace, self._files, self._findings, self._solver.data_term
             )
             self._tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
         return refill
@@ -213,12 +200,10 @@ class Epoch:
             with borrowed.iteration(normal):
                 mine = self._solver.step(normal, iteration, tally)
             stop = self._leads and self._orders.suspend and iteration < last
-            decides = self._is_confirmed(iteration, stop) and self._leads
             with workspace.timer.timed("agree"):
-                order = self._saving.decide(iteration, stop) if decides else Order.NONE
+                order = self._saving.decide(iteration, stop) if self._leads else Order.NONE
                 agreed = self._mesh.allreduce(np.array([order, stop, *mine.ravel()]))
             if not np.isfinite(agreed).all():
-                self._examination.check(Known.EVERYTHING)  # the guess may be to blame
                 raise NearhitError(f"the volume stopped being finite in iteration {iteration}")
             sums = [Sums(*each) for each in agreed[2:].reshape(mine.shape).tolist()]
             tally.change.append(math.sqrt(sums[0].change / sums[0].size) if sums[0].size else 0.0)
@@ -238,14 +223,6 @@ class Epoch:
     def _save(self, iteration: int, order: Order, figures: bytes) -> None:
         with self._workspace.timer.timed("stage"):
             self._saving.start(iteration, self._tiles(order), figures, self._workspace.local.pool)
-
-    def _is_confirmed(self, iteration: int, stop: bool) -> bool:
-        """Collective. A save fits one geometry only, so wait for that if a save is due."""
-        every, most = self._orders.settings.save_every, _ON_A_GUESS * self._spec.problem.iterations
-        due = stop or iteration >= min(every or most, most)
-        with self._workspace.timer.timed("examine"):
-            self._examination.check(Known.EVERYTHING if due else Known.NOTHING)
-        return not self._examination.pending
 
     def _suspend(self) -> None:
         if self._leads:

@@ -1,6 +1,5 @@
 """From a small copy of the scan to the geometry that a job solves, or to the reason it stops."""
 
-from collections.abc import Callable
 from concurrent.futures import Executor
 
 import numpy as np
@@ -23,9 +22,8 @@ def settle(
     sampling: Sampling,
     copy: np.ndarray,
     pool: Executor,
-    on_axis: Callable[[float, float], None],
 ) -> Settled:
-    """Raises if the job must stop. `on_axis` gets the axis and roll before the slab is known."""
+    """Raises if the job must stop."""
     asked, g = spec.request, spec.problem.geometry
     assert asked
     given = Given(
@@ -35,7 +33,7 @@ def settle(
         slab=asked.slab,
         nonnegative=spec.problem.nonnegative,
     )
-    verdict = examine(sampling, copy, given, pool, on_axis)
+    verdict = examine(sampling, copy, given, pool)
     if verdict.finding and asked.checks:
         raise NearhitError(verdict.finding.message(asked.column))
     missing = missing_arc(g.angles, asked.tilt, g.width, verdict.axis)
