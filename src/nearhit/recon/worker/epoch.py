@@ -1,7 +1,6 @@
 """What one worker does in one epoch: load or set up, iterate and save, write the volume."""
 
 import math
-import resource
 import threading
 import time
 from collections.abc import Mapping
@@ -21,12 +20,11 @@ from nearhit.recon.comm.mesh import Mesh, MeshBroken
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.relay import Files
-from nearhit.recon.job.run_report import RunReport, Tally
-from nearhit.recon.job.spec import JobSpec, read_spec
+from nearhit.recon.job.run_report import Tally
+from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.admission import agree_on_budget
 from nearhit.recon.solve.entries.borrowed_memory import BorrowedMemory
 from nearhit.recon.solve.normal import Normal
-from nearhit.recon.solve.output import write_and_measure
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.start.data_term import compute_data_term
@@ -34,6 +32,7 @@ from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
 from nearhit.recon.start.refill import Refill
 from nearhit.recon.worker.examination import Examination
 from nearhit.recon.worker.file_stalls import FileStalls
+from nearhit.recon.worker.finishing import Finishing
 from nearhit.recon.worker.previews import Previews
 from nearhit.recon.worker.saving import CONSTANT, Order, Saving
 from nearhit.recon.worker.team import Team
@@ -45,8 +44,6 @@ from nearhit.state.saves.saver import Saver
 _BEAT = 0.2
 _EXCHANGING = ("planes", "halo")
 """The phases in which the solver waits for the links."""
-_Usage = tuple[int, int, list[str]]
-"""A worker's peak memory, the bytes that it sent, and the files that it keeps."""
 
 RECOVERABLE = (MeshBroken, Fenced, StateLost, RegistryUnavailable, ConnectionError, TimeoutError)
 """Failures that end the epoch but not the job. The next election finds out what is really lost."""
@@ -235,53 +232,14 @@ class Epoch:
                 return
 
     def _finish(self) -> None:
-        workspace, mesh = self._workspace, self._mesh
         self._progress.state = "writing"
-        with workspace.timer.timed("write"):
-            # A command that has attached since may have asked for the volumes in another way.
-            latest = read_spec(self._ledger.spec()) if self._leads else None
-            self._spec = mesh.share(latest, JobSpec).settle(self._spec.settled)
-            self._files = Files(self._spec, self._job_records, self._cluster.secret, mesh)
-            parts, misfit = write_and_measure(
-                workspace, self._spec, self._files, self._findings, self._solver.volumes
-            )
-            peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
-            usage = mesh.gather((peak, mesh.bytes_sent, parts), _Usage)
-        if self._leads:
-            with workspace.timer.timed("last save"):
-                if self._saving.owes_a_save():
-                    self._saving.wait()
-            with workspace.timer.timed("write"):
-                self._post("finishing")
-                for number in range(len(self._spec.gathered)):
-                    self._files.finish(number)
-            self._files.announce(self._report(usage, misfit))
-            self._post("done")
-            self._ledger.set_status(self._record.epoch, "done")
-        mesh.barrier()
+        Finishing(
+            self._cluster, self._job, self._record.epoch, self._team, self._workspace,
+            self._findings, self._saving, self._use_files, self._post,
+        ).run(self._spec, self._solver, self._tally)  # fmt: skip
 
-    def _report(self, usage: list[_Usage], misfit: float | None) -> RunReport:
-        spec = self._spec
-        return RunReport(
-            **msgspec.structs.asdict(self._tally),
-            job=self._job,
-            scan=spec.source.path,
-            volumes=[volume.path for volume in spec.gathered]
-            + [part for _, _, parts in usage for part in parts],
-            iterations=spec.problem.iterations,
-            saved=self._saving.saved,
-            resumed_from=[recovery.iteration for recovery in self._team.recoveries],
-            recoveries=self._team.recoveries,
-            save_seconds=self._saving.seconds,
-            nodes=self._mesh.size,
-            cache=spec.problem.tolerance is not None,
-            misfit=misfit,
-            parameters=dict(spec.solved_volumes[0].parameters),
-            phases=dict(self._workspace.timer.seconds),
-            peak_memory=max(peak for peak, _, _ in usage),
-            bytes_sent=sum(sent for _, sent, _ in usage),
-            notices=[self._saving.notice] if self._saving.notice else [],
-        )
+    def _use_files(self, files: Files) -> None:
+        self._files = files
 
     def _beat(self) -> None:
         while not self._mesh.ended.is_set():
