@@ -17,6 +17,7 @@ def demo(
     nodes: Annotated[int | None, Option(min=1, show_default="sized to the machine")] = None,
 ) -> None:
     """Simulate a scan, solve it on a local cluster with and without the cache, and compare."""
+    from nearhit import outputs
     from nearhit.cli.progress import progress_bar
     from nearhit.errors import NearhitError
     from nearhit.lamino.simulation.scan import Simulation, Simulator
@@ -33,6 +34,11 @@ def demo(
         raise NearhitError(f"cannot make the folder {folder}: {error.strerror}") from None
     scan, picture = folder / "demo-scan.h5", folder / "demo.png"
     volumes = {name: folder / f"demo-{name}.h5" for name in ("exact", "cached")}
+    outputs.refuse_another_kind(scan, "simulated scan", "--folder")
+    outputs.check(picture, "picture", "--folder")
+    for path in volumes.values():
+        outputs.refuse_another_kind(path, "h5 volume", "--folder")
+        outputs.check(path.with_suffix(".json"), "report", "--folder")
     print(f"Simulating a {size} x {size} x {simulator.slices} chip, tilted by {_TILT:g} degrees")
     write_scan(simulator, scan)
 

@@ -42,6 +42,7 @@ def preview(
     out: Annotated[Path, typer.Option(metavar="PICTURE.png", help="The picture to write.")],
 ) -> None:
     """Draw three central slices of a running job."""
+    from nearhit import outputs
     from nearhit.cli.html.figures import draw_preview
     from nearhit.cluster.handle import Cluster
     from nearhit.errors import NearhitError
@@ -49,11 +50,9 @@ def preview(
 
     if out.suffix.lower() != ".png":
         raise NearhitError(f"--out must name a .png file, not {out}")
+    outputs.check(out, "picture", "--out")
     fetched = fetch_preview(Cluster.open(cluster), job)
-    try:
-        out.write_bytes(draw_preview(fetched))
-    except OSError as error:
-        raise NearhitError(f"cannot write {out}: {error.strerror}") from None
+    outputs.write(out, draw_preview(fetched), "picture", "--out")
     print(f"wrote {out}, after iteration {fetched.iteration}")
 
 

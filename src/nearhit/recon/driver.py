@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from nearhit import outputs
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership.member import Member
@@ -165,8 +166,8 @@ class _Run:
     def ticket(self) -> Ticket | None:
         if not self._options.cluster:
             return None
-        outputs = tuple(volume.path for volume in self._spec.gathered)
-        return Ticket(self._job, outputs, OutputDisk.of(self._spec), self._most_nodes)
+        paths = tuple(volume.path for volume in self._spec.gathered)
+        return Ticket(self._job, paths, OutputDisk.of(self._spec), self._most_nodes)
 
     def unwritten(self) -> list[writing.VolumeSpec]:
         """The volumes, less any that the job published just before it was interrupted."""
@@ -233,23 +234,16 @@ def _rival(job: str) -> str:
 
 def _write_report(path: Path, report: RunReport) -> None:
     try:
-        path.write_bytes(msgspec.json.format(msgspec.json.encode(report)))
-    except OSError as error:
-        raise NearhitError(
-            f"the volume is finished, but cannot write the report {path}: {error.strerror}"
-        ) from None
+        content = msgspec.json.format(msgspec.json.encode(report))
+        outputs.write(path, content, "report", "--report")
+    except NearhitError as error:
+        raise NearhitError(f"{error} (the volume is finished)") from None
 
 
 def _check_report(path: Path, others: list[str]) -> None:
     if path.resolve() in [Path(other).resolve() for other in others]:
         raise NearhitError(f"--report {path} would replace the scan or the volume")
-    try:
-        existed = path.exists()
-        path.open("ab").close()
-        if not existed:
-            path.resolve().unlink()  # if it is a link, the link is the user's
-    except OSError as error:
-        raise NearhitError(f"cannot write the report {path}: {error.strerror}") from None
+    outputs.check(path, "report", "--report")
 
 
 def _facing(nodes: list[Member]) -> str:

@@ -11,12 +11,12 @@ from pathlib import Path
 
 import msgspec
 
+from nearhit.outputs import VOXEL_VALUES
 from nearhit.scans.volumes import pyramid
 from nearhit.scans.volumes.spec import SaveFormat, VolumeSpec
 
 DATASET = "/exchange/data"
 PARAMETERS_FILE = "parameters.json"
-VALUES = "attenuation per pixel"
 
 
 def slice_file(volume: Path, format: SaveFormat, z: int, level: int = 0) -> Path:
@@ -36,7 +36,7 @@ def create_empty(spec: VolumeSpec, volume: Path) -> int:
 
 def _description(spec: VolumeSpec) -> dict[str, object]:
     parameters = msgspec.to_builtins(spec.parameters)
-    return {"values": VALUES, "pixel_size_um": spec.pixel_size, "parameters": parameters}
+    return {"values": VOXEL_VALUES, "pixel_size_um": spec.pixel_size, "parameters": parameters}
 
 
 def _write_json(path: Path, content: object) -> None:
@@ -58,7 +58,7 @@ def _hdf5(spec: VolumeSpec, volume: Path) -> int:
         data = h5py.Dataset(
             h5py.h5d.create(group.id, b"data", h5py.h5t.IEEE_F32LE, space, dcpl=properties)
         )
-        data.attrs.update(axes="z:y:x", description=VALUES)
+        data.attrs.update(axes="z:y:x", description=VOXEL_VALUES)
         if spec.pixel_size:
             data.attrs["element_size_um"] = [spec.pixel_size] * 3  # the name that Fiji reads
         return int(data.id.get_offset())

@@ -19,6 +19,7 @@ import numpy as np
 import xxhash
 from msgspec.structs import replace
 
+from nearhit import outputs
 from nearhit.cluster.disk import nfs
 from nearhit.cluster.disk.files import sync_folder
 from nearhit.errors import NearhitError
@@ -112,14 +113,17 @@ def _check_replaceable(spec: VolumeSpec) -> None:
         others = {name for name in names if not _REPLACEABLE.fullmatch(name)}
         marker, own = PARAMETERS_FILE, {PARAMETERS_FILE}
         if spec.format == "zarr":
-            marker, own = ".zgroup", {str(level) for level in range(max(len(others), 1))}
-        if spec.format == "h5" or marker not in names or others != own:
+            marker, own = ".zattrs", {str(level) for level in range(max(len(others), 1))}
+        ours = others == own and outputs.is_a(target / marker, "volume description")
+        if spec.format == "h5" or not ours:
             raise NearhitError(
                 f"{target} is a folder that holds something other than a {spec.format} volume; "
                 "choose another --out"
             )
     elif not target.is_file():
         raise NearhitError(f"{target} is not a plain file; choose another --out")
+    else:
+        outputs.refuse_another_kind(target, "h5 volume", "--out")
     if not spec.overwrite:
         raise NearhitError(f"{target} already exists; pass --overwrite to replace it")
 
