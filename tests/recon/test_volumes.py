@@ -8,6 +8,8 @@ import pytest
 import nearhit
 from nearhit import NearhitError
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.scans.volumes.formats import create_empty
+from nearhit.scans.volumes.spec import VolumeSpec
 from tests.recon.jobs import TILT, distance, read, simulate
 
 
@@ -96,10 +98,11 @@ def test_bad_options_are_named_and_leave_nothing_behind(scan, tmp_path, options,
 
 
 def test_an_existing_volume_is_kept_unless_asked(scan, tmp_path):
-    (tmp_path / "v.h5").write_text("precious")
+    create_empty(VolumeSpec("v.h5", "h5", (2, 4, 4)), tmp_path / "v.h5")
+    precious = (tmp_path / "v.h5").read_bytes()
     with pytest.raises(NearhitError, match="--overwrite"):
         solve(scan, tmp_path / "v.h5", nodes=2)
-    assert (tmp_path / "v.h5").read_text() == "precious"
+    assert (tmp_path / "v.h5").read_bytes() == precious
     assert solve(scan, tmp_path / "v.h5", nodes=2, iterations=2, overwrite=True)[0].any()
 
 
