@@ -11,7 +11,6 @@ AROUND_DEADLINE = 1000
 """The recorder's clock also covers calling and returning."""
 OVERDUE_SHARE = 0.01
 STALL = 50_000
-BLEND_ROUNDING = 1e-5
 
 
 def check(history, figures):
@@ -21,9 +20,9 @@ def check(history, figures):
         yield Violation("failures are misses", f"client {event.rank} raised {event.error}")
     for event in history.of("reuse"):
         figures["solver hits"] += len(event.misfits)
-        if wrong := [misfit for misfit in event.misfits if not misfit <= BLEND_ROUNDING]:
-            what = f"{len(wrong)} planes on {event.node} are no blend of computed results"
-            yield Violation("intact hit", f"{what}: off by {max(wrong):.2g} at {event.t:.3f}")
+        if wrong := [misfit for misfit in event.misfits if misfit]:
+            what = f"{len(wrong)} planes on {event.node} are not as they were computed"
+            yield Violation("intact hit", f"{what}, at {event.t:.3f}")
 
 
 def _answers(history, figures):

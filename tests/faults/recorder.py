@@ -232,7 +232,7 @@ def _(module):
 def _(module):
     @around(module.SplitOperator, "apply")
     def _(apply, self, keys, out, compute, pool=None, stream=0, stages=None):
-        """A hit must be an earlier result of its plane, or a blend of the last few."""
+        """A hit must be an earlier result of its plane, bit for bit."""
         # The copies suit only small jobs, and packed results never pass through `out`.
         if RIG not in os.environ or not out.size:
             return apply(self, keys, out, compute, pool, stream, stages)
@@ -279,14 +279,7 @@ def _(module):
 def _misfit(answer, results):
     import numpy as np
 
-    if any(np.array_equal(answer, result) for result in results):
-        return 0
-    results = [result for result in results if len(result) == len(answer)]  # whole, or in 16 bits
-    if not results or not np.isfinite(answer).all():
-        return 1
-    basis, answer = np.array(results).T, answer.astype(float)
-    left = answer - basis @ np.linalg.lstsq(basis, answer, rcond=None)[0]
-    return float(np.linalg.norm(left) / np.linalg.norm(basis, axis=0).max())
+    return int(not any(np.array_equal(answer, result) for result in results))
 
 
 if __name__ == "__main__":

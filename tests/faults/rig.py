@@ -44,7 +44,7 @@ class Rig(ExitStack):
         self._trap_numbers, self._gate = count(), 0
         for part in ("traps", "fired", "logs"):
             (folder / part).mkdir(parents=True)
-        names = "seed", "blend", "plant", "groups", "offload", "queued", "wide_planes"
+        names = "seed", "plant", "groups", "offload", "queued", "wide_planes"
         settings = {name: getattr(scenario, name) for name in names}
         self._write("settings.json", json.dumps(settings))
         self.note = history.Writer(folder / "history")

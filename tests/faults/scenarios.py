@@ -48,7 +48,6 @@ class Scenario:
     """For all processes together."""
     scan: str = "chip"
     cached: bool = False
-    blend: bool = False
     save_every: int | None = 3
     clients: int = 2
     plant: str | None = None
@@ -141,6 +140,11 @@ def scenario(seed):
     return _first_set(seed) if seed < HARDER_FROM else _harder(seed)
 
 
+def _save_every(chance, default=False):
+    chance.random()  # unused, but without this draw every seed would stand for another scenario
+    return None if default else chance.randint(1, 4)
+
+
 def _wide(seed):
     """Detours need four nodes, and uneven rows two hosts."""
     chance, kind = random.Random(seed), _WIDE[(seed - WIDE_FROM) % len(_WIDE)]
@@ -171,8 +175,7 @@ def _of_teams(seed):
         sockets=chance.random() < 0.5,
         scan=chance.choice(list(SCANS)),
         cached=chance.random() < 0.5,
-        blend=chance.random() < 0.5,
-        save_every=chance.randint(1, 4),
+        save_every=_save_every(chance),
         clients=chance.choice((0, 2)),
     )
 
@@ -190,8 +193,7 @@ def _harder(seed):
         sockets=chance.random() < 0.5,
         scan=chance.choice(list(SCANS)),
         cached="offload" not in hardship and chance.random() < 0.5,
-        blend=chance.random() < 0.5,
-        save_every=chance.randint(1, 4),
+        save_every=_save_every(chance),
         clients=0,
     )
     return replace(drawn, **hardship | (HARDSHIPS[0] if first == ("kill_in_exchange",) else {}))
@@ -232,7 +234,6 @@ def _first_set(seed):
         memory="1G" if venue != "private" and chance.random() < 0.15 else None,
         scan=chance.choice(list(SCANS)),
         cached="flip_arenas" in kinds or chance.random() < 0.5,
-        blend=chance.random() < 0.5,
-        save_every=None if default_saving else chance.randint(1, 4),
+        save_every=_save_every(chance, default_saving),
         clients=0 if venue == "private" else min(nodes, 3),
     )

@@ -12,7 +12,7 @@ SHORT = {
     "paused while finishing": Scenario((("pause_at_the_end", "volume.finished"),), clients=0),
     "undisturbed": Scenario((("saves",), ("lookups",)), cached=True),
     "leader killed twice": Scenario(
-        (("kill", "node", "leader"), ("kill", "worker", "leader")), cached=True, blend=True
+        (("kill", "node", "leader"), ("kill", "worker", "leader")), cached=True
     ),
     "leader paused": Scenario((("pause", "node", "leader"),), sockets=True, scan="wide"),
     "late commit": Scenario((("late_commit",),), clients=0),

@@ -46,7 +46,7 @@ def install(rig, note):
                 _act(trap["action"], rig / "traps" / name, subject, chance)
 
     _add_steps(rig, reach, note)
-    _insist_on_reuse(settings["blend"])
+    _insist_on_reuse()
     _act_large(settings["groups"], settings["offload"], settings["queued"])
     if settings["wide_planes"]:
         _act_wide(note)
@@ -258,12 +258,9 @@ def _spread_saves():
     on_import("nearhit.state.saves.saver")(lambda module: setattr(module, "LEAST_SPREAD_PACK", 1))
 
 
-def _insist_on_reuse(blend):
+def _insist_on_reuse():
     """At these sizes the cost rule would step aside, and leave the cache untested."""
 
     @on_import("nearhit.cache.client")
     def _(module):
         around(module, "connect")(lambda connect, *a, **k: connect(*a, **k | {"cost_rule": False}))
-        around(module.Cache, "split_operator")(
-            lambda make, *a, **k: make(*a, **k | {"blend": blend})
-        )
