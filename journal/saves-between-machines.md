@@ -1,5 +1,7 @@
 # Saves between machines: fewer, spread out, and not compressed
 
+"When to save" and "Giving way" have been replaced by [less to redo](less-to-redo.md).
+
 ## The problem
 
 At 2048³ on 64 machines a save took 60 to 145 s over one connection, and slowed iterations from 3.5

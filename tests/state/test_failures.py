@@ -290,8 +290,9 @@ def no_space():
 
 @pytest.mark.parametrize("step", ["pack.opened", "pack.writing", "pack.written"])
 @pytest.mark.parametrize("full", ["n0", "n1"])
-def test_a_full_disk_is_bypassed_or_else_named(rig, hooks, step, full):
-    savers = rig.new_epoch()
+@pytest.mark.parametrize("memory", [0, 1 << 20])
+def test_a_full_disk_is_bypassed_or_else_named(rig, hooks, step, full, memory):
+    savers = rig.new_epoch(memory=memory)
     hooks.append(on_disk(rig, full, step, no_space))
     manifest = rig.save(savers, 1)
     assert all(set(tile.holders) == set(rig.nodes) - {full} for tile in manifest.tiles)
@@ -302,6 +303,17 @@ def test_a_full_disk_is_bypassed_or_else_named(rig, hooks, step, full):
     assert not list(rig.folder.parent.rglob("*.part"))
     hooks.clear()
     assert rig.resume()[1].iteration == 1
+
+
+def test_tiles_that_can_be_staged_nowhere_are_safe_before_the_solver_goes_on(rig, hooks):
+    saver, tiles = rig.new_epoch(memory=0)[0], rows_at(1)
+    hooks.append(on_disk(rig, "n0", "pack.opened", no_space))
+    packs = saver.stage_all(1, tiles, None)
+    for tile in tiles.values():
+        tile[:] = 0
+    saver.commit(1, saver.secure_all(packs), b"meta 1")
+    rig.wipe("n1")
+    rig.resume(repair=False)
 
 
 def test_a_failed_other_host_is_not_replaced_by_a_copy_on_this_one(make_rig, hooks):

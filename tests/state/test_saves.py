@@ -274,16 +274,6 @@ def test_writes_that_stall_together_are_all_abandoned(make_rig, spread, hooks, m
     assert own.packs() == []  # their memory may have held the next save by then
 
 
-@pytest.mark.parametrize(("hosts", "gives_way"), [("ab", True), ("aa", False)])
-def test_a_save_gives_way_on_a_link_but_not_for_ever(make_rig, hosts, gives_way):
-    rig, looks = make_rig(hosts), []
-    team = list(rig.nodes.values())
-    epoch = rig.ledger.raise_epoch(rig.ledger.read(), b"team").epoch
-    saver = Saver(rig, JOB, epoch, team[0], team, None, 1 << 20, lambda: not looks.append(1))
-    assert rig.save([saver], 1).tiles[0].holders == ("n0", "n1")
-    assert (len(looks) > 10) == gives_way
-
-
 def test_loading_uses_both_holders_but_not_one_that_has_left_the_team(make_rig, monkeypatch):
     rig, asked, session = make_rig("abc"), set(), Peers.session
     first, _, third = rig.new_epoch()

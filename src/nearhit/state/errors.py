@@ -11,5 +11,9 @@ class SaveDelayed(NearhitError):
     """This save did not reach two disks. The last save stands, and a later one may succeed."""
 
 
+class DiskFailed(NearhitError):
+    """This node's own disk can't hold what the solve needs there. Other nodes' disks may."""
+
+
 class StateLost(NearhitError):
     """No intact copy of something in the last save can be reached."""

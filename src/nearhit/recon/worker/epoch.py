@@ -42,8 +42,6 @@ from nearhit.state.records import JobRecord
 from nearhit.state.saves.saver import Saver
 
 _BEAT = 0.2
-_EXCHANGING = ("planes", "halo")
-"""The phases in which the solver waits for the links."""
 
 RECOVERABLE = (MeshBroken, Fenced, StateLost, RegistryUnavailable, ConnectionError, TimeoutError)
 """Failures that end the epoch but not the job. The next election finds out what is really lost."""
@@ -98,7 +96,6 @@ class Epoch:
             saver = Saver(
                 self._cluster, self._job, self._record.epoch, self._node, self._team.members,
                 workspace.pager, workspace.budget.snapshot,
-                lambda: workspace.timer.current in _EXCHANGING,
             )  # fmt: skip
             stack.callback(saver.close)
             cache = None

@@ -9,9 +9,8 @@ tiles over from the previous one. What it doesn't list, and is older than it, is
 """
 
 import threading
-import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from concurrent.futures import Executor
 from contextlib import contextmanager, suppress
 from itertools import zip_longest
@@ -28,7 +27,7 @@ from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
 from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers, cause
 from nearhit.state.disks.protocol import Disk
-from nearhit.state.disks.store import PackStore, handoff_store, new_pack_name, shared_stores
+from nearhit.state.disks.store import PackStore, handoff_store, shared_stores
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.ledger import Ledger
 from nearhit.state.offload.pager import Pager
@@ -43,9 +42,6 @@ from nearhit.state.steps import Step, reached
 LEAST_SPREAD_PACK = 32 << 20
 _BLOCKS_A_READER = 8
 _READERS_A_CORE = 2
-_GIVE_WAY_SECONDS = 0.25
-"""The longest that a block waits for the link, so that a job that always uses it still saves."""
-_GIVE_WAY_LOOKS = 50
 _LOOK_SECONDS = 5.0
 
 
@@ -53,7 +49,6 @@ class Saver:
     """One node's part in the saves of one epoch.
 
     Tiles are staged in memory if they fit in `snapshot_memory`, and otherwise on this node's disk.
-    What goes to another host gives way while `link_is_needed()`.
     """
 
     def __init__(
@@ -65,7 +60,6 @@ class Saver:
         team: list[Member],
         pager: Pager | None = None,
         snapshot_memory: int = 0,
-        link_is_needed: Callable[[], bool] = lambda: False,
     ) -> None:
         self._cluster = cluster
         self._ledger = Ledger(cluster.registry, job)
@@ -80,7 +74,6 @@ class Saver:
         self._peers = Peers(cluster.secret, record.run, epoch)
         self._own_disk = OwnDisk(self._peers.check_open)
         self._pager = pager
-        self._link_is_needed = link_is_needed
         self._snapshots = Snapshots(snapshot_memory)
         self._team = {member.name for member in team}
         self._placement = Placement(map(disk_of, team))
@@ -111,12 +104,13 @@ class Saver:
     ) -> list[Staged]:
         """Deal the tiles out into a pack for each partner, if there are enough of them."""
         size = sum(as_array(tile).nbytes for tile in tiles.values())
-        partners = len(self._placement.partners(self._me))
-        count = max(min(partners, size // LEAST_SPREAD_PACK, len(tiles)), 1)
+        partners = self._placement.partners(self._me)
+        count = max(min(len(partners), size // LEAST_SPREAD_PACK, len(tiles)), 1)
         packs: list[Staged] = []
         try:
             for first in range(count):
-                packs.append(self.stage(iteration, dict([*tiles.items()][first::count]), pool))
+                share = dict([*tiles.items()][first::count])
+                packs.append(self.stage(iteration, share, pool, *partners[first : first + 1]))
         except BaseException:
             for staged in packs:
                 staged.release()
@@ -134,15 +128,28 @@ class Saver:
                 staged.release()
         return [tile for tiles in secured for tile in tiles]
 
-    def stage(self, iteration: int, tiles: Mapping[str, Buffer], pool: Executor | None) -> Staged:
-        """Copy the tiles into one pack, after which the caller may change them."""
-        staged = Staged(self._store, new_pack_name(self._epoch, iteration), self._epoch, iteration)
+    def stage(
+        self,
+        iteration: int,
+        tiles: Mapping[str, Buffer],
+        pool: Executor | None,
+        partner: Disk | None = None,
+    ) -> Staged:
+        """Copy the tiles into one pack, after which the caller may change them.
+
+        If neither memory nor this node's disk has room, they go straight to two other disks, of
+        which `partner` is tried first.
+        """
+        staged = Staged(self._store, self._epoch, iteration, tiles, self._pager)
         try:
-            staged.fill(tiles, self._snapshots, pool, self._pager)
-        except BaseException as error:
+            try:
+                staged.fill(self._snapshots, pool)
+            except OSError as error:
+                staged.release()
+                staged = Staged(self._store, self._epoch, iteration, tiles, self._pager)
+                self._place(staged, partner, {self._me.node: cause(error)})
+        except BaseException:
             staged.release()
-            if isinstance(error, OSError):
-                raise SaveDelayed(f"{self._me.node}: {cause(error)}") from None
             raise
         self._reached("save.staged", iteration)
         return staged
@@ -153,19 +160,10 @@ class Saver:
         The second copy is tried first on `partner`, or else on the next disk in the ring.
         After `SaveDelayed`, call again or call `staged.release()`.
         """
-        holders: list[Disk] = []
-        problems: dict[str, str] = {}
-        self._place(staged, partner, holders, problems)
-        if not self._placement.enough(holders):
-            self._refresh_placement()
-            self._place(staged, partner, holders, problems)
-        self._peers.check_open()
-        if not self._placement.enough(holders):
-            raise SaveDelayed(self._placement.shortfall(problems))
-        staged.release()
-        nodes = tuple(disk.node for disk in holders)
-        self._reached("save.secured", staged.iteration, pack=staged.pack, holders=nodes)
-        return [replace(tile, holders=nodes).sealed() for tile in staged.tiles]
+        if not staged.holders:
+            self._place(staged, partner, {})
+        self._reached("save.secured", staged.iteration, pack=staged.pack, holders=staged.holders)
+        return [replace(tile, holders=staged.holders).sealed() for tile in staged.tiles]
 
     def commit(self, iteration: int, tiles: list[Tile], meta: bytes) -> Manifest:
         """Make `tiles` and `meta` the job's last save, and delete what it replaces."""
@@ -275,7 +273,20 @@ class Saver:
         """Cancel whatever is in flight, which then raises `SaveDelayed`."""
         self._peers.close()
 
-    def _place(
+    def _place(self, staged: Staged, partner: Disk | None, problems: dict[str, str]) -> None:
+        """Put the pack on two disks that have no known `problems`, and release it."""
+        holders: list[Disk] = []
+        self._write(staged, partner, holders, problems)
+        if not self._placement.enough(holders):
+            self._refresh_placement()
+            self._write(staged, partner, holders, problems)
+        self._peers.check_open()
+        if not self._placement.enough(holders):
+            raise SaveDelayed(self._placement.shortfall(problems))
+        staged.holders = tuple(disk.node for disk in holders)
+        staged.release()
+
+    def _write(
         self, staged: Staged, partner: Disk | None, holders: list[Disk], problems: dict[str, str]
     ) -> None:
         """Write here and to a partner at once, then to other disks in place of any that fails."""
@@ -287,7 +298,7 @@ class Saver:
                         self._own_disk.keep(staged)
                     else:
                         with self._peers.session(disk) as session:
-                            contents = staged.contents(lambda: self._give_way(disk))
+                            contents = staged.contents(self._peers.check_open)
                             session.put(staged.pack, staged.size, contents)
             except OSError as error:
                 problems[disk.node] = cause(error)
@@ -311,19 +322,10 @@ class Saver:
             parallel_map(write, chosen, FAN_OUT)
         holders.sort(key=lambda disk: disk.id != self._me.id)
 
-    def _give_way(self, disk: Disk) -> None:
-        """Before each block for `disk`."""
-        for _ in range(_GIVE_WAY_LOOKS):
-            if disk.host == self._me.host or not self._link_is_needed():
-                break
-            time.sleep(_GIVE_WAY_SECONDS / _GIVE_WAY_LOOKS)
-        self._peers.check_open()
-
     def _store_manifest(self, manifest: Manifest) -> Tile:
         encoded = msgspec.json.encode(manifest)
-        iteration = manifest.iteration
-        staged = Staged(self._store, new_pack_name(self._epoch, iteration), self._epoch, iteration)
-        staged.fill({"manifest": encoded}, Snapshots(len(encoded)), None, None)
+        staged = Staged(self._store, self._epoch, manifest.iteration, {"manifest": encoded})
+        staged.fill(Snapshots(len(encoded)), None)
         return self.secure(staged)[0]
 
     def _collect(self, iteration: int, keep: frozenset[str]) -> None:

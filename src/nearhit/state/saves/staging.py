@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 
 from nearhit.parallel import parallel_map
-from nearhit.state.disks.store import PackStore
+from nearhit.state.disks.store import PackStore, new_pack_name
 from nearhit.state.offload.pager import Pager
 from nearhit.state.packs import (
     EXTENT_SIZE,
@@ -117,86 +117,98 @@ class Snapshots:
 
 
 class Staged:
-    """A checksummed copy of some tiles, laid out as a pack.
+    """Some tiles, laid out as a pack.
 
-    It is in memory if `snapshots` has room, and otherwise on this node's disk, not yet synced.
+    `fill` copies them: to memory if `snapshots` has room, and otherwise to this node's disk, not
+    yet synced. Until then they are read from the caller's arrays, which must not change.
     """
 
-    def __init__(self, store: PackStore, pack: str, epoch: int, iteration: int) -> None:
-        self.pack = pack
+    def __init__(
+        self,
+        store: PackStore,
+        epoch: int,
+        iteration: int,
+        tiles: Mapping[str, Buffer],
+        pager: Pager | None = None,
+    ) -> None:
+        self.pack = new_pack_name(epoch, iteration)
         self.iteration = iteration
         self.size = PAGE
-        self.tiles: list[Tile] = []
+        self.holders: tuple[str, ...] = ()
+        """The nodes that have made it durable, once they are enough."""
         self._store = store
         self._epoch = epoch
-        self._blocks: list[Block] = []
+        self._places: dict[str, range] = {}  # where each tile's extents start
+        placed = {}
+        for name, buffer in tiles.items():
+            if (array := as_array(buffer)).size:
+                placed[self.size] = array
+            self._places[name] = range(self.size, self.size + array.nbytes, EXTENT_SIZE)
+            self.size += whole_pages(array.nbytes)
+        self._arrays: Arrays | None = Arrays(placed, pager)
+        self._blocks = list(
+            blocks(
+                Extent(start, min(EXTENT_SIZE, place.stop - start))
+                for place in self._places.values()
+                for start in place
+            )
+        )
         self._memory: memoryview | None = None
         self._snapshots: Snapshots | None = None
         self._writer: PackWriter | None = None
         self._reader: PackReader | None = None
         self._durable = False
 
-    def fill(
-        self,
-        tiles: Mapping[str, Buffer],
-        snapshots: Snapshots,
-        pool: Executor | None,
-        pager: Pager | None,
-    ) -> None:
-        places: dict[str, tuple[int, np.ndarray]] = {}
-        for name, buffer in tiles.items():
-            places[name] = (self.size, array := as_array(buffer))
-            self.size += whole_pages(array.nbytes)
-        arrays = Arrays({offset: a for offset, a in places.values() if a.size}, pager)
-        padding = self.size - sum(array.nbytes for _, array in places.values())
+    @property
+    def tiles(self) -> list[Tile]:
+        """Their checksums are known once they have been copied or sent."""
+        sums = {e.offset: e.checksum for block in self._blocks for e in block.extents}
+        return [
+            Tile(name, p.stop - p.start, self.pack, p.start, tuple(map(sums.__getitem__, p)))
+            for name, p in self._places.items()
+        ]
+
+    def fill(self, snapshots: Snapshots, pool: Executor | None) -> None:
+        padding = self.size - sum(place.stop - place.start for place in self._places.values())
         self._snapshots, self._memory = snapshots, snapshots.borrow(self.size, padding)
         if self._memory is None:
             self._writer = self._store.writer(self.pack, self.size, self._epoch)
             self._reader = PackReader(self._writer.partial)
         local: Any = threading.local()
 
-        def take(block: Block) -> Block:
+        def copy(number: int) -> None:
+            offset = self._blocks[number].offset
             if self._memory is not None:
-                data = self._memory[block.offset :][: block.size]
-            else:
+                self._take(number, self._memory[offset:])
+            elif self._writer:
                 local.buffer = getattr(local, "buffer", None) or aligned_buffer()
-                data = local.buffer[: block.size]
-            arrays.copy(block, data, to_arrays=False)
-            if self._writer:
-                self._writer.write(block.offset, data)
-            return Block(
-                [e._replace(checksum=checksum(block.part(data, e))) for e in block.extents]
-            )
+                self._writer.write(offset, self._take(number, local.buffer))
 
-        def starts(offset: int, array: np.ndarray) -> range:
-            return range(offset, offset + array.nbytes, EXTENT_SIZE)
-
-        extents = (
-            Extent(start, min(EXTENT_SIZE, offset + array.nbytes - start))
-            for offset, array in places.values()
-            for start in starts(offset, array)
-        )
-        self._blocks = parallel_map(take, blocks(extents), pool)
-        sums = {e.offset: e.checksum for block in self._blocks for e in block.extents}
-        self.tiles = [
-            Tile(name, array.nbytes, self.pack, offset, tuple(map(sums.__getitem__, where)))
-            for name, (offset, array) in places.items()
-            for where in [starts(offset, array)]
-        ]
+        parallel_map(copy, range(len(self._blocks)), pool)
+        self._arrays = None
 
     def contents(self, check: Callable[[], None]) -> Iterator[tuple[Block, memoryview]]:
         """Each block with its bytes, valid until the next. `check` may raise between them."""
-        memory, reader = self._memory, self._reader
-        if memory is None and reader is None:
-            raise ValueError("These tiles have been released")
-        buffer = aligned_buffer()
-        for block in self._blocks:
+        memory, reader, buffer = self._memory, self._reader, aligned_buffer()
+        for number, block in enumerate(self._blocks):
             check()
             if memory is not None:
-                yield block, memory[block.offset :][: block.size]
+                data = memory[block.offset :][: block.size]
             elif reader is not None:
-                reader.read(block.offset, buffer[: block.size])
-                yield block, buffer[: block.size]
+                reader.read(block.offset, data := buffer[: block.size])
+            else:
+                data = self._take(number, buffer)
+            yield self._blocks[number], data
+
+    def _take(self, number: int, buffer: memoryview) -> memoryview:
+        """Copy a block from the caller's arrays into `buffer`, and note its checksums."""
+        if self._arrays is None:
+            raise ValueError("These tiles have been released")
+        block = self._blocks[number]
+        self._arrays.copy(block, data := buffer[: block.size], to_arrays=False)
+        extents = [e._replace(checksum=checksum(block.part(data, e))) for e in block.extents]
+        self._blocks[number] = Block(extents)
+        return data
 
     def keep_here(self, check: Callable[[], None], before_sync: Callable[[], None]) -> None:
         """Make the copy on this node's disk durable, unless one of the callbacks raises."""
@@ -219,6 +231,7 @@ class Staged:
 
     def release(self) -> None:
         """Free the memory or the unsynced file. Copies that are already durable stay."""
+        self._arrays = None
         memory, self._memory = self._memory, None
         reader, self._reader = self._reader, None
         if memory is not None and self._snapshots:
