@@ -1,5 +1,6 @@
 """Faults that end, pause or cut off processes. `data_faults` has the rest."""
 
+import re
 import signal
 import time
 
@@ -7,6 +8,8 @@ import psutil
 
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership import roster
+from nearhit.recon.worker.team import Team
+from nearhit.state.ledger import Ledger
 from tests.faults.disks import Disks
 from tests.faults.pacing import (
     TWO_SAVES,
@@ -96,6 +99,40 @@ def stick_in_epoch(rig, chance):
     rig.signal(rig.family(other, "worker"), signal.SIGKILL)
     rig.wait(lambda: not rig.alive([stuck]), "the stuck worker to be replaced")
     goes_on(rig)
+
+
+def _recovers_naming(rig, name, epoch):
+    rig.wait(lambda: rig.epoch() > epoch, "a new epoch")
+    goes_on(rig)
+    record = Ledger(Cluster.open(rig.cluster).registry, rig.job()).read()
+    reasons = [recovery.reason for recovery in Team.of(record).recoveries[epoch - 1 :]]
+    if [{*re.findall(r"node\d+", reason)} for reason in reasons] != [{name}]:
+        raise Broken("right node named", f"{name} failed once, and the reasons are {reasons}")
+
+
+def lose_error(rig, chance, where, who):
+    """Nothing reads an error in a `thread` or a `future`, so its work would never be done."""
+    name, epoch = victim(rig, chance, who), rig.epoch()
+    rig.trap("solver.step", f"fail in a {where}", node=name)
+    rig.release(2)
+    _recovers_naming(rig, name, epoch)
+
+
+def stand_still(rig, chance, who):
+    """A solver thread never comes back, while its worker goes on answering."""
+    name, epoch = victim(rig, chance, who), rig.epoch()
+    rig.trap("solver.step", "stall", node=name)
+    rig.release(2)
+    _recovers_naming(rig, name, epoch)
+
+
+def lose_scratch_disk(rig, chance, who):
+    """A node's disk has no more room for offloaded state. The others must go on without it."""
+    name, epoch = victim(rig, chance, who), rig.epoch()
+    trap = rig.trap("solver.step", "fail on the disk", node=name, times=None)
+    rig.release(2)
+    _recovers_naming(rig, name, epoch)
+    rig.clear(trap)
 
 
 def pause_everything(rig, chance):

@@ -213,7 +213,7 @@ def _(module):
     @around(module.Saving, "decide")
     def _(decide, self, iteration, *more):
         note("iteration", iteration=iteration, **self._saver.recorded_as)
-        reach("iteration", (iteration, self._mesh.ended))
+        reach("iteration", (iteration, self._mesh))
         return decide(self, iteration, *more)
 
     @around(module.Saving, "_in_background")

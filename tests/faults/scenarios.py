@@ -3,7 +3,8 @@
 Seeds take the entries of `CATALOGUE` in turn as their first fault, so any `len(CATALOGUE)` seeds
 in a row cover them all. Seeds from `HARDER_FROM` on take those of `HARDER` instead, under one
 more of `HARDSHIPS` each, and seeds from `TEAMS_FROM` on those of `OF_TEAMS`. Seeds from
-`WIDE_FROM` on have `wide_planes`. Everything else is drawn from the seed, but not the timing.
+`WIDE_FROM` on have `wide_planes`, and those from `QUIET_FROM` on a fault that ends no process.
+Everything else is drawn from the seed, but not the timing.
 """
 
 import random
@@ -129,10 +130,17 @@ _WIDE = [
     {"cached": True, "memory": "1G", "offload": "planes"},
     {"sockets": True},
 ]
-RUNS = 371
+
+QUIET_FROM = 371
+QUIET = _both(
+    ("lose_error", "thread"), ("lose_error", "future"), ("stand_still",), ("lose_scratch_disk",)
+)
+RUNS = 387
 
 
 def scenario(seed):
+    if seed >= QUIET_FROM:
+        return _quiet(seed)
     if seed >= WIDE_FROM:
         return _wide(seed)
     if seed >= TEAMS_FROM:
@@ -143,6 +151,20 @@ def scenario(seed):
 def _save_every(chance, default=False):
     chance.random()  # unused, but without this draw every seed would stand for another scenario
     return None if default else chance.randint(1, 4)
+
+
+def _quiet(seed):
+    chance = random.Random(seed)
+    return Scenario(
+        (QUIET[(seed - QUIET_FROM) % len(QUIET)], chance.choice(_FOR_ANY_JOB)),
+        seed,
+        nodes=chance.choice((4, 5)),
+        sockets=chance.random() < 0.5,
+        scan=chance.choice(list(SCANS)),
+        cached=chance.random() < 0.5,
+        save_every=_save_every(chance),
+        clients=0,
+    )
 
 
 def _wide(seed):

@@ -67,6 +67,9 @@ SHORT = {
         (("kill_in_exchange",),), sockets=True, groups=True, one_core=True, clients=0
     ),
     "stuck worker": Scenario((("stick_in_epoch",),), clients=0),
+    "quiet failures": Scenario(
+        (("lose_error", "thread", "member"), ("lose_scratch_disk", "leader")), clients=0
+    ),
     "all paused": Scenario((("pause_everything",),), nodes=4, spare=True, clients=0),
     "leader starved": Scenario((("starve", "leader"),), nodes=4, spare=True, clients=0),
     "offloaded": Scenario((("kill", "node", "member"),), memory="1G", offload="planes", clients=0),

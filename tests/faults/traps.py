@@ -17,9 +17,11 @@ import sys
 import threading
 import time
 import zlib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+from nearhit.clock import awake
 from tests.faults import history, plants
 from tests.faults.recorder import around, existing, on_import
 
@@ -37,9 +39,9 @@ def install(rig, note):
 
     def reach(step, subject=None):
         if step == "iteration":
-            iteration, ended = subject
-            while iteration >= int((rig / "gate").read_text()) and not ended.wait(0.02):
-                pass
+            iteration, mesh = subject
+            while iteration >= int((rig / "gate").read_text()) and not mesh.ended.wait(0.02):
+                mesh.silence.worked_at = awake()  # the gate stands for a long iteration
         for name in os.listdir(rig / "traps"):
             if trap := _claim(rig / "traps" / name, step):
                 note("trap", name=name, step=step, action=trap["action"])
@@ -91,6 +93,14 @@ def _act(action, trap, subject, chance):
             _keep_other_threads_from_running(STARVED_SECONDS)
         case "ENOSPC" | "EIO":
             raise OSError(getattr(errno, action), os.strerror(getattr(errno, action)))
+        case "fail in a thread":
+            threading.Thread(target=lambda: 1 / 0, daemon=True).start()
+        case "fail in a future":
+            ThreadPoolExecutor(1).submit(lambda: 1 / 0)
+        case "fail on the disk":
+            from nearhit.state.errors import DiskFailed
+
+            raise DiskFailed("its scratch folder can't take 1 MiB")
         case "flip":
             subject[chance.randrange(len(subject))] ^= 1 << chance.randrange(8)
         case "flip bit 6":

@@ -117,7 +117,7 @@ class World:
     def _work(self, node):
         left, lost = None, 0.0  # the time in which it didn't run, which its clock leaves out
         while True:
-            machine = Election(node.member.name, node.endpoint, 64, left, "", self.now - lost)
+            machine = Election(node.member.name, node.endpoint, 64, left, self.now - lost)
             event = None
             while True:
                 instruction = machine.handle(event, self.now - lost)

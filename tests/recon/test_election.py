@@ -5,6 +5,7 @@ import random
 import pytest
 
 from nearhit.cluster.membership.member import Member
+from nearhit.recon.comm.ending import Ending
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.job.run_report import Recovery
 from nearhit.recon.worker import election
@@ -243,11 +244,13 @@ def test_recoveries_that_gain_nothing_stop_the_job(earlier, stops):
         JobRecord("job.0", epoch=FUTILE),
     )
     team = Team([node], [endpoint], [Recovery(iteration, "") for iteration in earlier])
-    machine = Election("a", endpoint, 1, election.Join(record, team), "it broke", 0)
+    machine = Election("a", endpoint, 1, election.Join(record, team), 0)
     assert machine.handle(election.RegistryRead(record, None, ["a"]), 0) == election.ProbeAll(
         FUTILE
     )
-    proposal = machine.handle(election.Probed([Worker(node, State.FREE, endpoint)]), 0)
+    proposal = machine.handle(
+        election.Probed([Worker(node, State.FREE, endpoint, ending=Ending("it broke"))]), 0
+    )
     assert ("it broke" in proposal.futile) == stops
 
 

@@ -1,10 +1,14 @@
 import os
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from nearhit.recon.worker import disk_wait
+from nearhit.recon.comm.mesh import Mesh
+from nearhit.recon.job.records import Progress
+from nearhit.recon.worker import disk_wait, standstill
 
 LEAVER = """
 import threading, time
@@ -103,3 +107,104 @@ def test_a_slow_disk_has_not_stalled(monkeypatch):
         verdicts.append(waits.stalled(now))
     assert not any(verdicts)
     assert waits.stalled(260)
+
+
+LOSER = """
+import threading, time
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from nearhit.recon.comm.mesh import Mesh, MeshBroken
+from nearhit.recon.worker import lost_errors
+lost_errors.UNREAD_SECONDS = 0.05
+
+def fail(after=None, error=KeyError):
+    after and after.wait()
+    raise error("lost")
+def thread(*arguments):
+    (started := threading.Thread(target=fail, args=arguments)).start()
+    return started
+def future(then):
+    with ThreadPoolExecutor(1) as pool, suppress(KeyError):
+        then(pool.submit(fail))
+def callback():
+    (done := Future()).add_done_callback(lambda _: fail())
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(done.set_result, None)
+
+late, last = threading.Event(), threading.Event()
+lasting = thread(last)
+errors = lost_errors.LostErrors(print)
+older = thread(late)
+for case in [
+    lambda: thread().join(),
+    lambda: future(lambda _: None),
+    callback,
+    lambda: future(Future.result),
+    lambda: future(Future.exception),
+    lambda: thread(None, MeshBroken).join(),
+    lambda: (late.set(), older.join()),
+]:
+    errors.begin_epoch()
+    errors.mesh = Mesh(0, ["a"])
+    case()
+    time.sleep(0.1)
+    errors.look()
+    print(errors.mesh.ending and errors.mesh.ending.reason.endswith("a failed: KeyError('lost')"))
+last.set()
+"""
+
+
+def test_an_error_that_nothing_reads_ends_the_epoch_and_no_other_does():
+    said = subprocess.run([sys.executable, "-c", LOSER], capture_output=True, text=True).stdout
+    assert said.splitlines() == ["True"] * 3 + ["None"] * 4 + [
+        "the thread 'Thread-1 (fail)' failed"
+    ]
+
+
+@pytest.fixture
+def watch(monkeypatch):
+    """Whether the epoch lasts while `each` is called every ten made-up seconds."""
+    now, mesh, progress = [0.0], Mesh(0, ["a"]), Progress("job", 80, "solving")
+    monkeypatch.setattr(standstill, "awake", lambda: now[0])
+    monkeypatch.setattr(standstill, "_WORK_TICKS", 20)
+    monkeypatch.setattr(standstill, "_solves", lambda thread: thread.name.startswith("made up"))
+    monkeypatch.setattr(standstill, "_STARVED_LOOKS", 1000)
+    mesh.silence.worked_at = 0.0
+
+    solver = ThreadPoolExecutor(1, "made up")
+
+    def lasts(each, steps=20):
+        watcher = standstill.Standstill(mesh, progress)
+        for _ in range(steps):
+            now[0] += 10
+            solver.submit(each, mesh, progress, now[0]).result()
+            watcher.look()
+        return not mesh.ended.is_set()
+
+    yield lasts
+    solver.shutdown()
+    mesh.end("the test is over")
+
+
+def compute(*_):
+    end = time.thread_time() + 0.06
+    while time.thread_time() < end:
+        pass
+
+
+def test_a_solver_that_does_nothing_ends_its_epoch(watch):
+    assert not watch(lambda *_: None)
+
+
+def test_a_slow_solver_is_not_stuck_while_it_or_any_peer_works(watch):
+    assert watch(compute)
+    assert watch(lambda mesh, _, now: setattr(mesh.silence, "worked_at", now - 8))
+
+
+@pytest.mark.parametrize(("usual", "lasts"), [(10, False), (100, True)])
+def test_a_solver_that_spins_is_stuck_once_it_is_far_slower_than_before(watch, usual, lasts):
+    def spin(mesh, progress, now):
+        mesh.silence.worked_at = now
+        progress.iteration = min(now // usual, 3)
+
+    assert watch(spin, steps=100) == lasts

@@ -15,6 +15,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from nearhit.recon.comm.ending import Ending, Evidence
 from nearhit.recon.comm.silence import PULSE, Silence
 from nearhit.wire.connection import Connection
 from nearhit.wire.frames import byte_views
@@ -84,6 +85,7 @@ class Mesh:
         self.bytes_sent = 0
         self.shortcut: Callable[[np.ndarray], np.ndarray | None] | None = None
         """A faster `allreduce`, which declines on every rank or on none."""
+        self.ending: Ending | None = None
         self._reason = self._parting = ""
         self._lock = threading.Lock()
         self._links: dict[int, Connection] = {}
@@ -107,7 +109,7 @@ class Mesh:
                 self.silence.heard(peer)
                 self._deliver(peer, header.tag, size, link)
         except OSError as error:
-            self.end(f"lost node {self.names[peer]}: {error}")
+            self._lost(peer, error)
         finally:
             self.end(f"could not take a message from node {self.names[peer]}")
             link.close()
@@ -118,11 +120,24 @@ class Mesh:
             while not self._joined.acquire(timeout=0.05):
                 self.check()
 
-    def end(self, reason: str) -> None:
+    def _lost(self, peer: int, error: OSError) -> None:
+        name = self.names[peer]
+        self.end(f"the connection with node {name} ended: {error}", name, Evidence.CLOSED)
+
+    def end(
+        self,
+        reason: str,
+        blamed: str = "",
+        evidence: Evidence = Evidence.OWN,
+        leave_out: bool = False,
+    ) -> None:
         with self._lock:
             if self.ended.is_set():
                 return
-            self._reason = reason = self._parting or reason
+            self.ending = Ending(reason, blamed, evidence, leave_out)
+            if self._parting:
+                self.ending = Ending(self._parting)
+            self._reason = reason = self.ending.reason
             self.ended.set()
             for slot in self._slots.values():
                 if not slot.filled.done():
@@ -147,7 +162,7 @@ class Mesh:
         try:
             self._links[peer].send(_Header(tag), *payload)
         except OSError as error:
-            self.end(f"lost node {self.names[peer]}: {error}")
+            self._lost(peer, error)
         self.bytes_sent += sum(part.nbytes for part in payload)
         self.check()
 

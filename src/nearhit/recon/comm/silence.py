@@ -7,6 +7,7 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Protocol
 
 from nearhit.clock import awake
+from nearhit.recon.comm.ending import Evidence
 from nearhit.wire.connection import Connection
 
 PULSE = 1.0
@@ -36,7 +37,7 @@ class _Mesh(Protocol):
 
     def post(self, peer: int, tag: _Tag) -> object: ...
     def on(self, kind: str, handler: Callable[[int, _Tag], None]) -> None: ...
-    def end(self, reason: str) -> None: ...
+    def end(self, reason: str, blamed: str, evidence: Evidence) -> None: ...
 
 
 class Silence:
@@ -61,7 +62,9 @@ class Silence:
         self._witnessed = dict.fromkeys(mesh.peers, -SILENCE)
         self._watched = mesh.peers
         self._suspects: set[int] = set()
-        mesh.on(_PULSE, lambda *_: None)
+        self.worked_at = awake()
+        """When any worker was last known to be working."""
+        mesh.on(_PULSE, self._take_pulse)
         mesh.on(_QUESTION, self._testify)
         mesh.on(_TESTIMONY, self._take_testimony)
         for task in (self._pulse, self._watch):
@@ -87,7 +90,10 @@ class Silence:
         while not self._mesh.ended.wait(PULSE):
             for peer in self._watched:
                 if peer in self._links:
-                    self._mesh.post(peer, (_PULSE, 0, 0))
+                    self._mesh.post(peer, (_PULSE, round(1000 * (awake() - self.worked_at)), 0))
+
+    def _take_pulse(self, _: int, pulse: _Tag) -> None:
+        self.worked_at = max(self.worked_at, awake() - pulse[1] / 1000)
 
     def _absent(self) -> list[int]:
         return [peer for peer in self._mesh.peers if peer not in self._links]
@@ -159,7 +165,11 @@ class Silence:
         if peer in self._links:
             if awake() - self._witnessed[peer] < SILENCE:  # both ends are well, so it is the link
                 mesh.unreached.add(mesh.names[peer])
-            mesh.end(f"node {mesh.names[peer]} was silent for {seconds:.0f} s")
+            mesh.end(
+                f"node {mesh.names[peer]} was silent for {seconds:.0f} s",
+                mesh.names[peer],
+                Evidence.SILENCE,
+            )
         else:
             mesh.unreached.add(mesh.names[peer])
-            mesh.end(f"no connection from {mesh.names[peer]}")
+            mesh.end(f"no connection from {mesh.names[peer]}", mesh.names[peer], Evidence.SILENCE)

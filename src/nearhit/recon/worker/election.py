@@ -8,16 +8,18 @@ whose swap succeeds.
 
 import math
 from collections import Counter
-from collections.abc import Set
+from collections.abc import Callable, Set
 from dataclasses import dataclass
 from enum import Enum
 
 from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
+from nearhit.recon.comm.ending import Ending
 from nearhit.recon.comm.silence import LONGEST_STARVATION
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.job.run_report import Recovery
+from nearhit.recon.worker.blame import explain
 from nearhit.recon.worker.team import Team
 from nearhit.state.records import JobRecord
 
@@ -55,6 +57,8 @@ class Worker:
     endpoint: Endpoint | None = None
     unreached: Set[str] = frozenset()
     """The nodes with which it could not connect in its last epoch."""
+    ending: Ending | None = None
+    """If it was in the epoch that is to be replaced."""
 
 
 # Events
@@ -172,14 +176,21 @@ Instruction = (
 class Election:
     """One worker's decisions, from leaving an epoch (or starting) until it joins the next.
 
-    `left` is the epoch that it has left and `reason` says why. A team has at most `most` workers.
+    `left` is the epoch that it has left. A team has at most `most` workers, and `fits` says whether
+    some nodes have the memory for the job.
     """
 
     def __init__(
-        self, name: str, endpoint: Endpoint, most: int, left: Join | None, reason: str, now: float
+        self,
+        name: str,
+        endpoint: Endpoint,
+        most: int,
+        left: Join | None,
+        now: float,
+        fits: Callable[[list[Member]], bool] = lambda _: True,
     ) -> None:
         self._name, self._endpoint, self._most = name, endpoint, most
-        self._left, self._reason = left, reason
+        self._left, self._fits = left, fits
         self._began = self._now = now
         self._last: Instruction | None = None
         self._candidates: list[str] = []
@@ -328,22 +339,48 @@ class Election:
 
     def _propose(self) -> Propose:
         old, free = self._team, self._probed.workers
-        connected = fully_connected({worker.node.name: worker.unreached for worker in free})
-        found = [(w.node, w.endpoint) for w in free if w.endpoint and w.node.name in connected]
-        veterans = {node.name for node in old.members}
-        found.sort(key=lambda pair: pair[0].name not in veterans)
-        chosen = found[: min(self._most, self._probed.wanted or self._most)]
-        chosen.sort(key=lambda pair: (pair[0].host, len(pair[0].name), pair[0].name))
-        reason = self._reason or "the job's workers had stopped"
+        endings = [worker.ending for worker in free if worker.ending]
+        unwanted = {ending.blamed for ending in endings if ending.leave_out}
+        left_out = old.left_out | {node.life for node in old.members if node.name in unwanted}
+        chosen = self._choose(free, left_out)
+        present = {worker.node.name: worker.endpoint for worker in free}
+        seats = dict(zip((node.name for node in old.members), old.endpoints, strict=True))
+        restarted = [name for name, seat in seats.items() if present.get(name, seat) != seat]
+        reason = explain(endings, restarted, [name for name in seats if name not in present])
         if self._outcast:
             reason = "the job's workers were cut off from the other nodes"
-        recovery = Recovery(_saved_iteration(self._record), reason)
+        recovery = Recovery(
+            _saved_iteration(self._record), reason or "the job's workers had stopped"
+        )
         recoveries = [*old.recoveries, recovery] if old.endpoints else []
-        team = Team([node for node, _ in chosen], [endpoint for _, endpoint in chosen], recoveries)
+        endpoints = [worker.endpoint for worker in chosen if worker.endpoint]
+        team = Team([worker.node for worker in chosen], endpoints, recoveries, left_out)
         if len(recoveries) % FUTILE == 0 and len({r.iteration for r in recoveries[-FUTILE:]}) == 1:
-            futile = f"the job failed {FUTILE} times without a new save, last because {reason}"
+            futile = f"the job failed {FUTILE} times without a new save, last because "
+            futile += recovery.reason
             return Propose(self._record, team, futile)
         return Propose(self._record, team)
+
+    def _choose(self, free: list[Worker], left_out: Set[str]) -> list[Worker]:
+        """In order of rank. A spare takes a lost node's place, so that the others' rows stay."""
+        connected = fully_connected({worker.node.name: worker.unreached for worker in free})
+        ranks = {node.name: rank for rank, node in enumerate(self._team.members)}
+        found = [worker for worker in free if worker.node.name in connected]
+        found.sort(key=lambda w: (w.node.life in left_out, w.node.name not in ranks))
+        del found[min(self._most, self._probed.wanted or self._most) :]
+        while len(found) > 2 and found[-1].node.life in left_out:
+            rest = [worker.node for worker in found[:-1]]
+            if 2 * len(rest) < min(len(connected), self._probed.wanted or self._most):
+                break
+            if not self._fits(rest):
+                break
+            found.pop()
+        found.sort(key=lambda w: (w.node.host, len(w.node.name), w.node.name))
+        if len(found) != len(ranks):
+            return found
+        veterans = {ranks[w.node.name]: w for w in found if w.node.name in ranks}
+        spares = (worker for worker in found if worker.node.name not in ranks)
+        return [veterans.get(rank) or next(spares) for rank in range(len(found))]
 
     def _team_is_down(self) -> bool:
         return {node.name for node in self._team.members}.isdisjoint(self._candidates)

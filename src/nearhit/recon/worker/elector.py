@@ -12,8 +12,10 @@ from nearhit.cluster.membership import control
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.parallel import parallel_map
+from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.records import Endpoint, JobRecords, Progress
 from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.queue import capacity
 from nearhit.recon.worker import election
 from nearhit.recon.worker.election import Election, Event, Instruction, Join, Leave, State, Worker
 from nearhit.recon.worker.listener import PROBE_SECONDS, Listener
@@ -36,17 +38,17 @@ class Elector:
     ) -> None:
         self._cluster, self._job, self._listener = cluster, job, listener
         self._name, self._iterations, self._most = name, spec.problem.iterations, spec.tiles
-        self._ledger = Ledger(cluster.registry, job)
+        self._spec, self._ledger = spec, Ledger(cluster.registry, job)
         self._job_records = JobRecords(cluster.registry, job)
         self._lookers = ThreadPoolExecutor(_PROBES_AT_ONCE, "look")
         self._probes = ThreadPoolExecutor(_PROBES_AT_ONCE, "probe")
         self._joined: Join | None = None
         self._retrying: dict[str, Future[None]] = {}
 
-    def next_epoch(self, reason: str, on_step: Callable[[], None]) -> Join | None:
+    def next_epoch(self, on_step: Callable[[], None]) -> Join | None:
         """Wait, as a spare if need be, for a new epoch with this worker. None if the job ends."""
         machine = Election(
-            self._name, self._listener.endpoint, self._most, self._joined, reason, awake()
+            self._name, self._listener.endpoint, self._most, self._joined, awake(), self._fits
         )
         event: Event = None
         while not isinstance(instruction := machine.handle(event, awake()), Join | Leave):
@@ -114,9 +116,10 @@ class Elector:
         unreached = self._listener.unreached
 
         def retry(name: str) -> None:
-            endpoint = self._job_records.endpoint(name).peek()
-            if endpoint and (answer := self._listener.probe(endpoint, epoch)) and answer.alive:
-                unreached.discard(name)
+            with suppress(RegistryUnavailable):
+                endpoint = self._job_records.endpoint(name).peek()
+                if endpoint and (answer := self._listener.probe(endpoint, epoch)) and answer.alive:
+                    unreached.discard(name)
 
         for name in set(unreached):
             if name not in self._retrying or self._retrying[name].done():
@@ -139,9 +142,16 @@ class Elector:
             return Worker(node, State.STARVED if starved else State.SILENT)
         if not answer.alive:
             return Worker(node, State.GONE)
-        return Worker(
-            node, State.SERVING if answer.serving else State.FREE, endpoint, answer.unreached
-        )
+        state = State.SERVING if answer.serving else State.FREE
+        ending = answer.ending if answer.epoch == epoch else None
+        return Worker(node, state, endpoint, answer.unreached, ending)
+
+    def _fits(self, team: list[Member]) -> bool:
+        spec = self._spec
+        with suppress(RegistryUnavailable):  # the proposal will then fail as well
+            if record := self._ledger.read():
+                spec = as_solved(self._cluster.registry, spec, record)
+        return capacity.needs_of(spec, team).least_memory <= capacity.memory_left(team, team)[0]
 
     def _is_runnable(self, node: Member) -> bool:
         return control.is_runnable(node, self._cluster.secret, self._job, PROBE_SECONDS - _PROMPT)

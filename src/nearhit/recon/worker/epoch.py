@@ -35,8 +35,9 @@ from nearhit.recon.worker.file_stalls import FileStalls
 from nearhit.recon.worker.finishing import Finishing
 from nearhit.recon.worker.previews import Previews
 from nearhit.recon.worker.saving import CONSTANT, Order, Saving
+from nearhit.recon.worker.standstill import Standstill
 from nearhit.recon.worker.team import Team
-from nearhit.state.errors import Fenced, StateLost
+from nearhit.state.errors import DiskFailed, Fenced, StateLost
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.saver import Saver
@@ -75,8 +76,8 @@ class Epoch:
         began = time.perf_counter()
         if self._node.memory:
             return_freed_arrays()
-        if self._leads:
-            threading.Thread(target=self._beat, daemon=True).start()
+        for task in (self._watch, self._beat) if self._leads else (self._watch,):
+            threading.Thread(target=task, name=task.__name__.lstrip("_"), daemon=True).start()
         with ExitStack() as stack:
             stack.push(self._end_on_failure)
             self._spec = self._examination.run(self._files)
@@ -126,7 +127,7 @@ class Epoch:
             )
             stack.enter_context(touch_state(workspace, self._solver))
             self._started = True
-            refill = self._start(saver)
+            refill = self._start()
             if problem.direct:
                 return self._finish()
             normal = Normal(workspace, cache)
@@ -146,12 +147,15 @@ class Epoch:
             self._fail(error)
 
     def _fail(self, error: BaseException) -> None:
-        if not isinstance(error, RECOVERABLE):
+        node = self._node
+        # If the team has had to take this node back, no other team can do the job.
+        leave_out = isinstance(error, DiskFailed) and node.life not in self._team.left_out
+        if not (leave_out or isinstance(error, RECOVERABLE)):
             # Before the peers notice, so that they don't start another epoch.
             cause = str(error) if isinstance(error, NearhitError) else repr(error)
             with suppress(*RECOVERABLE):
                 self._ledger.set_status(self._record.epoch, "failed", cause)
-        self._mesh.end(f"node {self._node.name}: {error}")
+        self._mesh.end(f"node {node.name}: {error}", node.name, leave_out=leave_out)
 
     def _tiles(self, order: Order) -> Mapping[str, np.ndarray]:
         arrays = self._solver.arrays() if Order.STATE in order else {}
@@ -163,18 +167,14 @@ class Epoch:
             for number, rows in self._workspace.partition.tiles.items()
         }
 
-    def _start(self, saver: Saver) -> Refill | None:
+    def _start(self) -> Refill | None:
         workspace, refill = self._workspace, None
         if self._record.saved:
             self._progress.state = "loading"
             with workspace.timer.timed("load"):
-                manifest = saver.open_saved(self._record)
-                tiles = self._tiles(Order.EVERYTHING if manifest.iteration else Order.DATA)
-                saver.load(manifest, tiles, workspace.node.cores)
-                self._mesh.barrier()
+                manifest = self._saving.load(self._record, self._tiles, workspace.node.cores)
             self._tally = msgspec.msgpack.decode(manifest.meta, type=Tally)
             self._progress.iteration = manifest.iteration
-            self._saving.resume(manifest)
         else:
             self._progress.state = "reading"
             repaired, refill = compute_data_term(
@@ -216,7 +216,8 @@ class Epoch:
 
     def _save(self, iteration: int, order: Order, figures: bytes) -> None:
         with self._workspace.timer.timed("stage"):
-            self._saving.start(iteration, self._tiles(order), figures, self._workspace.local.pool)
+            tiles, pool = self._tiles(order), self._workspace.local.pool
+            self._saving.start(iteration, order, tiles, figures, pool)
 
     def _suspend(self) -> None:
         if self._leads:
@@ -237,6 +238,11 @@ class Epoch:
 
     def _use_files(self, files: Files) -> None:
         self._files = files
+
+    def _watch(self) -> None:
+        standstill = Standstill(self._mesh, self._progress)
+        while not self._mesh.ended.wait(1.0):
+            standstill.look()
 
     def _beat(self) -> None:
         while not self._mesh.ended.is_set():

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from nearhit.recon.comm.ending import Ending, Evidence
 from nearhit.recon.comm.mesh import PATIENCE, Mesh
 from nearhit.recon.comm.silence import SILENCE
 from nearhit.recon.job.records import Endpoint
@@ -38,6 +39,8 @@ class Answer(msgspec.Struct):
     unreached: set[str] = set()
     """The nodes with which it could not connect in its last epoch."""
     epoch: int = 0
+    ending: Ending | None = None
+    """Of its last epoch."""
 
 
 class Listener:
@@ -93,7 +96,11 @@ class Listener:
                     link.send(_Knock(endpoints[peer].incarnation, epoch, mesh.rank))
                 except NotListening as error:
                     mesh.unreached.add(mesh.names[peer])
-                    mesh.end(f"cannot reach node {mesh.names[peer]}: {error}")
+                    mesh.end(
+                        f"cannot reach node {mesh.names[peer]}: {error}",
+                        mesh.names[peer],
+                        Evidence.CLOSED,
+                    )
                 except OSError:
                     mesh.ended.wait(_RETRY_SECONDS)
                 else:
@@ -118,6 +125,10 @@ class Listener:
                 self._changed.wait_for(lambda: self._epoch >= knock.epoch, PATIENCE)
             epoch, mesh = self._epoch, self._mesh
         if knock.rank is None:
-            link.send(Answer(True, self.serving, set(self.unreached), epoch))
+            link.send(
+                Answer(
+                    True, self.serving, set(self.unreached), epoch, mesh.ending if mesh else None
+                )
+            )
         elif mesh and epoch == knock.epoch:
             mesh.serve(knock.rank, link)

@@ -31,6 +31,7 @@ from nearhit.recon.worker.disk_wait import STALL_SECONDS, DiskWaits
 from nearhit.recon.worker.elector import Elector
 from nearhit.recon.worker.epoch import RECOVERABLE, Epoch
 from nearhit.recon.worker.listener import Listener
+from nearhit.recon.worker.lost_errors import LostErrors
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import StateLost
 from nearhit.state.ledger import Ledger
@@ -58,14 +59,17 @@ def serve(assignment: jobs.Assignment) -> None:
     job_records = JobRecords(cluster.registry, job)
     job_records.endpoint(node.name).post(listener.endpoint)
     elector = Elector(cluster, job, node.name, listener, spec)
-    reason, lost, watch = "", None, BetweenEpochs()
-    while elected := elector.next_epoch(reason, watch.note_step):
+    lost, watch = None, BetweenEpochs()
+    lost_errors = LostErrors(_start_afresh)
+    while elected := elector.next_epoch(watch.note_step):
         record, team = elected.record, elected.team
+        lost_errors.begin_epoch()
         mesh = _mesh_of(cluster, job, record.epoch, team, listener)
+        lost_errors.mesh = mesh
         log.info("epoch %d: rank %d of %d", record.epoch, mesh.rank, mesh.size)
         try:
             step_out = partial(_step_out, node, mesh, listener, job_records)
-            with watch.paused(), replaced_if_stuck(mesh.ended, step_out):
+            with watch.paused(), replaced_if_stuck(mesh.ended, step_out, lost_errors.look):
                 listener.open_mesh(record.epoch, mesh, team.endpoints)
                 if team.recoveries:
                     gc.collect()  # or cycles would keep the last epoch's planes and threads
@@ -75,12 +79,13 @@ def serve(assignment: jobs.Assignment) -> None:
                 # Every node was reachable twice running, so the copies themselves are damaged.
                 elector.refuse(record.epoch, str(error))
             lost = record.saved if isinstance(error, StateLost) else lost
-            reason = str(error)
-            log.warning("epoch %d ended: %s", record.epoch, reason)
+            log.warning("epoch %d ended: %s", record.epoch, error)
+            mesh.end(f"node {node.name}: {error}", node.name)
         except Exception:
             log.exception("epoch %d failed", record.epoch)
         finally:
-            mesh.end(f"node {node.name} left the epoch")
+            mesh.end(f"node {node.name} left the epoch", node.name)
+            lost_errors.mesh = None
             listener.serving = False
     Queue(cluster).advance()  # first, since deactivating ends this process
     jobs.deactivate(cluster, job)
@@ -111,18 +116,22 @@ def _step_out(node: Member, mesh: Mesh, listener: Listener, job_records: JobReco
 
 @contextmanager
 def replaced_if_stuck(
-    ended: threading.Event, on_stalled_disk: Callable[[], None]
+    ended: threading.Event,
+    on_stalled_disk: Callable[[], None],
+    look: Callable[[], None] = lambda: None,
 ) -> Iterator[None]:
     """End the process if the block goes on for long after `ended`. The agent starts a new one.
 
     A thread that is stuck in a library or on a disk can't be stopped in any other way. If the
     node's disk stalls first, the process ends once it answers, or the new one would stall as well.
+    Until `ended` it also calls `look` every second.
     """
     left, stepping_out = threading.Event(), threading.Lock()
 
     def watch() -> None:
         waits = DiskWaits()
         while not ended.wait(1.0):
+            look()
             if waits.stalled(awake()):
                 stepping_out.acquire()
                 on_stalled_disk()

@@ -17,7 +17,7 @@ from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
 from nearhit.recon.worker.save_schedule import Schedule
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
-from nearhit.state.records import Manifest, Tile
+from nearhit.state.records import JobRecord, Manifest, Tile
 from nearhit.state.saves.guard import LOOK_SECONDS, CopyGuard
 from nearhit.state.saves.saver import Saver, Staged
 
@@ -73,13 +73,21 @@ class Saving:
         """What the user should know about the saves, if anything."""
         return self._delay or self._guard.problem
 
-    def resume(self, manifest: Manifest) -> None:
-        """Take over a loaded generation. The leader restores its second copies."""
+    def load(
+        self, record: JobRecord, tiles: Callable[[Order], Mapping[str, np.ndarray]], cores: int
+    ) -> Manifest:
+        """Collective. Fill the `tiles` from the last save. The leader restores its copies."""
+        manifest = self._saver.open_saved(record)
+        self._saver.load(
+            manifest, tiles(Order.EVERYTHING if manifest.iteration else Order.DATA), cores
+        )
+        self._mesh.gather(None, None, ("loaded", 0, 0))
         self._constant = [tile for tile in manifest.tiles if tile.name.startswith(CONSTANT)]
         if self._mesh.rank == 0:
             self._keep(manifest)
             if self._saver.can_save:
                 self._in_background(lambda: self._saver.repair(manifest))
+        return manifest
 
     def decide(self, iteration: int, urgent: bool) -> Order:
         """The leader's choice after `iteration`."""
@@ -130,7 +138,12 @@ class Saving:
         return False
 
     def start(
-        self, iteration: int, tiles: Mapping[str, np.ndarray], meta: bytes, pool: Executor
+        self,
+        iteration: int,
+        order: Order,
+        tiles: Mapping[str, np.ndarray],
+        meta: bytes,
+        pool: Executor,
     ) -> None:
         """Every rank calls this on the leader's order. The solver may change `tiles` afterwards."""
         self._began = awake()
@@ -189,9 +202,11 @@ class Saving:
             self._mesh.end(str(error))
         except Exception as error:
             log.exception("saving failed")
-            self._mesh.end(f"saving failed: {error!r}")
+            self._mesh.end(
+                self._blame(f"saving failed: {error!r}"), self._mesh.names[self._mesh.rank]
+            )
 
-    def _blame(self, error: Exception) -> str:
+    def _blame(self, error: object) -> str:
         return f"node {self._mesh.names[self._mesh.rank]}: {error}"
 
     def _in_background(self, task: Callable[[], None]) -> None:

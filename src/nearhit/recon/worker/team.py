@@ -14,6 +14,8 @@ class Team(msgspec.Struct):
     members: list[Member]
     endpoints: list[Endpoint] = msgspec.field(name="seats")  # as stored
     recoveries: list[Recovery]
+    left_out: frozenset[str] = frozenset()
+    """The lives of nodes that are slow or whose disk has failed. They serve only if needed."""
 
     @classmethod
     def of(cls, record: JobRecord) -> "Team":
@@ -26,4 +28,4 @@ class Team(msgspec.Struct):
         recoveries = list(self.recoveries)
         if len(recoveries) > len(Team.of(record).recoveries) and record.saved:
             recoveries[-1] = Recovery(record.saved.iteration, recoveries[-1].reason)
-        return msgspec.msgpack.encode(Team(self.members, self.endpoints, recoveries))
+        return msgspec.msgpack.encode(msgspec.structs.replace(self, recoveries=recoveries))

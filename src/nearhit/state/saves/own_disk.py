@@ -20,12 +20,12 @@ class OwnDisk:
 
     def __init__(self, check_open: Callable[[], None]) -> None:
         self._check_open = check_open
-        self._abandoned: list[Future[None]] = []
+        self._abandoned: list[Future[BaseException | None]] = []
 
     def keep(self, staged: Staged) -> None:
         if not all(write.done() for write in self._abandoned):
             raise OSError("its disk has stalled")
-        written: Future[None] = Future()
+        written: Future[BaseException | None] = Future()  # nobody reads an abandoned one
         deadline = awake() + peers.STALL_SECONDS
 
         def progress(seconds: float | None = None) -> None:
@@ -38,8 +38,8 @@ class OwnDisk:
             try:
                 staged.keep_here(progress, lambda: progress(peers.sync_seconds(staged.size)))
                 written.set_result(None)
-            except BaseException as error:
-                written.set_exception(error)
+            except BaseException as failure:
+                written.set_result(failure)
 
         threading.Thread(target=write, name="own disk", daemon=True).start()
         try:
@@ -50,4 +50,5 @@ class OwnDisk:
         except BaseException:
             self._abandoned.append(written)
             raise
-        written.result()
+        if error := written.result():
+            raise error
