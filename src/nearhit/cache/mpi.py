@@ -7,6 +7,8 @@ import numpy as np
 
 from nearhit.cache.split.near_misses import Work
 
+_LONGEST = 1 << 30  # bytes in one message; before version 4, MPI counts in 32-bit integers
+
 
 def is_communicator(group: object) -> bool:
     return hasattr(group, "Allreduce")
@@ -59,7 +61,15 @@ class MpiGroup:
         self._communicator.free()
 
     def _swap(self, sent: dict[int, np.ndarray], received: dict[int, np.ndarray]) -> None:
-        requests = [self._communicator.Irecv(array, rank) for rank, array in received.items()]
-        requests += [self._communicator.Isend(array, rank) for rank, array in sent.items()]
+        requests = [
+            start(data[first : first + _LONGEST], rank)
+            for start, arrays in (
+                (self._communicator.Irecv, received),
+                (self._communicator.Isend, sent),
+            )
+            for rank, array in arrays.items()
+            for data in [np.frombuffer(array, np.uint8)]
+            for first in range(0, len(data), _LONGEST)
+        ]
         if requests:
             requests[0].Waitall(requests)
