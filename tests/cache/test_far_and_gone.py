@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from collections import defaultdict
 from itertools import pairwise
 from pathlib import Path
@@ -13,6 +14,7 @@ import numpy as np
 import pytest
 
 from benchmarks.cache import slow_nodes
+from nearhit.cache.remote import cluster_side
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cache.remote.transport import routes
 from nearhit.cache.store import DEADLINE, EntryStore
@@ -158,3 +160,13 @@ def test_a_crashed_clients_entries_give_way_bit_by_bit(tmp_path, monkeypatch):
         files = Path(f"/proc/{member.pids.cache}/fd").iterdir()
         arenas = [each for each in files if "memfd:nearhit" in str(each.resolve())]
         assert sum(each.stat().st_blocks * 512 for each in arenas) <= 64 * MB
+
+
+def test_a_put_ends_an_idle_clients_long_wait(tmp_path, monkeypatch):
+    monkeypatch.setattr(cluster_side, "_IDLE_TICK", 1e6)
+    with joining(tmp_path, monkeypatch, 1) as (_, join):
+        store = join(0)
+        eventually(lambda: not store._remote._active)
+        time.sleep(0.6)  # its next wait is an idle one
+        assert store.put(scope(0), floats(0), floats(1, COUNT))
+        eventually(lambda: store._remote.tenancy.up_to_date)

@@ -73,6 +73,7 @@ class Remote:
         self._missed_at = self._miss_to_put = 0.0
         self._active = True  # since the last tick
         self._closed = threading.Event()
+        self._stirred = threading.Event()  # ends an idle wait
         self.tenancy.report(time.monotonic() + _WARM_START, False)
         in_background(self._watch)
 
@@ -137,6 +138,8 @@ class Remote:
         self._active = True
         self.tenancy.add(entries)
         self.publisher.add(entries)
+        if not self._stirred.is_set():
+            self._stirred.set()
 
     def note_hits(self, count: int, recompute: float) -> None:
         """Other clients' entries were used, so sharing is worth more work."""
@@ -158,6 +161,7 @@ class Remote:
         """Leave the arena to this node's cache process, which serves it while it has room."""
         if not self._closed.is_set():
             self._closed.set()
+            self._stirred.set()
             self.publisher.flush(_TICK)
             published = self.publisher.published
             patience = _TICK if published else DEADLINE
@@ -214,7 +218,10 @@ class Remote:
             self._own_entries.resize(self.tenancy.quota - aside)
             busy = troubled or self._active or not self.tenancy.up_to_date
             self._active = False
-            if self._closed.wait(until_beat(_TICK if busy else _IDLE_TICK, self._job)):
+            if not busy:
+                self._stirred.wait(until_beat(_IDLE_TICK, self._job) - _TICK)
+            self._stirred.clear()
+            if self._closed.wait(until_beat(_TICK, self._job)):
                 break
             now = time.monotonic()
             if not busy or now - reported > _IDLE_TICK - _TICK / 2 or not self.tenancy.up_to_date:
