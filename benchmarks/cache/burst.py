@@ -45,7 +45,7 @@ def bursts(team: lockstep.Team, options: argparse.Namespace, design: str, job: s
     with lockstep.load(design)(
         team.cluster.spec, job=job, geometry={}, tolerance=TOLERANCE, node=team.node
     ) as cache:
-        operator = cache.operator("copy", per_location=not options.same_everywhere)
+        operator = cache.operator("copy", False, not options.same_everywhere, "unchecked")
         for x in inputs[team.rank :: team.size]:
             operator.put(x, np.resize(x, floats), location=0)
         cache.flush(60)

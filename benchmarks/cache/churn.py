@@ -27,7 +27,7 @@ def client(team: lockstep.Team, options: argparse.Namespace) -> None:
     with nearhit.connect(
         team.cluster.spec, job=options.run, geometry={}, tolerance=0.01, node=team.node
     ) as cache:
-        operator = cache.operator("copy")
+        operator = cache.operator("copy", solver="unchecked")
         for stage in range(_STAGES):
             team.meet()
             seconds, working, hits = np.zeros(count), np.zeros(count), 0

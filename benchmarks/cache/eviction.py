@@ -26,7 +26,7 @@ def share_of_optimum(trace: traces.Trace, room: int, policy: str, placed: bool =
     hits = 0
     with nearhit.connect(None, **settings, memory=room * size) as cache:
         cache._context.store._own_entries.policy = load(policy)()
-        operator = cache.operator("copy")
+        operator = cache.operator("copy", solver="unchecked")
         for iteration in trace:
             for location, version in iteration:
                 y = noise[location + 5003 * version :][:_FLOATS]

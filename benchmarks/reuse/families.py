@@ -1,13 +1,14 @@
 """Hits and drift of many solvers through `Operator.wrap`, with the cost rule off.
 
     python -m benchmarks.reuse.families [--seeds 5 6] [--only ADMM] [--misdeclare] [--quick]
-                                        [--split]
+                                        [--split] [--lookup]
 
 Each solver runs on five kinds of problem for each seed, at four tolerances, with and without
 `iterations` and `next_iteration`. The gates were tuned on other seeds. Fails if a solve ends over
 1% from its exact answer, or stops after a number of iterations that differs by over 20%.
 With `--misdeclare`, an error that names the false declaration passes too.
 With `--split`, the solvers that use a normal operator call it through `split_operator`.
+With `--lookup`, they call `lookup`, and `put` after a miss.
 Hits are those at a tolerance of 0.1.
 """
 
@@ -26,6 +27,7 @@ import nearhit
 from benchmarks.reuse.problems import KINDS, problem
 from benchmarks.reuse.solvers import FAMILIES, Run
 from benchmarks.reuse.trials import on_each_core
+from nearhit.cache.operator import Operator
 
 DRIFT_LIMIT, ITERATIONS_LIMIT = 0.01, 0.2
 TOLERANCES = (1e-3, 1e-2, 0.1, 1.0)
@@ -87,7 +89,18 @@ def _in_single_precision(function: Callable) -> Callable:
     return call
 
 
-def measure(setting: Setting, misdeclare: bool = False, split: bool = False) -> Outcome:
+def _by_lookup(operator: Operator, function: Callable) -> Callable:
+    def call(x: np.ndarray) -> np.ndarray:
+        if (y := operator.lookup(x)) is None:
+            operator.put(x, y := function(x))
+        return y
+
+    return call
+
+
+def measure(
+    setting: Setting, misdeclare: bool = False, split: bool = False, lookup: bool = False
+) -> Outcome:
     family = FAMILIES[setting.family]
     solver = "plain-fista" if misdeclare else family.declared
     client = nearhit.connect(
@@ -106,7 +119,8 @@ def measure(setting: Setting, misdeclare: bool = False, split: bool = False) -> 
             if split:
                 operator = client.split_operator(name, None, solver=solver)
                 return _in_single_precision(operator.wrap(_on_image(function)))
-            return client.operator(name, linear, solver=solver).wrap(function)
+            whole = client.operator(name, linear, solver=solver)
+            return _by_lookup(whole, function) if lookup else whole.wrap(function)
 
         after = client.next_iteration if setting.marks_iterations else lambda: None
         image, count = _solve(*setting[:3], wrap, after)
@@ -121,9 +135,9 @@ def measure(setting: Setting, misdeclare: bool = False, split: bool = False) -> 
     return Outcome(hits, drift, abs(count / exact_count - 1), refused)
 
 
-def _measure_each(settings: list[Setting], misdeclare: bool, split: bool) -> list[Outcome]:
+def _measure_each(settings: list[Setting], **how: bool) -> list[Outcome]:
     logging.getLogger("nearhit").setLevel(logging.ERROR)
-    return [measure(setting, misdeclare, split) for setting in settings]
+    return [measure(setting, **how) for setting in settings]
 
 
 def main() -> None:
@@ -132,16 +146,18 @@ def main() -> None:
     parser.add_argument("--only", default="", help="families whose name contains this")
     parser.add_argument("--misdeclare", action="store_true", help="declare every solver")
     parser.add_argument("--split", action="store_true", help="through `split_operator`")
+    parser.add_argument("--lookup", action="store_true", help="through `lookup` and `put`")
     parser.add_argument("--quick", action="store_true", help="two settings of the sixteen")
     options = parser.parse_args()
     ways = list(product(TOLERANCES, (True, False), (True, False)))
     ways = [(0.1, True, True), (0.1, False, False)] if options.quick else ways
     names = [n for n in (SPLIT_FAMILIES if options.split else FAMILIES) if options.only in n]
+    if options.lookup:  # only these say that there is a solve
+        ways = [way for way in ways if any(way[1:])]
     problems = list(product(KINDS, options.seeds))
     batches = [[Setting(name, *each, *way) for way in ways] for name in names for each in problems]
-    results = on_each_core(
-        partial(_measure_each, misdeclare=options.misdeclare, split=options.split), batches
-    )
+    how = {name: getattr(options, name) for name in ("misdeclare", "split", "lookup")}
+    results = on_each_core(partial(_measure_each, **how), batches)
     print(
         "| Solver | Hits | Hits without `iterations` | Worst drift | Worst change in iterations |"
     )

@@ -114,7 +114,7 @@ class Client:
         self._replicate = replicate
         self._hits = 0
 
-    def operator(self, name: str, per_location: bool = True) -> Self:
+    def operator(self, name: str, *declared: object) -> Self:
         return self
 
     def put(self, x: np.ndarray, y: np.ndarray, location: int) -> None:

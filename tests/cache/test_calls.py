@@ -8,6 +8,7 @@ import scipy.sparse
 
 import nearhit
 from nearhit import NearhitError
+from nearhit.cache.values import members
 
 X = np.random.default_rng(0).random((8, 8))
 
@@ -181,3 +182,50 @@ def test_tensors_that_a_hit_would_falsify_are_refused(wrap, torch):
     ]:
         with pytest.raises(NearhitError, match=named):
             wrap(torch.sin)(x)
+
+
+def test_derivatives_are_never_dropped(cache, torch):
+    x, weight = torch.ones(3), torch.ones(3, requires_grad=True)
+    scaled, sine = (
+        cache.operator("a").wrap(lambda x: weight * x),
+        cache.operator("b").wrap(torch.sin),
+    )
+    with torch.no_grad():
+        scaled(x), sine(x)
+    with pytest.raises(NearhitError, match="requires grad"):
+        scaled(x)
+    with torch.no_grad(), torch.autograd.forward_ad.dual_level():
+        weight = torch.autograd.forward_ad.make_dual(x.clone(), x)
+        for call in (lambda: sine(weight), lambda: scaled(x)):
+            with pytest.raises(NearhitError, match="tangent"):
+                call()
+    with pytest.raises(NearhitError, match="Quantity"):
+        sine(x.as_subclass(type("Quantity", (torch.Tensor,), {})))
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        np.asfortranarray,
+        lambda x: 2 * x,
+        lambda x: np.stack([x, x]).transpose(1, 0, 2).copy("K"),
+        lambda x: (np.asfortranarray(x), x.astype("f"), x[:1].T.copy()),
+    ],
+)
+def test_a_hit_lies_in_memory_as_a_computed_result_does(cache, wrap, function):
+    wrapped = wrap(function)
+    for x in 2 * [X, np.asfortranarray(X)]:
+        got, wanted = wrapped(x), function(x)
+        assert_same(got, wanted)
+        for one, other in zip(members(got), members(wanted), strict=True):
+            assert one.squeeze().strides == other.squeeze().strides
+    assert cache.stats()["hits_local"] == 2
+
+
+def test_a_blend_of_a_symmetric_operator_is_corrected_in_its_own_order(cache):
+    weights, heading = np.random.default_rng(1).random((2, 8, 8))
+    wrapped = cache.operator("f", linear=True).wrap(lambda x: np.asfortranarray(weights * x))
+    for i in range(20):
+        x = X + 1e-3 * (i + 0.01 * i * i) * heading + 1e-6 * i * i * heading.T
+        assert np.vdot(x, wrapped(x)) == pytest.approx(np.vdot(x, weights * x), rel=1e-8)
+    assert cache.stats()["hits_local"] > 5

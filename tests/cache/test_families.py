@@ -117,3 +117,9 @@ def test_a_false_declaration_ends_on_course_or_in_an_error(family, kind, told):
 def test_the_long_step_after_stale_results_is_not_taken_for_a_restart(way, caplog):
     assert not measure(Setting(*way)).refused
     assert "restarts" not in caplog.text
+
+
+@pytest.mark.parametrize("family", ["FISTA", "FISTA, declared", "Armijo line search", "L-BFGS"])
+def test_in_a_solve_lookup_and_put_make_the_decisions_of_wrap(family):
+    setting = Setting(family, "tomography", 3)
+    assert measure(setting, lookup=True) == measure(setting)

@@ -1,5 +1,9 @@
 """Promises 1 and 2 through `put` and `lookup`, in one process."""
 
+from collections import namedtuple
+from dataclasses import make_dataclass
+from enum import IntEnum
+
 import numpy as np
 import pytest
 
@@ -178,3 +182,81 @@ def test_a_batch_of_small_inputs_gets_the_answers_of_single_lookups(monkeypatch,
         answers = operator.lookup_many(form(asked), locations, scale)
     expected = [0, None, 2, None if np.isnan(odd) else 3, 4, None, 6, None]
     assert [None if y is None else y[0] for y in answers] == expected
+
+
+class Quantity(np.ndarray):
+    unit = "deg"
+
+
+class Degrees(float):
+    pass
+
+
+@pytest.mark.parametrize(
+    "geometry",
+    [
+        {"angles": np.arange(4.0).view(Quantity)},
+        [np.ma.masked_greater(np.arange(4.0), 2)],
+        {Degrees(20): 1},
+        (Degrees(20),),
+        np.zeros(3, np.dtype(float, metadata={"unit": "deg"})),
+        type("Angles", (list,), {"unit": "deg"})([1, 2]),
+    ],
+)
+def test_a_geometry_that_may_carry_more_than_its_values_is_refused(geometry):
+    with pytest.raises(NearhitError, match="plain data"):
+        nearhit.connect(None, job="j", geometry=geometry, tolerance=0.1)
+
+
+def test_geometries_that_differ_only_in_a_name_or_a_unit_are_kept_apart():
+    geometries = [20, (20,), {"deg": 20}, {20: "deg"}, {20}]
+    for unit in ("deg", "rad"):
+        geometries += [
+            np.array([(20.0,)], [(unit, float)]),
+            namedtuple("Tilt", unit)(20),
+            make_dataclass(unit, ["tilt"])(20),
+            IntEnum(unit, {"tilt": 20}).tilt,
+        ]
+    geometries += [np.timedelta64(20, "ns"), np.timedelta64(20, "ps"), np.longdouble(1) / 3, 1 / 3]
+    assert len(set(map(digest, geometries))) == len(geometries)
+
+
+@pytest.mark.parametrize("copy", [True, False])
+@pytest.mark.parametrize("iterations", [None, 5])
+def test_a_result_comes_back_in_the_order_in_which_it_was_put(x, copy, iterations, cache):
+    y = np.arange(24.0).reshape(2, 3, 4).transpose(1, 2, 0)
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=iterations) as own:
+        op = own.operator("f")
+        op.put(x.T, y)
+        for found in (op.lookup(x.T, copy=copy), *op.lookup_many([x.T], copy=copy)):
+            np.testing.assert_array_equal(found, y)
+            assert found.strides == y.strides
+        assert op.lookup(x.T.copy()) is None
+
+
+@pytest.mark.parametrize("said", ["iterations", "next_iteration"])
+@pytest.mark.parametrize("solver", [None, "unchecked"])
+def test_in_a_solve_the_tolerance_alone_is_not_enough_unless_unchecked(cache, x, said, solver):
+    iterations = 80 if said == "iterations" else None
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=iterations) as own:
+        early = own.operator("early", solver=solver)
+        early.put(x, RESULT)
+        if not iterations:
+            own.next_iteration()
+        late = own.operator("late", solver=solver)
+        late.put(x, RESULT)
+        for op in (early, late):
+            np.testing.assert_array_equal(op.lookup(x), RESULT)
+            assert (op.lookup(1.01 * x) is not None) == bool(solver)
+            assert (op.lookup_many([1.02 * x])[0] is not None) == bool(solver)
+        assert (late.wrap(np.negative)(1.01 * x).shape == RESULT.shape) == bool(solver)
+
+
+def test_an_input_that_changed_since_its_lookup_is_put_under_its_new_key(cache, op, x):
+    cache.next_iteration()
+    before = x.copy()
+    assert op.lookup(x) is None
+    x[0, 0] += 1000
+    assert op.put(x, RESULT)
+    assert op.lookup(before) is None
+    assert op.lookup(x) is not None

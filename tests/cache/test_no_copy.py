@@ -138,15 +138,15 @@ def test_a_hit_that_is_held_up_after_its_read_is_a_miss(cache, monkeypatch, many
     assert cache.stats()["late"] == 1
 
 
-@pytest.mark.parametrize(("transposed", "hits"), [(False, False), (True, True)])
-def test_the_deadline_includes_the_key_but_allows_for_converting(monkeypatch, transposed, hits):
+@pytest.mark.parametrize(("has_gaps", "hits"), [(False, False), (True, True)])
+def test_the_deadline_includes_the_key_but_allows_for_converting(monkeypatch, has_gaps, hits):
     clock, encode = [time.monotonic() + 60], Sketch.encode
 
     def slow(*arguments):
         clock[0] += 0.008
         return encode(*arguments)
 
-    x = np.ones((1024, 1024), np.float32, order="F" if transposed else "C")
+    x = np.ones((1024, 1024 << has_gaps), np.float32)[:, :: 1 + has_gaps]
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.01) as cache:
         op = cache.operator("f")
         op.put(x, np.ones(3))

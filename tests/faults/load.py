@@ -103,7 +103,10 @@ class Client:
     def __init__(self, options, note, caches):
         self._options, self._note, self._caches = options, note, caches
         self._operators = [
-            (cache.operator("here"), cache.operator("anywhere", per_location=False))
+            (
+                cache.operator("here", solver="unchecked"),
+                cache.operator("anywhere", per_location=False, solver="unchecked"),
+            )
             for cache in caches
         ]
         shared = np.random.default_rng(options.seed)

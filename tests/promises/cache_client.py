@@ -54,13 +54,20 @@ def point(turn):
     return (np.cos(turn) * spread / np.linalg.norm(spread) + np.sin(turn) * spikes).astype("f4")
 
 
+def by_tolerance_alone(cache, name):
+    try:
+        return cache.operator(name, solver="unchecked")
+    except (TypeError, nearhit.NearhitError):  # the lookups of earlier releases had no other gate
+        return cache.operator(name)
+
+
 def puts_and_lookups(caches, me, clients, chance):
     """Each client puts only at its own locations, so hits at the others come from other nodes."""
     points = {turn: point(turn) for turn in TURNS}
     for serial in count():
         scope, turn = int(chance.integers(len(SCOPES))), float(chance.choice(TURNS))
         job, geometry, name = SCOPES[scope]
-        operator = caches[job, geometry].operator(name)
+        operator = by_tolerance_alone(caches[job, geometry], name)
         size, putting = int(chance.integers(len(WORDS))), chance.random() < 0.3
         location = size * clients + (me if putting else int(chance.integers(clients)))
         asked = {"scope": scope, "location": location, "turn": turn}

@@ -27,6 +27,8 @@ from nearhit.cache.store import EntryStore
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 
+UNCHECKED = "unchecked"
+
 
 def connect(
     cluster: Cluster | str | os.PathLike[str] | None,
@@ -89,6 +91,7 @@ class Cache:
         self._operators: dict[str, Operator | SplitOperator | SplitFunction] = {}
         self._groups: list[MpiGroup] = []
         self._lock = threading.Lock()
+        self._in_solve = context.iterations is not None
 
     def operator(
         self, name: str, linear: bool = False, per_location: bool = True, solver: str | None = None
@@ -98,11 +101,15 @@ class Cache:
         Results of a `linear` operator may be blended. With `per_location=False` the operator is
         the same everywhere, so a result from one location may serve another. `solver="plain-fista"`
         says that it is the gradient or normal operator in FISTA with a fixed step and number of
-        iterations and no restarts, which bears larger errors.
+        iterations and no restarts, which bears larger errors. With `solver="unchecked"` the
+        tolerance is the only gate, and keeping a solve on course is up to you.
         """
-        declared = Declaration(name, linear, per_location, gates_for(solver, self._context.gates))
+        checked = solver != UNCHECKED
+        gates = gates_for(solver if checked else None, self._context.gates)
+        declared = Declaration(name, linear, per_location, gates, checked)
         with self._lock:
-            operator = self._operators.setdefault(name, Operator(self._context, declared))
+            if (operator := self._operators.get(name)) is None:
+                operator = self._operators[name] = Operator(self._context, declared, self._in_solve)
         if not isinstance(operator, Operator) or operator.declared != declared:
             raise NearhitError(f"the operator {name!r} has already been declared differently")
         return operator
@@ -172,6 +179,7 @@ class Cache:
 
     def next_iteration(self) -> None:
         """Say that the solver has finished an iteration."""
+        self._in_solve = True
         for operator in list(self._operators.values()):
             operator.next_iteration()
         self._context.store.next_iteration()

@@ -1,6 +1,5 @@
-"""One named operator of a job: storing its results, and looking them up by tolerance alone."""
+"""One named operator of a job: storing its results, and looking them up."""
 
-import threading
 import time
 from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import contextmanager
@@ -10,23 +9,32 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from nearhit.cache.context import Context
+from nearhit.cache.keys.key import Encoded
 from nearhit.cache.local.entry import PIECE, Entry
-from nearhit.cache.local.metadata import Metadata
+from nearhit.cache.local.metadata import Metadata, read_metadata
 from nearhit.cache.operator_entries import Declaration, Hits, OperatorEntries, deadline_for, is_past
-from nearhit.cache.values import as_array, read_only, stacked
-from nearhit.cache.wrap.reuser import Reuser
+from nearhit.cache.values import (
+    as_array,
+    in_memory_order,
+    joined,
+    read_only,
+    rebuilt,
+    stacked,
+    take_apart,
+)
+from nearhit.cache.wrap.reuser import Hit, Reuser
 from nearhit.errors import NearhitError
 
 
 class Operator:
     """A function whose results the cache keeps. Made by `Cache.operator`; threads may share it."""
 
-    def __init__(self, context: Context, declared: Declaration) -> None:
+    def __init__(self, context: Context, declared: Declaration, in_solve: bool) -> None:
         self.context = context
         self.declared = declared
         self._entries = OperatorEntries(context, declared)
-        self._lock = threading.Lock()
-        self._wrapped: Reuser | None = None
+        self._reuser = Reuser(self._entries)
+        self._gated = in_solve and declared.checked
 
     def wrap(self, function: Callable[..., Any], copy: bool = True) -> Callable[..., Any]:
         """`function`, with results reused where that is safe and pays.
@@ -35,21 +43,22 @@ class Operator:
         first argument is compared within the tolerance; the others must be equal. With
         `copy=False`, a reused array may be read-only, as for `lookup`.
         """
-        with self._lock:
-            if self._wrapped is None:
-                self._wrapped = Reuser(self._entries)
-        return self._wrapped.wrap(function, copy)
+        return self._reuser.wrap(function, copy)
 
     def put(
         self, x: ArrayLike, y: ArrayLike, location: Hashable = None, scale: float | None = None
     ) -> bool:
         """Store a copy of `y` as the result for `x`. False if the cache did not take it."""
         x, y = as_array(x, "the input"), as_array(y, "the result")
-        encoded = self.context.sketch.encode(x, self.context.tolerance, scale)
-        if encoded is None:
+        if self._gated:
+            return self._reuser.put(x, y, location, scale)
+        if (encoded := self._encode(x, scale, digesting=True)) is None:
             return False
         scope = self._entries.scope(x, location, encoded.exact)
-        return self._entries.put(scope, encoded.key, y, Metadata(y.dtype.str, y.shape)) is not None
+        arrays, form = take_apart(y, "the result")
+        y = joined(arrays)
+        metadata = Metadata(y.dtype.str, y.shape, b"", encoded.digest, form)
+        return self._entries.put(scope, encoded.key, y, metadata) is not None
 
     @contextmanager
     def putting(
@@ -70,8 +79,13 @@ class Operator:
         except (TypeError, ValueError) as error:
             raise NearhitError(f"no result has the shape {shape} and type {dtype}") from error
         metadata = Metadata(as_array(like, "the result").dtype.str, like.shape)
-        if encoded := self.context.sketch.encode(x, self.context.tolerance, scale):
+        if self._gated:
+            given = x.copy("K")
+            yield (y := metadata.empty())
+            self._reuser.put(given, y, location, scale)
+        elif encoded := self._encode(x, scale, digesting=True):
             scope = self._entries.scope(x, location, encoded.exact)
+            metadata = Metadata(metadata.dtype, metadata.shape, b"", encoded.digest)
             with self._entries.putting(scope, encoded.key, metadata) as payload:
                 yield (y := metadata.over(payload))
         else:
@@ -81,12 +95,22 @@ class Operator:
     def lookup(
         self, x: ArrayLike, location: Hashable = None, scale: float | None = None, copy: bool = True
     ) -> np.ndarray | None:
-        """One stored result whose input is within the tolerance of `x`, as a private copy.
+        """A stored result that may stand in for that of `x`, as a private copy.
+
+        Outside a solve its input need only be within the tolerance. In a solve, the gates of
+        `wrap` apply too, and they learn from the `put` that follows a miss.
 
         With `copy=False` it is read-only, and is not copied if this client holds it. It stays
         as it was verified for as long as it is referred to, and takes that much of `memory`.
         """
         started = time.monotonic()
+        if self._gated:
+            x = as_array(x, "the input")
+            result, hit = self._reuser.look_up(started, x, location, scale, copy)
+            if hit and is_past(hit.due):
+                self._reuser.withdraw(hit)
+                return None
+            return result
         result, hits, due = self._look_up(started, x, location, scale, copy)
         if hits and is_past(due):
             self._entries.withdraw(hits)
@@ -100,13 +124,49 @@ class Operator:
         scale: float | None = None,
         copy: bool = True,
     ) -> list[np.ndarray | None]:
-        """`lookup` for many inputs, which share their round trips and one deadline."""
+        """`lookup` for many inputs. They share one deadline and, if ungated, round trips."""
         started = time.monotonic()
+        locations = [None] * len(xs) if locations is None else locations
+        if len(locations) != len(xs):
+            raise NearhitError(f"{len(xs)} inputs were given with {len(locations)} locations")
+        if self._gated:
+            results, found, due = self._look_up_in_turn(started, xs, locations, scale, copy)
+            if found and is_past(due):
+                for hit in found:
+                    self._reuser.withdraw(hit)
+                return [None] * len(xs)
+            return results
         results, hits, due = self._look_up_many(started, xs, locations, scale, copy)
         if hits and is_past(due):
             self._entries.withdraw(hits)
             return [None] * len(xs)
         return results
+
+    def _encode(
+        self, x: np.ndarray, scale: float | None, digesting: bool = False
+    ) -> Encoded | None:
+        context = self.context
+        return context.sketch.encode(in_memory_order(x), context.tolerance, scale, digesting)
+
+    def _look_up_in_turn(
+        self,
+        started: float,
+        xs: Sequence[ArrayLike] | np.ndarray,
+        locations: Sequence[Hashable],
+        scale: float | None,
+        copy: bool,
+    ) -> tuple[list[np.ndarray | None], list[Hit], float]:
+        """Through the gates, where each input has the time that it would have alone."""
+        results, hits, due = [], [], started
+        for given, location in zip(xs, locations, strict=True):
+            x = as_array(given, "the input")
+            result, hit = self._reuser.look_up(time.monotonic(), x, location, scale, copy)
+            results.append(result)
+            due = deadline_for(due, [x])
+            if hit:
+                hits.append(hit)
+                due += hit.used[0].grace
+        return results, hits, due
 
     def _look_up(
         self, started: float, x: ArrayLike, location: Hashable, scale: float | None, copy: bool
@@ -115,13 +175,13 @@ class Operator:
         x, store, usage = as_array(x, "the input"), self.context.store, self._entries.usage
         deadline = deadline_for(started, [x])
         near: list[Entry] = []
-        if encoded := self.context.sketch.encode(x, self.context.tolerance, scale):
+        if encoded := self._encode(x, scale):
             scope = self._entries.scope(x, location, encoded.exact)
             near = store.find(scope, encoded.key, encoded.radius, 1, deadline, usage)
         for entry in near:
             if store.read(entry, out := self._entries.space_for(entry, copy), deadline, usage):
                 self._count(1, 1, hits := [[entry]])
-                return out if copy else read_only(out), hits, deadline + entry.grace
+                return _as_put(entry, out, copy), hits, deadline + entry.grace
         self._count(1, len(near), [])
         return None, [], deadline
 
@@ -129,13 +189,10 @@ class Operator:
         self,
         started: float,
         xs: Sequence[ArrayLike] | np.ndarray,
-        locations: Sequence[Hashable] | None,
+        locations: Sequence[Hashable],
         scale: float | None,
         copy: bool,
     ) -> tuple[list[np.ndarray | None], Hits, float]:
-        locations = [None] * len(xs) if locations is None else locations
-        if len(locations) != len(xs):
-            raise NearhitError(f"{len(xs)} inputs were given with {len(locations)} locations")
         deadline, asked, scopes, keys, radii = self._ask(started, xs, locations, scale)
         results: list[np.ndarray | None] = [None] * len(xs)
         store, usage = self.context.store, self._entries.usage
@@ -149,7 +206,7 @@ class Operator:
             verified = store.read_many(list(near.values()), outs, deadline, usage=usage)
             for i, out, good in zip(near, outs, verified, strict=True):
                 if good:
-                    results[i] = out if copy else read_only(out)
+                    results[i] = _as_put(near[i], out, copy)
                     hits.append([near[i]])
         self._count(len(xs), len(near), hits)
         grace = max([entry.grace for (entry,) in hits if entry.size > PIECE], default=0.0)
@@ -172,7 +229,7 @@ class Operator:
             deadline = deadline_for(started, [first], times=len(xs))
             return deadline, range(len(xs)), [known[each] for each in locations], *alike
         arrays = [as_array(x, "the input") for x in xs]
-        encoded = {i: e for i, x in enumerate(arrays) if (e := sketch.encode(x, tolerance, scale))}
+        encoded = {i: e for i, x in enumerate(arrays) if (e := self._encode(x, scale))}
         scopes = [scope(arrays[i], locations[i], each.exact) for i, each in encoded.items()]
         keys, radii = [e.key for e in encoded.values()], [e.radius for e in encoded.values()]
         return deadline_for(started, arrays), list(encoded), scopes, np.array(keys), radii
@@ -185,14 +242,19 @@ class Operator:
             self._entries.count_hits(hits)
 
     def next_iteration(self) -> None:
-        if self._wrapped:
-            self._wrapped.next_iteration()
+        self._gated = self.declared.checked
+        self._reuser.next_iteration()
 
     def finish(self) -> None:
-        if self._wrapped:
-            self._wrapped.finish()
+        self._reuser.finish()
 
     def stats(self) -> dict[str, Any]:
-        """Counts, and for a wrapped function its audited errors and why the cache steps aside."""
-        report = self._wrapped.report() if self._wrapped else {}  # which also updates the counts
+        """Counts, audited errors, and why the cache steps aside."""
+        report = self._reuser.report()  # which also updates the counts
         return self._entries.counts.as_dict() | report
+
+
+def _as_put(entry: Entry, stored: np.ndarray, copy: bool) -> np.ndarray:
+    form = read_metadata(entry.metadata).form
+    result: np.ndarray = rebuilt(stored if copy else read_only(stored), form)
+    return result

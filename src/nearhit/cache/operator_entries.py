@@ -18,6 +18,7 @@ from nearhit.cache.local.metadata import Metadata, describes_payload, read_metad
 from nearhit.cache.policy.costs import CostModel
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.gates import Gates
+from nearhit.cache.values import axis_order, in_memory_order
 
 _GRACE = 0.02
 _SCOPES_KEPT = 512  # clearing more than this would be a noticeable pause
@@ -37,7 +38,7 @@ def deadline_for(
     """
     size = 0
     for x in inputs:
-        ready = not joined and x.dtype.char in "fdFD" and x.flags.c_contiguous
+        ready = not joined and x.dtype.char in "fdFD" and in_memory_order(x).flags.c_contiguous
         size += max(x.nbytes if ready else _CONVERTING * max(x.nbytes, 4 * x.size), _LEAST_INPUT)
     return started + DEADLINE * max(times * size / PIECE, 1.0)
 
@@ -60,6 +61,7 @@ class Declaration(NamedTuple):
     linear: bool
     per_location: bool
     gates: Gates
+    checked: bool = True  # whether `lookup` applies the gates in a solve
 
 
 class OperatorEntries:
@@ -81,8 +83,8 @@ class OperatorEntries:
     def scope(self, x: np.ndarray, location: Hashable, exact: bool, *more: bytes) -> bytes:
         """The scope of an input. `more` is whatever else must be equal."""
         where = location if self.declared.per_location else None
-        # Flat and of plain values, so that the garbage collector need not track it.
-        parts = (x.dtype.str, exact, where, *x.shape, *more)
+        # Of plain values, so that the garbage collector need not track it.
+        parts = (x.dtype.str, exact, where, x.shape, axis_order(x), *more)
         if (scope := self._scopes.get(parts)) is None:
             if len(self._scopes) >= _SCOPES_KEPT:
                 self._scopes.clear()

@@ -25,7 +25,9 @@ def as_array(value: Any, what: str) -> np.ndarray:
     """The numbers in `value`, uncopied if possible. Refuses whatever has more to it than those."""
     if type(value) is np.ndarray:
         array = value
-    elif type(value) in (*_PLAIN, *_NUMBERS) or isinstance(value, np.generic):
+    elif type(value) in (*_PLAIN, *_NUMBERS) or (
+        isinstance(value, np.generic) and type(value) is value.dtype.type
+    ):
         array = np.asarray(value)
     elif type(value) in (list, tuple):
         members = [each if type(each) in _NUMBERS else as_array(each, what) for each in value]
@@ -35,7 +37,7 @@ def as_array(value: Any, what: str) -> np.ndarray:
             raise NearhitError(f"{what} is a list of arrays of unequal shapes") from error
     elif is_tensor(value):
         try:
-            array = value.resolve_conj().resolve_neg().numpy()
+            array = _numbers_of_tensor(value)
         except (TypeError, RuntimeError) as error:  # on a GPU, needing gradients, bfloat16, sparse
             raise NearhitError(f"{what} is a tensor that the cache can't hold: {error}") from error
     else:
@@ -45,7 +47,52 @@ def as_array(value: Any, what: str) -> np.ndarray:
         )
     if array.dtype.kind not in "biufc":
         raise NearhitError(f"{what} must be an array of numbers, not of {array.dtype}")
+    if array.dtype.metadata:
+        raise NearhitError(f"{what} has metadata in its dtype, which a hit would lose")
     return array
+
+
+def _numbers_of_tensor(tensor: Any) -> np.ndarray:
+    torch = sys.modules["torch"]
+    if type(tensor) not in (torch.Tensor, torch.nn.Parameter):
+        raise TypeError(f"it is a {type(tensor).__name__}; pass a plain Tensor")
+    if torch.autograd.forward_ad.unpack_dual(tensor).tangent is not None:
+        raise TypeError("it has a forward-mode tangent; call the function itself for derivatives")
+    if any(getattr(tensor, "names", ())):
+        raise TypeError("its dimensions have names; pass `tensor.rename(None)`")
+    array: np.ndarray = tensor.resolve_conj().resolve_neg().numpy()
+    return array
+
+
+def torch_modes() -> tuple[object, ...]:
+    """The settings under which PyTorch attaches derivatives to a result, or changes its type.
+
+    A result that was computed under other settings can't stand in for one under these.
+    """
+    torch = sys.modules["torch"]
+    level = torch.autograd.forward_ad._current_level
+    return torch.is_grad_enabled(), level, torch.is_autocast_enabled("cpu")
+
+
+def axis_order(array: np.ndarray) -> tuple[int, ...]:
+    """The array's axes from the slowest to the fastest in memory. Empty for C order."""
+    if array.flags.c_contiguous:
+        return ()
+    axes = list(range(array.ndim))
+    # An axis of one value, or one that is broadcast, says nothing and keeps its place.
+    places = [axis for axis in axes if array.shape[axis] > 1 and array.strides[axis]]
+    for place, axis in zip(
+        places, sorted(places, key=lambda a: -abs(array.strides[a])), strict=True
+    ):
+        axes[place] = axis
+    if array.flags.f_contiguous:
+        return tuple(reversed(range(array.ndim)))
+    return () if axes == sorted(axes) else tuple(axes)
+
+
+def in_memory_order(array: np.ndarray) -> np.ndarray:
+    """A view whose axes are in `axis_order`, and which is in C order unless it has gaps."""
+    return array.transpose(order) if (order := axis_order(array)) else array
 
 
 def stacked(inputs: Any) -> np.ndarray | None:
@@ -53,10 +100,11 @@ def stacked(inputs: Any) -> np.ndarray | None:
     if len(inputs) < 4 or not 0 < as_array(inputs[0], "the input").size < _SMALL:
         return None
     if type(inputs) is np.ndarray:
-        return as_array(inputs, "the input") if inputs.ndim > 1 else None
+        plain = inputs.ndim > 1 and not axis_order(inputs[0])
+        return as_array(inputs, "the input") if plain else None
     arrays = [as_array(x, "the input") for x in inputs]
     alike = len({(x.shape, x.dtype) for x in arrays}) == 1 and arrays[0].ndim
-    return np.array(arrays, arrays[0].dtype) if alike else None
+    return np.array(arrays, arrays[0].dtype) if alike and not any(map(axis_order, arrays)) else None
 
 
 def members(value: Any) -> tuple[Any, ...]:
@@ -65,13 +113,13 @@ def members(value: Any) -> tuple[Any, ...]:
 
 def take_apart(value: Any, what: str) -> tuple[list[np.ndarray], Form]:
     """The arrays in an input or a result, and how it is made of them."""
-    if type(value) is np.ndarray:
+    if type(value) is np.ndarray and not axis_order(value):
         return [as_array(value, what)], _ONE_ARRAY
     if not members(value):
         raise NearhitError(f"{what} is an empty tuple")
     arrays = [as_array(each, what) for each in members(value)]
     parts = tuple(
-        Part(_kind(each), array.dtype.str, array.shape)
+        Part(_kind(each), array.dtype.str, array.shape, axis_order(array))
         for each, array in zip(members(value), arrays, strict=True)
     )
     return arrays, Form(parts, type(value) is tuple)
@@ -87,10 +135,19 @@ def check_result(value: Any, what: str) -> tuple[list[np.ndarray], Form]:
 
 def joined(arrays: list[np.ndarray]) -> np.ndarray:
     """One array to store. Arrays of different types are joined as bytes, which can't be blended."""
+    arrays = list(map(in_memory_order, arrays))
     if len(arrays) == 1:
         return arrays[0]
     alike = len({array.dtype for array in arrays}) == 1 and arrays[0].dtype.isnative
     return np.concatenate([array.ravel() if alike else as_bytes(array) for array in arrays])
+
+
+def arranged(arrays: list[np.ndarray], form: Form) -> np.ndarray:
+    """The arrays joined so that each value lies where its like does in a result of this form."""
+    if [x.size for x in arrays] == [math.prod(part.shape) for part in form.parts]:
+        pairs = zip(arrays, form.parts, strict=True)
+        arrays = [x.reshape(p.shape).transpose(p.order) if p.order else x for x, p in pairs]
+    return joined([np.ascontiguousarray(x) for x in arrays])
 
 
 def rebuilt(stored: np.ndarray, form: Form) -> Any:
@@ -100,8 +157,10 @@ def rebuilt(stored: np.ndarray, form: Form) -> Any:
     values, rest = [], as_bytes(stored)
     for part in form.parts:
         size = math.prod(part.shape) * np.dtype(part.dtype).itemsize
-        array, rest = rest[:size].view(part.dtype).reshape(part.shape), rest[size:]
-        values.append(_of_kind(np.require(array, requirements="A"), part.kind))
+        array, rest = np.require(rest[:size].view(part.dtype), requirements="A"), rest[size:]
+        axes = part.order or range(len(part.shape))
+        array = array.reshape([part.shape[axis] for axis in axes]).transpose(np.argsort(axes))
+        values.append(_of_kind(array, part.kind))
     return tuple(values) if form.is_tuple else values[0]
 
 

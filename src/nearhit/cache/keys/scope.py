@@ -1,6 +1,9 @@
 """Scopes: digests of everything that must be equal before two inputs may be compared."""
 
+import dataclasses
+import enum
 import hashlib
+from collections import OrderedDict, defaultdict
 from typing import Any
 
 import msgspec
@@ -8,26 +11,68 @@ import numpy as np
 
 from nearhit.errors import NearhitError
 
-
-def _plain(value: Any) -> Any:
-    if isinstance(value, np.generic):
-        return value.item()
-    if isinstance(value, np.ndarray) and not value.dtype.hasobject:
-        return ("array", value.dtype.str, value.shape, value.tobytes())
-    if isinstance(value, slice | range):
-        return ("range", value.start, value.stop, value.step)
-    if isinstance(value, complex):
-        return ("complex", value.real, value.imag)
-    raise TypeError(f"{type(value).__name__} is not a number, text, array, list or dict")
-
-
-_encoder = msgspec.msgpack.Encoder(enc_hook=_plain, order="deterministic")
+_SINGLE = frozenset({type(None), bool, int, float, str, bytes})
+_encoder = msgspec.msgpack.Encoder(order="deterministic")
 
 
 def digest(*parts: object) -> bytes:
     """Sixteen bytes that name `parts`, the same in every process. Arrays count by content."""
     try:
-        encoded = _encoder.encode(parts)
-    except (TypeError, OverflowError) as error:
+        encoded = _encoder.encode(_plain(parts))
+    except (TypeError, OverflowError, RecursionError) as error:
         raise NearhitError(f"a geometry or location must be plain data: {error}") from error
     return hashlib.blake2b(encoded, digest_size=16).digest()
+
+
+def _plain(value: Any) -> Any:
+    """All that `value` holds, in types that MessagePack keeps whole.
+
+    A subclass of an array, a number or a container may carry a unit or a mask that its values
+    don't show, so it is refused. A record counts with its class's name and its fields' names.
+    """
+    kind, module = type(value), type(value).__module__
+    if kind in _SINGLE:
+        return value
+    if kind in (list, tuple):
+        return [each if type(each) in _SINGLE else _plain(each) for each in value]
+    if kind in (dict, OrderedDict, defaultdict):
+        if all(type(name) is str for name in value):
+            return {name: _plain(each) for name, each in value.items()}
+        return "dict", sorted(map(digest, value.items()))
+    if kind in (set, frozenset):
+        return "set", sorted(map(digest, value))
+    if kind in (slice, range):
+        return "range", _plain((value.start, value.stop, value.step))
+    if kind is complex:
+        return "complex", value.real, value.imag
+    if kind in (np.ndarray, np.memmap) or (isinstance(value, np.generic) and module == "numpy"):
+        return _plain_array(value)
+    if isinstance(value, enum.Enum):
+        return kind.__qualname__, value.name, _plain(value.value)
+    if names := _fields(value):
+        return kind.__qualname__, {name: _plain(getattr(value, name)) for name in names}
+    if module in ("builtins", "datetime", "decimal", "uuid"):
+        return value  # the encoder takes it whole, or refuses it
+    raise TypeError(
+        f"{module}.{kind.__qualname__} is not a plain number, text, array, list or dict. "
+        "Give its values, and beside them any unit or mask as text or an array of its own"
+    )
+
+
+def _plain_array(value: np.ndarray | np.generic) -> Any:
+    dtype = value.dtype
+    if dtype.hasobject or dtype.metadata:
+        raise TypeError(f"an array of {dtype} holds objects, or has metadata in its type")
+    if isinstance(value, np.generic) and dtype.kind in "biufcSU":
+        item = value.item()  # which leaves an extended-precision number as it is
+        return str(item) if isinstance(item, np.generic) else _plain(item)
+    return "array", str(dtype.descr) if dtype.names else dtype.str, value.shape, value.tobytes()
+
+
+def _fields(value: Any) -> tuple[str, ...]:
+    """The names of a record's fields, or none."""
+    if dataclasses.is_dataclass(value) and not isinstance(value, type):
+        return tuple(field.name for field in dataclasses.fields(value))
+    if isinstance(value, msgspec.Struct):
+        return value.__struct_fields__
+    return getattr(value, "_fields", ()) if isinstance(value, tuple) else ()

@@ -22,6 +22,7 @@ class Part(msgspec.Struct, array_like=True, frozen=True):
     kind: Literal["array", "tensor", "scalar", "number"]  # a scalar is NumPy's, a number Python's
     dtype: str
     shape: tuple[int, ...]
+    order: tuple[int, ...] = ()  # of its axes in memory, slowest first; none for C order
 
 
 class Form(msgspec.Struct, array_like=True, frozen=True):
@@ -69,7 +70,8 @@ def describes_payload(entry: Entry, result_key_bytes: int) -> bool:
 def _fills(parts: tuple[Part, ...], size: int) -> bool:
     sizes = [_size(part.dtype, part.shape) for part in parts]
     numbers_alone = all(not part.shape or part.kind in ("array", "tensor") for part in parts)
-    return numbers_alone and None not in sizes and sum(filter(None, sizes)) == size
+    ordered = all(not p.order or sorted(p.order) == list(range(len(p.shape))) for p in parts)
+    return numbers_alone and ordered and None not in sizes and sum(filter(None, sizes)) == size
 
 
 @lru_cache(256)

@@ -56,7 +56,8 @@ def gates_for(solver: str | None, fista: Gates | None, known: bool = False) -> G
     if solver not in (None, PLAIN_FISTA):
         raise NearhitError(
             f"solver={solver!r} is not known. Give {PLAIN_FISTA!r} for FISTA with a fixed step and "
-            "number of iterations and no restarts, and leave it out for any other solver"
+            "number of iterations and no restarts, and leave it out for any other solver. "
+            "For `operator`, 'unchecked' makes the tolerance the only gate"
         )
     return (fista or (Gates() if known else CHECKED)) if solver else CAUTIOUS
 

@@ -101,6 +101,7 @@ class Call:
             rest.append(self.location)
         self._args = tuple(rest)
         self.inputs, form = values.take_apart(self._x, function.input_label)
+        form = Form() if type(self._x) is np.ndarray else form  # its scope describes it
         if self.out is not None:
             given["out"] = (
                 values.check_result(self.out, f"`out` of {function.name}")[1],
@@ -160,14 +161,11 @@ class Call:
     ) -> tuple[np.ndarray, Encoded | None, list[bytes]]:
         """The input as one array, its key, and the identity of the calls with comparable keys."""
         if len(self.inputs) == 1:
-            return (
-                self.inputs[0],
-                sketch.encode(self.inputs[0], tolerance, self.scale, digesting=True),
-                self.identity,
-            )
+            x = values.in_memory_order(self.inputs[0])
+            return x, sketch.encode(x, tolerance, self.scale, digesting=True), self.identity
         # Members are scaled to like sizes, or a bright one would hide the changes of a dim one.
         # Powers of four seldom change, and lose no bits.
-        floats = [as_floats(x) for x in self.inputs]
+        floats = [as_floats(values.in_memory_order(x)) for x in self.inputs]
         norms = [sketch.of(x)[1] for x in floats]
         powers = [2 * (math.frexp(norm)[1] // 2) for norm in norms]
         x = np.concatenate([np.ldexp(x, -power) for x, power in zip(floats, powers, strict=True)])
@@ -195,7 +193,8 @@ class Call:
                     f"{what} is a {type(value).__name__} that the cache can't compare between "
                     "calls: pass numbers, text or plain arrays, or bind it with functools.partial"
                 ) from error
-        return digest(form, parts)
+        tensors = any(part.kind == "tensor" for part in form.parts)
+        return digest(form, parts, values.torch_modes() if tensors else None)
 
 
 def _arrays_in(value: Any) -> Iterator[np.ndarray]:
@@ -210,13 +209,15 @@ def _described(value: Any, what: str) -> Any:
     """`value` as plain data that also tells its types apart, and is short for a large array."""
     if isinstance(value, np.ndarray | np.generic) or values.is_tensor(value):
         array = values.as_array(value, what)
-        return type(value).__name__, array.dtype.str, array.shape, fingerprint(array)
-    if isinstance(value, list | tuple):
+        modes = values.torch_modes() if values.is_tensor(value) else None
+        layout = array.dtype.str, array.shape, values.axis_order(array)
+        return type(value).__name__, layout, modes, fingerprint(array)
+    if isinstance(value, list | tuple) and not getattr(value, "__dict__", None):
         return type(value).__name__, [_described(each, what) for each in value]
-    if isinstance(value, dict):
+    if isinstance(value, dict) and not getattr(value, "__dict__", None):
         return "dict", [(_described(k, what), _described(v, what)) for k, v in value.items()]
     if isinstance(value, np.dtype) or (
         isinstance(value, type) and issubclass(value, (np.generic, float, complex, int))
     ):
-        return "dtype", np.dtype(value).str
+        return "dtype", str(np.dtype(value).descr)
     return type(value).__name__, value

@@ -32,18 +32,18 @@ class Keeper:
         place: Location,
         x: Input,
         offer: Offer,
-        decision: Decision,
+        decision: Decision | None,
     ) -> None:
         """Store a computed result, and learn from how wrong the offer would have been."""
         arrays, form = result
         y = values.joined(arrays)
         numbers = y if y.dtype == arrays[0].dtype else np.concatenate(list(map(as_floats, arrays)))
         result_key, size = self._context.gauge.of(numbers)
-        if math.isfinite(size):
+        if math.isfinite(size) and decision:
             self._learn(call.location, offer, decision, result_key, x.encoded.exact)
         elif not np.isfinite(numbers).all():
             return
-        products = self._products(call, place, x, y, result_key, offer)
+        products = self._products(call, place, x, y, form, result_key, offer)
         with self._lock:
             full = len(place.entries) >= (
                 UNPLACED_HISTORY if place.unplaced else self._offers.depth
@@ -61,13 +61,20 @@ class Keeper:
             self._offers.remember(place, x, Offer([entry], [metadata], EXACT_FIT, True))
 
     def _products(
-        self, call: Call, place: Location, x: Input, y: np.ndarray, key: np.ndarray, offer: Offer
+        self,
+        call: Call,
+        place: Location,
+        x: Input,
+        y: np.ndarray,
+        form: Form,
+        key: np.ndarray,
+        offer: Offer,
     ) -> energy.Products:
         """What `energy` needs of a new result `y`, whose key is `key`."""
         declared, store = self._declared, self._context.store
-        if x.encoded.exact or not (declared.linear and place.corrects_energy):
+        if x.encoded.exact or not (declared.linear and declared.checked and place.corrects_energy):
             return ()
-        given = values.joined(call.inputs)
+        given = values.arranged(call.inputs, form)
         if not are_alike(given, y):
             return ()
         own = energy.product(given, y)

@@ -37,7 +37,8 @@ class Input(NamedTuple):
         array, encoded, identity = call.encode(entries.context.sketch, entries.context.tolerance)
         if encoded is None:
             return None
-        return cls(entries.scope(array, call.location, encoded.exact, *identity), encoded, array)
+        shaped = call.inputs[0] if len(call.inputs) == 1 else array
+        return cls(entries.scope(shaped, call.location, encoded.exact, *identity), encoded, array)
 
 
 @dataclass(slots=True, eq=False)

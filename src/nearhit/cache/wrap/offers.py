@@ -36,6 +36,9 @@ class Offer(NamedTuple):
     identical: bool
 
 
+NO_OFFER = Offer([], [], _NO_FIT, False)
+
+
 @dataclass(slots=True)
 class _Answer:
     """The entries that give the result for one input, bit for bit."""
@@ -59,7 +62,8 @@ class Offers:
 
     def __init__(self, entries: OperatorEntries, gates: Gates) -> None:
         self._entries, self._declared, self._context = entries, entries.declared, entries.context
-        self.depth = max(gates.depth, CAUTIOUS.depth) if self._declared.linear else 1
+        self._blends = self._declared.linear and self._declared.checked
+        self.depth = max(gates.depth, CAUTIOUS.depth) if self._blends else 1
         """The most entries in an offer."""
         self.told_of_iterations = False
         self._answers: dict[Location, _Answer] = {}  # to the last calls, in this iteration
@@ -122,7 +126,7 @@ class Offers:
             fit = EXACT_FIT._replace(norm=_length(key))
             return Offer([entries[same[0]]], [described[same[0]]], fit, True)
         blendable = (
-            self._declared.linear
+            self._blends
             and len({(metadata.dtype, metadata.shape, metadata.form) for metadata in described})
             == 1
             and described[0].dtype in _BLENDABLE
@@ -147,7 +151,8 @@ class Offers:
         copy = (copy and call.out is None) or tensors or corrected or not whole
         out = self._entries.space_for(entries[0], copy)
         if corrected:
-            given, blend_energy = values.joined(call.inputs), energy.blend_energy(products, weights)
+            given = values.arranged(call.inputs, offer.described[0].form)
+            blend_energy = energy.blend_energy(products, weights)
             if not (math.isfinite(blend_energy) and are_alike(given, out)):
                 return None
         if whole:
@@ -155,6 +160,8 @@ class Offers:
         else:
             good = store.blend(entries, weights, out, deadline, usage=usage)
         if good and corrected:
-            norm = x.encoded.norm if given is x.array else math.sqrt(energy.product(given, given))
+            norm = (
+                x.encoded.norm if len(call.inputs) == 1 else math.sqrt(energy.product(given, given))
+            )
             energy.correct(out, given, norm, blend_energy)
         return None if not good else out if copy else values.read_only(out)

@@ -22,7 +22,7 @@ from nearhit.cache.policy.settling import SettlingWatch
 from nearhit.cache.wrap.calls import Call, Function
 from nearhit.cache.wrap.keeping import Keeper
 from nearhit.cache.wrap.locations import MAX_LOCATIONS, Input, Location
-from nearhit.cache.wrap.offers import Offer, Offers
+from nearhit.cache.wrap.offers import NO_OFFER, Offer, Offers
 
 log = logging.getLogger("nearhit.cache")
 
@@ -36,7 +36,7 @@ def _position(place: Location | None, site: Hashable) -> float:
     return place.position if place else xxhash.xxh32_intdigest(repr(site).encode()) / 2**32
 
 
-class _Hit(NamedTuple):
+class Hit(NamedTuple):
     """What it takes to withdraw a hit, should the last look at the clock find it late."""
 
     due: float
@@ -45,6 +45,17 @@ class _Hit(NamedTuple):
     worth: float
     counted: float  # when, by `perf_counter`
     overwritten: list[tuple[np.ndarray, np.ndarray]]  # `Call.endangered`
+
+
+class _Miss(NamedTuple):
+    """What it takes to keep a result once it has been computed. A bypassed call has no input."""
+
+    place: Location
+    started: float  # by `perf_counter`
+    x: Input | None = None
+    offer: Any = None
+    decision: Any = None
+    warming: bool = False
 
 
 class Reuser:
@@ -69,6 +80,8 @@ class Reuser:
         self._passed: deque[Location | None] = deque()  # of calls that are yet to be counted
         self._watched: Container[Hashable] | None = None  # that may not pass by; None for all
         self._warnings: set[str] = set()
+        self._lookups = Function(lambda x: x, self._declared.name)
+        self._misses: dict[Hashable, _Miss] = {}  # of lookups, that wait for their puts
 
     def wrap(self, function: Callable[..., Any], copy: bool) -> Callable[..., Any]:
         described, costs = Function(function, self._declared.name), self._costs
@@ -107,6 +120,36 @@ class Reuser:
 
         del reusing.__wrapped__  # its signature is not the function's
         return reusing
+
+    def look_up(
+        self, entered: float, x: np.ndarray, location: Hashable, scale: float | None, copy: bool
+    ) -> tuple[Any, Hit | None]:
+        """The first half of a wrapped call."""
+        call = Call(self._lookups, (x,), {"location": location, "scale": scale})
+        result, outcome = self._ask(entered, call, copy)
+        if isinstance(outcome, Hit):
+            return result, outcome
+        self._misses[call.site] = outcome
+        return None, None
+
+    def put(self, x: np.ndarray, y: np.ndarray, location: Hashable, scale: float | None) -> bool:
+        """The second half. The input is keyed again, as it may have changed."""
+        call = Call(self._lookups, (x,), {"location": location, "scale": scale})
+        miss, began = self._misses.pop(call.site, None), time.perf_counter()
+        if miss and miss.x is None:
+            with self._lock:
+                self._count_bypassed(miss.place, began - miss.started)
+            return False
+        if (now := Input.of(call, self._entries)) is None:
+            return False
+        result = values.take_apart(y, "the result")
+        if miss and miss.x and miss.x.asked == now.asked:
+            self._keeper.keep(call, result, miss.place, now, miss.offer, miss.decision)
+        else:
+            with self._lock:
+                place = self._locations.get(call.site) or self._new_location(call)
+            self._keeper.keep(call, result, place, now, NO_OFFER, None)
+        return True
 
     def next_iteration(self) -> None:
         with self._lock:
@@ -155,7 +198,31 @@ class Reuser:
         watched = () if costs.settled else self._settling.watched(costs.rounds)
         self._watched = watched if self._offers.told_of_iterations else None
 
-    def _call(self, entered: float, call: Call, copy: bool) -> tuple[Any, _Hit | None]:
+    def _call(self, entered: float, call: Call, copy: bool) -> tuple[Any, Hit | None]:
+        result, outcome = self._ask(entered, call, copy)
+        if isinstance(outcome, Hit):
+            return result, outcome
+        place, started, x, offer, decision, warming = outcome
+        before = time.perf_counter()
+        returned = call.compute()
+        if x is None:
+            if type(returned[0]) is not np.ndarray or returned[0].dtype.kind not in "fc":
+                call.result(returned[0])  # refuses the same results as when the cache is in use
+            with self._lock:
+                self._count_bypassed(place, time.perf_counter() - started)
+            return call.private(returned), None
+        place.seconds = seconds = time.perf_counter() - before
+        self._costs.record_recompute(seconds)
+        self._keep(call, returned[0], place, x, offer, decision)
+        result = call.private(returned)
+        with self._lock:
+            spent = time.perf_counter() - started - seconds
+            if self._counts.lookups <= _SETTLING_CALLS:
+                spent = min(spent, seconds)
+            self._costs.record(seconds, spent, 0.0, warming)
+        return result, None
+
+    def _ask(self, entered: float, call: Call, copy: bool) -> tuple[Any, Hit | _Miss]:
         started, counts = time.perf_counter(), self._counts
         with self._lock:
             self._catch_up()
@@ -173,12 +240,7 @@ class Reuser:
         deadline = deadline_for(entered, call.inputs, len(call.inputs) > 1) if allowed else 0.0
         x = Input.of(call, self._entries) if allowed else None
         if x is None:
-            returned = call.compute()
-            if type(returned[0]) is not np.ndarray or returned[0].dtype.kind not in "fc":
-                call.result(returned[0])  # refuses the same results as when the cache is in use
-            with self._lock:
-                self._count_bypassed(place, time.perf_counter() - started)
-            return call.private(returned), None
+            return None, _Miss(place, started)
 
         offer = self._offers.repeated(place, x)
         stored = self._offers.read(call, place, x, offer, deadline, copy) if offer else None
@@ -205,36 +267,30 @@ class Reuser:
             worth = place.seconds or self._costs.recompute or offer.entries[0].cost
             with self._lock:
                 self._entries.count_hits([used])
-                self._costs.record(worth, (now := time.perf_counter()) - started, saved=worth)
-            return result, _Hit(deadline + used[0].grace, place, used, worth, now, overwritten)
+                now = time.perf_counter()
+                if call.function is not self._lookups:
+                    self._costs.record(worth, now - started, saved=worth)
+            return result, Hit(deadline + used[0].grace, place, used, worth, now, overwritten)
 
-        before = time.perf_counter()
-        returned = call.compute()
-        place.seconds = seconds = time.perf_counter() - before
-        self._costs.record_recompute(seconds)
-        self._keep(call, returned[0], place, x, offer, decision)
-        result = call.private(returned)
-        with self._lock:
-            spent = time.perf_counter() - started - seconds
-            if counts.lookups <= _SETTLING_CALLS:
-                spent = min(spent, seconds)
-            self._costs.record(seconds, spent, 0.0, warming)
-        return result, None
+        return None, _Miss(place, started, x, offer, decision, warming)
 
     def _others_have_newer(self, place: Location) -> bool:
         """Likely if the location was elsewhere last round, or is shared and outruns its entries."""
         moved = self._costs.rounds - place.round > 1
         return moved or (place.wanting and self._counts.hits_remote > 0)
 
-    def _withdraw(self, call: Call, hit: _Hit) -> Any:
+    def _withdraw(self, call: Call, hit: Hit) -> Any:
         """Undo a late hit and compute. The policy still counts it as reused, which errs safely."""
         for array, before in hit.overwritten:
             np.copyto(array, before)
+        self.withdraw(hit)
+        return call.private(call.compute())
+
+    def withdraw(self, hit: Hit) -> None:
         self._entries.withdraw([hit.used])
         with self._lock:
             self._offers.forget(hit.place)
             self._costs.record(0.0, time.perf_counter() - hit.counted, saved=-hit.worth)
-        return call.private(call.compute())
 
     def _guess_round(self, place: Location | None) -> None:
         """Count the rounds of a caller who doesn't."""
@@ -254,7 +310,9 @@ class Reuser:
 
     def _is_own(self, call: Call, place: Location) -> bool:
         """Whether the entries at the call's location are those of its function."""
-        if place.function == call.function.run:
+        if place.function is self._lookups.run:
+            place.function = call.function.run
+        if place.function == call.function.run or call.function is self._lookups:
             return True
         self._warn("a second function is called under this name, and will never be cached")
         return False
@@ -274,6 +332,9 @@ class Reuser:
 
     def _decide(self, place: Location, x: Input, offer: Offer) -> Decision:
         sequence = place.sequence_of(x)
+        if not self._declared.checked:
+            near = bool(offer.entries)
+            return Decision(sequence.path, 0, offer.fit, near, False, 0.0, 0.0, False, 0.0)
         now = self._costs.rounds
         # Calls may have gone to other clients, or past the cache.
         calls = max(now - sequence.round, place.bypassed - sequence.unseen + 1)
