@@ -70,7 +70,7 @@ def test_tilted_it_is_the_sample_without_its_missing_cone(tmp_path, fields):
 def test_a_faint_sheet_needs_no_thickness(tmp_path):
     scan = tmp_path / "scan.h5"
     simulator = simulate(scan, phantom="tissue", size=128, slices=32, sample_width=2)
-    with pytest.raises(nearhit.NearhitError, match="where its faces are"):
+    with pytest.raises(nearhit.NearhitError, match="show its thickness"):
         nearhit.reconstruct(scan, out=tmp_path / "solved.h5", lamino_angle=TILT, nodes=1)
     volume = fbp(scan, tmp_path / "v.h5", slices=None)
     assert volume.any((1, 2)).all()

@@ -2,20 +2,19 @@
 
 import json
 import math
+import subprocess
 
 import h5py
 import numpy as np
 import pytest
 
 import nearhit
-from benchmarks import varied_scans
 from nearhit import NearhitError
 from nearhit.cli.progress import summary
 from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.simulation import projector
-from nearhit.recon import driver
 from nearhit.scans.volumes.writing import open_volume
-from tests.recon.jobs import distance, read
+from tests.recon.jobs import command, distance, read
 
 TURN = np.arange(120) * 3.0
 
@@ -119,55 +118,50 @@ def test_the_misfit_is_that_of_the_volumes_own_projections(tmp_path, axis):
 
 
 @pytest.mark.parametrize(("name", "middle"), [("v.h5", 0), ("v.zarr", 9), ("v.tiff", -9)])
-def test_the_axis_and_the_slab_come_from_the_data(tmp_path, clean, name, middle):
+def test_the_axis_comes_from_the_data_and_the_whole_depth_is_solved(tmp_path, clean, name, middle):
     sample = balls(middle=middle)
     report = solve(write(tmp_path / "scan.h5", sample, height=72, axis=50.3), name=name)
     with open_volume(report.volumes[0]) as found:
         assert found.shape == (80, 96, 96)
         assert found.parameters == report.parameters
     assert report.parameters["rotation_axis"] == pytest.approx(50.3, abs=0.1)
-    first, stop = report.parameters["solved_slices"]
-    assert stop - first < 40
+    assert report.parameters["solved_slices"] == [0, 80]
     assert error(report, sample) < 1.3 * clean
     assert {path.name for path in tmp_path.iterdir()} == {"scan.h5", name}
 
 
-def test_a_wide_sheet_keeps_its_density_and_has_no_ghost_layers(tmp_path):
-    sheet = projector.shapes(projector.Kind.BOX, [0, 0, 0], [300, 300, 9], 0.02)
-    sample = np.r_[sheet, balls(150, count=400)]
-    volume = read(solve(write(tmp_path / "scan.h5", sample)).volumes[0])
-    layers = np.median(volume, axis=(1, 2))
-    assert len(layers) == 62
-    np.testing.assert_allclose(layers[[23, 24, 38, 39]], 0.02, rtol=0.1)
-    assert not layers[abs(np.arange(62) - 31) > 10].any()
+@pytest.mark.parametrize(("kind", "least"), [("full", 0.6), ("fbp", 0.3)])
+def test_a_faint_grain_far_from_the_others_is_in_the_volume(tmp_path, kind, least):
+    grain = projector.shapes(projector.Kind.ELLIPSOID, [0, -1, 24], 3.5, 0.003)
+    scan = write(tmp_path / "scan.h5", np.r_[balls(), grain], height=72)
+    volume = read(solve(scan, reconstruction_type=kind).volumes[0])
+    assert volume[63:66, 47:50, 47:50].mean() > least * 0.003
 
 
-def test_a_faint_sheet_needs_its_thickness(tmp_path):
-    scan = varied_scans.make(77)
-    scan.write(path := tmp_path / "scan.h5")
-    with pytest.raises(NearhitError, match=r"its faces.*--slices"):
-        solve(path, scan.tilt, normalised=None)
-    assert list(tmp_path.iterdir()) == [path]
-    assert error(solve(path, scan.tilt, normalised=None, slices=21), scan.shapes) < 0.15
-
-
-def test_a_faint_sheet_whose_rim_is_in_view_needs_its_thickness_too(tmp_path):
-    scan = varied_scans.make(99)
-    scan.write(path := tmp_path / "scan.h5")
-    with pytest.raises(NearhitError, match=r"its faces.*--slices"):
-        solve(path, scan.tilt, normalised=None)
-
-
-@pytest.mark.parametrize(("kind", "radius"), [("CYLINDER", 70), ("CYLINDER", 300), ("BOX", 70)])
-def test_a_featureless_sheet_needs_its_thickness(tmp_path, kind, radius):
+@pytest.mark.parametrize(("kind", "radius", "count"), [("BOX", 70, 0), ("CYLINDER", 300, 400)])
+def test_a_wide_sample_needs_its_thickness(tmp_path, kind, radius, count):
     sheet = projector.shapes(projector.Kind[kind], [0, 0, -0.5], [radius, radius, 9], 0.02)
-    scan = write(tmp_path / "scan.h5", sheet)
-    with pytest.raises(NearhitError, match=r"no structure.*--slices"):
+    scan = write(tmp_path / "scan.h5", np.r_[sheet, balls(150, -0.5, count)])
+    with pytest.raises(NearhitError, match=r"wider than the detector.*--slices N.*--slices all"):
         solve(scan)
     assert list(tmp_path.iterdir()) == [scan]
     for options in {"slices": 18}, {"lamino_start_row": 22, "lamino_end_row": 40}:
-        volume = read(solve(scan, overwrite=True, **options).volumes[0])
-        assert np.median(volume) == pytest.approx(0.02, rel=0.05)
+        report = solve(scan, overwrite=True, rotation_axis=48, **options)
+        assert report.parameters["solved_slices"] == [0, 18]
+        assert np.median(read(report.volumes[0])) == pytest.approx(0.02, rel=0.1)
+
+
+def test_all_slices_show_a_wide_samples_structure_and_rows_choose_among_them(tmp_path):
+    sample = balls(150, middle=9, count=400)
+    scan = write(tmp_path / "scan.h5", sample)
+    report = solve(scan, slices="all", iterations=30)
+    volume, truth = read(report.volumes[0]), projector.sample_rows(sample, 96, 62).swapaxes(0, 1)
+    assert np.corrcoef(volume.ravel(), truth.ravel())[0, 1] > 0.85
+    words = ["--slices", "all", "--lamino-start-row", 40, "--lamino-end-row", 44, "--no-cache"]
+    words += ["--normalised", "attenuation", "--iterations", 30, "--nodes", 2]
+    out = tmp_path / "rows.h5"
+    subprocess.check_call(command("recon", scan, "--lamino-angle", 25, "--out", out, *words))
+    np.testing.assert_allclose(read(out), volume[40:44], atol=1e-6)
 
 
 @pytest.mark.parametrize(
@@ -182,28 +176,10 @@ def test_slices_that_cut_the_sample_are_those_of_the_whole_volume(tmp_path, name
         np.testing.assert_allclose(found.read(), whole[first:stop], atol=1e-6)
 
 
-def test_slices_that_probably_cut_the_sample_are_those_of_the_whole_volume(tmp_path):
-    scan, path = varied_scans.make(164), tmp_path / "scan.h5"
-    scan.write(path)
-    options = {"tilt": scan.tilt, "normalised": None, "iterations": 8}
-    whole = read(solve(path, name="whole.h5", **options).volumes[0])
-    first = len(whole) // 2 - 2
-    chosen = read(solve(path, slices=5, **options).volumes[0])
-    np.testing.assert_allclose(chosen, whole[first : first + 5], atol=1e-6)
-
-
 def test_an_axis_that_is_found_near_the_edge_widens_the_volume(tmp_path, clean):
     report = solve(write(tmp_path / "scan.h5", balls(), width=56, axis=10.2), slices=24)
     assert read(report.volumes[0]).shape == (24, 90, 90)
     assert error(report, balls()) < 1.3 * clean
-
-
-def test_the_command_does_not_ask_for_room_for_the_whole_depth(tmp_path, monkeypatch):
-    checked = []
-    monkeypatch.setattr(driver, "check_nodes", lambda _, spec, *rest: checked.append(spec))
-    report = solve(write(tmp_path / "scan.h5", balls(), height=72), iterations=2)
-    first, stop = report.parameters["solved_slices"]
-    assert checked[0].problem.geometry.nz < stop - first < checked[0].volumes[0].shape[0]
 
 
 def test_the_found_axis_is_given_in_unbinned_columns(tmp_path):

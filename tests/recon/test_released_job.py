@@ -9,6 +9,7 @@ import json
 import os
 import shutil
 import subprocess
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -25,19 +26,25 @@ COMMAND = (
 )
 
 
-@pytest.fixture
-def saved_job():
+@contextmanager
+def unpacked(archive, folder):
     """Unpacked files have new inodes, as they have after a restore from a backup."""
-    lock = os.open(FOLDER.parent, os.O_RDONLY)
+    lock = os.open(folder.parent, os.O_RDONLY)
     try:
         fcntl.flock(lock, fcntl.LOCK_EX)  # other test runs use the same folder
-        shutil.rmtree(FOLDER, ignore_errors=True)
-        FOLDER.mkdir()
-        subprocess.run(["tar", "-xf", ARCHIVE, "-C", FOLDER], check=True)
-        yield FOLDER
+        shutil.rmtree(folder, ignore_errors=True)
+        folder.mkdir()
+        subprocess.run(["tar", "-xf", archive, "-C", folder], check=True)
+        yield folder
     finally:
-        shutil.rmtree(FOLDER, ignore_errors=True)
+        shutil.rmtree(folder, ignore_errors=True)
         os.close(lock)
+
+
+@pytest.fixture
+def saved_job():
+    with unpacked(ARCHIVE, FOLDER) as folder:
+        yield folder
 
 
 def run(folder, line):

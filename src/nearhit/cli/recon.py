@@ -9,6 +9,7 @@ from typer import Option
 from nearhit.cli.options.scan import with_scan_options
 from nearhit.cli.trials import with_trials
 from nearhit.errors import NearhitError
+from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
 
 
@@ -18,6 +19,10 @@ def _option(panel: str, text: str, *flags: str, **more: Any) -> Any:
 
 _VOLUME, _SOLVER, _NODES = "Geometry and output", "Solver", "Nodes and saving"
 _FOUND = "from the data"
+_SLICES = (
+    "The sample's thickness after binning, centred. A tilted sample that is wider than the "
+    "detector needs it. all: every slice that is seen, without such a sample's absolute density."
+)
 _TYPES = (
     "full: the iterative volume. fbp: a direct, filtered backprojection. "
     "try: a slice for each rotation axis. try_lamino: for each tilt. try_roll: for each roll."
@@ -41,8 +46,8 @@ def recon(
         _option(_VOLUME, "The axis's lean on the detector.", metavar="DEG", show_default=_FOUND),
     ] = None,
     slices: Annotated[
-        int | None,
-        _option(_VOLUME, "Thickness after binning, centred.", show_default="all that is seen"),
+        str | None,
+        _option(_VOLUME, _SLICES, metavar="N|all", show_default="all, if the sample fits"),
     ] = None,
     lamino_start_row: Annotated[int, _option(_VOLUME, "The slab's first unbinned slice.")] = 0,
     lamino_end_row: Annotated[int, _option(_VOLUME, "The slice after its last; -1: all.")] = -1,
@@ -116,7 +121,7 @@ def recon(
     """Reconstruct a scan. Run the same command again to resume it."""
     given = {name: value for name, value in locals().items() if value is not None}
     del given["source"]
-    given["tv_weight"] = _weights(tv_weight)
+    given |= {"tv_weight": _weights(tv_weight), "slices": parse_slices(slices)}
     began = time.monotonic() - _age()
 
     from nearhit.cli.progress import progress_bar, summary

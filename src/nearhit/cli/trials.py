@@ -6,6 +6,7 @@ from typing import Any
 
 from nearhit.cli.options.scan import Command, extend, options_from
 from nearhit.recon.command.task_group import task_group
+from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
 from nearhit.trials.options import TrialOptions
 
@@ -33,6 +34,7 @@ def with_trials(command: Command) -> Command:
             own = {each.name for each in added}
             command(**{name: value for name, value in given.items() if name not in own})
         else:
+            given["slices"] = parse_slices(given["slices"])
             options = TrialOptions(**{name: given[name] for name in TrialOptions.__struct_fields__})
             with task_group(given["source"], options, given["out"], together=False) as group:
                 if group.place:

@@ -1,13 +1,26 @@
-"""Which slices of the volume are solved."""
+"""Which slices of the volume are written."""
 
 import math
+from typing import Literal
 
 from nearhit.errors import NearhitError
 from nearhit.scans.source import selected_range
 
+Slices = int | Literal["all"]
+"""The value of `--slices`."""
+
+
+def parse_slices(text: str | None) -> Slices | None:
+    if text is None:
+        return None
+    try:
+        return "all" if text == "all" else int(text)
+    except ValueError:
+        raise NearhitError(f"--slices takes a whole number or `all`, not {text!r}") from None
+
 
 def choose_slab(
-    default_slices: int, bin_factor: int, slices: int | None, start_row: int, end_row: int
+    default_slices: int, bin_factor: int, slices: Slices | None, start_row: int, end_row: int
 ) -> tuple[int, int]:
     """The slab's thickness `nz` and its `z_offset`, such that Z = iz - nz//2 + z_offset.
 
@@ -15,9 +28,9 @@ def choose_slab(
     `default_slices` after binning. `slices` counts slices of the output, around the centre.
     """
     if (start_row, end_row) == (0, -1):
-        return default_slices if slices is None else slices, 0
-    if slices is not None:
-        raise NearhitError("pass either --slices or --lamino-start-row and --lamino-end-row")
+        return slices if isinstance(slices, int) else default_slices, 0
+    if isinstance(slices, int):
+        raise NearhitError("pass either --slices N or --lamino-start-row and --lamino-end-row")
     chosen = selected_range(
         start_row, end_row, default_slices * bin_factor, "--lamino-{}-row", "slices of the volume"
     )

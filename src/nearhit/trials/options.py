@@ -7,6 +7,7 @@ import msgspec
 
 from nearhit.errors import NearhitError
 from nearhit.recon.job.options import MOST_ROLL, check_roll
+from nearhit.scans.slab import Slices
 
 TrialType = Literal["try", "try_lamino", "try_roll"]
 
@@ -35,7 +36,7 @@ class TrialOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     reconstruction_type: TrialType
     lamino_angle: float
     rotation_axis: float | None = None
-    slices: int | None = None
+    slices: Slices | None = None
     lamino_start_row: int = 0
     lamino_end_row: int = -1
     nsino: float = 0.5

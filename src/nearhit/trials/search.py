@@ -140,7 +140,7 @@ def _slice_position(scan: Scan, options: TrialOptions) -> int:
     if not 0 <= options.nsino <= 1:
         raise NearhitError(f"--nsino must be from 0 to 1, not {options.nsino:g}")
     shape = (scan.angles, options.lamino_angle, scan.height, scan.width)
-    if options.slices is not None:
+    if isinstance(options.slices, int):
         check_thickness(make_geometry(*shape, slices=options.slices))
     whole = make_geometry(*shape).nz
     nz, z_offset = choose_slab(

@@ -51,7 +51,7 @@ _MESSAGES: dict[Cause, str] = {
     "roll": "the scan fits another lean of the axis much better{figures}; "
     "pass --rotation-axis-roll {value:.2f}, or leave the option out",
     "slab": "the sample is thicker than the slices to be solved, which would give false features; "
-    "pass --slices {value:.0f}, or leave the choice of slices to nearhit",
+    "pass --slices {value:.0f}, or --slices all",
     "sheet": "the sample is wider than the detector, and no structure tells where its faces are, "
     "so its density can't be found; pass --slices with its thickness in pixels of the volume, or "
     "--lamino-start-row and --lamino-end-row at its faces if it is not centred",

@@ -29,8 +29,8 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     rows = options.lamino_start_row, options.lamino_end_row
     written = choose_slab(depth, source.bin_factor, options.slices, *rows)
     # Under a tilt every ray crosses the whole sample, so a part of it can't be solved alone.
-    windowed = rows != (0, -1) and options.lamino_angle and not options.no_checks
-    window = written if windowed else None
+    solves_all = not options.no_checks or options.slices == "all"
+    window = written if rows != (0, -1) and options.lamino_angle and solves_all else None
     nz, z_offset = (depth, 0) if window else written
     chosen = _spread_over(len(scan.angles), survey.SURVEY_FRAMES)
     preparer = Preparer(source, scan.references())
@@ -51,10 +51,15 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     geometry = make_geometry(
         *shape, nz, weighting, grid, z_offset, roll or 0.0, offset_scan, direct
     )
-    whole = window or (options.slices, rows) == (None, (0, -1))
-    given = None if options.rotation_axis is None else axis, roll, None if whole else (nz, z_offset)
+    is_open = options.slices is None and (window or rows == (0, -1))
+    slab = None if is_open else (nz, z_offset)
+    given = None if options.rotation_axis is None else axis, roll, slab
+    if window and is_open and found.is_wide and not direct:
+        slab = window  # only the user can say where such a sample's faces are
     columns = scan.column(0), scan.column(1)
-    request = Request(options.lamino_angle, *given, not options.no_checks, columns, window)
+    request = Request(
+        options.lamino_angle, *given[:2], slab, not options.no_checks, columns, window
+    )
     problem = Problem(
         geometry,
         options.tv_weight,
@@ -112,8 +117,10 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         problem, source, scan_stamp, found, volumes, tiles, options.out_on_nodes, request=request
     )
     # Labelled so, the volumes need no remaking if the nodes settle on these defaults.
-    expected = spec.settle(Settled(axis, roll or 0.0, (nz, z_offset)))
-    return job, msgspec.structs.replace(spec, volumes=expected.solved_volumes, outline=outline)
+    expected = spec.settle(Settled(axis, roll or 0.0, slab or (nz, z_offset)))
+    return job, msgspec.structs.replace(
+        spec, problem=expected.problem, volumes=expected.solved_volumes, outline=outline
+    )
 
 
 def _spread_over(total: int, count: int) -> list[int]:

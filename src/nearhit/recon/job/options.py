@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from nearhit.errors import NearhitError
+from nearhit.scans.slab import Slices
 
 MOST_WEIGHTS = 16
 MOST_ITERATIONS = 10_000
@@ -29,7 +30,7 @@ class Options(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     reconstruction_type: Literal["full", "fbp"] = "full"
     rotation_axis: float | None = None
     rotation_axis_roll: float | None = None
-    slices: int | None = None
+    slices: Slices | None = None
     lamino_start_row: int = 0
     lamino_end_row: int = -1
     iterations: int = 80

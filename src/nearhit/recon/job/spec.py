@@ -37,22 +37,23 @@ class Settled(msgspec.Struct, frozen=True):
     axis: float
     roll: float
     slab: tuple[int, int]
-    """Its `nz` and `z_offset`."""
+    """Its `nz` and `z_offset`. An earlier release may have stored ones that it guessed."""
 
 
 class Request(msgspec.Struct, frozen=True):
-    """The geometry that the user gave, in the same units. The nodes settle whatever is None."""
+    """What the user gave, in the same units. The nodes find an axis or a roll that is None."""
 
     tilt: float
     axis: float | None
     roll: float | None
     slab: tuple[int, int] | None
+    """The `nz` and `z_offset` to solve. None is the whole depth."""
     checks: bool
     """Whether to stop if another geometry explains the scan better."""
     columns: tuple[float, float]
     """Prepared columns 0 and 1, as values of `--rotation-axis`."""
     window: tuple[int, int] | None = None
-    """The `nz` and `z_offset` of the slices to write, if they are not the default volume's."""
+    """The `nz` and `z_offset` of the slices to write, if they were chosen by their rows."""
 
     def column(self, axis: float) -> float:
         """A prepared column as a value of `--rotation-axis`."""
@@ -95,16 +96,24 @@ class JobSpec(msgspec.Struct, frozen=True):
             settled=settled,
         )
 
-    @property
-    def slab_is_open(self) -> bool:
-        """Whether the depth is only an upper bound, until the nodes have found the sample."""
+    def check_thickness_is_known(self) -> None:
+        """An even layer with no edge in view casts the same shadow from any depth."""
         asked = self.request
-        return bool(asked and asked.tilt and asked.slab is None and self.settled is None)
+        if not asked or asked.slab or self.settled or self.problem.direct:
+            return
+        if asked.checks and asked.tilt and self.survey.is_wide:
+            raise NearhitError(
+                "the sample is wider than the detector, so the scan doesn't show its thickness, "
+                "which its density depends on. Pass the thickness in pixels of the volume as "
+                "--slices N (or --lamino-start-row and --lamino-end-row, if it is not centred), or "
+                "--slices all for its structure without absolute density. "
+                "--reconstruction-type fbp shows in which slices the structure lies"
+            )
 
     def least(self) -> "JobSpec":
-        """The smallest job that this one may turn out to be."""
-        thinnest = Settled(self.problem.geometry.axis, 0.0, (1, 0))
-        return self.settle(thinnest) if self.slab_is_open else self
+        """This job, once it is sure that it can be solved."""
+        self.check_thickness_is_known()
+        return self
 
     @property
     def _first_solved(self) -> int:
@@ -112,7 +121,7 @@ class JobSpec(msgspec.Struct, frozen=True):
         if self.request is None:
             return 0
         g, asked = self.problem.geometry, self.request
-        depth, z_offset = asked.slab or asked.window or (self.volumes[0].shape[0], 0)
+        depth, z_offset = asked.window or asked.slab or (self.volumes[0].shape[0], 0)
         return depth // 2 - z_offset + g.z_offset - g.nz // 2
 
     @property

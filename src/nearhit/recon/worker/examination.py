@@ -50,6 +50,7 @@ class Examination:
             settled = self._findings.settled.keep(given)
         if settled := mesh.share(settled, Settled | None):
             return asked.settle(settled)
+        asked.check_thickness_is_known()
         sampling = Sampling(np.array(g.angles), g.height, g.width)
         if mesh.rank:
             mesh.post(0, _COPY, self._shrink(sampling, files).reshape(-1))

@@ -10,8 +10,7 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.checks.examine import Given, examine
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.sampling import Sampling
-from nearhit.lamino.geometry import missing_arc
-from nearhit.lamino.sheets import is_sheet
+from nearhit.lamino.geometry import default_slices, missing_arc
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.recon.queue.admission import Queue
 from nearhit.recon.queue.capacity import check_nodes
@@ -26,11 +25,12 @@ def settle(
     """Raises if the job must stop."""
     asked, g = spec.request, spec.problem.geometry
     assert asked
+    whole = g.nz >= default_slices(g.height, asked.tilt)
     given = Given(
         tilt=asked.tilt,
         axis=asked.axis,
         roll=asked.roll,
-        slab=asked.slab,
+        slab=None if spec.problem.direct or whole else asked.slab,
         nonnegative=spec.problem.nonnegative,
     )
     verdict = examine(sampling, copy, given, pool)
@@ -39,47 +39,17 @@ def settle(
     missing = missing_arc(g.angles, asked.tilt, g.width, verdict.axis)
     if missing and asked.checks and spec.survey.is_cut_near(g.width, verdict.axis):
         raise NearhitError(Finding("short turn", missing).message())
-    slab = g.nz, g.z_offset
-    if verdict.slab and not asked.slab:
-        slab = _within(verdict.slab, g.nz)
-    elif verdict.slab and asked.checks:  # the chosen slices may cut the sample, so solve all of it
-        slab = verdict.slab
-
-    def cuts_the_sample(slab: tuple[int, int]) -> bool:
-        again = examine(sampling, copy, given._replace(slab=slab), pool)
-        return bool(again.finding or again.slab)
-
-    views = copy.reshape(-1, *sampling.shape)
-    is_open = asked.checks and spec.slab_is_open and sampling.is_enough
-    if is_open and (verdict.guessed or is_sheet(views)):
-        # A sample that fills the depth has no slab either, but is known to overflow a single slice.
-        unknown = not verdict.slab and not cuts_the_sample((1, 0))
-        # A sheet's faces don't show, so slices that the user chose around it are the best guide.
-        if asked.window and (unknown or (verdict.slab and not cuts_the_sample(asked.window))):
-            slab = asked.window
-        elif unknown or verdict.guessed:
-            if not spec.problem.direct:
-                raise NearhitError(Finding("sheet").message())
-            slab = g.nz, g.z_offset  # a backprojection lacks a sheet's density in any slab
-    return Settled(float(verdict.axis), float(verdict.roll), slab)
+    if verdict.slab and given.slab and asked.checks:
+        nz, z_offset = verdict.slab
+        raise NearhitError(Finding("slab", nz + 2 * abs(z_offset)).message())
+    return Settled(float(verdict.axis), float(verdict.roll), (g.nz, g.z_offset))
 
 
 def check_room(
     cluster: Cluster, job: str, asked: JobSpec, solved: JobSpec, team: list[Member]
 ) -> None:
-    """The command could check only the smallest job that this might be."""
-    before, after = asked.problem.geometry, solved.problem.geometry
-    if asked.slab_is_open or after.n > before.n or after.nz > before.nz:
+    """An axis that is found near the edge widens the grid that the command checked."""
+    if solved.problem.geometry.n > asked.problem.geometry.n:
         # It has checked its own disk, which the nodes may not see.
         solved = replace(solved, volumes=solved.solved_volumes if solved.out_on_nodes else ())
         check_nodes(cluster, solved, team, Queue(cluster).holdings(but=job), resumes=False)
-
-
-def _within(slab: tuple[int, int], depth: int) -> tuple[int, int]:
-    """The part of a slab that lies in a centred volume of `depth` slices."""
-    nz, z_offset = slab
-    start = depth // 2 + z_offset - nz // 2
-    first, stop = max(start, 0), min(start + nz, depth)
-    if stop <= first:
-        return depth, 0
-    return int(stop - first), int(first + (stop - first) // 2 - depth // 2)
