@@ -42,6 +42,7 @@ class Presence:
         self._changed = changed
         self._lives = [os.urandom(8).hex()]
         self._due = threading.Event()
+        self._restores = 0
         self._view: roster.View | None = None
 
     @property
@@ -95,6 +96,11 @@ class Presence:
         if me.life in view.stopped:
             self.ended = True
             return
+        if (restores := self._cluster.roster.restores) != self._restores:
+            _log.warning("the registry has gone back to an earlier state; joining again")
+            self._cluster.registry.publish(roster.joined([me]))  # it may list an earlier life
+            self._restores = restores
+            return self.refresh_soon()
         if listed and listed.life not in self._lives:
             raise NearhitError(f"another node, on {listed.host}, has taken the name {me.name}")
         if view is not self._view:

@@ -64,6 +64,8 @@ class Roster:
 
     def __init__(self, registry: Registry) -> None:
         self.view = View()
+        self.restores = 0
+        """How often the registry has been found restored from a backup."""
         self._registry = registry
         self._lock = threading.Lock()
         self._cursor = 0
@@ -76,9 +78,12 @@ class Roster:
         asked_at = time.monotonic()
         if asked_at - self._read_at < max_age:
             return self.view
-        cursor, rows = self._registry.changes(self._cursor)
+        cursor, rows = self._registry.changes(since := self._cursor)
         with self._lock:
-            if cursor > self._cursor:  # otherwise another thread has already read as far
+            if restored := cursor < since == self._cursor:
+                self.restores += 1
+                self._nodes, self._marks = {}, {kind: {} for kind in self._marks}
+            if restored or cursor > self._cursor:  # or another thread has already read as far
                 self._apply(rows)
                 self._cursor = cursor
             self._read_at = max(self._read_at, asked_at)

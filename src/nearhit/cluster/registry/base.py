@@ -55,7 +55,10 @@ class Registry(Protocol):
         """Free a row that was set to empty. A node that lags far behind may never hear of that."""
 
     def changes(self, cursor: int) -> tuple[int, dict[str, bytes]]:
-        """The next cursor, and the roster's rows that were set since `cursor` (at first 0)."""
+        """The next cursor, and the roster's rows that were set since `cursor` (at first 0).
+
+        A lower cursor comes with every row: the registry has been restored from a backup.
+        """
 
 
 def seal(secret: bytes, key: str, value: bytes) -> bytes:

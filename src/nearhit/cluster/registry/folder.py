@@ -139,6 +139,8 @@ class FolderRegistry:
                         last = max(_numbers(self._roster, _SUMMARY), default=0)
                         if last > cursor:
                             cursor, rows = last, rows | self._rows(f"{_SUMMARY}{last}")
+                        elif cursor:  # the folder has been restored from a backup
+                            return self.changes(0)
                     while (self._roster / str(cursor + 1)).exists():
                         rows |= self._rows(str(cursor + 1))
                         cursor += 1
