@@ -3,7 +3,7 @@ import pytest
 
 from nearhit.errors import NearhitError
 from nearhit.scans.read.angle_text import MOST_BYTES, read_angles
-from tests.scans.making import assert_reads_as, read, write_exchange
+from tests.scans.making import assert_reads_as, make, read, write_exchange
 
 ANGLES = [-7.5, 0, 12.25, 90, 180.5]
 
@@ -39,6 +39,19 @@ def lines(pattern, head="", comma=False, end="\n"):
         (lines("0.1 {a} 200.{i}", "# exposure omega current\n"), None),
         (lines("{a};;", "Run 7;;\n;;\nangle;;\n") + ";;\n", None),
         (lines("0.1,{a},7.{i}", "time,theta,ring\ns,rad,mA\n"), "radians"),
+        (
+            lines("10:00:0{i},Projection,{i},angle: {a},before: 9{i}", "time,kind,frame,counts\n"),
+            None,
+        ),
+        (lines("Sun Feb 10 00:22:0{i} 2019  Projection:  {i}  angle: {a}  Monitor: 45{i}"), None),
+        (lines("frame={i};theta (deg)={a}", comma=True), "degrees"),
+        (lines("{i},{a}", "radiograph,position\n"), None),
+        (lines("{i},{a}", "rotation step,value\n"), None),
+        (lines("{i}.0,{a}", "angleIndex,angle,\n"), None),
+        (lines("{a},{i}"), None),
+        (lines("20,{a},21.{i}", "tilt angle,rotation angle,T (°C)\n"), None),
+        (lines("{a}", "Tilt 20 deg\n"), None),
+        (lines("{a},20", "theta,tilt (deg)\n"), None),
         (str(ANGLES), None),
         (" ".join(map(str, ANGLES)), None),
         (",".join(map(str, ANGLES)), None),
@@ -63,8 +76,18 @@ def test_text_files_as_people_save_them(tmp_path, text, units):
         (b"n,theta,t\n0,n/a,1\n1,5,1\n2,9,1\n", "line 2: 'n/a' is not an angle"),
         (b"0,0\n1,2\n2,4\n", "two columns or one number"),
         (b"0.5 1.5\n2.5 3.5\n4.5 5.5\n", "--angles-column"),
+        (b"frame,file\n0,a_0.0.tif\n1,a_7.5.tif\n2,a_15.0.tif\n", r"1 \(frame\) runs from 0 to 2"),
+        (b"0,a_0.0.tif\n1,a_7.5.tif\n2,a_15.0.tif\n", "--angles-column"),
+        (b"0 a.tif 20.1\n1 b.tif 30.2\n2 c.tif 40.3\n", "--angles-column"),
+        (b"frame,current\n0,200.1\n1,199.7\n2,199.2\n", "--angles-column"),
+        (b"image id,name\n0,a\n90,b\n180,c\n", "--angles-column"),
+        (b"frame\tangle (deg)\n0\t\n1\t\n2\t\n", "--angles-column"),
+        (b"frame\n0\n1\n2\n", "--angles-column"),
+        (b"frame,angle\n0,0d00m\n1,3d45m\n2,7d30m\n", "line 2: '0d00m' is not an angle"),
         (b"0 deg\n1 rad\n", "mixes degrees and radians"),
         ("0\n1\n".encode("utf-16"), "not UTF-8"),
+        pytest.param(b"2\n" + b"1" * 600_000 + b"x\n" + b"2\n" * 95, "line 2", id="long number"),
+        pytest.param(b"0," * 3_000_000, "too many", id="many cells"),
         pytest.param(b"0\n" * (MOST_BYTES // 2 + 1), "too large", id="huge"),
     ],
 )
@@ -154,3 +177,24 @@ def test_angles_of_another_scan_are_not_offered_for_skipping(tmp_path, made):
     with pytest.raises(NearhitError, match="40 angles for 12") as error:
         read(write_exchange(tmp_path / "scan.h5", made))
     assert "--skip-angles" not in str(error.value)
+
+
+@pytest.mark.parametrize(
+    "count, units, asked",
+    [
+        (96, None, True),
+        (180, None, False),
+        (361, None, False),
+        (96, "deg", False),
+    ],
+)
+def test_steps_of_one_may_count_the_frames(tmp_path, count, units, asked):
+    made = make(count, 2, 4)
+    made.degrees = np.arange(count) + 1.0
+    path = write_exchange(tmp_path / "scan.h5", made, units)
+    if asked:
+        with pytest.raises(NearhitError, match=rf"count from 1 to {count}.*--angle-units degrees"):
+            read(path)
+    np.testing.assert_allclose(
+        read(path, angle_units="degrees" if asked else None)[1], made.degrees
+    )

@@ -86,7 +86,7 @@ def test_frames_past_four_gigabytes(tmp_path):
     with h5py.File(tmp_path / "huge.h5", "w") as file:
         data = file.create_dataset("exchange/data", (2100, 1024, 1024), "u2", fill_time="never")
         data[-1] = 7
-        file["exchange/theta"] = np.arange(2100.0)
+        file["exchange/theta"] = np.arange(2100.0) / 10
     with open_scan(ScanSource(str(tmp_path / "huge.h5"), normalised="transmission")) as scan:
         assert scan.read_raw(2098, 2100).mean(axis=(1, 2)).tolist() == [0, 7]
 

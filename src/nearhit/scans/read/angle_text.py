@@ -7,19 +7,22 @@ from pathlib import Path
 import numpy as np
 
 from nearhit.errors import NearhitError
+from nearhit.scans.frames import MOST_FRAMES
+from nearhit.scans.read.angle_column import angle_column, names_angles
 from nearhit.scans.read.angles import quote, units_named
 from nearhit.scans.read.layout import AngleList
 
 MOST_BYTES = 16 << 20
+_MOST_CELLS = 2 * MOST_FRAMES
 
 _NUMBER = re.compile(
-    r"([+-]?(?:[0-9]+[.,]?[0-9]*|[.,][0-9]+)(?:e[+-]?[0-9]+)?|[+-]?nan|[+-]?inf)"
+    r"([+-]?(?:[0-9]+(?:[.,][0-9]*)?|[.,][0-9]+)(?:e[+-]?[0-9]+)?|[+-]?nan|[+-]?inf)"
     r"\s*(°|deg(?:rees?)?|rad(?:ians?)?)?",
     re.IGNORECASE,
 )
 _SPACED_UNIT = re.compile(r"(?<=[0-9]) +(?=(?:°|deg(?:rees?)?|rad(?:ians?)?)(?![a-z]))", re.I)
 _COMMA_DECIMAL = re.compile(r"[+-]?[0-9]+(,[0-9]+(e[+-]?[0-9]+)?)?\s*(°|[a-z]+)?", re.IGNORECASE)
-_HEADING = re.compile(r"angle|theta|omega|rot|deg|rad|θ|°", re.IGNORECASE)
+_LABELLED = re.compile(r"\A([^\W\d][^:=]{0,40})[:=](.*)")  # such as `angle: 3.75`
 _PYTHON_LIST = re.compile(r"\s*\[([^][]*)\]\s*")
 
 Row = tuple[int, list[str]]  # a line's number and its cells
@@ -28,9 +31,9 @@ Row = tuple[int, list[str]]  # a line's number and its cells
 def read_angles(path: Path, column: int | None = None) -> AngleList:
     """`column` counts from 1, and is needed only if the file doesn't show which holds angles."""
     text = _read_text(path)
-    lines = _lines(text)
+    lines = _lines(path, text)
     written = dict(enumerate(text.splitlines(), 1))
-    content = [(number, bare) for number, line in lines if (bare := line.partition("#")[0].strip())]
+    content = [(n, bare) for n, line in lines if (bare := line.partition("#")[0]).strip()]
     separator = _separator(path, [line for _, line in content], column)
     rows = [(number, _cells(line, separator)) for number, line in content]
     rows = [(number, cells) for number, cells in rows if any(cells)]
@@ -46,18 +49,23 @@ def read_angles(path: Path, column: int | None = None) -> AngleList:
     above = [line.lstrip("# ") for number, line in lines if number < rows[0][0]]
     if len(rows) == 1 and column is None:
         cells = [(rows[0][0], cell) for cell in rows[0][1] if cell]
-        label = " ".join(above)
+        label = _title(above)
     else:
-        if (odd := _overfull(rows)) is not None:
-            raise refuse(odd, "this line holds more numbers than the others")
-        width = max(len(cells) for _, cells in rows)
-        table = [cells + [""] * (width - len(cells)) for _, cells in rows]
-        fitting = [row for line in above if len(row := _cells(line, separator)) == width]
-        headings = [" ".join(parts) for parts in zip(*fitting[-2:], strict=True)]  # name, units
-        chosen = _angle_column(path, table, headings, column)
-        cells = [(number, row[chosen]) for (number, _), row in zip(rows, table, strict=True)]
-        own = headings[chosen] if headings else ""
-        label = own if units_named(own) else " ".join(above)
+        width = _usual_width(rows)
+        for number, row in rows:
+            if any(map(_NUMBER.fullmatch, row[width:])):
+                raise refuse(number, "this line holds more numbers than the others")
+        fitting = [row for line in above if _fits(row := _cells(line, separator), width)]
+        columns, headings = _columns(rows, width, fitting[-2:])  # names, and below them units
+        if column is None:
+            filled = {at: _values(cells) for at, cells in enumerate(columns) if any(cells)}
+            chosen = angle_column(path, filled, headings)
+        elif not 0 <= (chosen := column - 1) < width:
+            raise NearhitError(f"--angles-column {column}: {path} has {width} columns")
+        cells = [(number, cell) for (number, _), cell in zip(rows, columns[chosen], strict=True)]
+        own = headings[chosen]
+        titles = [line for line in above if not _fits(_cells(line, separator), width)]
+        label = own if units_named(own) else _title(titles)
     values, suffixes = [], set[str]()
     for number, cell in cells:
         if (match := _NUMBER.fullmatch(cell)) is None:
@@ -77,11 +85,47 @@ def read_angles(path: Path, column: int | None = None) -> AngleList:
     )
 
 
-def _overfull(rows: list[Row]) -> int | None:
-    """The first line with a number beyond the columns that nearly all lines have."""
-    widths = sorted(len(cells) for _, cells in rows)
-    usual = widths[(len(widths) - 1) * 3 // 4]
-    return next((n for n, cells in rows if any(map(_NUMBER.fullmatch, cells[usual:]))), None)
+def _title(lines: list[str]) -> str:
+    """The text that may name the angles' units. Those after a number, as in `tilt 20°`, don't."""
+    return _NUMBER.sub(" ", " ".join(lines))
+
+
+def _usual_width(rows: list[Row]) -> int:
+    """The number of columns that nearly all lines have."""
+    return sorted(len(cells) for _, cells in rows)[(len(rows) - 1) * 3 // 4]
+
+
+def _fits(headings: list[str], width: int) -> bool:
+    return len(headings) >= width and not any(headings[width:])
+
+
+def _columns(
+    rows: list[Row], width: int, above: list[list[str]]
+) -> tuple[list[list[str]], list[str]]:
+    """The cells of each column, and its heading: a label in each line, or else the one above it."""
+    table = [(cells + [""] * width)[:width] for _, cells in rows]
+    columns = [list(cells) for cells in zip(*table, strict=True)]
+    headings = [" ".join(row[index] for row in above) for index in range(width)]
+    for index, cells in enumerate(columns):
+        matches = [_LABELLED.fullmatch(cell) for cell in cells]
+        usual = matches[len(matches) // 2]
+        if usual is None or 2 * sum(bool(m and m[1] == usual[1]) for m in matches) <= len(cells):
+            continue
+        if usual[2].strip():
+            headings[index] = usual[1]
+            columns[index] = [
+                match[2].strip() if match and match[1] == usual[1] else cell
+                for match, cell in zip(matches, cells, strict=True)
+            ]
+        elif index + 1 < width:  # a space divides the label from its value
+            headings[index : index + 2] = "", usual[1]
+    return columns, headings
+
+
+def _values(cells: list[str]) -> np.ndarray | None:
+    """The numbers in a column, unless they are under half of its cells."""
+    numbers = [match[1].replace(",", ".") for match in map(_NUMBER.fullmatch, cells) if match]
+    return np.array(numbers, float) if 2 * len(numbers) > len(cells) else None
 
 
 def _read_text(path: Path) -> str:
@@ -95,12 +139,15 @@ def _read_text(path: Path) -> str:
         raise NearhitError(f"{path} is not UTF-8 text; save the angles again as UTF-8") from None
 
 
-def _lines(text: str) -> list[tuple[int, str]]:
+def _lines(path: Path, text: str) -> list[tuple[int, str]]:
     """Numbered lines. Each item of a Python list is one, with the number of the line it is on."""
-    lines = list(enumerate(text.replace("−", "-").splitlines(), 1))
+    every = text.replace("−", "-").splitlines()
+    if len(every) + sum(map(text.count, ",;|\t")) > _MOST_CELLS or len(text.split()) > _MOST_CELLS:
+        raise NearhitError(f"{path} has over {_MOST_CELLS:,} lines or cells, too many to be angles")
+    lines = list(enumerate(every, 1))
     if _PYTHON_LIST.fullmatch(text):
         lines = [(n, item) for n, line in lines for item in re.findall(r"[^][,\s]+", line)]
-    return [(n, _SPACED_UNIT.sub("", line).strip()) for n, line in lines if line[:3] != "```"]
+    return [(n, _SPACED_UNIT.sub("", line).strip(" ")) for n, line in lines if line[:3] != "```"]
 
 
 def _separator(path: Path, lines: list[str], column: int | None) -> str:
@@ -115,7 +162,7 @@ def _separator(path: Path, lines: list[str], column: int | None) -> str:
     if len(body) > 1 and column is None:
         words = [word for line in body for word in line.split() if "," in word]
         if all(_COMMA_DECIMAL.fullmatch(word) for word in words):
-            return "," if _is_index_and_angle(path, lines) else " "
+            return "," if _is_index_and_angle(path, [line.strip() for line in lines]) else " "
     return ","
 
 
@@ -125,12 +172,11 @@ def _is_index_and_angle(path: Path, lines: list[str]) -> bool:
     others = [line for line in lines if not re.fullmatch(r"[0-9]+,[0-9]+", line)]
     if any(_NUMBER.fullmatch(line) for line in others) or not pairs:
         return False
-    if others and "," in others[-1] and _HEADING.search(others[-1]):
+    if others and "," in others[-1] and any(map(names_angles, others[-1].split(","))):
         return True
     if len({after for _, after in pairs}) == 1:
         return False
-    columns = [[pair[side] for pair in pairs] for side in (0, 1)]
-    if any(_counts_rows(column) for column in columns):
+    if any((np.diff([float(pair[side]) for pair in pairs]) == 1).all() for side in (0, 1)):
         raise NearhitError(
             f"lines such as {','.join(pairs[-1])} in {path} may be two columns or one number "
             "with a decimal comma; pass --angles-column, or write the angles with decimal points"
@@ -153,45 +199,22 @@ def _first_data_row(rows: list[Row]) -> int | None:
     def numeric(cells: list[str]) -> set[int]:
         return {index for index, cell in enumerate(cells) if _NUMBER.fullmatch(cell)}
 
+    def labels(cells: list[str]) -> set[tuple[int, str]]:
+        matches = enumerate(map(_LABELLED.fullmatch, cells))
+        return {(index, match[1]) for index, match in matches if match and match[2]}
+
     candidates = [index for index, (_, cells) in enumerate(rows) if numeric(cells)]
+    candidates = candidates or [index for index, (_, cells) in enumerate(rows) if labels(cells)]
     if not candidates:
         return None
     typical = rows[candidates[len(candidates) // 2]][1]
+    usual_numbers, usual_labels = numeric(typical), labels(typical)
     for index, (_, cells) in enumerate(rows):
         text = "".join(cells)
         wordless = any(map(str.isdigit, text)) and not any(map(str.isalpha, text))
-        alike = len(cells) == len(typical) and numeric(cells) & numeric(typical)
+        alike = len(cells) == len(typical) and (
+            numeric(cells) & usual_numbers or labels(cells) & usual_labels
+        )
         if wordless or alike or len(numeric(cells)) == sum(map(bool, cells)):
             return index
     return None
-
-
-def _counts_rows(cells: list[str]) -> bool:
-    if not all(cell.isascii() and cell.isdigit() for cell in cells):
-        return False
-    return bool((np.diff([float(cell) for cell in cells]) == 1).all())
-
-
-def _angle_column(
-    path: Path, table: list[list[str]], headings: list[str], column: int | None
-) -> int:
-    columns = [list(cells) for cells in zip(*table, strict=True)]
-    if column is not None:
-        if not 1 <= column <= len(columns):
-            raise NearhitError(f"--angles-column {column}: {path} has {len(columns)} columns")
-        return column - 1
-    found = [
-        index
-        for index, cells in enumerate(columns)
-        if 2 * sum(bool(_NUMBER.fullmatch(cell)) for cell in cells) > len(cells)
-    ]
-    if len(found) > 1 and headings:
-        found = [index for index in found if _HEADING.search(headings[index])] or found
-    if len(found) == 2 and _counts_rows(columns[found[0]]):
-        found = found[1:]
-    if len(found) != 1:
-        raise NearhitError(
-            f"cannot tell which of the {len(columns)} columns of {path} holds the angles; "
-            "pass --angles-column (the first is 1), or put one angle on each line"
-        )
-    return found[0]

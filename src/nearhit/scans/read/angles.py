@@ -12,6 +12,38 @@ _TWO_TURNS_IN_RADIANS = 4 * np.pi + 0.1
 _FEW, _SMALL_SHARE = 3, 0.05  # of angles that the start or the end of a scan may add or lose
 _LONGEST_QUOTE = 100
 _REMEDY = "pass --angles-file FILE, --angles-path DATASET or --angle-step DEGREES"
+_COUNT_WORDS = {"index", "idx", "id", "no", "nr", "num", "number", "count", "counter", "step"}
+_TURN_SLACK = 0.05  # of a half turn
+
+
+def words_in(label: str) -> list[str]:
+    """The words of a label such as `rotationAngle_deg`, in lower case."""
+    return re.findall(r"[a-z]+|[°θφω#]", re.sub(r"(?<=[a-z])(?=[A-Z])", " ", label).lower())
+
+
+def names_a_count(label: str) -> bool:
+    """Whether a label such as `angle index` names something that counts, whatever it counts."""
+    return any(word.removesuffix("s") in _COUNT_WORDS for word in words_in(label))
+
+
+def counts_frames(values: np.ndarray) -> bool:
+    """Whether these are whole numbers that mostly rise by one, as those of frames do."""
+    steps = np.diff(values)
+    whole = bool(np.isfinite(values).all() and (values == np.rint(values)).all())
+    return whole and 4 * int(np.count_nonzero(steps == 1)) > 3 * len(steps)
+
+
+def makes_a_turn(values: np.ndarray) -> bool:
+    """Whether these span about a half or a full turn, in degrees or radians."""
+    values = values[np.isfinite(values)]
+    if len(values) < 2:
+        return False
+    span, step = np.ptp(values), np.ptp(values) / (len(values) - 1)
+    return any(
+        half * (count - _TURN_SLACK) - 2 * step <= span <= half * (count + _TURN_SLACK)
+        for half in (180, np.pi)
+        for count in (1, 2)
+    )
 
 
 def units_named(text: str) -> AngleUnits | None:
@@ -52,6 +84,8 @@ def projection_angles(layout: Layout, chosen: range, source: ScanSource) -> Angl
         )
     if np.ptp(values) == 0:
         raise NearhitError(f"every chosen angle in {stored.origin} is {values[0]:g}; {_REMEDY}")
+    if source.angle_units is None and source.angle_step is None:
+        _check_not_counted(stored, finite)
     units = source.angle_units or stored.units
     if units is None and np.ptp(finite) <= _TWO_TURNS_IN_RADIANS:
         raise NearhitError(
@@ -60,6 +94,18 @@ def projection_angles(layout: Layout, chosen: range, source: ScanSource) -> Angl
         )
     radians = values if units == "radians" else np.deg2rad(values)
     return AngleList(radians, "radians", f"{stored.origin}, in {units or 'degrees'}")
+
+
+def _check_not_counted(stored: AngleList, values: np.ndarray) -> None:
+    """Steps of exactly 1 are degrees only if the file says so, or if they make a turn."""
+    turn = stored.units is None and np.ptp(values) > 90 and makes_a_turn(values)
+    vouched = stored.units == "degrees" or turn
+    if counts_frames(values) and not vouched:
+        raise NearhitError(
+            f"the angles in {stored.origin} count from {values[0]:.10g} to {values[-1]:.10g}, like "
+            f"the numbers of frames; pass --angle-units degrees if they are angles, "
+            f"or else {_REMEDY}"
+        )
 
 
 def quote(line: str) -> str:

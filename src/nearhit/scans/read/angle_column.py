@@ -1,0 +1,58 @@
+"""Which column of a table holds the angles.
+
+It is the one headed as angles. Without such a heading it is the only column, or else the only one
+with numbers that don't count the frames, provided that they make a half or a full turn.
+"""
+
+import re
+from pathlib import Path
+
+import numpy as np
+
+from nearhit.errors import NearhitError
+from nearhit.scans.read.angles import counts_frames, makes_a_turn, names_a_count, words_in
+
+_ANGLE_WORD = re.compile(
+    r".*(?:angle|theta|omega|winkel).*|.{0,6}rot.?|rotat.*|deg(?:ree)?s?|rad(?:ian)?s?|[θω°]"
+)
+_FRAME_WORDS = {"frame", "image", "img", "projection", "proj", "view", "file", "#", "n", "i"}
+_LONGEST_HEADING = 200
+
+
+def names_angles(heading: str) -> bool:
+    heading = re.sub(r"(°|deg) ?[CF]\b", "", heading[:_LONGEST_HEADING])  # a temperature
+    return any(map(_ANGLE_WORD.fullmatch, words_in(heading))) and not names_a_count(heading)
+
+
+def angle_column(path: Path, columns: dict[int, np.ndarray | None], headings: list[str]) -> int:
+    """`columns` holds the numbers of each that isn't empty, or None if it is mostly other text."""
+    numeric = {index: values for index, values in columns.items() if values is not None}
+    if named := [index for index in columns if names_angles(headings[index])]:
+        moving = [at for at in named if at in numeric and (numeric[at] != numeric[at][0]).any()]
+        found = moving or named
+    elif len(columns) == 1:
+        counters = [at for at in numeric if counts_frames(numeric[at])]
+        doubtful = any(len(headings) > 1 or _names_frames(headings[at]) for at in counters)
+        found = [] if doubtful else list(columns)
+    else:
+        found = [at for at in numeric if not counts_frames(numeric[at])]
+        # The one that is left may hold times or currents, with the angles in file names.
+        if found and (_names_frames(headings[found[0]]) or not makes_a_turn(numeric[found[0]])):
+            found = []
+    if len(found) == 1:
+        return found[0]
+    seen = [
+        f"column {index + 1}{f' ({headings[index][:40]})' if headings[index] else ''} "
+        f"runs from {values[0]:.10g} to {values[-1]:.10g}"
+        for index, values in list(numeric.items())[:4]
+    ]
+    raise NearhitError(
+        f"cannot tell which column of {path} holds the angles"
+        f"{': ' * bool(seen)}{', '.join(seen)}; "
+        "pass --angles-column (the first is 1), or put one angle on each line"
+    )
+
+
+def _names_frames(heading: str) -> bool:
+    words = {word.removesuffix("s") for word in words_in(heading[:_LONGEST_HEADING])}
+    return names_a_count(heading[:_LONGEST_HEADING]) or bool(words and words <= _FRAME_WORDS)
