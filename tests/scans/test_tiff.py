@@ -5,7 +5,8 @@ import pytest
 import tifffile
 
 from nearhit.errors import NearhitError
-from tests.scans.making import assert_reads_as, read, write_exchange, write_tiffs
+from nearhit.scans.read.tiff_stack import TiffStack
+from tests.scans.making import assert_reads_as, make, read, write_exchange, write_tiffs
 
 
 def write_folder(folder, made, names=("tomo_{}.tif", "flat_{}.tif", "dark_{}.tif"), **options):
@@ -57,6 +58,55 @@ def test_multi_page_files_and_separate_references(tmp_path, made):
 
 
 @pytest.mark.parametrize(
+    "options",
+    [
+        {"truncate": True},
+        {"truncate": True, "byteorder": ">"},
+        {"truncate": True, "imagej": True},
+        {"imagej": True},
+        {"ome": True},
+        {"bigtiff": True, "compression": "zlib"},
+        {"metadata": None},
+    ],
+)
+def test_every_frame_of_a_stack_is_read(tmp_path, made, options):
+    for name, frames in {"tomo": made.frames, "flat": made.flats, "dark": made.darks}.items():
+        tifffile.imwrite(tmp_path / f"{name}.tif", frames, photometric="minisblack", **options)
+    assert_reads_as(made, tmp_path, angle_step=30.0)
+    part = read(tmp_path, angle_step=30.0, start_row=2, end_row=7, start_proj=9)[0]
+    np.testing.assert_allclose(part, made.attenuation[9:, 2:7], atol=1e-5)
+    rows = np.empty((3, 18), "u2")
+    TiffStack([tmp_path / "tomo.tif"], "tomo").read_rows(rows, 5, range(1, 10, 3))
+    np.testing.assert_array_equal(rows, made.frames[5, 1::3])
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"truncate": True}, {"truncate": True, "imagej": True}, {"metadata": None}]
+)
+def test_a_stack_that_is_cut_short_is_refused(tmp_path, made, exchange, options):
+    tifffile.imwrite(tmp_path / "flats.tif", made.flats, photometric="minisblack", **options)
+    os.truncate(tmp_path / "flats.tif", 3 * made.flats[0].nbytes)
+    with pytest.raises(NearhitError, match=r"flats\.tif.*cut short"):
+        read(exchange, flat_file_name=tmp_path / "flats.tif")
+
+
+def test_frames_under_a_page_are_refused_and_previews_ignored(tmp_path, made, exchange):
+    for step, options in ((1, {}), (2, {"subfiletype": 1})):
+        with tifffile.TiffWriter(tmp_path / f"{step}.tif") as file:
+            file.write(made.flats.mean(axis=0), subifds=1, metadata=None)
+            file.write(made.flats[1, ::step, ::step].astype(float), metadata=None, **options)
+    with pytest.raises(NearhitError, match="declares 2 frames"):
+        read(exchange, flat_file_name=tmp_path / "1.tif")
+    assert_reads_as(made, exchange, flat_file_name=tmp_path / "2.tif")
+
+
+def test_files_split_from_a_stack_are_one_frame_each(tmp_path):
+    made = make(height=32)
+    description = "ImageJ=1.53t\nimages=12\nslices=12\n"
+    assert_reads_as(made, write_folder(tmp_path, made, description=description, metadata=None))
+
+
+@pytest.mark.parametrize(
     "spoil, message",
     [
         (lambda file: file.unlink(), "12 angles for 11 projections; a file is missing after .*o_4"),
@@ -65,6 +115,7 @@ def test_multi_page_files_and_separate_references(tmp_path, made):
         (lambda file: tifffile.imwrite(file, np.ones((10, 17), "u2")), "tomo_5.tif"),
         (lambda file: tifffile.imwrite(file, np.ones((10, 18), "f4")), "tomo_5.tif"),
         (lambda file: tifffile.imwrite(file, np.ones((2, 10, 18), "u2")), "tomo_5.tif"),
+        (lambda file: tifffile.imwrite(file, np.ones((2, 10, 18), "u2"), truncate=True), "several"),
         (lambda file: file.rename(file.with_name("preview.tif")), "preview.tif"),
         (lambda file: file.with_name("angles.txt").unlink(), "no angles.*--angles-file"),
         (lambda file: file.with_name("theta.csv").touch(), "--angles-file with one of"),

@@ -1,16 +1,16 @@
-"""Frames in TIFF files, and finding a scan's parts in a folder of them."""
+"""Finding a scan's parts in a folder of TIFF files."""
 
 import re
 from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
-import tifffile
 
 from nearhit.errors import NearhitError
-from nearhit.scans.frames import Frames, Stack, check_shape, read_at
+from nearhit.scans.frames import Frames
 from nearhit.scans.read.layout import Layout
 from nearhit.scans.read.tiff_order import first_missing, in_order_taken
+from nearhit.scans.read.tiff_stack import TiffStack, inspect
 
 SUFFIXES = (".tif", ".tiff")
 _HDF5_SUFFIXES = (".h5", ".hdf", ".hdf5", ".nx", ".nxs")
@@ -20,71 +20,6 @@ _WORDS = {
     "projection": {"proj", "projection", "tomo", "data", "radio", "sample", "raw"},
 }
 _VOLUME_WORDS = {"rec", "recon", "reconstruction", "slice", "volume", "try"}
-
-
-class TiffStack(Stack):
-    """One frame from each of many files, or every frame of a few."""
-
-    def __init__(self, files: list[Path], name: str) -> None:
-        self.name, self.paths = name, list(map(str, files))
-        first, self.dtype = _inspect(files[0])
-        counts = [first[0]] * len(files)
-        if first[0] > 1:
-            counts = [_inspect(file)[0][0] for file in files]
-        check_shape(name, sum(counts), first[1], first[2])
-        self._pages = [
-            (file, page, count)
-            for file, count in zip(files, counts, strict=True)
-            for page in range(count)
-        ]
-        self.shape = (len(self._pages), first[1], first[2])
-
-    def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
-        for frame, (file, page, count) in zip(out, self._pages[first:], strict=False):
-            self._read(frame, file, page, count, range(first_row, first_row + len(frame)))
-
-    def read_rows(self, out: np.ndarray, index: int, rows: range) -> None:
-        self._read(out, *self._pages[index], rows)
-
-    def _read(self, out: np.ndarray, file: Path, page: int, count: int, rows: range) -> None:
-        try:
-            with tifffile.TiffFile(file) as tiff:
-                if count == 1 and len(tiff.pages) > 1:
-                    raise NearhitError(f"{file} holds several frames, unlike the files before it")
-                stored = tiff.pages[page]
-                if stored.shape != self.shape[1:] or stored.dtype != self.dtype:
-                    raise NearhitError(
-                        f"{file} holds a {stored.shape} frame of {stored.dtype}, "
-                        f"but the frames before it are {self.shape[1:]} of {self.dtype}"
-                    )
-                if rows.step > 1 and isinstance(stored, tifffile.TiffPage) and stored.is_final:
-                    descriptor, start = tiff.filehandle.fileno(), stored.dataoffsets[0]
-                    for line, row in zip(out, rows, strict=True):
-                        read_at(descriptor, line, start + row * line.nbytes, str(file))
-                    out[:] = out.view(self.dtype.newbyteorder(tiff.byteorder))
-                else:
-                    out[:] = stored.asarray(maxworkers=1)[rows.start : rows.stop : rows.step]
-        except NearhitError:
-            raise
-        except Exception as error:  # each codec has errors of its own
-            raise NearhitError(f"cannot read {file}: {error}") from None
-
-
-def _inspect(file: Path) -> tuple[tuple[int, ...], np.dtype]:
-    try:
-        with tifffile.TiffFile(file) as tiff:
-            page = tiff.pages.first
-            shape, dtype = (len(tiff.pages), *page.shape), np.dtype(page.dtype)
-            declared = (tiff.imagej_metadata or {}).get("images", shape[0])
-    except Exception as error:
-        raise NearhitError(f"cannot read {file} as TIFF: {error}") from None
-    if len(shape) != 3 or dtype.kind not in "uif":
-        raise NearhitError(f"{file} is not a greyscale image")
-    if declared != shape[0]:
-        raise NearhitError(
-            f"{file} indexes {shape[0]} of its {declared} frames; save it as an image sequence"
-        )
-    return shape, dtype
 
 
 def _visible(folder: Path) -> list[Path]:
@@ -168,7 +103,7 @@ def _add_sub_folders(path: Path, roles: dict[str, list[Path]]) -> None:
     # Files that all have one word, such as `flat`, are references if projections lie below.
     shared = frozenset.intersection(*map(_words, own)) if own else frozenset()
     loose = next((role for role in ("dark", "flat") if shared & _WORDS[role]), None)
-    if own and not loose and (len(_series(own)) < len(own) or _inspect(own[0])[0][0] > 1):
+    if own and not loose and (len(_series(own)) < len(own) or inspect(own[0]).count > 1):
         return  # a series or a multi-page file, unlike a lone preview
     named = [folder for folder in folders if _words(folder) & _WORDS["projection"]]
     if not any(map(files_in, named)):

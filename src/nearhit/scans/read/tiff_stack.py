@@ -1,0 +1,138 @@
+"""Frames in TIFF files.
+
+A file need not have a page for each frame. ImageJ above 4 GB, MetaMorph, and tifffile on request
+write one page, with the other frames' bytes after its own.
+"""
+
+import json
+import math
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import tifffile
+
+from nearhit.errors import NearhitError
+from nearhit.scans.frames import Stack, check_shape, read_at
+
+# Each file is read by itself: with these, tifffile would open all that its metadata names.
+_ALONE = {"is_ome": False, "is_mmstack": False, "is_ndtiff": False}
+
+
+class Held(NamedTuple):
+    """The frames in one file. With a `start`, they lie one after another from that byte on."""
+
+    count: int  # type: ignore[assignment]
+    shape: tuple[int, int]
+    stored: np.dtype
+    start: int | None
+
+
+class TiffStack(Stack):
+    """One frame from each of many files, or every frame of a few."""
+
+    def __init__(self, files: list[Path], name: str) -> None:
+        self.name, self.paths = name, list(map(str, files))
+        first = inspect(files[0], in_series=len(files) > 1)
+        self._held = {files[0]: first}
+        if first.count > 1:
+            self._held |= {file: inspect(file) for file in files[1:]}
+        counts = [self._held.get(file, first).count for file in files]
+        check_shape(name, sum(counts), *first.shape)
+        self._pages = [
+            (file, page) for file, count in zip(files, counts, strict=True) for page in range(count)
+        ]
+        self.shape, self.dtype = (len(self._pages), *first.shape), first.stored.newbyteorder("=")
+
+    def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
+        for frame, (file, page) in zip(out, self._pages[first:], strict=False):
+            self._read(frame, file, page, range(first_row, first_row + len(frame)))
+
+    def read_rows(self, out: np.ndarray, index: int, rows: range) -> None:
+        self._read(out, *self._pages[index], rows)
+
+    def _read(self, out: np.ndarray, file: Path, page: int, rows: range) -> None:
+        with _opened(file) as tiff:
+            if (held := self._held.get(file)) is None:
+                held = _held(tiff, file, in_series=True)
+                if held.count > 1:
+                    raise NearhitError(f"{file} holds several frames, unlike the files before it")
+            self._check_like_the_first(file, held.shape, held.stored.newbyteorder("="))
+            if held.start is None:
+                stored = tiff.pages[page]
+                self._check_like_the_first(file, stored.shape, stored.dtype)
+                out[:] = stored.asarray(maxworkers=1)[rows.start : rows.stop : rows.step]
+                return
+            descriptor, first = tiff.filehandle.fileno(), page * self.shape[1]
+            for part, row in zip([out] if rows.step == 1 else out, rows, strict=False):
+                read_at(descriptor, part, held.start + (first + row) * out[0].nbytes, str(file))
+            if not held.stored.isnative:
+                out.byteswap(inplace=True)
+
+    def _check_like_the_first(self, file: Path, shape: tuple[int, ...], dtype: object) -> None:
+        if shape != self.shape[1:] or dtype != self.dtype:
+            raise NearhitError(
+                f"{file} holds a {shape} frame of {dtype}, "
+                f"but the frames before it are {self.shape[1:]} of {self.dtype}"
+            )
+
+
+def inspect(file: Path, in_series: bool = False) -> Held:
+    with _opened(file) as tiff:
+        return _held(tiff, file, in_series)
+
+
+@contextmanager
+def _opened(file: Path) -> Iterator[tifffile.TiffFile]:
+    try:
+        with tifffile.TiffFile(file, **_ALONE) as tiff:  # type: ignore[arg-type]
+            yield tiff
+    except NearhitError:
+        raise
+    except Exception as error:  # each codec has errors of its own
+        raise NearhitError(f"cannot read {file} as TIFF: {error}") from None
+
+
+def _held(tiff: tifffile.TiffFile, file: Path, in_series: bool) -> Held:
+    """In a series, a file with no room for a second frame is one, whatever it was split from."""
+    page, pages = tiff.pages.first, len(tiff.pages)
+    if len(page.shape) != 2 or page.dtype is None or page.dtype.kind not in "uif":
+        raise NearhitError(
+            f"{file} is not a greyscale image: its pages have the shape {page.shape}; "
+            "save each frame as a greyscale page or file"
+        )
+    shape, stored = (page.shape[0], page.shape[1]), page.dtype.newbyteorder(tiff.byteorder)
+    start = page.dataoffsets[0] if page.is_final else None
+    if in_series and pages == 1 and tiff.filehandle.size < 2 * sum(page.databytecounts):
+        return Held(1, shape, stored, start)
+    if _is_cut_off(tiff):
+        raise NearhitError(f"{file} is cut short after page {pages}; copy or save it again")
+    alike = [series for series in tiff.series if series.keyframe.shape == shape]
+    count = max(pages, sum(series.size for series in alike) // page.size, _declared(tiff))
+    whole = len(alike) == 1 and alike[0].size == count * page.size
+    if count > 1:
+        start = alike[0].dataoffset if whole and page.is_final else None
+    if count > pages and (start is None or start + count * page.nbytes > tiff.filehandle.size):
+        raise NearhitError(
+            f"{file} declares {count} frames, but only {pages} can be found in it; "
+            "copy it again if it was cut short, or save it with a page or a file for each frame"
+        )
+    return Held(count, shape, stored, start)
+
+
+def _declared(tiff: tifffile.TiffFile) -> int:
+    """The frames that the file's description counts. `series` drops one that it finds untrue."""
+    page = tiff.pages.first
+    if (description := page.shaped_description) and description.startswith("{"):
+        return int(math.prod(json.loads(description)["shape"]) // page.size)
+    return int((tiff.imagej_metadata or {}).get("images", 0))
+
+
+def _is_cut_off(tiff: tifffile.TiffFile) -> bool:
+    """Whether the last page that can be read points to a further one. tifffile only logs that."""
+    if (pointer := tiff.pages.next_page_offset) is None:
+        return False
+    tiff.filehandle.seek(pointer)
+    return any(tiff.filehandle.read(tiff.tiff.offsetsize))
