@@ -43,6 +43,66 @@ def test_declared_flips_are_undone(tmp_path, made, up_down, left_right, style):
     assert_reads_as(made, write_flipped(tmp_path / "s.nx", made, up_down, left_right, style))
 
 
+def turn(angle, vector, units="deg"):
+    return angle, {"transformation_type": "rotation", "vector": vector, "units": units}
+
+
+DISTANCE = 0.1, {"transformation_type": "translation", "vector": [0, 0, 1], "units": "m"}
+
+
+def write_mirrored(path, made, declared):
+    """NXtomo that is stored left to right, with these datasets under its detector."""
+    with h5py.File(path, "w") as file:
+        detector = file.create_group("entry/instrument/detector")
+        detector["data"] = np.concatenate([made.darks, made.flats, made.frames])[:, :, ::-1]
+        detector["image_key"] = [2] * 4 + [1] * 4 + [0] * len(made.frames)
+        file["entry/sample/rotation_angle"] = np.r_[np.zeros(8), made.degrees]
+        for name, value in declared.items():
+            detector[name], attributes = value if isinstance(value, tuple) else (value, {})
+            detector[name].attrs.update(attributes)
+    return path
+
+
+@pytest.mark.parametrize(
+    "declared",
+    [
+        {"x_flipped": True, "transformations/distance": DISTANCE},
+        {"x_flipped": True, "transformations/yaw": turn(0.0, [0, 1, 0])},
+        {"x_flipped": [1], "y_flipped": 0, "transformations/ry": turn(180, [0, 1, 0])},
+        {"x_flipped": "True", "y_flipped": "False"},
+        {"transformations/a": turn(-np.pi, [1e-16, -1, 0], "rad")},
+        {"transformations/a": turn(180, [1, 0, 0]), "transformations/b": turn(180, [0, 0, 1])},
+        {"depends_on": "mount/mirror", "mount/mirror": turn(180, [0, 1, 0])},
+    ],
+)
+def test_a_flip_is_found_wherever_it_is_declared(tmp_path, made, declared):
+    assert_reads_as(made, write_mirrored(tmp_path / "s.nx", made, declared))
+
+
+def test_a_flip_is_found_from_a_link_to_the_frames(tmp_path, made):
+    path = write_mirrored(tmp_path / "s.nx", made, {"x_flipped": True})
+    with h5py.File(path, "a") as file:
+        file["entry/data/data"] = h5py.SoftLink("/entry/instrument/detector/data")
+        file.move("entry/instrument/detector/image_key", "entry/data/image_key")
+    assert_reads_as(made, path)
+
+
+@pytest.mark.parametrize(
+    "declared, message",
+    [
+        ({"x_flipped": True, "transformations/ry": turn(0, [0, 1, 0])}, "true, but .* no left-"),
+        ({"x_flipped": False, "transformations/ry": turn(180, [0, 1, 0])}, "false, but .* a left-"),
+        ({"x_flipped": "left"}, "'left', neither true nor false"),
+        ({"transformations/a": turn(180, [1, 1, 0])}, r"half turn about \[1, 1, 0\]"),
+    ],
+)
+def test_a_doubtful_flip_is_asked_about(tmp_path, made, declared, message):
+    path = write_mirrored(tmp_path / "s.nx", made, declared)
+    with pytest.raises(NearhitError, match=f"{message}.*--flip"):
+        read(path)
+    assert_reads_as(made, path, flip="left-right")
+
+
 def test_rows_and_columns_count_in_the_stored_frames(tmp_path, made):
     path = write_flipped(tmp_path / "s.nx", made, True, True, "y up")
     np.testing.assert_allclose(read(path, end_row=4)[0], made.attenuation[:, 6:], atol=1e-5)

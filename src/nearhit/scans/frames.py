@@ -57,6 +57,17 @@ class Stack(ABC):
         return None
 
 
+class LevelStack(Stack):
+    """One frame with the same value in every pixel, for a flat or dark that is only a number."""
+
+    def __init__(self, name: str, level: float, frame_shape: tuple[int, int] = (1, 1)) -> None:
+        self.name, self.level = name, level
+        self.shape, self.dtype = (1, *frame_shape), np.dtype(np.float32)
+
+    def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
+        out[:] = self.level
+
+
 def check_shape(name: str, count: int, rows: int, columns: int) -> None:
     """Refuse a stack that no detector made, before anything is allocated for it."""
     if count > MOST_FRAMES or rows * columns > MOST_PIXELS:

@@ -7,7 +7,8 @@ from pathlib import Path
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.scans.frames import Frames
+from nearhit.scans import signed_counts
+from nearhit.scans.frames import Frames, LevelStack
 from nearhit.scans.read import hdf5, hdf5_layout
 from nearhit.scans.read.angle_text import read_angles
 from nearhit.scans.read.layout import Layout
@@ -23,12 +24,11 @@ def open_files(source: ScanSource) -> Scan:
     with ExitStack() as files:
         layout = _layout(source, files)
         if source.flat_file_name:
-            flats = _references(Path(source.flat_file_name), "flat", source.flat_path, files)
-            layout = replace(layout, flats=flats)
+            layout = replace(layout, flats=_references(source, "flat", files))
         if source.dark_file_name:
-            darks = _references(Path(source.dark_file_name), "dark", source.dark_path, files)
-            layout = replace(layout, darks=darks)
-        scan = Scan(source, layout)
+            layout = replace(layout, darks=_references(source, "dark", files))
+        layout = _as_the_user_says(_with_levels_spread(layout), source)
+        scan = Scan(source, signed_counts.unwrapped(layout, source))
         scan.open_files.push(files.pop_all())
         return scan
 
@@ -59,11 +59,45 @@ def _layout(source: ScanSource, files: ExitStack) -> Layout:
     return replace(layout, angles=angles) if angles else layout
 
 
-def _references(
-    path: Path, role: hdf5_layout.Role, dataset: str | None, files: ExitStack
-) -> Frames:
+def _references(source: ScanSource, role: hdf5_layout.Role, files: ExitStack) -> Frames:
+    path = Path(getattr(source, f"{role}_file_name"))
     if _is_tiff(path):
         from nearhit.scans.read import tiff
 
         return tiff.read_references(path, role)
-    return hdf5_layout.read_references(files.enter_context(hdf5.open_file(path)), role, dataset)
+    file = files.enter_context(hdf5.open_file(path))
+    return hdf5_layout.read_references(file, role, getattr(source, f"{role}_path"), source)
+
+
+def _with_levels_spread(layout: Layout) -> Layout:
+    """Flats or darks that are one number become a frame of the projections' shape."""
+    notes = list(layout.notes)
+
+    def spread(frames: Frames | None, role: str) -> Frames | None:
+        if frames is None or not isinstance(stack := frames.stack, LevelStack):
+            return frames
+        notes.append(f"took the {role} as {stack.level:g} in every pixel, from {stack.name}")
+        return Frames.of(LevelStack(stack.name, stack.level, layout.projections.stack.shape[1:]))
+
+    flats, darks = spread(layout.flats, "flat"), spread(layout.darks, "dark")
+    return replace(layout, flats=flats, darks=darks, notes=tuple(notes))
+
+
+def _as_the_user_says(layout: Layout, source: ScanSource) -> Layout:
+    """`--flip` and `--bright-ratio` replace what the files declare."""
+    if flip := source.flip:
+        layout = replace(
+            layout, flips=(flip in ("up-down", "both"), flip in ("left-right", "both"))
+        )
+    if source.bright_ratio and layout.flats:
+        projections = layout.projections
+        if (times := projections.exposures) is None:
+            times = np.ones(projections.stack.shape[0])
+        flat_time = source.bright_ratio * np.nanmean(times[projections.indices])
+        flat_times = np.full(layout.flats.stack.shape[0], flat_time)
+        layout = replace(
+            layout,
+            projections=replace(projections, exposures=times),
+            flats=replace(layout.flats, exposures=flat_times, monitor=None),
+        )
+    return layout

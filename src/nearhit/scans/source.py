@@ -10,6 +10,7 @@ from nearhit.scans.mends import Mends
 
 AngleUnits = Literal["degrees", "radians"]
 Normalised = Literal["transmission", "attenuation"]
+Flip = Literal["none", "left-right", "up-down", "both"]
 StripeMethod = Literal["none", "fw", "ti", "vo-all"]
 
 _FILE_FIELDS = ("path", "flat_file_name", "dark_file_name", "angles_file")
@@ -41,6 +42,8 @@ class ScanSource(msgspec.Struct, frozen=True):
     remove_stripe_method: StripeMethod = "none"
     mends: Mends | None = None
     """Not an option: `screening.screen` sets it, so that every node reads the mended scan."""
+    bright_ratio: float | None = None
+    flip: Flip | None = None
 
     @property
     def bin_factor(self) -> int:
@@ -65,8 +68,10 @@ class ScanSource(msgspec.Struct, frozen=True):
             raise NearhitError(
                 f"--binning is an exponent from 0 to 8 (2 means 4×), not {source.binning}"
             )
-        if source.pixel_size is not None and not 0 < source.pixel_size < float("inf"):
-            raise NearhitError(f"--pixel-size must be positive, not {source.pixel_size}")
+        sizes = {"--pixel-size": source.pixel_size, "--bright-ratio": source.bright_ratio}
+        for option, size in sizes.items():
+            if size is not None and not 0 < size < float("inf"):
+                raise NearhitError(f"{option} must be positive, not {size}")
         origins = (source.angles_file, source.angles_path, source.angle_step)
         if sum(origin is not None for origin in origins) > 1:
             raise NearhitError("pass only one of --angles-file, --angles-path and --angle-step")

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import posixpath
+from collections.abc import Iterator
 from pathlib import Path
 
 import h5py
@@ -31,6 +32,10 @@ def text(value: object) -> str:
     return (value.decode(errors="replace") if isinstance(value, bytes) else str(value)).strip()
 
 
+def units(dataset: h5py.Dataset) -> str:
+    return text(dataset.attrs.get("units", dataset.attrs.get("unit", "")))
+
+
 def describe(dataset: h5py.Dataset) -> str:
     return f"{dataset.file.filename}:{dataset.name}"
 
@@ -56,6 +61,16 @@ def require(file: h5py.File, path: str, option: str) -> h5py.Dataset:
     if dataset is None:
         raise NearhitError(f"{file.filename} has no dataset {path}; name another with {option}")
     return dataset
+
+
+def datasets(file: h5py.File, paths: list[str]) -> Iterator[tuple[str, h5py.Dataset]]:
+    """Those of the paths that lead to a dataset, each dataset once."""
+    seen = []
+    for path in paths:
+        dataset = file.get(path)
+        if isinstance(dataset, h5py.Dataset) and dataset not in seen:
+            seen.append(dataset)
+            yield path, dataset
 
 
 def _dangling(group: h5py.Group, link: h5py.SoftLink | h5py.ExternalLink) -> str:
@@ -87,6 +102,27 @@ def numbers(dataset: h5py.Dataset) -> np.ndarray:
     return np.asarray(dataset[()], np.float64).ravel()
 
 
+def optional_numbers(file: h5py.File, path: str) -> np.ndarray | None:
+    """The list of numbers at a place that a file need not have."""
+    dataset = file.get(path)
+    if not isinstance(dataset, h5py.Dataset) or dataset.dtype.kind not in "buif":
+        return None
+    return numbers(dataset) if dataset.size and is_list(dataset) else None
+
+
+def optional_word(file: h5py.File, path: str) -> str:
+    """A setting in lower case, or "". EPICS stores text as rows of character codes."""
+    dataset = file.get(path)
+    if not isinstance(dataset, h5py.Dataset) or not 0 < (dataset.size or 0) <= MOST_FRAMES:
+        return ""
+    values = np.ravel(dataset[()])
+    if values.dtype.kind in "ui" and values.itemsize == 1 and values[0] >= ord("A"):
+        return text(values.tobytes().partition(b"\0")[0]).lower()
+    if values.dtype.kind in "buif":
+        return f"{float(values[0]):g}"
+    return text(values[0]).partition("\0")[0].lower()
+
+
 def _check_mapped(dataset: h5py.Dataset) -> None:
     if not (dataset.is_virtual and dataset.ndim and dataset.size):
         return
@@ -109,11 +145,16 @@ def check_readable(dataset: h5py.Dataset, depth: int = 0) -> list[str]:
     properties = dataset.id.get_create_plist()
     for index in range(properties.get_nfilters()):
         _load_filter(properties.get_filter(index)[0], dataset)
-    if dataset.size and not dataset.external and dataset.id.get_storage_size() == 0:
+    if was_never_written(dataset):
         raise NearhitError(f"{describe(dataset)} was created but never written")
     if depth and not has_every_chunk(dataset):
         raise NearhitError(f"part of {describe(dataset)} was never written")
     return [dataset.file.filename, *(name for name, _, _ in dataset.external or ())]
+
+
+def was_never_written(dataset: h5py.Dataset) -> bool:
+    elsewhere = dataset.is_virtual or dataset.external
+    return bool(dataset.size and not elsewhere and dataset.id.get_storage_size() == 0)
 
 
 def has_every_chunk(dataset: h5py.Dataset) -> bool:

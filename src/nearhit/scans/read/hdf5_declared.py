@@ -1,4 +1,9 @@
-"""What an HDF5 file declares about its frames: flips, exposure times and the beam monitor."""
+"""What an HDF5 file declares about its frames: exposure times, the beam monitor, and flats or darks
+that are only a level.
+
+The places in Data Exchange files are those that APS's tomoscan writes, and that tomocupy and
+dxchange read.
+"""
 
 import posixpath
 from dataclasses import replace
@@ -6,12 +11,27 @@ from dataclasses import replace
 import h5py
 import numpy as np
 
-from nearhit.scans.frames import Frames
+from nearhit.errors import NearhitError
+from nearhit.scans.frames import Frames, check_shape
 from nearhit.scans.read import hdf5
+from nearhit.scans.source import ScanSource
 
-_SECONDS = {"ms": 1e-3, "msec": 1e-3, "millisecond": 1e-3, "milliseconds": 1e-3}
-_SECONDS |= dict.fromkeys(["us", "µs", "μs", "microsecond", "microseconds"], 1e-6)
-_EXCHANGE_DETECTOR = "/measurement/instrument/detector"
+_SECONDS = dict.fromkeys(["ms", "msec", "millisec", "millisecond"], 1e-3)
+_SECONDS |= dict.fromkeys(["us", "µs", "μs", "usec", "microsec", "microsecond"], 1e-6)
+_SECONDS |= {"ns": 1e-9, "nanosecond": 1e-9, "min": 60.0, "minute": 60.0}
+_DETECTOR = "/measurement/instrument/detector"
+_FLAT_FIELDS = "/process/acquisition/flat_fields"
+_TIME = f"{_DETECTOR}/exposure_time"
+_FLAT_TIMES = (
+    f"{_DETECTOR}/exposure_time_flat",
+    f"{_FLAT_FIELDS}/flat_exposure_time",
+    f"{_DETECTOR}/brightfield_exposure_time",
+)
+_SWITCHES = (f"{_DETECTOR}/different_flat_exposure", f"{_FLAT_FIELDS}/different_flat_exposure")
+_SAME = ("same", "0", "no", "false")
+_REMEDY = (
+    "pass --bright-ratio with the flats' exposure over the projections', or 1 if they are equal"
+)
 
 
 def entry_of(data_path: str) -> str:
@@ -21,84 +41,124 @@ def entry_of(data_path: str) -> str:
     return posixpath.dirname(posixpath.dirname(data_path))
 
 
-def flips(file: h5py.File, data_path: str, key_path: str | None) -> tuple[bool, bool]:
-    """Whether frames are stored upside down, and whether left to right."""
-    detector = _detector(data_path, key_path)
-    declared = file.get(f"{detector}/transformations")
-    if not isinstance(declared, h5py.Group):
-        old = [_values(file, f"{detector}/{axis}_flipped") for axis in "yx"]
-        rows, columns = (flag is not None and bool(flag.any()) for flag in old)
-        return rows, columns
-    # NeXus has x across and y up. Before version 3, the nxtomo package had y across and z up: its
-    # files are those with a `gravity` axis that name no coordinate system.
-    system = file[entry_of(detector + "/data") or "/"].attrs.get("NeXus_Coordinate_System", "")
-    across, up = (1, 2) if "gravity" in declared and hdf5.text(system) != "McStas" else (0, 1)
-    rows = columns = False
-    for name in declared:
-        if (axis := _half_turn_axis(file, f"{detector}/transformations/{name}")) is not None:
-            rows ^= axis != up
-            columns ^= axis != across
-    return rows, columns
-
-
-def _half_turn_axis(file: h5py.File, path: str) -> int | None:
-    angles = _values(file, path)
-    if angles is None:
-        return None
-    attributes = file[path].attrs
-    vector = np.ravel(attributes.get("vector", ()))
-    if hdf5.text(attributes.get("transformation_type", "")) != "rotation" or len(vector) != 3:
-        return None
-    if hdf5.text(attributes.get("units", attributes.get("unit", ""))).startswith("rad"):
-        angles = np.rad2deg(angles)
-    turned = np.allclose(angles % 360, 180, atol=0.01) and np.count_nonzero(vector) == 1
-    return int(np.flatnonzero(vector)[0]) if turned else None
-
-
-def with_beam(frames: Frames, file: h5py.File, data_path: str, key_path: str | None) -> Frames:
+def with_beam(frames: Frames, file: h5py.File, detector: str, source: ScanSource) -> Frames:
     """The frames of an NXtomo stack, with their exposure times and the monitor's readings."""
-    count, detector = frames.stack.shape[0], _detector(data_path, key_path)
-    times = _seconds(file, f"{detector}/count_time")
-    if times is not None and len(times) in (1, count):
-        frames = replace(frames, exposures=np.broadcast_to(times, count))
-    readings = _values(file, f"{entry_of(detector + '/data')}/control/data")
-    if readings is not None and len(readings) == count:
-        frames = replace(frames, monitor=readings)
-    elif readings is not None and len(readings) == len(frames):
-        frames = replace(frames, monitor=np.interp(np.arange(count), frames.indices, readings))
-    return frames
+    readings = hdf5.optional_numbers(file, f"{entry_of(detector + '/data')}/control/data")
+    return replace(
+        frames,
+        exposures=_exposures(frames, file, f"{detector}/count_time", source),
+        monitor=None if readings is None else _for_each_frame(readings, frames),
+    )
 
 
-def with_exchange_exposure(frames: Frames, file: h5py.File, flats: bool) -> Frames:
+def with_exchange_exposure(
+    frames: Frames, file: h5py.File, source: ScanSource, flats: bool
+) -> Frames:
     """The projections or flats of a Data Exchange file, with their exposure time."""
-    names = ["exposure_time"]
-    choice = file.get("/process/acquisition/flat_fields/different_flat_exposure")
-    same = isinstance(choice, h5py.Dataset) and choice.size == 1 and hdf5.text(choice[()]) == "Same"
-    if flats and not same:
-        names = ["exposure_time_flat", "brightfield_exposure_time", *names]
+    if flats and source.bright_ratio:
+        return frames
+    own = _flats_own_time(file) if flats else None
+    if flats and own is None:
+        times = _seconds(file, _TIME)  # which may have a value for each projection
+        usual = None if times is None else np.full(frames.stack.shape[0], np.nanmedian(times))
+        return replace(frames, exposures=usual)
+    return replace(frames, exposures=_exposures(frames, file, own or _TIME, source))
+
+
+def _flats_own_time(file: h5py.File) -> str | None:
+    """Where the flats' exposure time is, or None if they share the projections'."""
+    switches = {path: word for path in _SWITCHES if (word := hdf5.optional_word(file, path))}
+    same = [word in _SAME for word in switches.values()]
+    if same and all(same):
+        return None  # a time for the flats is then left over from another scan
+    times = {
+        path: float(np.nanmedian(found))
+        for path in (*_FLAT_TIMES, _TIME)
+        if (found := _seconds(file, path)) is not None
+    }
+    own = [path for path in _FLAT_TIMES if path in times]
+    if not own and (not same or any(same)):
+        return None
+    if own and _TIME in times:
+        choices = [times[path] for path in own] + [times[_TIME]] * any(same)
+        if np.allclose(choices, choices[0], rtol=1e-3, atol=0):
+            return own[0]
+    stated = [f"{path} is {word!r}" for path, word in switches.items()]
+    stated += [f"{path} is {time:g} s" for path, time in times.items()]
+    raise NearhitError(
+        f"{file.filename} doesn't settle how long its flats were exposed against its projections: "
+        f"{', '.join(stated)}; {_REMEDY}"
+    )
+
+
+def _exposures(frames: Frames, file: h5py.File, path: str, source: ScanSource) -> np.ndarray | None:
+    if (times := _seconds(file, path)) is None:
+        return None
+    each = _for_each_frame(times, frames)
+    if each is None and not source.bright_ratio:
+        raise NearhitError(
+            f"{file.filename}:{path} has {len(times)} exposure times, from {np.nanmin(times):g} to "
+            f"{np.nanmax(times):g} s, for {frames.stack.shape[0]} frames; {_REMEDY}"
+        )
+    return each
+
+
+def _for_each_frame(values: np.ndarray, frames: Frames) -> np.ndarray | None:
+    """A value for each frame of the stack, from a list for all, for the chosen, or of one value."""
     count = frames.stack.shape[0]
-    for name in names:
-        times = _seconds(file, f"{_EXCHANGE_DETECTOR}/{name}")
-        if times is not None and len(times) in (1, count) and (times > 0).all():
-            return replace(frames, exposures=np.broadcast_to(times, count))
-    return frames
-
-
-def _detector(data_path: str, key_path: str | None) -> str:
-    return posixpath.dirname(key_path if key_path and "/instrument/" in key_path else data_path)
+    if len(values) == count:
+        return values
+    if len(values) == len(frames):
+        return np.interp(np.arange(count), frames.indices, values)
+    usual = np.nanmedian(values)
+    return None if (np.abs(values - usual) > usual / 200).any() else np.full(count, usual)
 
 
 def _seconds(file: h5py.File, path: str) -> np.ndarray | None:
-    if (times := _values(file, path)) is None:
+    """Exposure times. Those that were not recorded are NaN, or if all were not, None."""
+    times = hdf5.optional_numbers(file, path)
+    if times is None or not (recorded := np.isfinite(times) & (times > 0)).any():
         return None
-    attributes = file[path].attrs
-    units = hdf5.text(attributes.get("units", attributes.get("unit", ""))).lower()
-    return times * _SECONDS.get(units, 1.0)
+    units = hdf5.units(file[path]).lower()
+    scale = _SECONDS.get(units) or _SECONDS.get(units.removesuffix("s"), 1.0)
+    return np.where(recorded, times * scale, np.nan)
 
 
-def _values(file: h5py.File, path: str) -> np.ndarray | None:
-    """The numbers at an optional place."""
-    dataset = file.get(path)
-    if not isinstance(dataset, h5py.Dataset) or dataset.dtype.kind not in "buif":
+def level_in_place_of(frames: h5py.Dataset | None, file: h5py.File, role: str) -> str | None:
+    """Where the level of flats or darks is, if none were taken.
+
+    Their dataset is then absent, or is one frame of zeros, which the writer made in any case.
+    """
+    group = f"/process/acquisition/{role}_fields"
+    levels = {
+        path: float(found[0])
+        for path in (f"{group}/{role}_field_value", f"{_DETECTOR}/{role}_field_value")
+        if (found := hdf5.optional_numbers(file, path)) is not None and len(found) == 1
+    }
+    positive = [path for path, level in levels.items() if 0 < level < np.inf]
+    if frames is None or not frames.size:
+        return next(iter(positive), None)
+    count = len(frames) if frames.ndim == 3 else 1
+    if not (positive or (levels and role == "dark" and count == 1)) or not _is_blank(frames):
         return None
-    return hdf5.numbers(dataset) if dataset.size and hdf5.is_list(dataset) else None
+    if (
+        count > 1
+        and role == "dark"
+        and hdf5.optional_word(file, f"{group}/dark_field_mode") != "none"
+    ):
+        raise NearhitError(
+            f"the {count} darks in {hdf5.describe(frames)} are zero, but {positive[0]} is "
+            f"{levels[positive[0]]:g}; pass --dark-path with the one that is right"
+        )
+    return (positive or list(levels))[0]
+
+
+def _is_blank(frames: h5py.Dataset) -> bool:
+    if frames.ndim not in (2, 3) or frames.dtype.kind not in "uif":
+        return False
+    check_shape(hdf5.describe(frames), *(1, *frames.shape)[-3:])
+    if hdf5.was_never_written(frames):
+        return True
+    hdf5.check_readable(frames)
+    ends = (frames[at] for at in (0, -1)) if frames.ndim == 3 else [frames[()]]
+    return not any(frame.any() for frame in ends)

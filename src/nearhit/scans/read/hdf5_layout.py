@@ -1,7 +1,6 @@
 """Finding frames, angles and pixel size in Data Exchange and NXtomo files."""
 
 import posixpath
-from collections.abc import Iterator
 from dataclasses import replace
 from typing import Literal
 
@@ -9,9 +8,9 @@ import h5py
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.scans.frames import Frames
-from nearhit.scans.read import hdf5, hdf5_declared
-from nearhit.scans.read.angles import units_named
+from nearhit.scans.frames import Frames, LevelStack
+from nearhit.scans.read import hdf5, hdf5_declared, hdf5_flips
+from nearhit.scans.read.angles import names_a_count, units_named
 from nearhit.scans.read.hdf5_stack import Hdf5Stack
 from nearhit.scans.read.layout import AngleList, Layout
 from nearhit.scans.source import ScanSource
@@ -33,17 +32,20 @@ def read_layout(file: h5py.File, source: ScanSource) -> Layout:
     projections = Frames.of(stack, None if keys is None else np.flatnonzero(keys == 0))
     if not len(projections):
         raise NearhitError(f"{key_path} marks none of the frames in {stack.name} as a projection")
+    detector = _detector(file, data_path, key_path)
     if keys is None:
-        projections = hdf5_declared.with_exchange_exposure(projections, file, flats=False)
+        projections = hdf5_declared.with_exchange_exposure(projections, file, source, flats=False)
     else:
-        projections = hdf5_declared.with_beam(projections, file, data_path, key_path)
+        projections = hdf5_declared.with_beam(projections, file, detector, source)
 
     def references(role: Role, other_file: str | None, path: str | None) -> Frames | None:
         if other_file or source.normalised:
             return None
         if path:
-            return Frames.of(Hdf5Stack(hdf5.require(file, path, f"--{role}-path")))
-        return _references(file, role, data_path, projections, keys)
+            return _named_references(file, role, path, source)
+        if keys is not None:
+            return _keyed_references(role, projections, keys)
+        return _exchange_references(file, role, data_path, source)
 
     own_angles = source.angles_file is None and source.angle_step is None
     return Layout(
@@ -53,22 +55,23 @@ def read_layout(file: h5py.File, source: ScanSource) -> Layout:
         darks=references("dark", source.dark_file_name, source.dark_path),
         angles=_angles(file, source, data_path, stack) if own_angles else None,
         pixel_size=_pixel_size(file, data_path),
-        flips=hdf5_declared.flips(file, data_path, key_path),
+        flips=(False, False) if source.flip else hdf5_flips.flips(file, detector),
         notes=("read the frames in the order that their `axes` declares",) * stack.reordered,
     )
 
 
-def read_references(file: h5py.File, role: Role, path: str | None) -> Frames:
+def read_references(file: h5py.File, role: Role, path: str | None, source: ScanSource) -> Frames:
     """The flats or darks of a file that was named as holding them."""
     if path:
-        return Frames.of(Hdf5Stack(hdf5.require(file, path, f"--{role}-path")))
-    frames = _references(file, role, _EXCHANGE_DATA, None, None)
+        return _named_references(file, role, path, source)
+    frames = _exchange_references(file, role, _EXCHANGE_DATA, source)
     if frames is None and _keyed_stacks(file):
         data_path, key_path = _locate(file, None, None)
         stack = Hdf5Stack(hdf5.require(file, data_path, f"--{role}-path"))
-        keys = _image_keys(file, key_path, stack) if key_path else None
-        whole = hdf5_declared.with_beam(Frames.of(stack), file, data_path, key_path)
-        frames = _references(file, role, data_path, whole, keys)
+        if key_path:
+            detector = _detector(file, data_path, key_path)
+            whole = hdf5_declared.with_beam(Frames.of(stack), file, detector, source)
+            frames = _keyed_references(role, whole, _image_keys(file, key_path, stack))
     if frames is None:
         raise NearhitError(
             f"found no {role}s in {file.filename}; name their dataset with --{role}-path"
@@ -77,17 +80,46 @@ def read_references(file: h5py.File, role: Role, path: str | None) -> Frames:
     return frames
 
 
-def _references(
-    file: h5py.File, role: Role, data_path: str, keyed: Frames | None, keys: np.ndarray | None
+def _keyed_references(role: Role, keyed: Frames, keys: np.ndarray) -> Frames | None:
+    chosen = np.flatnonzero(keys == _IMAGE_KEYS[role])
+    return replace(keyed, indices=chosen) if len(chosen) else None
+
+
+def _exchange_references(
+    file: h5py.File, role: Role, data_path: str, source: ScanSource
 ) -> Frames | None:
-    if keyed is not None and keys is not None:
-        chosen = np.flatnonzero(keys == _IMAGE_KEYS[role])
-        return replace(keyed, indices=chosen) if len(chosen) else None
-    dataset = hdf5.find(file, posixpath.join(posixpath.dirname(data_path), _EXCHANGE_NAMES[role]))
+    path = posixpath.join(posixpath.dirname(data_path), _EXCHANGE_NAMES[role])
+    dataset = hdf5.find(file, path)
+    if level_path := hdf5_declared.level_in_place_of(dataset, file, role):
+        return _named_references(file, role, level_path, source)
     if dataset is None or not dataset.size:
         return None
+    return _named_references(file, role, path, source)
+
+
+def _named_references(file: h5py.File, role: Role, path: str, source: ScanSource) -> Frames:
+    dataset = hdf5.require(file, path, f"--{role}-path")
+    if dataset.size == 1 and dataset.ndim < 2:
+        level = float(hdf5.numbers(dataset)[0])
+        return Frames.of(LevelStack(hdf5.describe(dataset), level))
     frames = Frames.of(Hdf5Stack(dataset))
-    return hdf5_declared.with_exchange_exposure(frames, file, True) if role == "flat" else frames
+    if role == "dark":
+        return frames
+    # Flats that were taken as a scan of their own have the exposure of its projections.
+    as_flats = dataset != file.get(_EXCHANGE_DATA)
+    return hdf5_declared.with_exchange_exposure(frames, file, source, as_flats)
+
+
+def _detector(file: h5py.File, data_path: str, key_path: str | None) -> str:
+    """The group that describes the detector, also if the frames were named by a link to them."""
+    for path in (key_path, data_path):
+        if path and "/instrument/" in path:
+            return posixpath.dirname(path)
+    instrument = f"{hdf5_declared.entry_of(data_path).rstrip('/')}/instrument"
+    if not isinstance(parts := file.get(instrument), h5py.Group):
+        return posixpath.dirname(data_path)
+    holders = (name for name in parts if parts.get(f"{name}/data") == file[data_path])
+    return f"{instrument}/{next(holders, 'detector')}"
 
 
 def _locate(file: h5py.File, data_path: str | None, key_path: str | None) -> tuple[str, str | None]:
@@ -148,19 +180,9 @@ def _paths(file: h5py.File) -> list[str]:
     return paths
 
 
-def _datasets(file: h5py.File, paths: list[str]) -> Iterator[tuple[str, h5py.Dataset]]:
-    """Those of the paths that lead to a dataset, each dataset once."""
-    seen = []
-    for path in paths:
-        dataset = file.get(path)
-        if isinstance(dataset, h5py.Dataset) and dataset not in seen:
-            seen.append(dataset)
-            yield path, dataset
-
-
 def _image_key_paths(file: h5py.File, length: int) -> list[str]:
     named = [path for path in _paths(file) if posixpath.basename(path) == "image_key"]
-    return [path for path, key in _datasets(file, named) if key.shape == (length,)]
+    return [path for path, key in hdf5.datasets(file, named) if key.shape == (length,)]
 
 
 def _keyed_stacks(file: h5py.File) -> dict[str, str]:
@@ -180,7 +202,7 @@ def _keyed_stacks(file: h5py.File) -> dict[str, str]:
 
 
 def _suggest(file: h5py.File, dimensions: int) -> str:
-    found = [path for path, data in _datasets(file, _paths(file)) if data.ndim == dimensions]
+    found = [path for path, data in hdf5.datasets(file, _paths(file)) if data.ndim == dimensions]
     return f" (it has {', '.join(found[:8])})" if found else ""
 
 
@@ -205,7 +227,7 @@ def _angles(
         dataset = hdf5.require(file, source.angles_path, "--angles-path")
     elif (dataset := _find_angles(file, data_path, stack.shape[0])) is None:
         return None
-    stated = hdf5.text(dataset.attrs.get("units", dataset.attrs.get("unit", "")))
+    stated = hdf5.units(dataset)
     units = units_named(stated)
     origin = hdf5.describe(dataset)
     if stated and units is None and source.angle_units is None:
@@ -226,8 +248,9 @@ def _find_angles(file: h5py.File, data_path: str, frames: int) -> h5py.Dataset |
         for path in paths
         if posixpath.dirname(path) in homes
         and any(word in posixpath.basename(path).lower() for word in ("theta", "angle"))
+        and not names_a_count(posixpath.basename(path))
     ]
-    found = {path: axis for path, axis in _datasets(file, named) if axis.shape == (frames,)}
+    found = {path: axis for path, axis in hdf5.datasets(file, named) if axis.shape == (frames,)}
     if len(found) > 1:
         raise NearhitError(f"pass --angles-path with one of {', '.join(found)}")
     return next(iter(found.values()), None)
@@ -243,7 +266,7 @@ def _pixel_size(file: h5py.File, data_path: str) -> float | None:
     ):
         dataset = file.get(path)
         if isinstance(dataset, h5py.Dataset) and dataset.size == 1 and dataset.dtype.kind in "uif":
-            units = hdf5.text(dataset.attrs.get("units", dataset.attrs.get("unit", ""))).lower()
+            units = hdf5.units(dataset).lower()
             size = float(np.ravel(dataset[()])[0]) * _MICROMETRES.get(units, 0.0)
             if 0 < size < np.inf:
                 return float(f"{size:.7g}")
