@@ -1,26 +1,33 @@
-"""`nearhit plan`: the memory and disk that a job needs, from the shape of its scan."""
+"""`nearhit plan`: the memory and disk that a job needs, from its scan or that scan's shape."""
 
 import json
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 from typer import Option
 
+from nearhit.cli.options.scan import with_scan_options
 from nearhit.errors import NearhitError
+from nearhit.scans.source import ScanSource
+
+if TYPE_CHECKING:
+    import numpy as np
 
 _MOST = 1 << 16
 
 
+@with_scan_options
 def plan(
-    shape: Annotated[
-        tuple[int, int, int],
-        Option(metavar="ANGLES ROWS COLUMNS", help="The scan's shape, after binning."),
-    ],
     lamino_angle: Annotated[float, Option(metavar="DEG", help="Tilt; 0 is plain tomography.")],
     nodes: Annotated[int, Option(min=1, max=_MOST, help="Nodes to solve on.")],
+    source: ScanSource | None = None,
+    shape: Annotated[
+        tuple[int, int, int] | None,
+        Option(metavar="ANGLES ROWS COLUMNS", help="In place of a scan: its shape, after binning."),
+    ] = None,
     cores: Annotated[int, Option(min=1, max=_MOST, help="Cores of each node.")] = 8,
     slices: Annotated[
-        int | None, Option(min=1, max=_MOST, help="Thickness of the volume, as for recon.")
-    ] = None,
+        str, Option(metavar="N|all", help="Thickness of the volume, as for recon.")
+    ] = "all",
     memory: Annotated[
         str | None, Option(metavar="SIZE", help="Show how the job runs within this limit.")
     ] = None,
@@ -33,20 +40,21 @@ def plan(
     as_json: Annotated[bool, Option("--json", help="Print JSON, in bytes.")] = False,
 ) -> None:
     """Say how much memory and disk each node needs. `recon` makes the same check."""
-    if not 1 <= min(shape) <= max(shape) <= _MOST:
-        raise NearhitError(f"each number of --shape must be 1 to {_MOST}")
-
-    import numpy as np
+    angles, height, width = _views(source, shape)
+    if slices != "all" and not (
+        slices.isdecimal() and len(slices) < 9 and 1 <= int(slices) <= _MOST
+    ):
+        raise NearhitError(f"--slices must be 1 to {_MOST} or all, not {slices}")
+    thickness = None if slices == "all" else int(slices)
+    stripes = stripes or bool(source and source.remove_stripe_method != "none")
 
     from nearhit.cluster.resources import parse_size
     from nearhit.lamino.geometry import make_geometry
     from nearhit.lamino.solver.survey import wide_grid
     from nearhit.recon.job.memory import MemoryNeeds, size_text
 
-    count, height, width = shape
-    angles = np.linspace(0, 2 * np.pi, count, endpoint=False)
     grid = None if fits else wide_grid(width, lamino_angle)
-    geometry = make_geometry(angles, lamino_angle, height, width, slices=slices, grid=grid)
+    geometry = make_geometry(angles, lamino_angle, height, width, slices=thickness, grid=grid)
     if geometry.planes > _MOST:
         raise NearhitError(f"a tilt of {lamino_angle:g}° needs more than {_MOST} planes")
     needs = MemoryNeeds.of(geometry, nodes, cores, tv_weights, not no_cache, stripes)
@@ -76,3 +84,22 @@ def plan(
         )
     if not needs.saves:
         print("With one node nothing is saved.")
+
+
+def _views(
+    source: ScanSource | None, shape: tuple[int, int, int] | None
+) -> tuple["np.ndarray", int, int]:
+    """The angles, and the rows and columns of a prepared frame. A shape stands for an even turn."""
+    if source and not shape:
+        from nearhit.recon.job.synthetic import open_any
+
+        with open_any(source) as scan:
+            return scan.angles, scan.height, scan.width
+    if source or not shape:
+        raise NearhitError("name either a scan or --shape ANGLES ROWS COLUMNS")
+    if not 1 <= min(shape) <= max(shape) <= _MOST:
+        raise NearhitError(f"each number of --shape must be 1 to {_MOST}")
+
+    import numpy as np
+
+    return np.linspace(0, 2 * np.pi, shape[0], endpoint=False), shape[1], shape[2]

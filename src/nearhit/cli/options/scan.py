@@ -8,6 +8,7 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
+from nearhit.errors import NearhitError
 from nearhit.scans.source import ScanSource
 
 Command = Callable[..., None]
@@ -76,14 +77,28 @@ def extend(
 
 
 def with_scan_options(command: Command) -> Command:
-    """Turn a command's `source: ScanSource` parameter into the SCAN argument and its options."""
-    scan = typer.Argument(metavar="SCAN", help="A Data Exchange or NXtomo file, or a TIFF folder.")
-    added = [parameter("path", str, scan)]
+    """Turn a command's `source: ScanSource` parameter into the SCAN argument and its options.
+
+    If that parameter has a default of None, SCAN may be left out.
+    """
+    optional = inspect.signature(command).parameters["source"].default is None
+    scan = typer.Argument(
+        metavar="[SCAN]" if optional else "SCAN",
+        help="A Data Exchange or NXtomo file, or a TIFF folder.",
+    )
+    added = [
+        parameter("path", str | None, scan, None) if optional else parameter("path", str, scan)
+    ]
     for panel, helps in _HELP.items():
         added += options_from(ScanSource, panel, helps)
 
     def run(**given: Any) -> None:
-        source = ScanSource(**{each.name: given.pop(each.name) for each in added})
-        command(source=source.checked(), **given)
+        fields = {each.name: given.pop(each.name) for each in added}
+        if fields["path"] is not None:
+            return command(source=ScanSource(**fields).checked(), **given)
+        for each in added:
+            if fields[each.name] != each.default:
+                raise NearhitError(f"--{each.name.replace('_', '-')} needs a scan; name one")
+        return command(**given)
 
     return extend(command, run, added, hidden="source")
