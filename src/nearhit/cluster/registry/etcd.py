@@ -97,16 +97,21 @@ class EtcdRegistry:
 
     def changes(self, cursor: int) -> tuple[int, dict[str, bytes]]:
         # The head key spares etcd a scan of the roster when nothing has changed.
-        moved = {"target": "MOD", "result": "GREATER", "mod_revision": cursor}
+        head = {"key": _text(self._head)}
         answer, _ = self._transact(
-            compare=[{"key": _text(self._head)} | moved],
-            success=[{"request_range": _span(self._roster) | {"min_mod_revision": cursor + 1}}],
+            compare=[head | {"target": "MOD", "mod_revision": cursor}],
+            failure=[
+                {"request_range": _span(self._roster) | {"min_mod_revision": cursor + 1}},
+                {"request_range": head},
+            ],
         )
-        if not answer.get("succeeded"):
+        if answer.get("succeeded"):
             return cursor, {}
+        latest = max((int(found["mod_revision"]) for found in _found(answer, 1)), default=0)
+        if latest < cursor:  # etcd has been restored from a backup
+            return self.changes(0)
         sealed = {_name(found, self._roster): found for found in _found(answer)}
-        cursor = max((int(found["mod_revision"]) for found in sealed.values()), default=cursor)
-        return cursor, {row: self._value(row, found) for row, found in sealed.items()}
+        return latest, {row: self._value(row, found) for row, found in sealed.items()}
 
     def _read(self, part: str, key: str) -> Record | None:
         answer, _ = self._transact(success=[{"request_range": {"key": _text(part + key)}}])
