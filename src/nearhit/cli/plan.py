@@ -7,6 +7,7 @@ from typer import Option
 
 from nearhit.cli.options.scan import with_scan_options
 from nearhit.errors import NearhitError
+from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
 
 if TYPE_CHECKING:
@@ -41,11 +42,9 @@ def plan(
 ) -> None:
     """Say how much memory and disk each node needs. `recon` makes the same check."""
     angles, height, width = _views(source, shape)
-    if slices != "all" and not (
-        slices.isdecimal() and len(slices) < 9 and 1 <= int(slices) <= _MOST
-    ):
+    thickness = None if (given := parse_slices(slices)) == "all" else given
+    if thickness is not None and not 1 <= thickness <= _MOST:
         raise NearhitError(f"--slices must be 1 to {_MOST} or all, not {slices}")
-    thickness = None if slices == "all" else int(slices)
     stripes = stripes or bool(source and source.remove_stripe_method != "none")
 
     from nearhit.cluster.resources import parse_size

@@ -6,6 +6,7 @@ from typing import Annotated
 import msgspec
 import typer
 
+from nearhit import outputs
 from nearhit.errors import NearhitError
 
 _MOST_BYTES = 256 << 20
@@ -34,9 +35,5 @@ def report(
     out = out or run.with_suffix(".html")
     if out.suffix.lower() not in (".html", ".htm") or out.resolve() == run.resolve():
         raise NearhitError(f"--out must name a new .html file, not {out}")
-    page = render(figures, run.parent)
-    try:
-        out.write_text(page, encoding="utf-8")
-    except OSError as error:
-        raise NearhitError(f"cannot write {out}: {error.strerror}") from None
+    outputs.write(out, render(figures, run.parent).encode(), "report page", "--out")
     print(out)
