@@ -51,14 +51,15 @@ def test_detours_are_taken_only_where_they_are_faster(straight, around, slow):
 
 def test_the_nodes_agree_on_the_slow_pair():
     def task(mesh):
-        send = mesh.send
+        post, link = mesh.post, ThreadPoolExecutor(1)
 
         def slowly(peer, tag, *payload):
-            if {mesh.rank, peer} == {1, 2}:
-                time.sleep(sum(part.nbytes for part in payload) / 2e6)
-            send(peer, tag, *payload)
+            if {mesh.rank, peer} != {1, 2}:
+                return post(peer, tag, *payload)
+            link.submit(time.sleep, sum(part.nbytes for part in payload) / 2e6)
+            return link.submit(post, peer, tag, *payload)
 
-        mesh.send = slowly
+        mesh.post = slowly
         with ThreadPoolExecutor(2) as relaying:
             detours = Detours(mesh, relaying)
             detours.choose(1 << 20)

@@ -1,4 +1,5 @@
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -72,6 +73,7 @@ def test_a_lost_peer_ends_the_wait_and_is_named():
 def test_a_silent_peer_is_lost_unless_it_only_lacks_a_core(monkeypatch, starved):
     monkeypatch.setattr(silence, "PULSE", 1000)
     monkeypatch.setattr(silence, "SILENCE", 0.6)
+    monkeypatch.setattr(silence, "_JOINING", 0)
     task = lambda mesh: mesh.ended.wait(2.5 if starved else 60)  # noqa: E731
     assert on_each_rank(2, task, lambda *_: starved) == [not starved] * 2
 
@@ -79,6 +81,7 @@ def test_a_silent_peer_is_lost_unless_it_only_lacks_a_core(monkeypatch, starved)
 def test_starvation_is_not_excused_for_ever(monkeypatch):
     monkeypatch.setattr(silence, "PULSE", 1000)
     monkeypatch.setattr(silence, "SILENCE", 0.6)
+    monkeypatch.setattr(silence, "_JOINING", 0)
     monkeypatch.setattr(silence, "LONGEST_STARVATION", 1.5)
     assert on_each_rank(2, lambda mesh: mesh.ended.wait(60), lambda *_: True) == [True] * 2
 
@@ -91,11 +94,12 @@ def quick(monkeypatch):
 
 
 def hold_back(mesh, peers, seconds):
-    """As TCP does while it backs off: what is sent to `peers` waits. True if the mesh lasts."""
-    mesh.silence.trust_links_to(())
+    """As TCP does while it backs off: nothing gets through to `peers`. True if the mesh lasts."""
     mesh.barrier()
-    for peer in peers:
-        mesh._outboxes[peer].submit(mesh.ended.wait, seconds)
+    post, until = mesh.control.post, time.monotonic() + seconds
+    mesh.control.post = lambda peer, *message: (
+        (peer in peers and time.monotonic() < until) or post(peer, *message)
+    )
     return not mesh.ended.wait(seconds + 0.5)
 
 
@@ -128,9 +132,7 @@ def test_a_peer_that_falls_silent_to_all_gets_no_more_time_from_witnesses(quick)
     assert on_each_rank(3, task) == [False] * 3
 
 
-def test_a_message_that_cannot_be_handled_ends_the_mesh(monkeypatch):
-    monkeypatch.setattr(threading, "excepthook", lambda _: None)
-
+def test_a_message_that_cannot_be_handled_ends_the_mesh():
     def task(mesh):
         mesh.on("want", lambda *_: {}["nothing"])
         with pytest.raises(MeshBroken):
@@ -142,13 +144,84 @@ def test_a_message_that_cannot_be_handled_ends_the_mesh(monkeypatch):
     assert on_each_rank(2, task) == ["raised"] * 2
 
 
-def test_every_peer_hears_why_a_worker_leaves():
-    def task(mesh):
-        mesh.barrier()
-        if mesh.rank == 2:
-            return mesh.leave("its disk has stalled")
-        with pytest.raises(MeshBroken) as broken:
-            mesh.receive(2, ("never", 0, 0))
-        return str(broken.value)
+def test_messages_from_many_threads_reach_their_handler_whole_and_in_order():
+    sizes = [0, 1, 55, 56, 57, 20_000, 3 << 20] * 3
 
-    assert on_each_rank(3, task)[:2] == ["its disk has stalled"] * 2
+    def pieces(number):
+        """Many small views, so that one message takes several system calls."""
+        whole = np.random.default_rng(number).integers(0, 256, sizes[number], np.uint8)
+        return whole, np.array_split(whole, 1 + 700 * (number % 3))
+
+    def task(mesh):
+        arrived, done = [], threading.Semaphore(0)
+
+        def post_all(thread):
+            tags = [("test", thread, number) for number in range(len(sizes))]
+            return [mesh.post(peer, t, *pieces(t[2])[1]) for t in tags for peer in mesh.peers]
+
+        with ThreadPoolExecutor(2) as pool:
+            sending = [future for futures in pool.map(post_all, range(2)) for future in futures]
+        mesh.on_message("test", lambda *message: (arrived.append(message), done.release()))
+        assert all(done.acquire(timeout=60) and future.result(60) is None for future in sending)
+        assert all(np.array_equal(payload, pieces(tag[2])[0]) for _, tag, payload in arrived)
+        assert not any(map(mesh.backlog, mesh.peers))
+        return [
+            [tag[2] for source, tag, _ in arrived if (source, tag[1]) == (peer, thread)]
+            for peer in mesh.peers
+            for thread in range(2)
+        ]
+
+    assert on_each_rank(3, task) == [[list(range(len(sizes)))] * 4] * 3
+
+
+def test_a_peer_that_does_not_read_holds_up_neither_other_peers_nor_sums():
+    released, large = threading.Event(), np.zeros(64 << 20, np.uint8)
+
+    def task(mesh):
+        if mesh.rank == 1:
+            mesh.on("stop reading", lambda *_: released.wait(60))
+        mesh.barrier()
+        if mesh.rank == 0:
+            mesh.post(1, ("stop reading", 0, 0))
+            held = mesh.post(1, ("large", 0, 0), large)
+            mesh.send(2, ("large", 0, 0), large)
+        mesh.barrier()
+        if mesh.rank:
+            return len(mesh.receive(0, ("large", 0, 0)))
+        waiting = not held.done() and 0 < mesh.backlog(1) <= len(large)
+        released.set()
+        return held.result(60) or waiting
+
+    assert on_each_rank(3, task) == [True, len(large), len(large)]
+
+
+def test_a_message_lands_where_it_is_expected():
+    def task(mesh):
+        into = np.zeros((3, 1000), np.float32)
+        mesh.expect(1 - mesh.rank, ("test", 0, 0), [into[2], into[0]])
+        mesh.barrier()
+        mesh.post(1 - mesh.rank, ("test", 0, 0), np.arange(2000, dtype=np.float32))
+        return len(mesh.receive(1 - mesh.rank, ("test", 0, 0))), into[:, 1].tolist()
+
+    assert on_each_rank(2, task) == [(0, [1001, 0, 1])] * 2
+
+
+def test_no_worker_of_a_large_team_talks_to_more_than_eleven_others_about_the_team():
+    def task(mesh):
+        gathered = mesh.gather(f"rank {mesh.rank}", str)
+        shared = mesh.share(gathered, list[str])
+        mesh.barrier()
+        return shared, {peer for lane in mesh.lanes for peer in [*lane.inboxes, *lane.outboxes]}
+
+    shared, partners = zip(*on_each_rank(20, task), strict=True)
+    assert shared == ([f"rank {rank}" for rank in range(20)],) * 20
+    assert max(map(len, partners)) <= 11
+
+
+def test_what_is_posted_fails_once_the_mesh_has_ended():
+    mesh = Mesh(0, ["a", "b"])
+    mesh.open(lambda *_: None)
+    early = mesh.post(1, ("test", 0, 0))
+    mesh.end("it is over")
+    for future in early, mesh.post(1, ("test", 0, 1)):
+        assert isinstance(future.exception(0), MeshBroken)

@@ -7,6 +7,7 @@ import msgspec
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership import control, roster
 from nearhit.cluster.membership.member import Member
+from nearhit.cluster.membership.roster import Copy
 
 
 class Assignment(msgspec.Struct, frozen=True):
@@ -16,6 +17,7 @@ class Assignment(msgspec.Struct, frozen=True):
     node: Member
     job: str
     host: str  # to listen on; peers reach the worker at `node.agent[0]`
+    roster: Copy = Copy()
 
 
 def activate(cluster: Cluster, job: str) -> None:

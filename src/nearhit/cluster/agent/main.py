@@ -162,9 +162,10 @@ class Agent:
             match request:
                 case control.Ping():
                     connection.send(self._options.name)
-                case control.Wake():
+                case control.Wake(onward):
                     self._presence.refresh_soon()
                     connection.send(True)
+                    control.pass_wake_on(onward, self._cluster.secret)
                 case control.Check(member):
                     connection.send(watch.reaches(member, self._cluster.secret))
                 case control.Probe():
@@ -200,7 +201,8 @@ class Agent:
         )
 
     def _assignment(self, job: str) -> Assignment:
-        return Assignment(self._cluster.spec, self._presence.member, job, self._options.listen)
+        cluster, member = self._cluster, self._presence.member
+        return Assignment(cluster.spec, member, job, self._options.listen, cluster.roster.copy())
 
     def _advertised(self, address: Address) -> Address:
         return self._options.advertise, address[1]

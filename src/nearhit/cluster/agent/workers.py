@@ -1,5 +1,6 @@
 """Keeps one worker running for each active job."""
 
+import fcntl
 import hashlib
 import logging
 import os
@@ -24,6 +25,7 @@ from nearhit.cluster.options import NodeOptions
 NICENESS = 10  # below agents and cache processes, whose answers have deadlines
 KEPT_LOGS = 40
 """How many logs of workers whose jobs are no longer active stay on a node."""
+_PIPE_BYTES = 1 << 20
 _PROGRAM = "NEARHIT_WORKER_PROGRAM"
 _log = logging.getLogger(__name__)
 
@@ -134,6 +136,8 @@ class Workers:
         except OSError:  # a full disk must not stop the solve
             output = os.dup(2)
         read_end, write_end = os.pipe()
+        with suppress(OSError):  # so that writing an assignment never waits for the worker
+            fcntl.fcntl(write_end, fcntl.F_SETPIPE_SZ, _PIPE_BYTES)
         descriptors = (read_end, output, output)
         environment = {NODE_VARIABLE: self._options.name, _PROGRAM: self._options.programs.worker}
 

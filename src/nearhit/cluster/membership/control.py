@@ -12,6 +12,8 @@ from nearhit.wire import Address, WireError
 from nearhit.wire.connection import Connection
 
 _FAN_OUT = 64
+_BRANCHES = 16
+_TRIES = 3
 T = TypeVar("T")
 
 
@@ -20,7 +22,9 @@ class Ping(msgspec.Struct, tag=True):
 
 
 class Wake(msgspec.Struct, tag=True):
-    """Read the roster now. Answered with True."""
+    """Read the roster now, and then wake the agents at `onward`. Answered with True."""
+
+    onward: list[Address] = []
 
 
 class Check(msgspec.Struct, tag=True):
@@ -85,12 +89,20 @@ def is_runnable(member: Member, secret: bytes, job: str, timeout: float) -> bool
 
 def wake(members: Sequence[Member], secret: bytes, timeout: float = 0.5) -> None:
     """Spare these nodes the wait for their next look at the roster. Failures are harmless."""
+    pass_wake_on([member.control for member in members], secret, timeout)
 
-    def wake_one(member: Member) -> None:
-        with suppress(WireError):
-            ask(member.control, secret, Wake(), bool, timeout)
 
-    for_each(members, wake_one)
+def pass_wake_on(addresses: Sequence[Address], secret: bytes, timeout: float = 0.5) -> None:
+    """Down a tree. If the head of a branch doesn't answer, the next agent takes its place."""
+
+    def wake_branch(branch: list[Address]) -> None:
+        for index, address in enumerate(branch[:_TRIES]):
+            with suppress(WireError):
+                ask(address, secret, Wake(branch[index + 1 :]), bool, timeout)
+                return
+
+    branches = [list(addresses[first::_BRANCHES]) for first in range(_BRANCHES)]
+    parallel_map(wake_branch, filter(None, branches), _BRANCHES)
 
 
 def for_each(members: Sequence[Member], call: Callable[[Member], T]) -> list[T]:

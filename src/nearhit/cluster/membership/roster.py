@@ -59,6 +59,13 @@ class View(msgspec.Struct, frozen=True, dict=True):
         return max(1.0, len(self.members) / POLLS_A_SECOND)
 
 
+class Copy(msgspec.Struct, frozen=True):
+    """All rows up to a cursor, which spare another process on the node from reading them."""
+
+    cursor: int = 0
+    rows: Rows = {}
+
+
 class Roster:
     """Thread-safe. `view` is the last that was read."""
 
@@ -88,6 +95,19 @@ class Roster:
                 self._cursor = cursor
             self._read_at = max(self._read_at, asked_at)
         return self.view
+
+    def copy(self) -> Copy:
+        with self._lock:
+            rows = joined(self._nodes.values())
+            for kind, marks in self._marks.items():
+                rows |= {f"{kind}/{name}": mark.encode() for name, mark in marks.items()}
+            return Copy(self._cursor, rows)
+
+    def adopt(self, copy: Copy) -> None:
+        """Before the first `refresh`."""
+        with self._lock:
+            self._apply(copy.rows)
+            self._cursor = copy.cursor
 
     def _apply(self, rows: Rows) -> None:
         for row, value in rows.items():

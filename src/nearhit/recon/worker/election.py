@@ -6,6 +6,7 @@ fences the old team. The waits here only make it likely that the best-connected 
 whose swap succeeds.
 """
 
+import dataclasses
 import math
 from collections import Counter
 from collections.abc import Callable, Set
@@ -100,7 +101,7 @@ Event = RegistryRead | Probed | SaveChecked | None
 
 @dataclass(frozen=True)
 class ReadRegistry:
-    """Wait `after` seconds, and read the job's record, the leader's beat and the roster."""
+    """Wait `after` seconds or for an invitation, and read the record, the beat and the roster."""
 
     after: float
 
@@ -195,6 +196,7 @@ class Election:
         self._last: Instruction | None = None
         self._candidates: list[str] = []
         self._probed = Probed([])
+        self._endings: list[Ending] = []
         self._watch(JobRecord("", epoch=-1))
 
     def handle(self, event: Event, now: float) -> Instruction:
@@ -246,11 +248,15 @@ class Election:
             return Join(record, replace(team, recoveries=team.recoveries[:-1] + last))
         if self._veteran or not team.endpoints:
             return self._take_turn()
+        beating = bool(self._beat and read.beat and read.beat != self._beat)
         if read.beat and read.beat != self._beat:
             self._beat, self._beat_at = read.beat, self._now
         workers = list(zip(team.members, team.endpoints, strict=True))
-        doubtful = self._leader_is_silent() or self._team_is_down()
-        return ProbeTeam(record.epoch, workers if doubtful else workers[:1])
+        if self._leader_is_silent() or self._team_is_down():
+            return ProbeTeam(record.epoch, workers)
+        counting = self._counted_at != record.saved and self._should_count_spares()
+        # A leader that beats is left alone, or it would have to answer every spare.
+        return ProbeTeam(record.epoch, [] if beating and not counting else workers[:1])
 
     def _on_team_probed(self, workers: list[Worker]) -> Instruction:
         """A spare steps in if no worker of the team is left, or the cluster has lost them all."""
@@ -294,9 +300,14 @@ class Election:
         if self._over_at is None:
             self._over_at = self._turn_from = self._now
         names = [node.name for node in self._team.members] if self._veteran else self._candidates
+        candidates = set(self._candidates if self._name in self._candidates else names)
+        names = [name for name in names if name in candidates]
         place = names.index(self._name) if self._name in names else len(names)
-        if self._now - self._turn_from < TURN * math.sqrt(place):
-            return self._look_again()
+        # Later turns are further apart, so that a long election doesn't load a large team more.
+        wait = TURN * (math.sqrt(place) if self._turn_from == self._over_at else place)
+        if (left := self._turn_from + wait - self._now) > 0:
+            # Only the next in line watch the roster closely. An invitation wakes the others.
+            return self._look_again() if place < 3 else ReadRegistry(min(left, _LONGEST_NAP))
         return ProbeAll(self._record.epoch)
 
     def _on_all_probed(self, probed: Probed) -> Instruction:
@@ -308,7 +319,11 @@ class Election:
         patience = GATHER_AFTER_FAILURE if self._veteran else GATHER_AT_START
         if State.GONE in states and waited < patience:
             return self._look_again()
+        self._endings = [worker.ending for worker in probed.workers if worker.ending]
         free = [worker for worker in probed.workers if worker.state is State.FREE]
+        # A worker that could not be reached because it had ended says nothing about the link.
+        restarted = set(self._restarted(free))
+        free = [dataclasses.replace(w, unreached=w.unreached - restarted) for w in free]
         connected = fully_connected({worker.node.name: worker.unreached for worker in free})
         before, size = len(self._team.endpoints), len(connected)
         minority = 2 * size < before or (size == 1 and before > 1)
@@ -339,14 +354,12 @@ class Election:
 
     def _propose(self) -> Propose:
         old, free = self._team, self._probed.workers
-        endings = [worker.ending for worker in free if worker.ending]
-        unwanted = {ending.blamed for ending in endings if ending.leave_out}
+        unwanted = {ending.blamed for ending in self._endings if ending.leave_out}
         left_out = old.left_out | {node.life for node in old.members if node.name in unwanted}
         chosen = self._choose(free, left_out)
-        present = {worker.node.name: worker.endpoint for worker in free}
-        seats = dict(zip((node.name for node in old.members), old.endpoints, strict=True))
-        restarted = [name for name, seat in seats.items() if present.get(name, seat) != seat]
-        reason = explain(endings, restarted, [name for name in seats if name not in present])
+        present = {worker.node.name for worker in free}
+        missing = [node.name for node in old.members if node.name not in present]
+        reason = explain(self._endings, self._restarted(free), missing)
         if self._outcast:
             reason = "the job's workers were cut off from the other nodes"
         recovery = Recovery(
@@ -360,6 +373,10 @@ class Election:
             futile += recovery.reason
             return Propose(self._record, team, futile)
         return Propose(self._record, team)
+
+    def _restarted(self, free: list[Worker]) -> list[str]:
+        seats = self._team.seats()
+        return [w.node.name for w in free if seats.get(w.node.name, w.endpoint) != w.endpoint]
 
     def _choose(self, free: list[Worker], left_out: Set[str]) -> list[Worker]:
         """In order of rank. A spare takes a lost node's place, so that the others' rows stay."""

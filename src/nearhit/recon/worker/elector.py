@@ -1,33 +1,38 @@
 """The I/O of an election: the registry, probes and the clock. `election` makes the decisions."""
 
 import logging
-import time
+import os
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from contextlib import suppress
+
+import msgspec
+from msgspec.structs import replace
 
 from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
-from nearhit.cluster.membership import control
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.parallel import parallel_map
 from nearhit.recon.job.findings import as_solved
-from nearhit.recon.job.records import Endpoint, JobRecords, Progress
+from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity
 from nearhit.recon.worker import election
-from nearhit.recon.worker.election import Election, Event, Instruction, Join, Leave, State, Worker
-from nearhit.recon.worker.listener import PROBE_SECONDS, Listener
+from nearhit.recon.worker.canvass import Canvasser, Seats
+from nearhit.recon.worker.election import Election, Event, Instruction, Join, Leave, Worker
+from nearhit.recon.worker.listener import Listener
+from nearhit.recon.worker.team import Team
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger
+from nearhit.state.records import JobRecord
 from nearhit.state.saves.saver import available
 
 log = logging.getLogger(__name__)
 
-_PROBES_AT_ONCE = 64
-_PROMPT = PROBE_SECONDS / 3
-"""If a worker takes longer than this to answer, its agent is asked about it meanwhile."""
+MOST_IN_RECORD = 16
+"""A larger team is stored apart from the job's record."""
+_INVITATION_SECONDS = 0.5
+"""How long a worker that has read of a large team waits to be told who is in it."""
 
 
 class Elector:
@@ -40,10 +45,12 @@ class Elector:
         self._name, self._iterations, self._most = name, spec.problem.iterations, spec.tiles
         self._spec, self._ledger = spec, Ledger(cluster.registry, job)
         self._job_records = JobRecords(cluster.registry, job)
-        self._lookers = ThreadPoolExecutor(_PROBES_AT_ONCE, "look")
-        self._probes = ThreadPoolExecutor(_PROBES_AT_ONCE, "probe")
+        self._canvasser = Canvasser(listener, self._job_records, cluster.secret, job)
         self._joined: Join | None = None
-        self._retrying: dict[str, Future[None]] = {}
+        self._team = Team([], [], [])
+        """That of the record when it was last read."""
+        self._free: list[Worker] = []
+        self._retrying: Future[None] | None = None
 
     def next_epoch(self, on_step: Callable[[], None]) -> Join | None:
         """Wait, as a spare if need be, for a new epoch with this worker. None if the job ends."""
@@ -68,25 +75,24 @@ class Elector:
     def _carry_out(self, instruction: Instruction) -> Event:
         match instruction:
             case election.ReadRegistry(after):
-                time.sleep(after)
-                record, progress = self._ledger.read(), self._job_records.progress.peek()
+                self._canvasser.invited.wait(after)
+                self._canvasser.invited.clear()
+                record, progress = self._read_record(), self._job_records.progress.peek()
                 beat = (progress.epoch, progress.beat) if progress and progress.beat else None
-                nodes = self._candidates(self._cluster.poll_interval)
-                return election.RegistryRead(record, beat, [node.name for node in nodes])
+                return election.RegistryRead(record, beat, [n.name for n in self._candidates()])
             case election.ProbeTeam(epoch, workers):
                 self._retry_links(epoch)
-                found = parallel_map(lambda each: self._probe(*each, epoch), workers, self._lookers)
-                return election.Probed(found)
+                return election.Probed(self._canvass(epoch, list(workers), latest=False))
             case election.ProbeAll(epoch):
-                nodes = self._candidates(0)
-                found = parallel_map(lambda n: self._probe_present(n, epoch), nodes, self._lookers)
+                seats = self._team.seats()
+                nodes = [(node, seats.get(node.name)) for node in self._candidates()]
+                self._free = found = self._canvass(epoch, nodes, latest=True)
                 orders = self._job_records.orders.peek()
                 return election.Probed(found, orders.settings.nodes if orders else None)
             case election.CheckSave(record, reachable):
                 return election.SaveChecked(available(self._cluster, self._job, record, reachable))
             case election.Propose(record, team, futile):
-                log.info("proposing epoch %d with %d nodes", record.epoch + 1, len(team.endpoints))
-                self._ledger.raise_epoch(record, team.as_stored_in)
+                self._propose(record, team)
                 if futile:
                     self._fail(record.epoch + 1, futile)
             case election.Dismiss(epoch, leader, reason):
@@ -96,7 +102,7 @@ class Elector:
                 )
                 solving = progress and progress.iteration < progress.iterations
                 if solving and not (orders and orders.suspend):
-                    self._listener.probe(leader, epoch + 1, reason)
+                    self._listener.start(self._listener.probe(leader, epoch + 1, reason)).result()
             case election.ReportLoss(record, text, final=True):
                 self.refuse(record.epoch, text)
             case election.ReportLoss(record, text):
@@ -108,43 +114,59 @@ class Elector:
                 self._job_records.progress.post(waiting)
         return None
 
-    def _candidates(self, max_age: float) -> list[Member]:
-        return [node for node in self._cluster.members(max_age) if node.up and not node.cache_only]
+    def _read_record(self) -> JobRecord | None:
+        """With its whole team."""
+        if (record := self._ledger.read()) is None:
+            return None
+        team = Team.of(record)
+        if team.key:
+            whole = self._team if self._team.key == team.key else self._large_team(team.key)
+            team = replace(team, members=whole.members, endpoints=whole.endpoints)
+        self._team = team
+        return replace(record, team=msgspec.msgpack.encode(team))
+
+    def _large_team(self, key: str) -> Team:
+        """It is empty if the registry has lost it, which only makes this worker look for others."""
+        for seconds in (0, _INVITATION_SECONDS):
+            self._canvasser.invited.wait(seconds)
+            if (told := self._canvasser.team) and (team := _decode(told)).key == key:
+                return team
+        stored = self._cluster.registry.peek(key)
+        return _decode(stored) if stored else Team([], [], [])
+
+    def _propose(self, record: JobRecord, team: Team) -> None:
+        log.info("proposing epoch %d with %d nodes", record.epoch + 1, len(team.endpoints))
+        registry, replaced = self._cluster.registry, self._team.key
+        if len(team.members) > MOST_IN_RECORD:
+            team = replace(team, key=f"seats/{self._job}/teams/{os.urandom(8).hex()}")
+            registry.post(team.key, msgspec.msgpack.encode(team))
+        if raised := self._ledger.raise_epoch(record, team.as_stored_in):
+            endpoints = [worker.endpoint for worker in self._free if worker.endpoint]
+            self._canvasser.team = encoded = msgspec.msgpack.encode(team)
+            self._listener.start(self._canvasser.invite(encoded, endpoints))
+        if unused := replaced if raised else team.key:
+            registry.delete(unused)
+
+    def _candidates(self) -> list[Member]:
+        return [node for node in self._cluster.members() if node.up and not node.cache_only]
+
+    def _canvass(self, epoch: int, seats: Seats, latest: bool) -> list[Worker]:
+        return self._listener.start(self._canvasser.canvass(epoch, seats, latest)).result()
 
     def _retry_links(self, epoch: int) -> None:
         """In the background. Otherwise a link that has healed would keep a spare out for good."""
         unreached = self._listener.unreached
 
-        def retry(name: str) -> None:
+        async def retry(seats: Seats) -> None:
             with suppress(RegistryUnavailable):
-                endpoint = self._job_records.endpoint(name).peek()
-                if endpoint and (answer := self._listener.probe(endpoint, epoch)) and answer.alive:
-                    unreached.discard(name)
+                for seat in seats:  # one at a time, since it is this worker that must get through
+                    if (await self._canvasser.canvass(epoch, [seat], latest=True))[0].endpoint:
+                        unreached.discard(seat[0].name)
 
-        for name in set(unreached):
-            if name not in self._retrying or self._retrying[name].done():
-                self._retrying[name] = self._probes.submit(retry, name)
-
-    def _probe_present(self, node: Member, epoch: int) -> Worker:
-        """The node's latest worker, which may have yet to say where it listens."""
-        endpoint = self._job_records.endpoint(node.name).peek()
-        found = self._probe(node, endpoint, epoch) if endpoint else Worker(node, State.GONE)
-        starting = found.state is State.GONE and self._is_runnable(node)
-        return Worker(node, State.STARVED) if starting else found
-
-    def _probe(self, node: Member, endpoint: Endpoint, epoch: int) -> Worker:
-        probe, starved = self._probes.submit(self._listener.probe, endpoint, epoch), False
-        try:
-            probe.result(_PROMPT)
-        except TimeoutError:
-            starved = self._is_runnable(node)
-        if (answer := probe.result()) is None:
-            return Worker(node, State.STARVED if starved else State.SILENT)
-        if not answer.alive:
-            return Worker(node, State.GONE)
-        state = State.SERVING if answer.serving else State.FREE
-        ending = answer.ending if answer.epoch == epoch else None
-        return Worker(node, state, endpoint, answer.unreached, ending)
+        if unreached and (self._retrying is None or self._retrying.done()):
+            nodes = self._cluster.roster.view.in_order
+            seats: Seats = [(node, None) for node in nodes if node.name in unreached]
+            self._retrying = self._listener.start(retry(seats))
 
     def _fits(self, team: list[Member]) -> bool:
         spec = self._spec
@@ -153,9 +175,10 @@ class Elector:
                 spec = as_solved(self._cluster.registry, spec, record)
         return capacity.needs_of(spec, team).least_memory <= capacity.memory_left(team, team)[0]
 
-    def _is_runnable(self, node: Member) -> bool:
-        return control.is_runnable(node, self._cluster.secret, self._job, PROBE_SECONDS - _PROMPT)
-
     def _fail(self, epoch: int, message: str) -> None:
         with suppress(Fenced):
             self._ledger.set_status(epoch, "failed", message)
+
+
+def _decode(team: bytes) -> Team:
+    return msgspec.msgpack.decode(team, type=Team)

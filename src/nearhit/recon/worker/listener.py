@@ -1,39 +1,61 @@
-"""A worker's listening port, through which peers probe it and join its mesh."""
+"""A worker's listening port, through which peers probe it and join its mesh, and its own calls.
 
+All of it runs on one event loop, which lasts as long as the process.
+"""
+
+import asyncio
 import secrets
+import socket
 import threading
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from typing import Any, TypeVar
 
 import msgspec
+import uvloop
 
 from nearhit.recon.comm.ending import Ending, Evidence
-from nearhit.recon.comm.mesh import PATIENCE, Mesh
-from nearhit.recon.comm.silence import SILENCE
+from nearhit.recon.comm.mesh import Mesh
+from nearhit.recon.comm.silence import LONGEST_STARVATION, SILENCE
 from nearhit.recon.job.records import Endpoint
-from nearhit.wire import NotListening
-from nearhit.wire.connection import Connection
-from nearhit.wire.server import Server
+from nearhit.wire import NotListening, calls
+from nearhit.wire.handshake import Handshake
+from nearhit.wire.server import listen
 
 PROBE_SECONDS = 1.5
 _RETRY_SECONDS = 0.25
+_BLOCKING_THREADS = 4
+_MOST_STRANGERS = 2048  # every peer may call at once
+Result = TypeVar("Result")
 
 
-class _Knock(msgspec.Struct):
-    incarnation: str
-    """Of the worker that is called, since another one may have taken over the port."""
+class _Join(msgspec.Struct, tag=True):
+    """The connection then carries the caller's messages on one lane of that epoch's mesh."""
+
+    epoch: int
+    rank: int
+    lane: int
+
+
+class _Probe(msgspec.Struct, tag=True):
     epoch: int
     """The latest that the caller knows of."""
-    rank: int | None = None
-    """None for a probe."""
     reason: str = ""
     """Why a worker that is in an earlier epoch is to leave it."""
+
+
+class _Errand(msgspec.Struct, tag=True):
+    """For `Listener.on_errand`."""
+
+    request: msgspec.Raw
 
 
 class Answer(msgspec.Struct):
     """A worker's reply to a probe."""
 
     alive: bool
-    """False if that worker is certainly gone."""
+    """False if that worker is certainly gone, or will join no more epochs."""
     serving: bool = False
     """Whether it is still in an epoch, or on its way out of one."""
     unreached: set[str] = set()
@@ -44,91 +66,150 @@ class Answer(msgspec.Struct):
 
 
 class Listener:
-    """Listens for other workers, and calls them. `endpoint` tells them where."""
+    """Listens for other workers, and calls them. `endpoint` tells them where.
+
+    Every call names the worker that it is for, since another one may have taken over the port.
+    """
 
     def __init__(self, host: str, advertised: str, secret: bytes) -> None:
-        self._secret = secret
-        self._changed = threading.Condition()
-        self._epoch = 0
         self.serving = False
         """Set by `open_mesh`. The worker clears it once it has left that epoch."""
+        self.retired = False
+        """Once it is set, the other workers take this one for gone."""
+        self.on_errand: Callable[[msgspec.Raw], Awaitable[Any]] | None = None
+        self._secret, self._epoch = secret, 0
         self._mesh: Mesh | None = None
-        self._server = Server(host, secret, self._admit)
-        self.endpoint = Endpoint((advertised, self._server.address[1]), secrets.token_hex(8))
+        self._opened = asyncio.Event()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._strangers: dict[asyncio.Task[Any], None] = {}  # oldest first
+        port = listen(host)
+        port.setblocking(False)
+        self.endpoint = Endpoint((advertised, port.getsockname()[1]), secrets.token_hex(8))
+        self._loop = uvloop.new_event_loop()
+        self._loop.set_default_executor(ThreadPoolExecutor(_BLOCKING_THREADS, "listener"))
+        serve = self._loop.run_until_complete
+        threading.Thread(
+            target=serve, args=[self._accept(port)], name="listener", daemon=True
+        ).start()
 
     @property
     def unreached(self) -> set[str]:
         """The nodes with which this worker could not connect in its last epoch."""
         return self._mesh.unreached if self._mesh else set()
 
-    def close(self) -> None:
-        """From now on the other workers take this one for gone."""
-        self._server.close()
+    def start(self, call: Coroutine[Any, Any, Result]) -> Future[Result]:
+        """Run a coroutine on the listener's loop, from any thread."""
+        return asyncio.run_coroutine_threadsafe(call, self._loop)
 
-    def probe(self, endpoint: Endpoint, epoch: int, reason: str = "") -> Answer | None:
+    async def probe(self, endpoint: Endpoint, epoch: int, reason: str = "") -> Answer | None:
         """None if that worker is silent. If it is in an earlier epoch than this, it leaves."""
         try:
-            link = Connection.open(endpoint.address, self._secret, PROBE_SECONDS)
-            try:
-                link.send(_Knock(endpoint.incarnation, epoch, reason=reason))
-                answer: Answer = link.receive(Answer)[0]
-                return answer
-            finally:
-                link.close()
+            answer: Answer = await self._ask(endpoint, _Probe(epoch, reason), Answer, PROBE_SECONDS)
+            return answer
         except OSError as error:
             return Answer(False) if isinstance(error, NotListening) else None
 
-    def open_mesh(self, epoch: int, mesh: Mesh, endpoints: Sequence[Endpoint]) -> None:
-        """Call the lower ranks, and wait for the higher ones to call."""
-        here = self.endpoint.address[0]
-        mesh.silence.trust_links_to(
-            {rank for rank, endpoint in enumerate(endpoints) if endpoint.address[0] == here}
-        )
-        with self._changed:
-            self._epoch, self._mesh, self.serving = epoch, mesh, True
-            self._changed.notify_all()
+    async def send_errand(self, endpoint: Endpoint, request: Any, kind: Any, seconds: float) -> Any:
+        """What that worker's `on_errand` returns. Any failure is an `OSError`."""
+        errand = _Errand(msgspec.Raw(msgspec.msgpack.encode(request)))
+        return await self._ask(endpoint, errand, kind, seconds)
 
-        def call(peer: int) -> None:
+    def open_mesh(self, epoch: int, mesh: Mesh, endpoints: Sequence[Endpoint]) -> None:
+        """Take the mesh's connections from now on, and make those that it asks for."""
+
+        async def dial(lane: int, peer: int) -> None:
             """Keeps trying. It is for the mesh to say when a peer has been silent too long."""
+            join, name = _Join(epoch, mesh.rank, lane), mesh.names[peer]
             while not mesh.ended.is_set():
                 try:
-                    link = Connection.open(endpoints[peer].address, self._secret, 4 * SILENCE)
-                    link.send(_Knock(endpoints[peer].incarnation, epoch, mesh.rank))
+                    sock = await calls.within(SILENCE, self._knock(endpoints[peer], join))
+                    return mesh.lanes[lane].connect(peer, sock)
                 except NotListening as error:
-                    mesh.unreached.add(mesh.names[peer])
-                    mesh.end(
-                        f"cannot reach node {mesh.names[peer]}: {error}",
-                        mesh.names[peer],
-                        Evidence.CLOSED,
-                    )
+                    mesh.unreached.add(name)
+                    mesh.end(f"cannot reach node {name}: {error}", name, Evidence.CLOSED)
                 except OSError:
-                    mesh.ended.wait(_RETRY_SECONDS)
-                else:
-                    mesh.serve(peer, link)
+                    await asyncio.sleep(_RETRY_SECONDS)
 
-        for peer in range(mesh.rank):
-            threading.Thread(target=call, args=(peer,), daemon=True).start()
-        mesh.wait_for_peers()
+        async def begin() -> None:
+            self._epoch, self._mesh, self.serving = epoch, mesh, True
+            self._opened.set()
+            self._opened = asyncio.Event()
 
-    def _admit(self, link: Connection) -> None:
-        knock, _ = link.receive(_Knock)
-        if knock.incarnation != self.endpoint.incarnation:
-            if knock.rank is None:
-                link.send(Answer(False))
-            return
-        with self._changed:
-            if self._mesh and self._epoch < knock.epoch:
-                if knock.reason:
-                    self._mesh.leave(knock.reason)
-                self._mesh.end(f"epoch {knock.epoch} has begun")
-            if knock.rank is not None:
-                self._changed.wait_for(lambda: self._epoch >= knock.epoch, PATIENCE)
-            epoch, mesh = self._epoch, self._mesh
-        if knock.rank is None:
-            link.send(
-                Answer(
-                    True, self.serving, set(self.unreached), epoch, mesh.ending if mesh else None
+        mesh.open(lambda lane, peer: self.start(dial(lane, peer)))
+        self.start(begin()).result()
+
+    async def _knock(self, endpoint: Endpoint, request: Any) -> socket.socket:
+        sock = await calls.connect(endpoint.address, self._secret)
+        try:
+            await calls.send(sock, (endpoint.incarnation, request))
+            return sock
+        except BaseException:
+            sock.close()
+            raise
+
+    async def _ask(self, endpoint: Endpoint, request: Any, kind: Any, seconds: float) -> Any:
+        asking = calls.ask(endpoint.address, self._secret, (endpoint.incarnation, request), kind)
+        return await calls.within(seconds, asking)
+
+    async def _accept(self, port: socket.socket) -> None:
+        """Returns only by raising the error of a connection's task, which would else be lost."""
+        failed: asyncio.Future[None] = self._loop.create_future()
+
+        def ended(task: asyncio.Task[None]) -> None:
+            self._tasks.discard(task)
+            if not task.cancelled() and (error := task.exception()) and not failed.done():
+                failed.set_exception(error)
+
+        def accept() -> None:
+            with suppress(OSError):  # the caller has gone, or there is no descriptor for now
+                self._tasks.add(task := self._loop.create_task(self._admit(port.accept()[0])))
+                task.add_done_callback(ended)
+
+        self._loop.add_reader(port, accept)
+        await failed
+
+    async def _admit(self, sock: socket.socket) -> None:
+        sock.setblocking(False)
+        with sock, suppress(OSError):
+            incarnation, request = await self._introduction(sock)
+            if incarnation != self.endpoint.incarnation:
+                if isinstance(request, _Probe):
+                    await calls.send(sock, Answer(False))
+            elif isinstance(request, _Errand):
+                if self.on_errand and not self.retired:
+                    await calls.send(sock, await self.on_errand(request.request))
+            elif isinstance(request, _Probe):
+                self._hear_of(request.epoch, request.reason)
+                ending = self._mesh.ending if self._mesh else None
+                state = not self.retired, self.serving, set(self.unreached), self._epoch, ending
+                await calls.send(sock, Answer(*state))
+            else:
+                self._hear_of(request.epoch)
+                while self._epoch < request.epoch:
+                    await self._opened.wait()
+                if self._mesh and self._epoch == request.epoch:
+                    own = socket.socket(fileno=sock.detach())
+                    own.setblocking(False)
+                    self._mesh.lanes[request.lane].accept(request.rank, own)
+
+    async def _introduction(self, sock: socket.socket) -> tuple[str, _Join | _Probe | _Errand]:
+        """A caller may be starved, so it gets long. Silent ones must not lock others out."""
+        task = asyncio.current_task()
+        assert task
+        self._strangers[task] = None
+        if len(self._strangers) > _MOST_STRANGERS:
+            self._strangers.pop(oldest := next(iter(self._strangers)))
+            oldest.cancel()
+        try:
+            async with asyncio.timeout(LONGEST_STARVATION):
+                await calls.authenticate(sock, Handshake(self._secret, client=False))
+                found: tuple[str, Any] = await calls.receive(
+                    sock, tuple[str, _Join | _Probe | _Errand]
                 )
-            )
-        elif mesh and epoch == knock.epoch:
-            mesh.serve(knock.rank, link)
+                return found
+        finally:
+            self._strangers.pop(task, None)
+
+    def _hear_of(self, epoch: int, reason: str = "") -> None:
+        if self._mesh and self._epoch < epoch:
+            self._mesh.end(reason or f"epoch {epoch} has begun")

@@ -29,7 +29,7 @@ class LostErrors(logging.Handler):
     def __init__(self, start_afresh: Callable[[str], None]) -> None:
         super().__init__(logging.ERROR)
         self._start_afresh = start_afresh
-        self._lasting = self._older = set(threading.enumerate())
+        self._lasting, self._older = set(threading.enumerate()), set[threading.Thread]()
         self.mesh: Mesh | None = None
         """Of the running epoch."""
         self._unread: dict[Future[Any], float] = {}
@@ -39,7 +39,7 @@ class LostErrors(logging.Handler):
 
     def begin_epoch(self) -> None:
         """The threads that earlier epochs have left may fail without harm to this one."""
-        self._older = set(threading.enumerate())
+        self._older = set(threading.enumerate()) - self._lasting
         self._unread.clear()
 
     def look(self) -> None:

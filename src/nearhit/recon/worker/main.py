@@ -5,6 +5,8 @@ import gc
 import logging
 import math
 import os
+import random
+import resource
 import sys
 import threading
 import time
@@ -45,10 +47,12 @@ LEAVING = 10.0
 """Seconds in which a worker must be out of an epoch that has ended."""
 BETWEEN_STEPS = 120.0
 """The same for one step of an election, each of which has far shorter timeouts of its own."""
+_AFTER_THE_LEADER = 0.5, 2.0
 
 
 def serve(assignment: jobs.Assignment) -> None:
     cluster, job, node = Cluster.open(assignment.cluster), assignment.job, assignment.node
+    cluster.roster.adopt(assignment.roster)
     ledger = Ledger(cluster.registry, job)
     if not ((found := ledger.read()) and found.status == "running"):
         Queue(cluster).advance()
@@ -59,13 +63,13 @@ def serve(assignment: jobs.Assignment) -> None:
     job_records = JobRecords(cluster.registry, job)
     job_records.endpoint(node.name).post(listener.endpoint)
     elector = Elector(cluster, job, node.name, listener, spec)
-    lost, watch = None, BetweenEpochs()
+    lost, led, watch = None, False, BetweenEpochs()
     lost_errors = LostErrors(_start_afresh)
     while elected := elector.next_epoch(watch.note_step):
         record, team = elected.record, elected.team
         lost_errors.begin_epoch()
         mesh = _mesh_of(cluster, job, record.epoch, team, listener)
-        lost_errors.mesh = mesh
+        lost_errors.mesh, led = mesh, mesh.rank == 0
         log.info("epoch %d: rank %d of %d", record.epoch, mesh.rank, mesh.size)
         try:
             step_out = partial(_step_out, node, mesh, listener, job_records)
@@ -87,6 +91,8 @@ def serve(assignment: jobs.Assignment) -> None:
             mesh.end(f"node {node.name} left the epoch", node.name)
             lost_errors.mesh = None
             listener.serving = False
+    if not led:  # only in case the leader doesn't, so that the registry isn't rushed
+        time.sleep(random.uniform(*_AFTER_THE_LEADER))
     Queue(cluster).advance()  # first, since deactivating ends this process
     jobs.deactivate(cluster, job)
 
@@ -96,7 +102,7 @@ def _mesh_of(cluster: Cluster, job: str, epoch: int, team: Team, listener: Liste
         return control.is_runnable(team.members[peer], cluster.secret, job, timeout)
 
     def is_serving(peer: int) -> bool:
-        answer = listener.probe(team.endpoints[peer], epoch)
+        answer = listener.start(listener.probe(team.endpoints[peer], epoch)).result()
         return bool(answer and answer.serving and answer.epoch == epoch)
 
     rank = team.endpoints.index(listener.endpoint)
@@ -106,8 +112,8 @@ def _mesh_of(cluster: Cluster, job: str, epoch: int, team: Team, listener: Liste
 def _step_out(node: Member, mesh: Mesh, listener: Listener, job_records: JobRecords) -> None:
     """Let the others go on without this node. The registry and the log may be on its disk."""
     reason = f"the disk of node {node.name} ({node.data_dir}) has stalled for {STALL_SECONDS:.0f} s"
-    mesh.leave(reason)
-    listener.close()
+    listener.retired = True
+    mesh.end(reason, node.name)
     with suppress(RegistryUnavailable):
         if progress := job_records.progress.peek():
             job_records.progress.post(replace(progress, state="waiting", notice=reason))
@@ -147,7 +153,7 @@ def replaced_if_stuck(
     try:
         yield
     finally:
-        with stepping_out:  # a worker that has closed its port must not join another election
+        with stepping_out:  # a worker that has retired must not join another election
             left.set()
 
 
@@ -185,6 +191,8 @@ def main() -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     # A thread that returns from native code or a socket should not wait long for the interpreter.
     sys.setswitchinterval(0.0005)
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))  # two connections for each peer
     if line := sys.stdin.readline():
         serve(msgspec.json.decode(line, type=jobs.Assignment))
 

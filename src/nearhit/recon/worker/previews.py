@@ -50,7 +50,7 @@ class Previews:
 
     def _answer(self, request: int) -> None:
         try:
-            for peer in () if self._mesh.rank else self._mesh.peers:
+            for peer in self._mesh.children:
                 self._mesh.post(peer, (_ASKED, request, 0))
             with self._lock:
                 if shown := self._shown:

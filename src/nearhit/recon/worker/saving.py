@@ -28,6 +28,7 @@ _RETRY_GAP = 2.0
 _SLOWEST_DISK = 20e6
 """Bytes a second. The solve stops waiting for a first save that runs slower than this."""
 _ONE_DISK = "only one node has a disk, so nothing counts as saved"
+_SAVED, _WHY, _BECAUSE = "saved", "why not saved", "not saved because"
 CONSTANT = "data"
 """The prefix of tiles that are saved once."""
 
@@ -60,13 +61,18 @@ class Saving:
         self.seconds: list[float] = []
         self._delay = "" if saver.can_save else _ONE_DISK
         self._constant: list[Tile] = []
-        self._manifest: Manifest | None = None
+        self.manifest: Manifest | None = None
+        """Of the save that is loaded, and on the leader of each later one."""
         self._idle = threading.Event()
         self._idle.set()
         self._began = awake()
         self._patience = 10 + state_bytes / _SLOWEST_DISK
         self._state_bytes, self._schedule = state_bytes, Schedule(state_bytes, self._began)
         self._guard = CopyGuard(saver)
+        mesh.control.on_message(_WHY, self._find_delay)
+        mesh.control.on_message(
+            _BECAUSE, lambda _, __, text: self._note_delay(bytes(text).decode())
+        )
 
     @property
     def notice(self) -> str:
@@ -77,7 +83,10 @@ class Saving:
         self, record: JobRecord, tiles: Callable[[Order], Mapping[str, np.ndarray]], cores: int
     ) -> Manifest:
         """Collective. Fill the `tiles` from the last save. The leader restores its copies."""
-        manifest = self._saver.open_saved(record)
+        mesh = self._mesh
+        stored = b"" if mesh.rank else self._saver.read_manifest(record)
+        stored = mesh.share(stored, bytes, ("manifest", 0, 0))
+        self.manifest = manifest = self._saver.open_saved(record, stored)
         self._saver.load(
             manifest, tiles(Order.EVERYTHING if manifest.iteration else Order.DATA), cores
         )
@@ -132,10 +141,22 @@ class Saving:
         if self._idle.is_set():
             return True
         if awake() >= self._began + self._patience:
-            others = [f"node {name} or its partner" for name in self._mesh.awaited("saved")]
-            cause = self._saver.waiting_for or ", ".join(others) or "the registry"
-            self._delay = f"saves are delayed, waiting for {cause}"
+            self._find_delay()
         return False
+
+    def _find_delay(self, *_: object) -> None:
+        """Follow the wait down the tree, to a node that tells the leader what it is waiting for."""
+        control = self._mesh.control
+        if below := control.awaited(_SAVED):
+            control.post(below[0], (_WHY, 0, 0))
+        elif (cause := self._saver.waiting_for) and self._mesh.rank:
+            control.post(0, (_BECAUSE, 0, 0), np.frombuffer(cause.encode(), np.uint8))
+        elif self._mesh.rank == 0:
+            self._note_delay(cause or "the registry")
+
+    def _note_delay(self, cause: str) -> None:
+        if not self._idle.is_set():
+            self._delay = f"saves are delayed, waiting for {cause}"
 
     def start(
         self,
@@ -157,8 +178,8 @@ class Saving:
     def hand_off(self) -> None:
         """Leader: copy the last save to the shared folder, for other machines to resume from."""
         self.wait()
-        if self._manifest:
-            self._saver.hand_off(self._manifest)
+        if self.manifest:
+            self._saver.hand_off(self.manifest)
 
     def _complete(self, iteration: int, staged: list[Staged] | str, meta: bytes) -> None:
         mine: list[Tile] | str
@@ -166,7 +187,7 @@ class Saving:
             mine = staged if isinstance(staged, str) else self._saver.secure_all(staged)
         except (OSError, SaveDelayed) as error:
             mine = self._blame(error)
-        parts = self._mesh.gather(mine, list[Tile] | str, ("saved", iteration, 0))
+        parts = self._mesh.gather(mine, list[Tile] | str, (_SAVED, iteration, 0))
         if self._mesh.rank:
             return
         if failures := [part for part in parts if isinstance(part, str)]:
@@ -183,7 +204,7 @@ class Saving:
 
     def _keep(self, manifest: Manifest) -> None:
         """Leader: this is the last save. From the first one on, a thread guards its copies."""
-        first, self._manifest = self._manifest is None, manifest
+        first, self.manifest = not self._guard.has_save, manifest
         self._guard.follow(manifest)
         if first:
             threading.Thread(target=self._guard_copies, name="copies", daemon=True).start()

@@ -1,6 +1,7 @@
 """The workers of one epoch, as the job's record names them."""
 
 import msgspec
+from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
 from nearhit.recon.job.records import Endpoint
@@ -16,6 +17,9 @@ class Team(msgspec.Struct):
     recoveries: list[Recovery]
     left_out: frozenset[str] = frozenset()
     """The lives of nodes that are slow or whose disk has failed. They serve only if needed."""
+    key: str = ""
+    """Where in the registry a large team is stored. The record, which every worker reads again and
+    again, then lists no members and no endpoints."""
 
     @classmethod
     def of(cls, record: JobRecord) -> "Team":
@@ -23,9 +27,13 @@ class Team(msgspec.Struct):
             return cls([], [], [])
         return msgspec.msgpack.decode(record.team, type=cls)
 
+    def seats(self) -> dict[str, Endpoint]:
+        return {node.name: seat for node, seat in zip(self.members, self.endpoints, strict=True)}
+
     def as_stored_in(self, record: JobRecord) -> bytes:
         """A save may have been committed since this team was chosen. It resumes from that one."""
         recoveries = list(self.recoveries)
         if len(recoveries) > len(Team.of(record).recoveries) and record.saved:
             recoveries[-1] = Recovery(record.saved.iteration, recoveries[-1].reason)
-        return msgspec.msgpack.encode(msgspec.structs.replace(self, recoveries=recoveries))
+        stored = replace(self, members=[], endpoints=[]) if self.key else self
+        return msgspec.msgpack.encode(replace(stored, recoveries=recoveries))

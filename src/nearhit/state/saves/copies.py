@@ -17,7 +17,7 @@ from nearhit.state.disks.peers import FAN_OUT, STALL_SECONDS, Peers, cause, sync
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore, shared_stores
 from nearhit.state.errors import SaveDelayed, StateLost
-from nearhit.state.packs import aligned_buffer, blocks
+from nearhit.state.packs import EXTENT_SIZE, aligned_buffer, blocks, checksum
 from nearhit.state.records import Manifest, PackContents, Saved, decode
 from nearhit.state.saves.placement import Placement
 from nearhit.state.steps import reached
@@ -78,7 +78,15 @@ class Copies:
 
         return Gatherer(self._peers, contents.pack, sources())
 
-    def manifest(self, saved: Saved) -> Manifest:
+    def manifest(self, saved: Saved, stored: bytes = b"") -> Manifest:
+        """It is read from a disk unless `stored` is an intact copy."""
+        starts = range(0, len(stored), EXTENT_SIZE)
+        sums = tuple(checksum(memoryview(stored)[start:][:EXTENT_SIZE]) for start in starts)
+        if sums != saved.manifest.checksums:
+            stored = self.stored_manifest(saved)
+        return decode(stored, Manifest, f"The manifest of iteration {saved.iteration}")
+
+    def stored_manifest(self, saved: Saved) -> bytes:
         contents = PackContents(saved.manifest.pack, [saved.manifest])
         encoded, buffer = bytearray(), aligned_buffer()
         try:
@@ -88,7 +96,7 @@ class Copies:
                     encoded += b"".join(block.part(data, extent) for extent in block.extents)
         except StateLost as error:
             raise lost(saved.iteration, [f"{contents.describe()}: {error}"]) from None
-        return decode(encoded, Manifest, f"The manifest of iteration {saved.iteration}")
+        return bytes(encoded)
 
     def ensure_two(self, packs: list[PackContents], *, verify: bool) -> None:
         """Give each pack two independent copies, or raise `SaveDelayed` after doing what can be.

@@ -28,6 +28,10 @@ class CopyGuard:
         self._disks: set[tuple[str, str]] | None = None
         self._due = 0.0
 
+    @property
+    def has_save(self) -> bool:
+        return self._manifest is not None
+
     def follow(self, manifest: Manifest) -> None:
         self._manifest, self.problem, self.lost = manifest, "", False
 

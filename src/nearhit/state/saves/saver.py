@@ -192,10 +192,13 @@ class Saver:
             self._reached("commit.collected", iteration)
         return manifest
 
-    def open_saved(self, record: JobRecord) -> Manifest:
-        if record.saved is None:
-            raise ValueError("The job has no save")
-        manifest = self._copies().manifest(record.saved)
+    def read_manifest(self, record: JobRecord) -> bytes:
+        """As it is stored, for one node to pass to the others' `open_saved`."""
+        return self._copies().stored_manifest(_last_save(record))
+
+    def open_saved(self, record: JobRecord, stored: bytes = b"") -> Manifest:
+        """The manifest is read from a disk unless `stored` is an intact copy."""
+        manifest = self._copies().manifest(_last_save(record), stored)
         self._reached("recover.manifest_read", manifest.iteration)
         return manifest
 
@@ -363,6 +366,12 @@ class Saver:
 
     def _reached(self, step: Step, iteration: int, **details: object) -> None:
         reached(step, run=self._run, epoch=self._epoch, iteration=iteration, **details)
+
+
+def _last_save(record: JobRecord) -> Saved:
+    if record.saved is None:
+        raise ValueError("The job has no save")
+    return record.saved
 
 
 def available(cluster: Cluster, job: str, record: JobRecord, reachable: list[Member]) -> list[str]:

@@ -1,0 +1,246 @@
+"""One-way connections that never block, and the thread that serves many of them.
+
+A message is a head of fixed size and then its bytes. So the read that ends one message can also
+fetch the next head, and no byte passes through a buffer on its way to its array.
+"""
+
+import os
+import select
+import socket
+import struct
+import threading
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future
+from contextlib import suppress
+
+import numpy as np
+
+from nearhit.clock import awake
+from nearhit.wire.frames import WireError, byte_views
+
+Tag = tuple[str, int, int]
+Landing = tuple[list[memoryview], Callable[[], None]]
+"""Where a message's bytes go, and what to call once they are there."""
+
+_KIND_BYTES = 40
+_HEAD = struct.Struct(f"<{_KIND_BYTES}sqqQ")  # the tag, and the size of the rest
+_MAX_VECTORS = 1024  # IOV_MAX
+_TURN_BYTES = 1 << 20
+"""Once a connection has moved this much, the others that are ready get their turn."""
+_TCP_INFO = struct.Struct("=2xBB20xI28xI")  # retries, probes, unacknowledged, ms since the last ack
+
+
+class Poller:
+    """A thread that calls a socket's handler whenever the socket is ready, until `close`.
+
+    An exception of a handler goes to `failed`. The thread closes the sockets as it ends.
+    """
+
+    def __init__(self, name: str, failed: Callable[[Exception], None]) -> None:
+        self._failed, self._epoll, self._bell = failed, select.epoll(), os.eventfd(0)
+        self._watched: dict[int, tuple[socket.socket, Callable[[int], None]]] = {}
+        self._lock, self._closed = threading.Lock(), False
+        self._epoll.register(self._bell, select.EPOLLIN)
+        threading.Thread(target=self._run, name=name, daemon=True).start()
+
+    def watch(self, sock: socket.socket, events: int, handler: Callable[[int], None]) -> None:
+        with self._lock:
+            if self._closed:
+                return sock.close()
+            self._watched[sock.fileno()] = sock, handler
+            self._epoll.register(sock, events)
+
+    def change(self, sock: socket.socket, events: int) -> None:
+        self._epoll.modify(sock, events)
+
+    def close(self) -> None:
+        """Peers hear of it at once, even if the thread is held up in a handler."""
+        with self._lock:
+            if not self._closed:
+                self._closed = True
+                os.eventfd_write(self._bell, 1)
+                for sock, _ in self._watched.values():
+                    with suppress(OSError):
+                        sock.shutdown(socket.SHUT_RDWR)
+
+    def _run(self) -> None:
+        while not self._closed:
+            for descriptor, events in self._epoll.poll():
+                if self._closed:
+                    break
+                try:
+                    self._watched[descriptor][1](events)
+                except Exception as error:
+                    self._failed(error)
+        with self._lock:
+            while self._watched:
+                self._watched.popitem()[1][0].close()
+            self._epoll.close()
+            os.close(self._bell)
+
+
+class Outbox:
+    """The messages for one peer, in order. They wait until it has been given a connection.
+
+    Whoever posts sends what the kernel takes at once, and `poller` sends the rest.
+    """
+
+    def __init__(self, poller: Poller, lost: Callable[[OSError], None]) -> None:
+        self.posted = self.sent = 0
+        """Bytes, without the heads."""
+        self._poller, self._lost = poller, lost
+        self._socket: socket.socket | None = None
+        self._queue: deque[tuple[list[memoryview], Future[None]]] = deque()
+        self._lock = threading.Lock()
+        self._error: Callable[[], Exception] | None = None
+        self._waiting = False
+        self._head_left = _HEAD.size
+        self._used = False
+        self._unanswered_since: float | None = awake()
+
+    def connect(self, sock: socket.socket) -> None:
+        with self._lock:
+            self._socket, self._waiting, self._unanswered_since = sock, True, None
+            self._poller.watch(sock, select.EPOLLOUT | select.EPOLLRDHUP, self._on_ready)
+
+    def post(self, tag: Tag, payload: tuple[np.ndarray, ...]) -> Future[None]:
+        views, future, kind = byte_views(payload), Future[None](), tag[0].encode()
+        if len(kind) > _KIND_BYTES:
+            raise ValueError(f"the kind {tag[0]!r} is longer than {_KIND_BYTES} bytes")
+        size = sum(map(len, views))
+        views.insert(0, memoryview(_HEAD.pack(kind, tag[1], tag[2], size)))
+        future.set_running_or_notify_cancel()
+        with self._lock:
+            if self._error:
+                future.set_exception(self._error())
+                return future
+            self._queue.append((views, future))
+            self.posted += size
+            mine = self._socket and not self._waiting
+        if mine:
+            self._flush()
+        return future
+
+    def unanswered(self) -> float:
+        """For how long the peer's machine has been called or sent data, and has not answered.
+
+        A worker that is paused or behind doesn't count, since its kernel still answers.
+        """
+        with self._lock:
+            if self._socket and self._used and not self._error:
+                info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+                retries, probes, in_flight, quiet = _TCP_INFO.unpack(info)
+                self._used = bool(in_flight or probes or self._queue)
+                if not retries and probes < 2:
+                    self._unanswered_since = None
+                else:
+                    since = self._unanswered_since or awake()
+                    self._unanswered_since = max(since, awake() - quiet / 1000)
+            return 0.0 if self._unanswered_since is None else awake() - self._unanswered_since
+
+    def close(self, error: Callable[[], Exception]) -> None:
+        """Call it before the poller's `close`, which takes the socket away."""
+        with self._lock:
+            self._error, unsent, self._queue = error, self._queue, deque()
+        for _, future in unsent:
+            future.set_exception(error())
+
+    def _on_ready(self, events: int) -> None:
+        if events == select.EPOLLOUT:
+            self._flush()
+        else:
+            self._lost(WireError("the connection was closed"))
+
+    def _flush(self) -> None:
+        done: list[Future[None]] = []
+        try:
+            with self._lock:
+                if self._socket and not self._error:
+                    self._send(self._socket, done)
+        except OSError as error:
+            self._lost(error)
+        for future in done:
+            future.set_result(None)
+
+    def _send(self, sock: socket.socket, done: list[Future[None]]) -> None:
+        queue, moved, self._used = self._queue, 0, True
+        with suppress(BlockingIOError):
+            while queue and moved < _TURN_BYTES:
+                views, future = queue[0]
+                moved += (count := sock.sendmsg(views[:_MAX_VECTORS], (), socket.MSG_NOSIGNAL))
+                of_head = min(count, self._head_left)
+                self._head_left -= of_head
+                self.sent += count - of_head
+                _drop(views, count)
+                if views:
+                    break
+                done.append(future)
+                queue.popleft()
+                self._head_left = _HEAD.size
+        if self._waiting != bool(queue):
+            self._waiting = bool(queue)
+            self._poller.change(sock, select.EPOLLRDHUP | select.EPOLLOUT * self._waiting)
+
+
+class Inbox:
+    """Reads one peer's messages on `poller`'s thread. `land` says where each is to go."""
+
+    def __init__(
+        self,
+        sock: socket.socket,
+        poller: Poller,
+        land: Callable[[Tag, int], Landing],
+        lost: Callable[[OSError], None],
+    ) -> None:
+        self.heard = awake()
+        self._socket, self._land, self._lost = sock, land, lost
+        self._head = memoryview(bytearray(_HEAD.size))
+        self._views = [self._head]
+        """The rest of the message that is arriving, and then the next head."""
+        self._left = 0
+        self._arrived: Callable[[], None] | None = None
+        poller.watch(sock, select.EPOLLIN, self._on_ready)
+
+    def has_unread(self) -> bool:
+        with suppress(OSError):
+            return bool(self._socket.recv(1, socket.MSG_PEEK))
+        return False
+
+    def _on_ready(self, _: int) -> None:
+        self.heard, moved = awake(), 0
+        while moved < _TURN_BYTES:
+            try:
+                if not (count := self._socket.recvmsg_into(self._views[:_MAX_VECTORS])[0]):
+                    raise WireError("the connection was closed")
+            except BlockingIOError:
+                return
+            except OSError as error:
+                return self._lost(error)
+            moved += count
+            _drop(self._views, count)
+            self._left = max(self._left - count, 0)
+            self._deliver()
+            if self._views:
+                return
+            kind, first, second, self._left = _HEAD.unpack(self._head)
+            tag = kind.rstrip(b"\0").decode(), first, second
+            views, self._arrived = self._land(tag, self._left)
+            self._views = [*views, self._head]
+            self._deliver()
+
+    def _deliver(self) -> None:
+        if self._arrived and not self._left:
+            arrived, self._arrived = self._arrived, None
+            arrived()
+
+
+def _drop(views: list[memoryview], count: int) -> None:
+    """Take `count` bytes off the front."""
+    whole = 0
+    while whole < len(views) and count >= len(views[whole]):
+        count -= len(views[whole])
+        whole += 1
+    del views[:whole]
+    if count:
+        views[0] = views[0][count:]
