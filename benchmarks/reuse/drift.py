@@ -15,7 +15,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from benchmarks.reuse.jobs import WAYS, through_recon
+
 from benchmarks.reuse.trials import Case, Outcome, Trial, head_file, on_each_core
 from nearhit.cache.policy.rounding import both_ways
 

@@ -12,15 +12,15 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 import nearhit
+from benchmarks.reuse.one_node import iterate, one_node
 from benchmarks.truth import Case as PreparedScan
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.cache.split.group import Alone
-from nearhit.cache.split.near_misses import Stages, Take, Work
 from nearhit.lamino.simulation import phantoms, projector
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.solver import serial, survey
-from nearhit.parallel import parallel_map
-from nearhit.recon.solve.normal import DAMPING_TV_WEIGHT, cap_share
+from nearhit.recon.job.run_report import Tally
+from nearhit.recon.job.spec import Problem
 from nearhit.scans.volumes.drift import (
     CONTRAST_LIMIT,
     DRIFT_LIMIT,
@@ -29,7 +29,6 @@ from nearhit.scans.volumes.drift import (
 )
 
 Result = TypeVar("Result")
-OWNERS = 8  # among which near misses are evened out
 
 
 @dataclass(frozen=True)
@@ -118,6 +117,7 @@ class Trial:
         self.simulator = simulator = simulator_of(case)
         scan = PreparedScan(simulator, pool)
         self.truth, self.geometry = scan.truth, scan.geometry(case.weighting)
+        self.survey = scan.survey
         self.operator = serial.Operator(self.geometry, pool)
         self.data_term = self.operator.backproject(scan.padded(self.geometry))
         self.operator.normal(self.data_term)  # makes the kernels, so that no solve is charged
@@ -164,52 +164,40 @@ class Trial:
             solver="plain-fista",
             watch=False,
         )
-        for stream in range(streams):
-            split.lower_cap(stream, cap_share(self.case.tv, self.geometry))
         return cache, split
 
-    def stage(
-        self, cache: Any, split: Any, stream: int = 0, near: bool = False
-    ) -> serial.PlaneStage:
-        """With `near`, misses are rounded as between machines."""
-
+    def stage(self, cache: Any, split: Any, stream: int = 0) -> serial.PlaneStage:
         def through_cache(v: np.ndarray, out: np.ndarray, compute: serial.Compute) -> None:
             keys = split.keys(v, self.operator.z.of_row, self.pool)
-            split.apply(keys, out, compute, self.pool, stream, self._stages(v) if near else None)
+            split.apply(keys, out, compute, self.pool, stream)
             if stream == 0:
                 cache.next_iteration()
 
         return through_cache
 
-    def _stages(self, v: np.ndarray) -> Stages:
-        operator = self.operator
-
-        def make(planes: np.ndarray, take: Take) -> None:
-            def rows(y: int) -> None:
-                block = np.empty_like(operator.work[:, y : y + 8])
-                operator.z.forward(v[y : y + 8], planes, block)
-                take(slice(y, y + 8), block)
-
-            parallel_map(rows, range(0, len(v), 8), self.pool)
-
-        def exchange(planes: list[int], source: np.ndarray, work: Work, target: np.ndarray) -> None:
-            parallel_map(lambda p: work(p, source[p], target[p]), planes, self.pool)
-
-        def convolve(p: int, plane: np.ndarray, rough: bool = False) -> None:
-            operator.planes.apply(operator.kernels[p], plane, rough)
-
-        return Stages(make, exchange, convolve, True, lambda *both: convolve(*both, True), OWNERS)
-
-    def cached(self, near: bool = False, **options: Any) -> tuple[Outcome, dict[str, Any]]:
-        """Solve through the cache, with these options of `connect`."""
+    def cached(self, **options: Any) -> tuple[Outcome, dict[str, Any]]:
+        """Solve through a user's split operator, with these options of `connect`."""
         cache, split = self.connect(**options)
         with cache:
-            volume, seconds = self.solve(
-                self.stage(cache, split, near=near and self.case.tv >= DAMPING_TV_WEIGHT)
-            )
+            volume, seconds = self.solve(self.stage(cache, split))
             stats = split.stats()
         hits = float(np.mean(stats["streams"][0]["hits"]))
         return self.judge(volume, hits, seconds), stats
+
+    def problem(self, tolerance: float | None = DEFAULT_TOLERANCE) -> Problem:
+        case = self.case
+        return Problem(self.geometry, (case.tv,), case.iterations, case.nonnegative, tolerance)
+
+    def in_recon(
+        self, tolerance: float | None = DEFAULT_TOLERANCE, **options: Any
+    ) -> tuple[Outcome, Tally, bool]:
+        """Through `recon`'s solver, with the options of `one_node`. Says if it stayed narrow."""
+        started, crop = time.perf_counter(), self.geometry.crop
+        with one_node(self.problem(tolerance), self.survey, self.data_term, **options) as solver:
+            tally = iterate(solver, self.case.iterations)
+            volume = solver.volumes[0].floats(crop)[..., crop].swapaxes(0, 1)
+            seconds = time.perf_counter() - started
+            return self.judge(volume, tally.hit_rate, seconds), tally, solver.narrow
 
     def judge(
         self, volume: np.ndarray, hits: float, seconds: float, exact: np.ndarray | None = None

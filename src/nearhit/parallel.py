@@ -8,6 +8,7 @@ import os
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, suppress
+from itertools import pairwise
 from typing import Any, Self, TypeVar
 
 Item = TypeVar("Item")
@@ -50,6 +51,15 @@ class PhasedPool(Executor):
         free = list(self._cores)
         start = (lambda: bind_thread([free.pop()])) if self.is_bound else None
         return ThreadPoolExecutor(self._max_workers, self._name, start)
+
+
+def threads_of(pool: Executor | None) -> int:
+    return getattr(pool, "_max_workers", 1)
+
+
+def split(total: int, parts: int) -> list[slice]:
+    """Consecutive ranges that cover `total` and differ in length by at most one."""
+    return [slice(a, b) for a, b in pairwise(total * part // parts for part in range(parts + 1))]
 
 
 def bind_thread(cores: Collection[int]) -> None:
@@ -111,7 +121,7 @@ def in_rounds(
     call: Callable[[Item], Result], items: Sequence[Item], pool: Executor | None
 ) -> Iterator[Result]:
     """Each item's result, in order, holding only one for each of the pool's threads at a time."""
-    threads = getattr(pool, "_max_workers", 1)
+    threads = threads_of(pool)
     for start in range(0, len(items), threads):
         yield from parallel_map(call, items[start : start + threads], pool)
 
@@ -121,12 +131,11 @@ def in_runs(work: Callable[[slice], object], count: int, pool: Executor | None) 
 
     The caller takes the first, unless it would share a core with a thread that can't move away.
     """
-    runs = max(1, min(count, getattr(pool, "_max_workers", 1)))
+    runs = max(1, min(count, threads_of(pool)))
     if pool is None or runs == 1:
         work(slice(0, count))
     else:
-        parts = [slice(count * i // runs, count * (i + 1) // runs) for i in range(runs)]
-        _run(work, parts, pool, here=0 if getattr(pool, "is_bound", False) else 1)
+        _run(work, split(count, runs), pool, here=0 if getattr(pool, "is_bound", False) else 1)
 
 
 def _run(

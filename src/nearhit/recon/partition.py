@@ -8,16 +8,10 @@ import numpy as np
 
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.tv import HALO
+from nearhit.parallel import split
 
 _TILES = 128
 _TILE_BYTES = 16 << 20
-_SLOW = 1.15
-"""A node keeps its tiles unless it would take this many times as long as the median node."""
-
-
-def split(total: int, parts: int) -> list[slice]:
-    """Consecutive ranges that cover `total` and differ in length by at most one."""
-    return [slice(a, b) for a, b in pairwise(total * part // parts for part in range(parts + 1))]
 
 
 def batches(total: int, most: int) -> list[slice]:
@@ -44,23 +38,6 @@ def even_shares(tiles: int, nodes: int) -> list[int]:
     return [length(share) for share in split(tiles, nodes)]
 
 
-def shares_by_speed(tiles: int, speeds: np.ndarray, extra: int) -> list[int]:
-    """Slow nodes hand tiles to the fastest, which take up to `extra` beyond the largest even share.
-
-    Small differences in speed change nothing, since they are as likely to be noise.
-    """
-    counts = np.array(even_shares(tiles, len(speeds)))
-    most, bearable = counts.max() + extra, _SLOW * np.median(counts / speeds)
-    while True:
-        seconds = np.where(counts > 1, counts / speeds, 0)
-        with_another = np.where(counts < most, (counts + 1) / speeds, np.inf)
-        slowest, taker = seconds.argmax(), with_another.argmin()
-        if seconds[slowest] <= max(bearable, with_another[taker]):
-            return list(counts.tolist())
-        counts[slowest] -= 1
-        counts[taker] += 1
-
-
 @dataclass(frozen=True)
 class Partition:
     """One node's share of the job."""
@@ -71,6 +48,10 @@ class Partition:
     """The projections that every node reads."""
     tiles: dict[int, slice]
     """This node's tiles by number, as rows counted from its first row."""
+
+    def owner_of(self, planes: np.ndarray) -> np.ndarray:
+        """Planes are dealt out in turn, since the low ones miss most often."""
+        return planes % len(self.rows)
 
     @classmethod
     def of(cls, geometry: Geometry, counts: Sequence[int], rank: int) -> "Partition":

@@ -9,6 +9,7 @@ Noise passes for structure in that measure. So rows are also measured in means o
 """
 
 import math
+from collections.abc import Callable
 from functools import lru_cache
 
 import numpy as np
@@ -24,17 +25,21 @@ _SAMPLES = 1024
 _GOLDEN = 0.618034
 
 
-def contrast_of_rows(rows: np.ndarray, first_row: int) -> np.ndarray:
-    """Four sums, for one line of each of `rows[r, m, n]` and for the patches along it.
+def contrast_of_rows(
+    lines_at: Callable[[tuple[np.ndarray, np.ndarray]], np.ndarray],
+    shape: tuple[int, ...],
+    first_row: int,
+) -> np.ndarray:
+    """Four sums, for one line of each row of an array `[r, m, n]` and for the patches along it.
 
-    They add up over blocks of rows.
+    `lines_at` indexes its first two axes. The sums add up over blocks of rows.
     """
-    (count, m, n), lag = rows.shape, _lag(rows.shape[-1])
+    (count, m, n), lag = shape, _lag(shape[-1])
     numbers, side = np.arange(count), max(min(lag - 1, _PATCH), 1)
     chosen = ((first_row + numbers) * _GOLDEN % 1 * m).astype(int)
-    lines, depth = rows[numbers, chosen], min(side, m)
+    lines, depth = lines_at((numbers, chosen)), min(side, m)
     first = np.minimum(np.maximum(chosen - depth // 2, 0), m - depth)
-    bands = rows[numbers[:, None], first[:, None] + np.arange(depth)].sum(1)
+    bands = lines_at((numbers[:, None], first[:, None] + np.arange(depth))).sum(1)
     singles = np.array([lines[:, : -2 * lag], lines[:, lag:-lag], lines[:, 2 * lag :]])
     patches = _sums(bands.T[_patches(n, side)].sum(0))
     return np.concatenate([_sums(singles), patches * (n > _SHORT)])

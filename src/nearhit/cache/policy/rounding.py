@@ -5,19 +5,11 @@ from typing import NamedTuple
 import numpy as np
 
 WHOLE = 32
-WIDTHS = (2, 3, 4, 5, 6, 8, 16, WHOLE)
+WIDTHS = (2, 3, 4, 5, 6, 8, 12, 16, WHOLE)
+"""The bits that codes can have."""
 _LEAST_ANSWER = 3  # an answer's error, unlike an input's, reaches what the operator doesn't see
-ROUGH = 6
-"""A difference that bears so few bits is so small that an error of 16 bits in its answer, which
-nothing makes up for, is about a thousandth of the allowance."""
-_LOST = 1.4  # rounding to b bits loses about this over 2**b of a difference's norm
+_LOST = 1.7  # rounding to b bits loses about this over 2**b of a difference's norm
 _UNDAMPED = 0.1  # of the allowance
-FAINTEST = 0.035
-"""The least `share_of_cap` at which whole inputs may be rounded to 16 bits. Hits are rare below."""
-# The same where the operator's own work is rounded too, which more than doubles the noise. It must
-# be passed by a margin, so that an input at the limit doesn't keep changing its form.
-_FAINTEST_THROUGHOUT, _MARGIN = 0.1, 1.5
-_FINEST_TOLERANCE = 0.01
 _CLEAR = 0.5  # the `share_of_cap` of a sample that is not faint
 _SHRINKING = 16.0
 # Rounding, checking and adding up a difference takes about as long as this many reads of it.
@@ -44,7 +36,7 @@ def bits_for(
     `pooled` locations are parts of one unknown, so only their total error matters. Only a `damped`
     solver uses up its allowance, and only an `ordinary` one to the last bit.
     """
-    widths = WIDTHS[:-1] if pooled and damped and ordinary else (4, 8, 16)
+    widths = WIDTHS[:-1] if pooled and damped and ordinary else (4, 6, 8, 12, 16)
     if pooled:
         distance, allowed = np.array([np.linalg.norm(distance), np.linalg.norm(allowed)])
         allowed = allowed * (1 if damped else _UNDAMPED)
@@ -53,12 +45,6 @@ def bits_for(
 
 def both_ways(bits: int) -> Bits:
     return Bits(bits, max(bits, _LEAST_ANSWER))
-
-
-def bears_16_bits(contrast: float, tolerance: float, already: bool) -> bool:
-    """For inputs with this `share_of_cap`, which may `already` be rounded."""
-    least = _FAINTEST_THROUGHOUT * (1 if already else _MARGIN)
-    return tolerance >= _FINEST_TOLERANCE and contrast >= least
 
 
 def has_shrunk(norm: np.ndarray, largest: np.ndarray, pooled: bool) -> np.ndarray:

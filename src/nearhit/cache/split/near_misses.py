@@ -1,13 +1,6 @@
-"""Near misses: a location that misses travels as a few bits of difference from its entry.
+"""Near misses for a caller that keeps its results in an array. `owed.py` has the method.
 
-The operator is linear, and both ends already hold the last input and result:
-
-1. Each node sends `d = round(x - held)` for its rows, and adds `d` to `held`.
-2. The owner computes `r = N d + owed`, answers `a = round(r)`, and keeps `owed = r - a`.
-3. Each node adds `a` to its rows of the result.
-
-So the result is always `N held - owed`. Rounding errors don't add up, since each end carries its
-own into the next message. If a stored row fails its checksum, the location travels whole instead.
+If a stored row fails its checksum, the location travels whole instead.
 """
 
 import math
@@ -16,12 +9,15 @@ import time
 import timeit
 from collections.abc import Callable
 from concurrent.futures import Executor
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.cache.local.rows import HALF_BITS, Owed, SealedRows, code_bytes, pack_rows, unpack
-from nearhit.cache.policy.rounding import ROUGH, Bits
+from nearhit.cache.local.codes import WHOLE, Codes, Damaged, Table, code_bytes, pass_rows, slots_of
+from nearhit.cache.local.rows import SealedRows
+from nearhit.cache.policy.rounding import Bits
+from nearhit.cache.split import owed
 from nearhit.cache.split.results import InPlace, SplitLayout
 from nearhit.parallel import in_runs
 
@@ -46,106 +42,95 @@ class Stages(NamedTuple):
     damped: bool = False
     """Whether a regulariser removes noise from whatever the operator doesn't see. Otherwise
     momentum piles the answers' rounding errors up there, so they are rounded more finely."""
-    operate_roughly: Callable[[int, np.ndarray], None] | None = None
-    """A faster `operate` that is right to about 16 bits, for the smallest differences."""
-    owners: int = 1
-    """If location `p` is joined on node `p % owners`, the misses are evened out among those."""
 
 
 class NearMisses:
     """One solve's held inputs and owed remainders, beside the results that it keeps in place."""
 
-    def __init__(self, layout: SplitLayout, results: InPlace, shape: tuple[int, ...]) -> None:
-        """Starts with no entries, for results of this `shape`, so the first call must send all."""
-        self._shape, self._results = layout.shape, results
-        count, rows, self._width = layout.locations, layout.rows, layout.width
-        self._held = np.empty(shape, np.float32)
-        self._held_sums = SealedRows(count, rows, self._width)
-        self._owed: dict[int, Owed] = {}
-        self._codes = np.empty(count * rows * 2 * code_bytes(self._width, HALF_BITS), np.uint8)
+    def __init__(self, layout: SplitLayout, results: InPlace) -> None:
+        """Starts with no entries, so the first call must send all."""
+        self._layout, self._results = layout, results
+        self._held = Table(layout.locations, layout.width, WHOLE)
+        shape = layout.locations, layout.rows, self._held.row_bytes
+        self._held_rows = np.empty(shape, np.uint8)
+        self._owed: dict[int, tuple[np.ndarray, np.ndarray]] = {}
         self._scratch = threading.local()
-        self.largest = np.zeros(count)
+        self.largest = np.zeros(layout.locations)
         """The largest norm of each location's input since it last travelled whole."""
         results.keys[...] = 0
-        self._empty = True
 
     def send(
-        self, places: np.ndarray, bits: Bits, out: np.ndarray, stages: Stages, pool: Executor | None
+        self,
+        places: np.ndarray,
+        bits: Bits,
+        out: np.ndarray,
+        stages: Stages,
+        pool: Executor | None,
+        fresh: bool = False,
     ) -> tuple[np.ndarray, np.ndarray]:
-        """Collective. Bring `out[places]` up to date by differences.
+        """Collective. Bring `out[places]` up to date by differences, if `fresh` from zero.
 
         Returns where this node found damage, and its share of `compare_results` for `places`.
         """
-        # Fresh memory is slow to touch, so the first differences travel while that is done.
-        first, self._empty = self._empty, False
-        codes = answers = self._code_array(bits.inputs, 0)
-        if bits.answers != bits.inputs or (first and bits.answers <= HALF_BITS):
-            answers = self._code_array(bits.answers, codes.size)
-        damaged, squares = np.zeros(len(out), bool), np.zeros((3, len(places)))
-        operate = (bits.inputs <= ROUGH and stages.operate_roughly) or stages.operate
+        layout, is_empty = self._layout, fresh | (self._held.versions == 0)
+        update, squares = self._held.update(places, fresh), np.zeros((2, len(out)))
+        codes, answers = (
+            np.empty((len(out), layout.rows, code_bytes(layout.width, each)), np.uint8)
+            for each in bits
+        )
+        slots = np.where(slots_of(places, len(out)) < 0, -1, np.arange(len(out))).astype(np.int32)
 
         def encode(rows: slice, block: np.ndarray) -> None:
-            if first:
-                pack_rows(block, codes[:, rows], bits.inputs, places)
-                return
-            held = self._held[:, rows]
-            found = self._held_sums.send(held, block, codes[:, rows], bits.inputs, places, rows)
-            damaged[places[found.damaged > 0]] = True
-
-        def hold(part: slice) -> None:
-            for place in places[part, None]:
-                unpack(codes[place[0]], bits.inputs, self._held[place[0]])
-                self._held_sums.seal(self._held, place)
-                out[place[0]] = 0
-                self._results.sums.seal(out, place)
+            sent = Codes(codes[:, rows], layout.width, bits.inputs, slots)
+            port = update.sender(self._held_rows[:, rows], sent, (0, rows.start or 0))
+            pass_rows(block, port, write=False)
 
         def answer(location: int, difference: np.ndarray, reply: np.ndarray) -> None:
-            if (whole := getattr(self._scratch, "whole", None)) is None:
-                whole = self._scratch.whole = np.empty(self._shape, np.float32)
-            unpack(difference, bits.inputs, whole)
-            operate(location, whole)
-            if location not in self._owed:
-                self._owed[location] = Owed(len(whole), self._width)
-            if self._owed[location].answer(whole, reply, bits.answers).damaged.any():
-                damaged[location] = True
+            operate = owed.on_array(partial(stages.operate, location), self._whole())
+            given = Codes(difference[None], layout.width, bits.inputs)
+            made = Codes(reply[None], layout.width, bits.answers)
+            try:
+                kept = self._owed_at(location)
+                squares[0, location], _ = owed.answer(
+                    operate, given, made, *kept, is_empty[location]
+                )
+            except Damaged:
+                update.damaged[location] = True
 
         def add(part: slice) -> None:
-            found = self._results.sums.take(out, answers, bits.answers, places[part])
-            damaged[places[part][found.damaged > 0]] = True
-            squares[:, part] = found.added, found.added, found.size
+            change = self._whole()[None, : layout.rows]
+            for place in places[part, None]:
+                port = Codes(answers[place], layout.width, bits.answers).reader()
+                pass_rows(change, port, write=True)
+                result = out[place[0]]
+                if is_empty[place]:
+                    result[...] = 0
+                elif self._results.sums.check(out, place).damaged.any():
+                    update.damaged[place] = True
+                result += change.reshape(result.shape)
+                self._results.sums.seal(out, place)
+                squares[1, place] = np.vdot(result, result)
 
         stages.make(places, encode)
-        holding = None
-        if first and pool and answers is not codes:
-            holding = pool.submit(in_runs, hold, len(places), pool)
-        elif first:
-            in_runs(hold, len(places), pool)
         stages.exchange(places.tolist(), codes, answer, answers)
-        if holding:
-            holding.result()
-        in_runs(add, len(places), pool)
-        return damaged, squares
+        with np.errstate(all="ignore"):
+            in_runs(add, len(places), pool)
+        return update.damaged, squares[[0, 0, 1]][:, places]
 
-    def send_whole(self, places: np.ndarray, out: np.ndarray, stages: Stages) -> None:
-        """Collective. Compute `out[places]` exactly, relying on nothing that is stored."""
-        self._empty = False
+    def _owed_at(self, location: int) -> tuple[np.ndarray, np.ndarray]:
+        if location not in self._owed:
+            rows, size = self._layout.shape[0], owed.owed_bytes(self._layout.width)
+            self._owed[location] = (
+                np.empty((rows, size), np.uint8),
+                np.zeros(owed.notes_shape(rows)),
+            )
+        return self._owed[location]
 
-        def hold(rows: slice, block: np.ndarray) -> None:
-            self._held[places, rows] = block[places]
-            self._held_sums.seal(self._held[:, rows], places, rows)
-
-        def operate(location: int, whole: np.ndarray, result: np.ndarray) -> None:
-            self._owed.pop(location, None)
-            result[...] = whole
-            stages.operate(location, result)
-
-        stages.make(places, hold)
-        stages.exchange(places.tolist(), self._held, operate, out)
-        self._results.sums.seal(out, places)
-
-    def _code_array(self, bits: int, start: int) -> np.ndarray:
-        shape = (*self._held.shape[:2], code_bytes(self._width, bits))
-        return self._codes[start : start + math.prod(shape)].reshape(shape)
+    def _whole(self) -> np.ndarray:
+        """This thread's working memory for one input."""
+        if not hasattr(self._scratch, "whole"):
+            self._scratch.whole = np.empty(self._layout.shape, np.float32)
+        return self._scratch.whole
 
 
 def time_link(layout: SplitLayout, nodes: int, stages: Stages) -> np.ndarray:
@@ -155,7 +140,7 @@ def time_link(layout: SplitLayout, nodes: int, stages: Stages) -> np.ndarray:
     share = _SAMPLE_BYTES / (4 * len(sample) * math.prod(layout.shape) / nodes)
     width = math.ceil(min(share, 1) * layout.width)
     pieces = np.full((len(sample), layout.rows, width), 0, np.float32)
-    sums = SealedRows(len(sample), layout.rows, width)
+    sums = SealedRows(len(sample), layout.rows)
     began = time.perf_counter()
     stages.exchange(sample.tolist(), pieces, lambda *_: None, pieces)
     travelling = time.perf_counter() - began

@@ -8,7 +8,7 @@ location. Each node keeps its own rows of every result, so a hit moves no data b
 import logging
 import math
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from concurrent.futures import Executor
 from functools import partial
 from typing import Any, NamedTuple
@@ -16,10 +16,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from nearhit.cache.context import Context
-from nearhit.cache.keys.contrast import contrast_of_array, share_of_cap
+from nearhit.cache.keys.contrast import contrast_of_array, contrast_of_rows, share_of_cap
 from nearhit.cache.keys.key import RESOLUTION, accepted_distance
-from nearhit.cache.keys.row_sketch import RowSketch
-from nearhit.cache.local.packed import PackedEntries
 from nearhit.cache.policy import rounding
 from nearhit.cache.policy.costs import CostModel
 from nearhit.cache.policy.counts import Counts
@@ -29,7 +27,7 @@ from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.policy.solver_watch import SolverWatch
 from nearhit.cache.split.group import Group, sums
 from nearhit.cache.split.near_misses import NearMisses, Stages, time_link
-from nearhit.cache.split.results import Decode, InPlace, Packed, SplitLayout, Stored
+from nearhit.cache.split.results import InPlace, SplitLayout, Stored
 from nearhit.cache.split.stream import Stream
 
 log = logging.getLogger("nearhit.cache")
@@ -86,46 +84,31 @@ class SplitOperator:
         self._costs = CostModel(grace, context.iterations, _WARM_UP * gates.lag)
         self._unsummed: _Measurements | None = None
         self._key_seconds = 0.0
-        self.wants_keys = True
-        """False if the last call of `keys` gave None."""
         self._contrast = np.zeros(2)  # of the rows whose keys were made last
         # The seconds that a whole location takes to travel, or 0 if they aren't worth saving.
         self._travelling: float | None = None
         if blend:
             self._start_blending()
 
-    def new_sketch(self, images: int) -> RowSketch:
-        """An empty sketch of this node's `rows[r, images, n]`, to fill while they are written."""
-        return RowSketch(self._context.sketch, self._layout.first_row, images)
-
     def keys(
         self,
-        rows: np.ndarray | RowSketch,
+        rows: np.ndarray,
         matrix: np.ndarray | Callable[[np.ndarray], np.ndarray],
         pool: Executor | None = None,
-        windows: Iterable[slice] = (slice(0, None),),
     ) -> np.ndarray | None:
         """This node's keys of the inputs that `matrix[locations, c, m]` makes from `rows[r, m, n]`.
 
-        A full sketch can stand for the rows, which are otherwise read in these `windows`, and a
-        fast function from `[m, n]` to `[locations, c, n]` for the matrix. None, on every node
-        alike, while the cost rule has stepped aside.
+        A fast function from `[m, n]` to `[locations, c, n]` can stand for the matrix. None, on
+        every node alike, while the cache has stepped aside.
         """
         if not self._asks_for_keys():
             return None
         started = time.perf_counter()
-        if isinstance(rows, RowSketch):
-            sketch = rows
-        else:
-            sketch = self.new_sketch(rows.shape[1])
-            for window in windows:
-                sketch.add(rows[window], window.start, pool)
+        first = self._layout.first_row
         with np.errstate(all="ignore"):
-            if callable(matrix):
-                keys = matrix(sketch.keys)
-            else:
-                keys = matrix.reshape(-1, len(sketch.keys)) @ sketch.keys
-        self._contrast = sketch.contrast
+            keys = self._context.sketch.of_rows(rows, first, pool)
+            keys = matrix(keys) if callable(matrix) else matrix.reshape(-1, len(keys)) @ keys
+            self._contrast = contrast_of_rows(rows.__getitem__, rows.shape, first)
         self._key_seconds = time.perf_counter() - started
         return keys.reshape(self._layout.locations, -1)
 
@@ -182,55 +165,6 @@ class SplitOperator:
         seconds = np.array([computing, spent])
         self._unsummed = _Measurements(solve, decision, measured, squares, seconds)
 
-    def pack_results(self, stream: int) -> PackedEntries:
-        """Leave a stream's results to the caller, who then uses `apply_packed` for it."""
-        self._streams[stream].results = results = Packed(self._context, self._layout)
-        return results.entries
-
-    def round_results(self, stream: int, decode: Decode | None) -> bool:
-        """Whether the next call's inputs and results can bear 16 bits, alike on every node.
-
-        If so, its `out` must hold 32-bit words that `decode` reads. Without `decode` it is False.
-        A change of answer costs one call's hits.
-        """
-        solve = self._streams[stream]
-        bears = rounding.bears_16_bits(
-            solve.contrast, self._context.tolerance, already=solve.results.decode is not None
-        )
-        solve.results.decode = decode if bears and not solve.results.blends else None
-        return solve.results.decode is not None
-
-    def is_too_faint(self) -> bool:
-        """Collective. Whether 16 bits would blur the structure of the last keys' inputs."""
-        return share_of_cap(self._group.allreduce(self._contrast)) < rounding.FAINTEST
-
-    def apply_packed(
-        self, keys: np.ndarray | None, compute: Callable[[np.ndarray], None], stream: int
-    ) -> None:
-        """As `apply`, but `compute` seals its results, and hits are verified as they are used."""
-        self.apply(keys, np.empty((self._layout.locations, 0), np.float32), compute, stream=stream)
-
-    def withdraw_hits(self, places: np.ndarray, stream: int) -> None:
-        """Count as misses those of the last call's hits that have since failed verification."""
-        hit = self._streams[stream].hits[-1]
-        self.counts.hits_local -= int(hit[places].sum())
-        hit[places] = False
-
-    def count_as_remote(self, places: np.ndarray, stream: int) -> None:
-        """Say that other nodes supplied those of the last call's hits that are at `places`."""
-        hits = int(self._streams[stream].hits[-1][places].sum())
-        self.counts.hits_local -= hits
-        self.counts.hits_remote += hits
-
-    def bits(self, stream: int) -> int | None:
-        """To which the last call rounded its near misses, on every node. None if there are none."""
-        solve = self._streams[stream]
-        return solve.bits[-1] if solve.near else None
-
-    def lower_cap(self, stream: int, share: float) -> None:
-        """Give a solve that removes errors slowly only this share of the cap on them."""
-        self._streams[stream].cap = share
-
     def next_iteration(self) -> None:
         self._costs.next_round()
         for solve in self._streams:
@@ -258,11 +192,9 @@ class SplitOperator:
         }
 
     def _asks_for_keys(self) -> bool:
-        packed = isinstance(self._streams[0].results, Packed)  # then even a miss moves fewer bytes
-        self.wants_keys = self._context.tolerance >= RESOLUTION and bool(
-            packed or self._travelling or self._costs.allows(0.0)
+        return self._context.tolerance >= RESOLUTION and bool(
+            self._travelling or self._costs.allows(0.0)
         )
-        return self.wants_keys
 
     def _start_near_misses(self, solve: Stream, out: np.ndarray, stages: Stages) -> None:
         """Unless the link is so fast that rounding would cost more than it saves."""
@@ -274,7 +206,7 @@ class SplitOperator:
             pays = not self._context.cost_rule or rounding.differences_pay(*seconds)
             self._travelling = float(seconds[0]) if pays else 0.0
         if self._travelling:
-            solve.near = NearMisses(self._layout, solve.results, out.shape)
+            solve.near = NearMisses(self._layout, solve.results)
 
     def _bypass(self, solve: Stream, count: int) -> None:
         self.counts.bypassed += count
@@ -306,7 +238,7 @@ class SplitOperator:
         radius = accepted_distance(self._context.tolerance * scale, scale)
         fit = fit_blends(gram, radius, linear=solve.results.blends)
         solve.contrast = share_of_cap(contrast)
-        size = fit.norm * solve.contrast * solve.cap
+        size = fit.norm * solve.contrast
         decide = partial(solve.policy.decide, solve.path, len(solve.hits), travel, size, fit)
         if not watch:
             return decide()

@@ -2,17 +2,19 @@
 
 import numpy as np
 
-_EARLY, _LATE = 0.7, 1.3  # loads; a location is otherwise due at 1
+_LEAST_LOAD, MOST_LOAD = 0.7, 1.3
+"""How early and how late a location may be refreshed. It is otherwise due at a load of 1."""
 
 
-def evened_hits(load: np.ndarray, owners: int) -> np.ndarray:
-    """Where to reuse, given each location's `load`, if location `p` is computed on `p % owners`.
+def evened_hits(load: np.ndarray, owners: np.ndarray) -> np.ndarray:
+    """Where to reuse, given each location's `load` and its owner's number.
 
     An owner with fewer misses than the mean refreshes those that are nearly due, and one with more
     puts off those that are only just due. What fails the tolerance gate has an infinite load.
     """
     load = np.where(np.isnan(load), np.inf, load)
-    mean = -(-np.count_nonzero(load > 1) // owners)
-    table = np.pad(load, (0, -len(load) % owners)).reshape(-1, owners)
-    turn = np.argsort(np.argsort(-table, axis=0, kind="stable"), axis=0).ravel()[: len(load)]
-    return load <= np.where(turn < mean, _EARLY, _LATE)
+    mean = -(-np.count_nonzero(load > 1) // (int(owners.max()) + 1))
+    order = np.lexsort((-load, owners))
+    turn = np.empty_like(order)
+    turn[order] = np.arange(len(order)) - np.searchsorted(owners[order], owners[order])
+    return load <= np.where(turn < mean, _LEAST_LOAD, MOST_LOAD)

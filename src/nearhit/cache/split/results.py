@@ -2,7 +2,6 @@
 
 `InPlace` leaves each result where it was computed, so a hit costs one read, to verify it.
 `Stored` stores copies, and blends them: more hits, for about three times the memory traffic.
-`Packed` is for a caller with no room for either, who keeps results in 16 bits on a disk.
 """
 
 import math
@@ -14,21 +13,14 @@ import numpy as np
 
 from nearhit.cache.context import Context
 from nearhit.cache.keys.scope import digest
+from nearhit.cache.local.codes import flat_rows
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
-from nearhit.cache.local.packed import PackedEntries
-from nearhit.cache.local.rows import SealedRows, flat_rows
+from nearhit.cache.local.rows import SealedRows
 from nearhit.cache.policy.gates import Fit, compare_results
 from nearhit.parallel import in_runs
 
 _ENTRY_OVERHEAD = 6 << 10  # bookkeeping, and rounding up to a page
 _WORTH_THREADS = 1 << 20
-_AT_ONCE = 2 << 20  # bytes of values, whose codes are still in the CPU's cache for a second read
-
-Decode = Callable[[np.ndarray, np.ndarray, object], None]
-"""`decode(out, places, reader)` shows a native reader row `y` of `out[places[i]]` as line `(y, i)`.
-
-Several threads call it at once.
-"""
 
 
 class SplitLayout(NamedTuple):
@@ -64,9 +56,7 @@ class SplitResults:
 
     def __init__(self, context: Context, layout: SplitLayout, slots: int) -> None:
         self.late = 0
-        self.decode: Decode | None = None
-        """If `out` holds the caller's codes in place of values."""
-        self.sums = SealedRows(layout.locations, layout.rows, layout.width)
+        self.sums = SealedRows(layout.locations, layout.rows)
         self._context, self._layout = context, layout
         shape = (layout.locations, slots)
         self.keys = np.zeros((*shape, layout.images * context.sketch.size), np.float32)
@@ -99,18 +89,13 @@ class SplitResults:
 
     def _seal(self, places: np.ndarray, out: np.ndarray, pool: Executor | None) -> np.ndarray:
         """Returns the results' keys."""
-        gauge, rows, decode = self._context.gauge, flat_rows(out), self.decode
+        gauge, rows = self._context.gauge, flat_rows(out)
         result_keys = np.zeros((len(places), gauge.size), np.float32)
-        count = 1 + _AT_ONCE // max(self._layout.piece_bytes, 1) if decode else 1
 
         def seal(part: slice) -> None:
-            for i in range(part.start, part.stop, count):  # read again while the CPU has them
-                some = slice(i, min(i + count, part.stop))
-                self.sums.seal(out, places[some])
-                if decode:
-                    decode(out, places[some], gauge.reader(0, result_keys[some]))
-                else:
-                    result_keys[i] = gauge.of_rows(rows[places[i], :, None], 0)
+            for i in range(part.start, part.stop):  # read again while the CPU has it
+                self.sums.seal(out, places[i : i + 1])
+                result_keys[i] = gauge.of_rows(rows[places[i], :, None], 0)
 
         self._in_runs(seal, len(places), pool)
         return result_keys
@@ -144,25 +129,6 @@ class InPlace(SplitResults):
         self._in_runs(check, len(places), pool)
         self.late += int(late.sum())
         return intact & ~late
-
-
-class Packed(SplitResults):
-    """One entry for each location, which the caller seals and verifies through `entries`."""
-
-    blends = False
-
-    def __init__(self, context: Context, layout: SplitLayout) -> None:
-        super().__init__(context, layout, 1)
-        self.entries = PackedEntries(layout.locations, context.gauge)
-
-    def fetch(
-        self, places: np.ndarray, fit: Fit, out: np.ndarray, pool: Executor | None
-    ) -> np.ndarray:
-        return self.entries.reusable[places]
-
-    def _seal(self, places: np.ndarray, out: np.ndarray, pool: Executor | None) -> np.ndarray:
-        self.entries.reusable[places] = True
-        return self.entries.result_keys[places]
 
 
 class Stored(SplitResults):

@@ -19,7 +19,6 @@ from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.policy.solver_watch import SolverWatch
 from nearhit.cache.split.group import Group, any_node
 from nearhit.cache.split.near_misses import NearMisses, Stages, Work
-from nearhit.cache.split.owners import evened_hits
 from nearhit.cache.split.results import SplitResults
 
 
@@ -42,7 +41,6 @@ class Stream:
     results: SplitResults
     watch: SolverWatch | None
     hits: list[np.ndarray] = field(default_factory=list)
-    cap: float = 1.0  # the share of the cap on errors that it gets
     contrast: float = 0.0  # the `share_of_cap` of its last inputs
     near: NearMisses | None = None
     bits: list[int] = field(default_factory=list)  # of the inputs of each call's near misses
@@ -80,15 +78,10 @@ class Stream:
         Hits are verified ahead of need, while the misses travel.
         """
         fit, reuse = decision.fit, decision.reuse
-        ordinary = rounding.is_ordinary(self.cap, self.contrast)
-        if stages.owners > 1 and ordinary and decision.pooled and not self.watch:
-            reuse = evened_hits(decision.load, stages.owners) & ~decision.audited
-            self.path.reused = reuse.copy()
-            self.path.has_reused |= bool(reuse.any())
         # Without an entry, the difference is from zero.
         distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * ~reuse
         allowed = decision.allowed_rounding
-        width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped, ordinary)
+        width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped, False)
         shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
         missing, shrunk, widths = any_node(
             self.group, ~reuse, shrunk, np.equal(rounding.WIDTHS, width)
@@ -122,7 +115,8 @@ class Stream:
         sent, squares = sent[~whole[sent]], squares[:, ~whole[sent]]
         began = time.perf_counter()
         if whole.any():
-            near.send_whole(np.flatnonzero(whole), out, stages)
+            bits_whole = rounding.both_ways(rounding.WHOLE)
+            near.send(np.flatnonzero(whole), bits_whole, out, stages, pool, fresh=True)
         computing += time.perf_counter() - began
         near.largest = np.where(whole, fit.norm, np.maximum(near.largest, fit.norm))
         self.results.keys[missing, 0] = keys[missing]

@@ -92,11 +92,7 @@ def _cards(run: RunReport) -> _Html:
     if run.misfit is not None:
         cards.append((f"{run.misfit:.3g}", "misfit: the share of the data left unexplained"))
     if run.cache:
-        outcome = "saved" if run.seconds_saved >= 0 else "lost"
-        cards += [
-            (f"{run.hit_rate:.0%}", "of planes were reused"),
-            (f"{abs(run.seconds_saved):.1f} s", f"{outcome} by the cache, by its own estimate"),
-        ]
+        cards.append((f"{run.hit_rate:.0%}", "of planes were reused"))
     if run.near_misses:
         cards.append((f"{run.near_miss_rate:.0%}", "were near misses, sent as small differences"))
     cards += [(str(len(run.saved)), "saves"), (str(len(run.resumed_from)), "resumes")]

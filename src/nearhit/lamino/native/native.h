@@ -1,17 +1,11 @@
-/* What the native modules of this package share: CPU dispatch and checked array arguments. */
+/* What the native modules of this package share: checked array arguments. */
 #pragma once
-#include <Python.h>
+#include "../../ports.h"
+
 #include <math.h>
 #include <stdint.h>
 #include <string.h>
 
-#if defined(__x86_64__) && defined(__GLIBC__) && !defined(__clang__) && __GNUC__ >= 12
-#define FOR_EACH_CPU __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
-#elif defined(__x86_64__) && defined(__GLIBC__) && (!defined(__clang__) || __clang_major__ >= 14)
-#define FOR_EACH_CPU __attribute__((target_clones("avx512f", "avx2", "default")))
-#else
-#define FOR_EACH_CPU
-#endif
 #define INLINE static inline __attribute__((always_inline))
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
@@ -20,7 +14,7 @@ typedef Py_ssize_t idx;
 
 /* The arrays of one call. After a failure `take` does nothing, so one check covers them all. */
 typedef struct {
-    Py_buffer views[16];
+    Py_buffer views[20];
     int count, failed;
 } Arrays;
 
@@ -66,6 +60,15 @@ static inline Py_buffer *take_indices(Arrays *arrays, PyObject *indices, idx cou
     for (idx i = 0; i < view->shape[0]; i++) inside &= ((uint32_t *)view->buf)[i] < limit;
     require(arrays, inside, "an index is out of range");
     return view;
+}
+
+/* Borrows a port of this shape, or returns NULL for any other object. */
+static inline const Port *take_port(Arrays *arrays, PyObject *object, idx places, idx rows,
+                                    idx pieces) {
+    const Port *port = port_of(object);
+    require(arrays, !port || (port->places == places && port->rows == rows && port->pieces == pieces),
+            "port");
+    return port;
 }
 
 /* The address of `view[i, j]`. */

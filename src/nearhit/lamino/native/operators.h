@@ -3,6 +3,7 @@
 #include "rounded.h"
 #include "planes.h"
 #include "gridding.h"
+#include "lines.h"
 #include "realdft.h"
 #include "tv.h"
 
@@ -23,4 +24,4 @@ static PyObject *py_most_lanes(PyObject *self, PyObject *args) {
     MODULE(name, METHOD(lanes), METHOD(most_lanes), METHOD(convolve), METHOD(add_to_kernel), \
            METHOD(to_lines), METHOD(from_lines), METHOD(dft_forward), METHOD(dft_adjoint),   \
            METHOD(tv_sizes), METHOD(tv_save_rim), METHOD(tv_trial), METHOD(tv_step),         \
-           METHOD(unround))
+           METHOD(tv_dual))

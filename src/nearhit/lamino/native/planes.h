@@ -7,7 +7,9 @@
  *
  * A large work array doesn't stay in the caches. Its strips are then transformed in a few *near*
  * panels that do, so that it is written once and read once by each of the two transforms.
- * A rounded work array always goes through near panels. A rounded plane has one.
+ * A rounded work array always goes through near panels.
+ *
+ * A plane may be a pair of ports. A piece is then the real and the imaginary parts of 64 columns.
  */
 enum { STRIP_GROUP = 64 / LANES, PANEL_GAP = 3, ROWS_AHEAD = 8 };
 enum { LARGE = 384 }; /* the least width of planes that are streamed past the caches */
@@ -18,9 +20,10 @@ typedef struct {
     const float *factors; /* of each sample: real for even frequencies, complex for odd */
     idx n, m, origin, strips, pitch;
     Py_buffer *plane;
+    const Port *ports[2]; /* for FORWARD and for INVERSE, in place of the plane */
     cvec *work, *panel, *near; /* `near` is NULL for a small plane */
     Upcoming *upcoming;
-    int rounded, coded; /* whether the work array is rounded, and whether the plane is */
+    int rounded; /* the work array */
 } Plane;
 
 INLINE idx position(const Plane *p, idx sample) {
@@ -80,32 +83,49 @@ static void transform_strip(const Plane *p, idx strip, Mode mode) {
         stream((float *)far + j * LANES, ((vec *)panel)[j]);
 }
 
+/* Moves one row of a group of strips between the plane and their panels. */
+INLINE void move_row(const Plane *p, idx y, idx first, idx last, const Mode mode, int streaming) {
+    float *re = at(p->plane, y, 0), *im = at(p->plane, y, 1);
+    for (int part = 0; part < 2 && (mode == FORWARD || !streaming); part++)
+        prefetch((float *)at(p->plane, MIN(y + ROWS_AHEAD, p->n - 1), part) + first * LANES,
+                 STRIP_GROUP * LANES);
+    for (idx s = first, x = s * LANES; s < last; s++, x += LANES)
+        if (mode == FORWARD) {
+            cvec value = {load_clipped(re, x, p->n), load_clipped(im, x, p->n)};
+            put_sample(p, strip_panel(p, s), y, value);
+        } else {
+            cvec value = get_sample(p, strip_panel(p, s), y);
+            if (streaming) stream(re + x, value.re), stream(im + x, value.im);
+            else store_clipped(re, x, p->n, value.re), store_clipped(im, x, p->n, value.im);
+        }
+}
+
+/* The same through a port, whose rows run the other way, as those of `Planes` do. */
+INLINE void pass_row(const Plane *p, idx y, idx first, idx last, const Mode mode) {
+    const Port *port = p->ports[mode];
+    const float *chunks[MOST_CHUNKS];
+    Where here = {0, p->n - 1 - y, first / STRIP_GROUP};
+    Where ahead = {0, MAX(here.row - ROWS_AHEAD, 0), here.piece};
+    for (int i = port->touches(port, ahead, chunks); i--;) prefetch(chunks[i], 32);
+    vec piece[2][STRIP_GROUP];
+    if (mode == FORWARD) port->pass(port, here, (float *)piece);
+    for (idx s = first, i = 0; i < STRIP_GROUP; s++, i++)
+        if (mode == INVERSE) {
+            cvec value = s < last ? get_sample(p, strip_panel(p, s), y) : (cvec){{0}, {0}};
+            piece[0][i] = value.re, piece[1][i] = value.im;
+        } else if (s < last) put_sample(p, strip_panel(p, s), y, (cvec){piece[0][i], piece[1][i]});
+    if (mode == INVERSE) port->pass(port, here, (float *)piece);
+}
+
 static void along_y(const Plane *plane, const Mode mode) {
     const Plane copy = *plane, *p = &copy; /* which the stores below cannot alias */
-    const int streaming = p->near && is_aligned(p->plane, 16);
+    const int streaming = p->plane && p->near && is_aligned(p->plane, 16);
     for (idx first = 0; first < p->strips; first += STRIP_GROUP) {
         idx last = MIN(first + STRIP_GROUP, p->strips);
         for (idx s = first; s < last && mode == INVERSE; s++) transform_strip(p, s, INVERSE);
-        for (idx y = 0; y < p->n; y++) {
-            float *re = at(p->plane, y, 0), *im = at(p->plane, y, 1);
-            for (int part = 0; part < 2 - p->coded && (mode == FORWARD || !streaming); part++)
-                prefetch((float *)at(p->plane, MIN(y + ROWS_AHEAD, p->n - 1), part) + first * LANES,
-                         STRIP_GROUP * LANES);
-            for (idx s = first, x = s * LANES; s < last; s++, x += LANES)
-                if (p->coded && mode == FORWARD) {
-                    put_sample(p, strip_panel(p, s), y, unpacked(load(re + x)));
-                } else if (p->coded) {
-                    vec codes = packed(get_sample(p, strip_panel(p, s), y));
-                    streaming ? stream(re + x, codes) : store(re + x, codes);
-                } else if (mode == FORWARD) {
-                    cvec value = {load_clipped(re, x, p->n), load_clipped(im, x, p->n)};
-                    put_sample(p, strip_panel(p, s), y, value);
-                } else {
-                    cvec value = get_sample(p, strip_panel(p, s), y);
-                    if (streaming) stream(re + x, value.re), stream(im + x, value.im);
-                    else store_clipped(re, x, p->n, value.re), store_clipped(im, x, p->n, value.im);
-                }
-        }
+        for (idx y = 0; y < p->n; y++)
+            if (p->plane) move_row(p, y, first, last, mode, streaming);
+            else pass_row(p, y, first, last, mode);
         for (idx s = first; s < last && mode == FORWARD; s++) transform_strip(p, s, FORWARD);
     }
     finish_streams();
@@ -184,8 +204,10 @@ static Plane take_plane(Arrays *a, PyObject *tables, PyObject *plane, PyObject *
     Py_buffer *view = TAKE(a, factors, READ, "f", 2, ANY, 3);
     p.factors = view->buf, p.n = view->shape[0], p.strips = (p.n + LANES - 1) / LANES;
     require(a, p.n <= p.m && 0 <= p.origin && p.origin <= p.n, "tables");
-    p.coded = is_rounded(a, plane), p.rounded = p.coded || (rough && LANES >= 8);
-    p.plane = TAKE_PLANES(a, plane, WRITE, p.coded, 1, p.n, p.n);
+    p.rounded = rough && LANES >= 8;
+    for (int i = 0; i < 2 && PyTuple_Check(plane) && PyTuple_Size(plane) == 2; i++)
+        p.ports[i] = take_port(a, PyTuple_GetItem(plane, i), 1, p.n, (2 * p.n + PIECE - 1) / PIECE);
+    if (!p.ports[0] || !p.ports[1]) p.plane = TAKE(a, plane, WRITE, "f", 1, p.n, 2, p.n);
     p.work = take_work(a, work, (p.strips + 1 + STRIP_GROUP) * p.pitch * 2 * LANES + 32 * p.pitch);
     if (a->failed) return p;
     p.panel = p.work + p.strips * p.pitch;

@@ -1,8 +1,7 @@
 /* Complex values in half the bytes. A word holds a real part in its high half and an imaginary part
  * in its low half, as integers that count one unit for the whole vector. The lowest bit of each word
  * is a bit of that unit, so a vector needs nothing beside it, and at least 8 lanes.
- *
- * A row of a *rounded* plane is int32 `[1, n]` in place of `[2, n]`, padded to whole vectors.
+ * A rough convolution keeps its work array so.
  */
 typedef uint32_t words __attribute__((vector_size(4 * LANES), may_alias, aligned(4)));
 typedef union {
@@ -12,8 +11,6 @@ typedef union {
 
 #define NEAREST 12582912.0f /* adding it to a float leaves the nearest integer in the low bits */
 enum { UNIT_SHIFT = 31 - LANES, LEAST_UNIT = 0x0C000000, INFINITE_UNIT = 0x7F800000 };
-
-INLINE idx whole_vectors(idx n) { return (n + LANES - 1) / LANES * LANES; }
 
 INLINE words lane_numbers(void) {
 #define NUMBERS(i, o) 2 * i, 2 * i + 1
@@ -62,44 +59,4 @@ INLINE cvec unpacked(vec both) {
     float unit = (Unit){lowest_bits(w) << UNIT_SHIFT}.value;
     ivec zero = (ivec)((vec){0} + NEAREST), re = (ivec)w >> 16, im = (ivec)((w & ~1u) << 16) >> 16;
     return (cvec){((vec)(zero + re) - NEAREST) * unit, ((vec)(zero + im) - NEAREST) * unit};
-}
-
-static int is_rounded(Arrays *a, PyObject *planes) {
-    Py_buffer view;
-    if (a->failed || PyObject_GetBuffer(planes, &view, PyBUF_RECORDS_RO) < 0) return a->failed = 1;
-    int rounded = strcmp(view.format, "i") == 0;
-    require(a, !rounded || LANES >= 8, "rounded planes");
-    PyBuffer_Release(&view);
-    return rounded;
-}
-
-/* Borrows planes of either kind, given their shape short of a row's. */
-#define TAKE_PLANES(a, planes, access, rounded, dense, n, ...)                     \
-    TAKE(a, planes, access, rounded ? "i" : "f", dense, __VA_ARGS__, 2 - rounded, \
-         rounded ? whole_vectors(n) : n)
-
-/* Writes the values of the chosen rounded planes to `out[r, 2, n]`, over and over if that is
- * shorter. A reader is shown each row as one line, with the plane's place among the chosen as z. */
-static PyObject *py_unround(PyObject *self, PyObject *args) {
-    PyObject *codes, *chosen, *out;
-    Reader *reader;
-    if (!PyArg_ParseTuple(args, "OOOO&", &codes, &chosen, &out, take_reader, &reader)) return NULL;
-    Arrays a = {0};
-    Py_buffer *to = TAKE(&a, out, WRITE, "f", 2, ANY, 2, ANY);
-    idx n = to->shape[2];
-    Py_buffer *from = TAKE_PLANES(&a, codes, READ, 1, 1, n, ANY, ANY);
-    Py_buffer *places = take_indices(&a, chosen, ANY, from->shape[0]);
-    if (a.failed || !to->len) return finish(&a);
-    PyThreadState *thread = PyEval_SaveThread();
-    for (idx i = 0; i < places->shape[0]; i++)
-        for (idx y = 0; y < from->shape[1]; y++) {
-            float *words = at(from, ((int32_t *)places->buf)[i], y), *re = at(to, y % to->shape[0], 0);
-            for (idx x = 0; x < n; x += LANES) {
-                cvec value = unpacked(load(words + x));
-                store_clipped(re, x, n, value.re), store_clipped(re + n, x, n, value.im);
-            }
-            if (reader) reader->read(reader, y, i, re, 2 * n);
-        }
-    PyEval_RestoreThread(thread);
-    return finish(&a);
 }

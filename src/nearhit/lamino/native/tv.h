@@ -1,88 +1,101 @@
 /* One dual step of the TV proximal map, and the momentum step, in one pass over a tile.
  *
- * A line is the n values at one (y, z). The stages run as a wavefront along y, so every line of the
- * state is read from memory once and written once. A tile needs the old state of a rim of lines
- * around it, which its neighbours overwrite: `tv_save_rim` copies that first. Of the rows beside
- * the whole block it is given the trial volume u, and the dual of the one before. Where u has two
- * rows, the inner one stands for the block's own.
+ * A tile is some depths z of a band of rows. The stages run as a wavefront along y, so every line of
+ * the state is read from memory once and written once. A tile needs the old state of a rim of lines
+ * above and below it, which its neighbours overwrite: `tv_save_rim` copies that first.
+ *
+ * The wavefront is one row of the trial volume u, and the new dual along y of the row before it. A
+ * band can be given the wavefront to start from, and can leave one for the next.
  */
-#define UNIT 32767.0f /* the stored length of a dual vector of length 1 */
 #define DUAL_STEP (1.0f / 12)
 enum { BEFORE = 2, AFTER = 1, SIDES = BEFORE + AFTER }; /* the rim's depth */
-enum { Y, Z, X };                                       /* the dual's components */
+
+/* A narrow state takes its gradient step here. The gradient is integers, with a unit for each piece. */
+typedef struct {
+    Lines lines;
+    Py_buffer *gradient, *gradient_units;
+    float unit, weight, gain, floor, momentum, step; /* `unit` is a dual vector of length 1 */
+    float dither;                                     /* is added to a narrow dual as it is rounded */
+} State;
 
 typedef struct {
-    float *v, *x;
-    int16_t *dual;
-} Line;
+    const char *counts, *units;
+    idx stride;
+} Slope;
 
 typedef struct {
-    Py_buffer *v, *x, *dual;
-} Block;
-
-typedef struct {
-    Block own;
-    Py_buffer *u_before, *dual_before, *new_dual_before, *u_after; /* empty at a face */
+    State s;
     char *rim;
-    idx rows, nz, n, y0, y1, z0, z1;
+    idx rows, z0, z1; /* the state may have one more row, which is only read */
 } Tile;
 
-typedef struct {
-    float weight, gain, floor, momentum;
-} Step;
-
-static idx line_floats(idx n) { return (n + 15) / 16 * 16 + 16; }
-static idx line_bytes(idx n) { return (14 * n + 63) / 64 * 64; }
-static idx rim_bytes(idx rows, idx depth, idx n) {
-    return SIDES * (rows + depth + SIDES) * line_bytes(n);
-}
-static idx work_floats(idx depth, idx n) { return (2 * (depth + 2) + 3) * line_floats(n); }
-
-INLINE int in_tile(const Tile *t, idx y, idx z) {
-    return y >= t->y0 && y < t->y1 && z >= t->z0 && z < t->z1;
-}
-
-INLINE Line block_line(Block b, idx y, idx z) {
-    return (Line){at(b.v, y, z), at(b.x, y, z), at(b.dual, y, z)};
-}
+static idx line_floats(idx n) { return narrow_length(n) + 16; }
+static idx line_bytes(idx n) { return 14 * narrow_length(n) + 64; }
+static idx rim_bytes(idx rows, idx n) { return SIDES * rows * line_bytes(n); }
+static idx work_floats(idx depth, idx n) { return (2 * (depth + 2) + 6) * line_floats(n); }
 
 /* Where the state of a line before this step is. */
 static Line old_line(const Tile *t, idx y, idx z) {
-    if (in_tile(t, y, z)) return block_line(t->own, y, z);
-    if (y < 0) return (Line){NULL, NULL, at(t->dual_before, 0, z)};
-    idx height = t->y1 - t->y0, depth = t->z1 - t->z0, j = y - t->y0, k = z - t->z0, slot;
-    if (j >= 0 && j < height) slot = j * SIDES + (k < 0 ? k : k - depth) + BEFORE;
-    else slot = height * SIDES + ((j < 0 ? j : j - height) + BEFORE) * (depth + SIDES) + k + BEFORE;
-    float *line = (float *)(t->rim + slot * line_bytes(t->n));
-    return (Line){line, line + t->n, (int16_t *)(line + 2 * t->n)};
+    if (y >= t->rows || (z >= t->z0 && z < t->z1)) return line_at(&t->s.lines, y, z);
+    idx slot = y * SIDES + (z < t->z0 ? z - t->z0 : z - t->z1) + BEFORE, n = narrow_length(t->s.lines.n);
+    char *line = t->rim + slot * line_bytes(n);
+    return (Line){line, line + 4 * n, line + 8 * n, (float *)(line + 14 * n)};
 }
 
 static void save_rim(const Tile *t) {
-    for (idx y = MAX(t->y0 - BEFORE, 0); y < MIN(t->y1 + AFTER, t->rows); y++)
-        for (idx z = MAX(t->z0 - BEFORE, 0); z < MIN(t->z1 + AFTER, t->nz); z++) {
-            if (in_tile(t, y, z)) continue;
-            Line from = block_line(t->own, y, z), to = old_line(t, y, z);
-            idx component = y == t->y0 - BEFORE ? Y : Z, bytes = t->n * sizeof(int16_t);
-            if (y == t->y0 - BEFORE || z == t->z0 - BEFORE) { /* only a divergence reads this far */
-                memcpy(to.dual + component * t->n, from.dual + component * t->n, bytes);
-                continue;
-            }
-            memcpy(to.v, from.v, 2 * bytes), memcpy(to.x, from.x, 2 * bytes);
-            memcpy(to.dual, from.dual, 3 * bytes);
+    const Lines *l = &t->s.lines;
+    idx n = l->narrow ? narrow_length(l->n) : l->n;
+    for (idx y = 0; y < t->rows; y++)
+        for (idx z = MAX(t->z0 - BEFORE, 0); z < MIN(t->z1 + AFTER, l->nz); z++) {
+            if (z >= t->z0 && z < t->z1) continue;
+            Line from = line_at(l, y, z), to = old_line(t, y, z);
+            memcpy(to.dual, from.dual, (l->narrow ? 4 : 6) * n);
+            if (z == t->z0 - BEFORE) continue; /* only a divergence reads this far */
+            memcpy(to.ahead, from.ahead, (l->narrow ? 1 : 4) * n);
+            memcpy(to.x, from.x, (l->narrow ? 2 : 4) * n);
+            if (l->narrow) memcpy(to.units, from.units, 2 * sizeof(float));
         }
 }
 
-INLINE vec load_dual(const int16_t *from, const idx count) {
+INLINE Slope slope_at(const State *s, idx y, idx z) {
+    if (!s->gradient) return (Slope){0};
+    return (Slope){at(s->gradient, y, z), at(s->gradient_units, y, z), s->gradient->strides[2]};
+}
+
+/* The volume after the gradient step, and the volume before it. */
+INLINE vec load_v(const State *s, Line line, Slope g, idx i, const idx count, const int narrow) {
+    if (!narrow) return load_clipped((float *)line.ahead + i, 0, count);
+    idx piece = (size_t)i / PIECE * g.stride;
+    vec counts = widened(*(const shorts *)(g.counts + piece + (size_t)i % PIECE * 2));
+    return narrow_ahead(line, i) - counts * (s->step * *(const float *)(g.units + piece));
+}
+
+INLINE vec load_x(Line line, idx i, const idx count, const int narrow) {
+    return narrow ? narrow_x(line, i) : load_clipped((float *)line.x + i, 0, count);
+}
+
+/* A narrow dual has its three components in ten bits each of one word. */
+INLINE vec load_dual(const void *dual, int c, idx n, idx i, const idx count, const int narrow) {
+    if (narrow) return as_floats((ivec)(*(const words *)((int32_t *)dual + i) << (22 - 10 * c)) >> 22);
+    const int16_t *from = (const int16_t *)dual + c * n + i;
     if (count == LANES) return widened(*(const shorts *)from); /* GCC 8 splits a memcpy */
     shorts values = {0};
     memcpy(&values, from, count * sizeof(int16_t));
     return widened(values);
 }
 
-INLINE void store_dual(int16_t *to, const idx count, vec value) {
-    shorts values = rounded(value);
-    if (count == LANES) *(shorts *)to = values;
-    else memcpy(to, &values, count * sizeof(int16_t));
+INLINE void store_dual(const State *s, void *dual, const vec p[3], idx i, const idx count,
+                       const int narrow) {
+    const idx n = s->lines.n;
+    words word = {0};
+    UNROLLED for (int c = 0; c < 3; c++) {
+        word |= ((words)((p[c] + s->dither) + NEAREST) & 1023) << 10 * c;
+        if (narrow) continue;
+        shorts values = rounded(p[c]);
+        if (count == LANES) *(shorts *)((int16_t *)dual + c * n + i) = values;
+        else memcpy((int16_t *)dual + c * n + i, &values, count * sizeof(int16_t));
+    }
+    if (narrow) *(words *)((int32_t *)dual + i) = word;
 }
 
 /* `now`, moved up a lane to make room for the last of `*before`, which it then becomes. */
@@ -103,142 +116,204 @@ INLINE vec shifted(vec *before, vec now) {
         __VA_ARGS__                                             \
     }
 
-/* u = max(v + weight div p, floor) - momentum x, with u[n] repeating u[n - 1] */
-NOT_INLINED void trial(Step s, idx n, Line old, const int16_t *py_before, const int16_t *pz_before,
-                       float *u) {
+INLINE void trial_line(const State s, Line old, Slope g, const void *y_before, const void *z_before,
+                       float *u, const int narrow) {
+    const idx n = s.lines.n;
     vec px_before = {0};
     EACH_VECTOR(n,
-        vec px = load_dual(old.dual + X * n + i, count), divergence = px - shifted(&px_before, px);
-        divergence += load_dual(old.dual + Y * n + i, count) - load_dual(py_before + i, count);
-        divergence += load_dual(old.dual + Z * n + i, count) - load_dual(pz_before + i, count);
-        vec value = at_least(load_clipped(old.v + i, 0, count) + s.weight * divergence, s.floor);
-        store(u + i, value - s.momentum * load_clipped(old.x + i, 0, count));
+#define DUAL(line, c) load_dual(line, c, n, i, count, narrow)
+        vec px = DUAL(old.dual, X), divergence = px - shifted(&px_before, px);
+        divergence += DUAL(old.dual, Y) - DUAL(y_before, Y);
+        divergence += DUAL(old.dual, Z) - DUAL(z_before, Z);
+        vec value = at_least(load_v(&s, old, g, i, count, narrow) + s.weight * divergence, s.floor);
+        store(u + i, value - s.momentum * load_x(old, i, count, narrow));
     )
     u[n] = u[n - 1];
 }
 
-/* p = shorten(p + gain grad u), stored in `new_dual` if given, and in the tile the new x and v. `py`
- * and `pz` hold those components of the lines before this one, and are given this line's. `lines`
- * is u on this line, then the next in y, z. */
-NOT_INLINED void update(Step s, idx n, Line line, Line ahead, const float *const lines[3],
-                        float *py, float *pz, int16_t *new_dual, double sums[2], int inside) {
-    const float *u[3] = {lines[0], lines[1], lines[2]};
+/* u = max(v + weight div p, floor) - momentum x, with u[n] repeating u[n - 1]. It is given the duals
+ * of the lines before this one. */
+NOT_INLINED void trial(const State *s, Line old, Slope g, const void *y_before, const void *z_before,
+                       float *u) {
+    float units[2] = {s->lines.narrow ? old.units[0] : 0, s->lines.narrow ? old.units[1] : 0};
+    old.units = units; /* which the stores cannot alias */
+    if (s->lines.narrow) trial_line(*s, old, g, y_before, z_before, u, 1);
+    else trial_line(*s, old, g, y_before, z_before, u, 0);
+}
+
+/* What `update` is given besides a line. `py` and `pz` hold those components of the lines before it,
+ * and are given its own. `u` is on this line, and then on the next in y and in z. */
+typedef struct {
+    const float *u[3];
+    float *py, *pz, *fresh; /* `fresh` has room for two lines */
+    Line upcoming;
+    Slope slope, upcoming_slope;
+    int stores_dual, stores_x;
+} Front;
+
+INLINE float top_of(ivec bits) {
+    int32_t top = 0;
+#pragma omp simd reduction(max : top)
+    for (int lane = 0; lane < LANES; lane++) top = MAX(top, bits[lane]);
+    return (Unit){top}.value;
+}
+
+/* Rounds the new x and step, which are `fresh`, and leaves the new `ahead` in place of x. */
+INLINE void store_narrow(Line line, float *fresh, idx n, float momentum, ivec tops[2]) {
+    float units[2] = {top_of(tops[0]) / 32767, top_of(tops[1]) / 127}, inverse[2];
+    for (int i = 0; i < 2; i++) inverse[i] = units[i] > 1e-35f ? 1 / units[i] : 0;
+    line.units[0] = units[0], line.units[1] = units[1] *= momentum, line.units = units;
+    for (idx i = 0; i < n; i += LANES) {
+        *(shorts *)((int16_t *)line.x + i) = rounded(load(fresh + i) * inverse[0]);
+        *(bytes *)((int8_t *)line.ahead + i) = rounded_bytes(load(fresh + line_floats(n) + i) * inverse[1]);
+        store(fresh + i, narrow_ahead(line, i));
+    }
+}
+
+INLINE void update_line(const State s, Line line, const Front f, double sums[2], const int narrow) {
+    const idx n = s.lines.n;
+    float units[2] = {narrow && f.stores_x ? line.units[0] : 0, narrow && f.stores_x ? line.units[1] : 0};
+    const Line old = {line.ahead, line.x, line.dual, units};
     vec px_before = {0}, change = {0}, size = {0};
+    ivec tops[2] = {{0}, {0}};
     EACH_VECTOR(n,
-        prefetch(ahead.v + i, 1), prefetch(ahead.x + i, 1);
-        prefetch((float *)(ahead.dual + 3 * i), 3 * LANES / 2);
-        vec here = load(u[0] + i), next[3] = {load(u[1] + i), load(u[2] + i), load(u[0] + i + 1)};
+        prefetch((float *)f.upcoming.ahead + (narrow ? i / 4 : i), 1);
+        prefetch((float *)f.upcoming.x + (narrow ? i / 2 : i), 1);
+        prefetch((float *)f.upcoming.dual + (narrow ? i : 3 * i / 2), narrow ? 1 : 3 * LANES / 2);
+        if (narrow) prefetch((float *)f.upcoming_slope.counts + i / 2 + i / 64, 1);
+        vec here = load(f.u[0] + i), next[3] = {load(f.u[1] + i), load(f.u[2] + i), load(f.u[0] + i + 1)};
         vec p[3], negative = {0}; /* the squared length, so that `at_least` can keep it finite */
         UNROLLED for (int c = 0; c < 3; c++) {
-            p[c] = load_dual(line.dual + c * n + i, count) + s.gain * (next[c] - here);
+            p[c] = DUAL(line.dual, c) + s.gain * (next[c] - here);
             negative -= p[c] * p[c];
         }
-        vec shrink = over_root(UNIT, at_least(-at_least(negative, -1e37f), UNIT * UNIT));
+        vec shrink = over_root(s.unit, at_least(-at_least(negative, -1e37f), s.unit * s.unit));
         UNROLLED for (int c = 0; c < 3; c++) p[c] *= shrink;
         vec divergence = p[X] - shifted(&px_before, p[X]);
-        divergence += (p[Y] - load(py + i)) + (p[Z] - load(pz + i));
-        store(py + i, p[Y]), store(pz + i, p[Z]);
-        if (!new_dual) continue;
-        UNROLLED for (int c = 0; c < 3; c++) store_dual(new_dual + c * n + i, count, p[c]);
-        if (!inside) continue;
-        vec value = at_least(load_clipped(line.v + i, 0, count) + s.weight * divergence, s.floor);
+        divergence += (p[Y] - load(f.py + i)) + (p[Z] - load(f.pz + i));
+        store(f.py + i, p[Y]), store(f.pz + i, p[Z]);
+        if (f.stores_dual) store_dual(&s, line.dual, p, i, count, narrow);
+        if (!f.stores_x) continue;
+        vec value = at_least(load_v(&s, old, f.slope, i, count, narrow) + s.weight * divergence, s.floor);
         for (idx lane = count; lane < LANES; lane++) value[lane] = 0;
-        vec step = value - load_clipped(line.x + i, 0, count);
-        store_clipped(line.x + i, 0, count, value);
-        store_clipped(line.v + i, 0, count, value + s.momentum * step);
+        vec step = value - load_x(old, i, count, narrow);
         change += step * step, size += value * value;
+        if (narrow) {
+            store(f.fresh + i, value), store(f.fresh + line_floats(n) + i, step);
+            tops[0] = larger(tops[0], (ivec)value & INT32_MAX);
+            tops[1] = larger(tops[1], (ivec)step & INT32_MAX);
+        } else {
+            store_clipped((float *)line.x + i, 0, count, value);
+            store_clipped((float *)line.ahead + i, 0, count, value + s.momentum * step);
+        }
     )
+    if (narrow && f.stores_x) store_narrow(line, f.fresh, n, s.momentum, tops);
     sums[0] += total(change), sums[1] += total(size);
 }
 
-static void step_tile(const Tile *t, Step s, float *work, const Reader *reader, double sums[2]) {
-    idx n = t->n, pitch = line_floats(n);
-    idx before = t->u_before->shape[0], after = t->u_after->shape[0];
-    idx y_start = -(before > 0), y_end = t->rows + (after > 0);
-    idx y_first = MAX(t->y0 - 1, y_start), y_last = MIN(t->y1, t->rows - 1);
-    idx z_first = MAX(t->z0 - 1, 0), depth = MIN(t->z1 + 1, t->nz) - z_first;
+/* p = shorten(p + gain grad u), and from it the new x and `ahead`. */
+NOT_INLINED void update(const State *s, Line line, const Front *f, double sums[2]) {
+    if (s->lines.narrow) update_line(*s, line, *f, sums, 1);
+    else update_line(*s, line, *f, sums, 0);
+}
+
+INLINE void copy_u(float *u, const Py_buffer *row, idx z, idx n) {
+    memcpy(u, at(row, 0, z), n * sizeof(float));
+    u[n] = u[n - 1];
+}
+
+/* Float rows [1, z, x], any of which may be missing. LAST is the band's own last row of u. */
+enum { FIRST_U, FIRST_PY, LAST_U, NEXT_U, END_U, END_PY, EDGES };
+
+static void step_tile(const Tile *t, Py_buffer *edges[EDGES], float *work, const Reader *reader,
+                      double sums[2]) {
+    const State *s = &t->s;
+    idx n = s->lines.n, nz = s->lines.nz, pitch = line_floats(n);
+    idx y_end = t->rows + (edges[NEXT_U] || s->lines.count > t->rows);
+    idx z_first = MAX(t->z0 - 1, 0), depth = MIN(t->z1 + 1, nz) - z_first;
     memset(work, 0, work_floats(t->z1 - t->z0, n) * sizeof(float));
     /* u is a ring of one line more than a row has: the new line takes the place of a used one. */
-    float *zero = work, *pz = work + pitch, *py = work + 2 * pitch, *ring = py + depth * pitch;
+    float *zero = work, *pz = work + 2 * pitch, *fresh = pz + pitch, *py = fresh + 2 * pitch;
+    float *ring = py + depth * pitch;
+    for (idx k = 0; k < depth && edges[FIRST_PY]; k++) copy_u(py + k * pitch, edges[FIRST_PY], z_first + k, n);
 #define RING_LINE(back) (ring + (turn + depth + 1 - (back)) % (depth + 1) * pitch)
-    for (idx y = y_first, turn = 0; y <= t->y1; y++) {
+    for (idx y = 0, turn = 0; y <= t->rows; y++) {
+        Py_buffer *given = y == t->rows ? edges[NEXT_U] : y == t->rows - 1 ? edges[LAST_U] : NULL;
+        if (!y && edges[FIRST_U]) given = edges[FIRST_U];
         memset(pz, 0, pitch * sizeof(float));
         for (idx k = 0, z = z_first; k < depth; k++, z++, turn++) {
-            if (y + 1 < before || (y >= y_end - after && y < y_end)) {
-                float *u = RING_LINE(0), *given = y + 1 < before ? at(t->u_before, y + 1, z)
-                                                                 : at(t->u_after, y - y_end + after, z);
-                memcpy(u, given, n * sizeof(float));
-                u[n] = u[n - 1];
-            } else if (y < y_end)
-                trial(s, n, old_line(t, y, z),
-                      y > y_start ? old_line(t, y - 1, z).dual + Y * n : (int16_t *)zero,
-                      z > 0 ? old_line(t, y, z - 1).dual + Z * n : (int16_t *)zero, RING_LINE(0));
-            if (y == y_first || z == t->z1) continue;
-            const float *u[3] = {RING_LINE(depth), RING_LINE(y < y_end ? 0 : depth),
-                                 RING_LINE(z + 1 < t->nz ? depth - 1 : depth)};
-            idx y_ahead = MIN(y + (k + 2) / depth, y_last);
-            Line line = old_line(t, y - 1, z),
-                 ahead = old_line(t, y_ahead, z_first + (k + 2) % depth);
-            int inside = in_tile(t, y - 1, z);
-            int16_t *new_dual = inside ? line.dual : NULL;
-            if (!y && z >= t->z0 && t->new_dual_before->len) new_dual = at(t->new_dual_before, 0, z);
-            update(s, n, line, ahead, u, py + k * pitch, pz, new_dual, sums, inside);
-            if (inside && reader) reader->read(reader, y - 1, z, line.v, n);
+            if (given) copy_u(RING_LINE(0), given, z, n);
+            else if (y < y_end)
+                trial(s, old_line(t, y, z), slope_at(s, y, z), y ? old_line(t, y - 1, z).dual : zero,
+                      z ? old_line(t, y, z - 1).dual : zero, RING_LINE(0));
+            if (!y || z == t->z1) continue;
+            idx y_up = MIN(y + (k + 2) / depth, s->lines.count - 1), z_up = z_first + (k + 2) % depth;
+            int inside = z >= t->z0;
+            Front front = {{RING_LINE(depth), RING_LINE(y < y_end ? 0 : depth),
+                            RING_LINE(z + 1 < nz ? depth - 1 : depth)},
+                           py + k * pitch, pz, fresh, old_line(t, y_up, z_up), slope_at(s, y - 1, z),
+                           slope_at(s, y_up, z_up), inside, inside};
+            Line line = old_line(t, y - 1, z);
+            update(s, line, &front, sums);
+            if (inside && reader) reader->read(reader, y - 1, z, s->lines.narrow ? fresh : line.ahead, n);
+            if (inside && y == t->rows && edges[END_U] && edges[END_PY]) {
+                memcpy(at(edges[END_U], 0, z), RING_LINE(0), n * sizeof(float));
+                memcpy(at(edges[END_PY], 0, z), front.py, n * sizeof(float));
+            }
         }
     }
 }
 
-/* Reads (v, x, dual). */
-static Block take_block(Arrays *a, PyObject *arrays) {
-    PyObject *v = NULL, *x = NULL, *dual = NULL;
-    a->failed = a->failed || !PyArg_ParseTuple(arrays, "OOO", &v, &x, &dual);
-    Block b = {TAKE(a, v, WRITE, "f", 1, ANY, ANY, ANY)};
-    idx *shape = b.v->shape;
-    b.x = TAKE(a, x, WRITE, "f", 1, shape[0], shape[1], shape[2]);
-    b.dual = TAKE(a, dual, WRITE, "h", 2, shape[0], shape[1], 3, shape[2]);
-    return b;
+/* Reads (lines, (gradient, its units) or None, (weight, momentum, nonnegative, step, dither)). */
+static State take_state(Arrays *a, PyObject *description) {
+    PyObject *lines = NULL, *slopes = NULL, *gradient = NULL, *units = NULL;
+    double weight = 0;
+    int nonnegative = 0;
+    State s = {0};
+    a->failed = a->failed || !PyArg_ParseTuple(description, "OO(dfpff)", &lines, &slopes, &weight,
+                                               &s.momentum, &nonnegative, &s.step, &s.dither);
+    const Lines l = s.lines = take_lines(a, lines, WRITE);
+    require(a, l.dual && l.count && l.n, "state");
+    if (l.narrow && !a->failed) {
+        a->failed = !PyArg_ParseTuple(slopes, "OO", &gradient, &units);
+        s.gradient = TAKE(a, gradient, READ, "h", 1, l.count, l.nz, (l.n + PIECE - 1) / PIECE, PIECE);
+        s.gradient_units = TAKE(a, units, READ, "f", 0, l.count, l.nz, s.gradient->shape[2]);
+        require(a, l.n <= PIECE || s.gradient->strides[2] == s.gradient_units->strides[2], "units");
+    }
+    s.unit = l.narrow ? 511 : 32767, s.weight = weight / s.unit;
+    s.gain = weight > 1e-25 ? DUAL_STEP * s.unit / weight : 0, s.floor = nonnegative ? 0 : -INFINITY;
+    return s;
 }
 
-/* Reads (weight, momentum, nonnegative), as a converter of `PyArg_ParseTuple`. */
-static int take_step(PyObject *settings, Step *s) {
-    double weight, momentum;
-    int nonnegative;
-    if (!PyArg_ParseTuple(settings, "ddp", &weight, &momentum, &nonnegative)) return 0;
-    *s = (Step){weight / UNIT, weight > 1e-25 ? DUAL_STEP * UNIT / weight : 0,
-                nonnegative ? 0 : -INFINITY, momentum};
-    return 1;
+static Py_buffer *take_row(Arrays *a, const State *s, PyObject *row) {
+    return row == Py_None ? NULL : TAKE(a, row, WRITE, "f", 1, 1, s->lines.nz, s->lines.n);
 }
 
-/* Reads ((block, u_before, dual_before, new_dual_before, u_after), (y0, y1, z0, z1), rim). */
+/* Reads (state, rows, z0, z1, rim). */
 static Tile take_tile(Arrays *a, PyObject *description) {
-    PyObject *own = NULL, *before = NULL, *dual = NULL, *new_dual = NULL, *after = NULL, *rim = NULL;
+    PyObject *state = NULL, *rim = NULL;
     Tile t = {0};
-    a->failed = !PyArg_ParseTuple(description, "(OOOOO)(nnnn)O", &own, &before, &dual, &new_dual,
-                                  &after, &t.y0, &t.y1, &t.z0, &t.z1, &rim);
-    t.own = take_block(a, own);
-    t.rows = t.own.v->shape[0], t.nz = t.own.v->shape[1], t.n = t.own.v->shape[2];
-    t.u_before = TAKE(a, before, READ, "f", 1, ANY, t.nz, t.n);
-    t.dual_before = TAKE(a, dual, READ, "h", 2, t.u_before->shape[0] > 0, t.nz, 3, t.n);
-    t.new_dual_before = TAKE(a, new_dual, WRITE, "h", 2, ANY, t.nz, 3, t.n);
-    t.u_after = TAKE(a, after, READ, "f", 1, ANY, t.nz, t.n);
-    require(a, t.u_before->shape[0] <= 2 && t.u_after->shape[0] <= 2, "halo");
+    a->failed = !PyArg_ParseTuple(description, "OnnnO", &state, &t.rows, &t.z0, &t.z1, &rim);
+    t.s = take_state(a, state);
+    require(a, 0 < t.rows && t.rows <= t.s.lines.count, "tile");
+    require(a, 0 <= t.z0 && t.z0 < t.z1 && t.z1 <= t.s.lines.nz, "tile");
+    if (rim == Py_None) return t;
     Py_buffer *space = TAKE(a, rim, WRITE, "B", 1, ANY);
     t.rim = space->buf;
-    require(a, t.n > 0 && 0 <= t.y0 && t.y0 < t.y1 && t.y1 <= t.rows, "tile");
-    require(a, 0 <= t.z0 && t.z0 < t.z1 && t.z1 <= t.nz, "tile");
-    require(a, space->len >= rim_bytes(t.y1 - t.y0, t.z1 - t.z0, t.n), "rim");
+    require(a, space->len >= rim_bytes(t.rows, t.s.lines.n), "rim");
     return t;
 }
 
 static PyObject *py_tv_sizes(PyObject *self, PyObject *args) {
     idx rows, depth, n;
     if (!PyArg_ParseTuple(args, "nnn", &rows, &depth, &n)) return NULL;
-    return Py_BuildValue("nn", rim_bytes(rows, depth, n), work_floats(depth, n));
+    return Py_BuildValue("nn", rim_bytes(rows, n), work_floats(depth, n));
 }
 
 static PyObject *py_tv_save_rim(PyObject *self, PyObject *args) {
     Arrays a = {0};
     Tile t = take_tile(&a, args);
+    require(&a, t.rim != NULL, "rim");
     if (a.failed) return finish(&a);
     PyThreadState *thread = PyEval_SaveThread();
     save_rim(&t);
@@ -246,43 +321,73 @@ static PyObject *py_tv_save_rim(PyObject *self, PyObject *args) {
     return finish(&a);
 }
 
-/* Writes u for the first row of a block, given the dual of the row before it, if there is one. */
+/* Writes u for a tile's first row, given the dual of the row before it, if there is one. */
 static PyObject *py_tv_trial(PyObject *self, PyObject *args) {
-    PyObject *block, *dual, *out, *work;
-    Step s;
-    if (!PyArg_ParseTuple(args, "OOOOO&", &block, &dual, &out, &work, take_step, &s)) return NULL;
+    PyObject *tile, *lines_before, *out, *work;
+    if (!PyArg_ParseTuple(args, "OOOO", &tile, &lines_before, &out, &work)) return NULL;
     Arrays a = {0};
-    Block b = take_block(&a, block);
-    idx nz = b.v->shape[1], n = b.v->shape[2];
-    Py_buffer *before = TAKE(&a, dual, READ, "h", 2, ANY, nz, 3, n);
-    Py_buffer *row = TAKE(&a, out, WRITE, "f", 1, 1, nz, n);
-    float *u = take_work(&a, work, 2 * line_floats(n));
-    require(&a, b.v->len > 0, "block");
+    Tile t = take_tile(&a, tile);
+    const Lines *l = &t.s.lines, before = lines_before == Py_None ? *l : take_lines(&a, lines_before, READ);
+    Py_buffer *row = take_row(&a, &t.s, out);
+    float *u = take_work(&a, work, 3 * line_floats(l->n));
+    require(&a, row && before.dual && before.count && before.nz == l->nz && before.n == l->n &&
+                    before.narrow == l->narrow, "rows");
     if (a.failed) return finish(&a);
     PyThreadState *thread = PyEval_SaveThread();
-    int16_t *zero = memset(u + line_floats(n), 0, n * sizeof(int16_t));
-    for (idx z = 0; z < nz; z++) {
-        trial(s, n, block_line(b, 0, z), before->len ? (int16_t *)at(before, 0, z) + Y * n : zero,
-              z ? block_line(b, 0, z - 1).dual + Z * n : zero, u);
-        memcpy(at(row, 0, z), u, n * sizeof(float));
+    void *zero = memset(u + line_floats(l->n), 0, 2 * line_floats(l->n) * sizeof(float));
+    for (idx z = t.z0; z < t.z1; z++) {
+        trial(&t.s, line_at(l, 0, z), slope_at(&t.s, 0, z),
+              lines_before == Py_None ? zero : line_at(&before, 0, z).dual,
+              z ? line_at(l, 0, z - 1).dual : zero, u);
+        memcpy(at(row, 0, z), u, l->n * sizeof(float));
+    }
+    PyEval_RestoreThread(thread);
+    return finish(&a);
+}
+
+/* Writes the new dual along y of a tile's first row, given u there and on the next row. */
+static PyObject *py_tv_dual(PyObject *self, PyObject *args) {
+    PyObject *tile, *own, *next, *out, *work;
+    int stores;
+    if (!PyArg_ParseTuple(args, "OOOOpO", &tile, &own, &next, &out, &stores, &work)) return NULL;
+    Arrays a = {0};
+    Tile t = take_tile(&a, tile);
+    Py_buffer *rows[3] = {take_row(&a, &t.s, own), take_row(&a, &t.s, next), take_row(&a, &t.s, out)};
+    idx n = t.s.lines.n, pitch = line_floats(n);
+    float *u = take_work(&a, work, 5 * pitch);
+    require(&a, rows[0] && rows[1] && rows[2], "rows");
+    if (a.failed) return finish(&a);
+    PyThreadState *thread = PyEval_SaveThread();
+    memset(u, 0, 5 * pitch * sizeof(float));
+    for (idx z = t.z0; z < t.z1; z++) {
+        Line line = line_at(&t.s.lines, 0, z);
+        copy_u(u, rows[0], z, n), copy_u(u + pitch, rows[1], z, n);
+        copy_u(u + 2 * pitch, rows[0], MIN(z + 1, t.s.lines.nz - 1), n);
+        Front front = {{u, u + pitch, u + 2 * pitch}, u + 3 * pitch, u + 4 * pitch, NULL, line,
+                       .upcoming_slope = {(char *)u}, .stores_dual = stores};
+        update(&t.s, line, &front, (double[2]){0});
+        memcpy(at(rows[2], 0, z), front.py, n * sizeof(float));
     }
     PyEval_RestoreThread(thread);
     return finish(&a);
 }
 
 static PyObject *py_tv_step(PyObject *self, PyObject *args) {
-    PyObject *tile, *work;
+    PyObject *tile, *e[EDGES], *work;
     Reader *reader;
-    double sums[2] = {0, 0};
-    Step s;
-    if (!PyArg_ParseTuple(args, "OOO&O&", &tile, &work, take_step, &s, take_reader, &reader))
+    if (!PyArg_ParseTuple(args, "O(OOOOOO)OO&", &tile, e, e + 1, e + 2, e + 3, e + 4, e + 5, &work,
+                          take_reader, &reader))
         return NULL;
     Arrays a = {0};
     Tile t = take_tile(&a, tile);
-    float *space = take_work(&a, work, work_floats(t.z1 - t.z0, t.n));
+    Py_buffer *edges[EDGES];
+    for (int i = 0; i < EDGES; i++) edges[i] = take_row(&a, &t.s, e[i]);
+    float *space = take_work(&a, work, work_floats(t.z1 - t.z0, t.s.lines.n));
+    require(&a, t.rim != NULL, "rim");
     if (a.failed) return finish(&a);
+    double sums[2] = {0, 0};
     PyThreadState *thread = PyEval_SaveThread();
-    step_tile(&t, s, space, reader, sums);
+    step_tile(&t, edges, space, reader, sums);
     PyEval_RestoreThread(thread);
     Py_DECREF(finish(&a));
     return Py_BuildValue("dd", sums[0], sums[1]);

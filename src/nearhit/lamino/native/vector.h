@@ -9,6 +9,7 @@ typedef float vec __attribute__((vector_size(4 * LANES)));
 typedef int32_t ivec __attribute__((vector_size(4 * LANES), may_alias));
 typedef float unaligned __attribute__((vector_size(4 * LANES), may_alias, aligned(4)));
 typedef int16_t shorts __attribute__((vector_size(2 * LANES), may_alias, aligned(2)));
+typedef int8_t bytes __attribute__((vector_size(LANES), may_alias, aligned(1)));
 
 INLINE vec load(const float *from) { return *(const unaligned *)from; }
 INLINE void store(float *to, vec value) { *(unaligned *)to = value; }
@@ -59,13 +60,15 @@ INLINE void transpose(vec rows[LANES]) {
     }
 }
 
-/* Four operations that compilers don't find x86's single instructions for. `at_least` keeps a NaN.
- */
+/* Operations that compilers don't find x86's single instructions for. `at_least` keeps a NaN. */
 #if defined(__x86_64__) && LANES > 4
 #include <immintrin.h>
 #if LANES == 16
 INLINE vec widened(shorts s) { return _mm512_cvtepi32_ps(_mm512_cvtepi16_epi32((__m256i)s)); }
 INLINE shorts rounded(vec v) { return (shorts)_mm512_cvtsepi32_epi16(_mm512_cvtps_epi32(v)); }
+INLINE vec widened_bytes(bytes b) { return _mm512_cvtepi32_ps(_mm512_cvtepi8_epi32((__m128i)b)); }
+INLINE bytes rounded_bytes(vec v) { return (bytes)_mm512_cvtsepi32_epi8(_mm512_cvtps_epi32(v)); }
+INLINE vec as_floats(ivec whole) { return _mm512_cvtepi32_ps((__m512i)whole); }
 INLINE vec at_least(vec v, float floor) { return _mm512_max_ps(_mm512_set1_ps(floor), v); }
 INLINE vec rough_inverse_root(vec v) { return _mm512_rsqrt14_ps(v); }
 #else
@@ -75,6 +78,13 @@ INLINE shorts rounded(vec v) {
     return (shorts)_mm_packs_epi32(_mm256_castsi256_si128(whole),
                                    _mm256_extracti128_si256(whole, 1));
 }
+INLINE vec widened_bytes(bytes b) {
+    return _mm256_cvtepi32_ps(_mm256_cvtepi8_epi32(_mm_cvtsi64_si128((int64_t)b)));
+}
+INLINE bytes rounded_bytes(vec v) {
+    return (bytes)_mm_cvtsi128_si64(_mm_packs_epi16((__m128i)rounded(v), _mm_setzero_si128()));
+}
+INLINE vec as_floats(ivec whole) { return _mm256_cvtepi32_ps((__m256i)whole); }
 INLINE vec at_least(vec v, float floor) { return _mm256_max_ps(_mm256_set1_ps(floor), v); }
 INLINE vec rough_inverse_root(vec v) { return _mm256_rsqrt_ps(v); }
 #endif
@@ -89,6 +99,12 @@ INLINE shorts rounded(vec v) {
     ivec whole = (ivec){v[0], v[1], v[2], v[3]} - 32768;
     return (shorts){whole[0], whole[1], whole[2], whole[3]};
 }
+INLINE vec widened_bytes(bytes b) { return (vec){b[0], b[1], b[2], b[3]}; }
+INLINE bytes rounded_bytes(vec v) {
+    shorts s = rounded(v);
+    return (bytes){s[0], s[1], s[2], s[3]};
+}
+INLINE vec as_floats(ivec whole) { return (vec){whole[0], whole[1], whole[2], whole[3]}; }
 INLINE vec at_least(vec v, float floor) {
     ivec below = v < floor;
     return (vec)(((ivec)v & ~below) | ((ivec)(floor - (vec){0}) & below));

@@ -23,13 +23,13 @@ opposite, weighting the data alone joins each pair into one whole view, and the 
 
 import math
 from functools import cached_property
+from typing import Any
 
 import numpy as np
 
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.native import builds
 from nearhit.lamino.native.fft import Fft
-from nearhit.lamino.operators import rounded
 from nearhit.lamino.operators.gridding import Gridding, plane_tables, plane_work
 from nearhit.lamino.operators.lipschitz import lipschitz
 from nearhit.lamino.operators.spectra import (
@@ -43,6 +43,8 @@ from nearhit.lamino.scratch import release, scratch
 
 _SYMMETRY_PIXELS = 2e-3  # how far a point n pixels from the axis may be from its mirror image
 _JOIN = 0.5  # the same, for views that are joined
+_RUN = 64  # the columns in a port's piece
+_LEAST_ROUGH = 256  # a narrower plane stays in the processor's caches, so rounding gains nothing
 _OFFSET_NORM = 2  # the most that a column of an offset scan counts
 
 
@@ -82,31 +84,27 @@ class Planes:
         blocks = fft.length // lanes + 1 if self._paired else size // lanes
         self.kernel_shape = (blocks, int(columns.max()) + 1, lanes)
         joined = not geometry.tilt and _same_angles(self._angles, self._angles + np.pi, _JOIN / n)
-        self._convolves = joined or not geometry.offset_scan
-        if not self._convolves:
+        self._is_large = n >= _LEAST_ROUGH
+        self.convolves = joined or not geometry.offset_scan
+        if not self.convolves:
             self.kernel_shape = (1, 1, lanes)
 
     @cached_property
     def lipschitz(self) -> float:
         """The norm of the whole normal operator."""
-        return lipschitz(self.geometry) * (1 if self._convolves else _OFFSET_NORM)
+        return lipschitz(self.geometry) * (1 if self.convolves else _OFFSET_NORM)
 
     @property
     def norm(self) -> float:
         """The same bound in the units of planes."""
         return self.lipschitz * math.cos(self.geometry.tilt)
 
-    @property
-    def rounds(self) -> bool:
-        """Whether `apply` takes `rounded` planes, and they are large enough to gain by it."""
-        return self._convolves and rounded.pays(self.geometry.n)
-
     def kernel(self, p: int, out: np.ndarray) -> None:
         """Write what `apply` needs for plane `p` to `out`, a float32 array of `kernel_shape`.
 
         The layout suits this processor's vectors, so a kernel must not move between machines.
         """
-        if not self._convolves:
+        if not self.convolves:
             out[:] = p
         elif self.geometry.tilt:
             self._make_kernel(p, out)
@@ -126,14 +124,17 @@ class Planes:
 
     def apply(self, kernel: np.ndarray, plane: np.ndarray, rough: bool = False) -> None:
         """Replace `plane` by `backproject(project(plane))`, if `rough` perhaps only to 16 bits."""
-        if not self._convolves:
+        if self.convolves:
+            self.convolve(kernel, plane[::-1], rough)
+        else:
             p = int(kernel.flat[0])
             self.backproject(p, self.project(p, plane), plane)
-            return
+
+    def convolve(self, kernel: np.ndarray, plane: object, rough: bool) -> None:
+        """`apply` on a plane upside down, or from one port to another. Only if it `convolves`."""
         release("grid", "quadrant")  # set-up is over, and they are five times a plane's size
-        work = plane_work(self.geometry.n, self._fft)
-        rough = rough and self.rounds
-        self._native.convolve(self._convolution, plane[::-1], work, kernel, *self._columns, rough)
+        work, rough = plane_work(self.geometry.n, self._fft), rough and self._is_large
+        self._native.convolve(self._convolution, plane, work, kernel, *self._columns, rough)
 
     def backproject(self, p: int, spectrum: np.ndarray, out: np.ndarray) -> None:
         """Weight plane `p`'s `[angle, column]` spectrum and apply the adjoint of `project`."""
@@ -142,19 +143,18 @@ class Planes:
             spectrum, weights = self._weigh_by_column(spectrum), self._unweighted
         self._gridding.from_lines(self._angles, self._offsets[p], spectrum, weights, out[::-1])
 
-    def project(self, p: int, plane: np.ndarray) -> np.ndarray:
-        """Plane `p`'s `[angle, column]` spectrum, unweighted."""
-        return self._gridding.to_lines(
-            self._angles, self._offsets[p], self._unweighted, plane[::-1]
-        )
+    def project(self, p: int, plane: Any) -> np.ndarray:
+        """Plane `p`'s `[angle, column]` spectrum, unweighted. The plane may be a port."""
+        plane = plane[::-1] if isinstance(plane, np.ndarray) else (plane, plane)
+        return self._gridding.to_lines(self._angles, self._offsets[p], self._unweighted, plane)
 
     def _weigh_by_column(self, spectrum: np.ndarray) -> np.ndarray:
         from scipy import fft  # slow to import, but several times as fast as NumPy's on many rows
 
         g = self.geometry
         phases, shares = column_phases(g), column_shares(g).astype(np.float32)
-        before = shares if self._convolves else np.sqrt(shares)
-        after = 1 if self._convolves else before
+        before = shares if self.convolves else np.sqrt(shares)
+        after = 1 if self.convolves else before
         lines = spectrum * phases.conj()
         for by_column, factors in (before, misfit_weights(g).astype(np.float32)), (after, phases):
             lines = fft.ifft(lines, overwrite_x=True)
@@ -204,6 +204,23 @@ class Planes:
             (angles, phases(angles), columns)
             for angles, columns in list(both)[: 2 - self._mirrored]
         ]
+
+
+def piece_width(n: int) -> int:
+    """The values in a plane's row as ports take it: 64 real parts, 64 imaginary, and so on."""
+    return 2 * (n + -n % _RUN)
+
+
+def from_pieces(pieces: np.ndarray) -> np.ndarray:
+    """A new plane, from its rows as ports take them."""
+    n = len(pieces)
+    return pieces.reshape(n, -1, 2, _RUN).swapaxes(1, 2).reshape(n, 2, -1)[..., :n].copy()
+
+
+def to_pieces(plane: np.ndarray, out: np.ndarray) -> None:
+    n = len(plane)
+    padded = np.pad(plane, ((0, 0), (0, 0), (0, -n % _RUN)))
+    out.reshape(n, -1, 2, _RUN)[...] = padded.reshape(n, 2, -1, _RUN).swapaxes(1, 2)
 
 
 def _same_angles(some: np.ndarray, others: np.ndarray, tolerance: float) -> bool:

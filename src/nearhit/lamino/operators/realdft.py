@@ -1,12 +1,20 @@
 """The low frequencies of real columns, for any period: the transform along z, and along rows."""
 
 import math
+from concurrent.futures import Executor
+from itertools import product
+from typing import Any
 
 import numpy as np
 
 from nearhit.lamino.native import builds
 from nearhit.lamino.native.fft import Fft
 from nearhit.lamino.scratch import scratch
+from nearhit.parallel import parallel_map, split, threads_of
+
+_GROUP = 128  # columns that are transformed together, as in `realdft.h`
+_TASKS_PER_THREAD = 6
+_LEAST_VOXELS = 1 << 17  # in a task, so that handing it to a thread is a small part of its time
 
 
 class RealDft:
@@ -14,6 +22,8 @@ class RealDft:
 
     Rows are `[r, samples, n]` and results `[p, r, real or imaginary, n]`. A period that is an FFT
     length costs one FFT; any other costs two longer ones, as a chirp-z transform. Thread-safe.
+
+    The results may be a port (`ports.h`), and the rows the `lines` of a solver's state.
     """
 
     def __init__(self, samples: int, origin: float, period: float, scales: np.ndarray) -> None:
@@ -42,18 +52,47 @@ class RealDft:
         self._forward, self._adjoint = (*tables, gains), (*tables, gains.conj())
         self._work = (builds.DFT_WORK * (fft.length + builds.PANEL_GAP),)
 
-    def forward(self, rows: np.ndarray, wanted: np.ndarray, out: np.ndarray) -> None:
+    def forward(
+        self, rows: Any, wanted: np.ndarray, out: Any, pool: Executor | None = None
+    ) -> None:
         """Write `out[wanted]`, and leave the rest alone."""
         wanted = np.ascontiguousarray(wanted, np.int32)
-        self._native.dft_forward(self._forward, scratch("work", self._work), rows, out, wanted)
+        self._each_box(self._native.dft_forward, self._forward, rows, out, pool, wanted)
 
-    def adjoint(self, planes: np.ndarray, out: np.ndarray) -> None:
+    def adjoint(self, planes: Any, out: np.ndarray) -> None:
         """Write the transpose of `forward`, over all frequencies, to `out`."""
-        self._native.dft_adjoint(self._adjoint, scratch("work", self._work), out, planes)
+        self.descend(planes, None, out, 0.0)
 
     def descend(
-        self, planes: np.ndarray, data_term: np.ndarray, rows: np.ndarray, step: float
+        self,
+        planes: Any,
+        data_term: np.ndarray | None,
+        rows: Any,
+        step: float,
+        total: object = None,
+        pool: Executor | None = None,
     ) -> None:
-        """The gradient step: `rows -= step * (adjoint(planes) - data_term)`."""
-        work = scratch("work", self._work)
-        self._native.dft_adjoint(self._adjoint, work, rows, planes, data_term, step)
+        """The gradient step: `rows -= step * (adjoint(planes) - data_term)`.
+
+        With a port `total`, the bracket is only a change, which the port turns into the gradient.
+        Narrow rows are left for TV to step.
+        """
+        call = self._native.dft_adjoint
+        self._each_box(call, self._adjoint, rows, planes, pool, data_term, total, step)
+
+    def _each_box(
+        self, call: Any, tables: tuple, rows: Any, planes: Any, pool: Executor | None, *more: Any
+    ) -> None:
+        count, samples, n = (rows[0] if isinstance(rows, tuple) else rows).shape
+        n = rows[4] if isinstance(rows, tuple) and len(rows) > 4 else n
+        tasks = min(_TASKS_PER_THREAD * threads_of(pool), count * samples * n // _LEAST_VOXELS)
+        groups = math.ceil(n / _GROUP)
+        ys = split(count, max(min(count, tasks), 1))
+        xs = split(groups, max(min(groups, tasks // len(ys)), 1))
+
+        def run(box: tuple[slice, slice]) -> None:
+            y, x = box
+            bounds = y.start, y.stop, x.start * _GROUP, min(x.stop * _GROUP, n)
+            call((tables, scratch("work", self._work), rows, planes, bounds), *more)
+
+        parallel_map(run, product(ys, xs), pool if tasks > 1 else None)

@@ -1,40 +1,39 @@
-"""FISTA on `|A x - d|² / 2 + weight TV(x)`: its state and its step, for any range of rows.
+"""FISTA on `|A x - d|² / 2 + weight TV(x)`: one step, for any range of rows.
 
-    v = v - size (AᴴA v - Aᴴd)        the gradient step
-    x = prox(v)                       TV and non-negativity, in `tv`
-    v = x + momentum (x - x_old)
+    v = ahead - size (AᴴA ahead - Aᴴd)    the gradient step
+    x = prox(v)                           TV and non-negativity, in `tv`
+    ahead = x + momentum (x - x_old)
 
-A step passes over the state once, a band of rows at a time. TV follows one row behind the gradient
-step, since it needs the next row's. With several bands, TV on one runs beside the gradient step on
-the next.
+A step passes over the state once, a band of rows at a time. TV follows one band behind the gradient
+step, since it needs the next row's, and a `Follower` follows TV. The two boundary rows take their
+gradient step first and their TV last, so the neighbours' rows have the whole pass to arrive.
 
 A `Domain` says where the rows live. `serial` has one for a single process, and `recon` one for a
 node of a job.
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
 from contextlib import AbstractContextManager
-from dataclasses import dataclass, replace
 from functools import partial
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.ztransform import ZTransform
-from nearhit.lamino.solver import tv
+from nearhit.lamino.scratch import scratch
+from nearhit.lamino.solver.state import State
+from nearhit.lamino.solver.tv import Front, Prox
 from nearhit.parallel import Trailer, parallel_map
 
 BEFORE, AFTER = -1, 1
 """The two sides of a domain."""
 
 _GOLDEN = 0.6180339887498949
-_TASKS_PER_THREAD = 8
-_LEAST_VOXELS = 1 << 17  # in a task, so that handing it to a thread is a small part of its time
-_WORTH_SHARING = 1 << 22  # voxels of a band; on less, threads spend longer waking than working
+Item = TypeVar("Item")
 
 
 def momentum(iteration: int) -> float:
@@ -51,6 +50,8 @@ class Domain(Protocol):
     geometry: Geometry
     z: ZTransform
     rows: slice
+    cuts: list[slice]
+    """The bands. If there are several, a row beside a neighbour is a band by itself."""
 
     @property
     def pool(self) -> Executor | None: ...
@@ -61,13 +62,10 @@ class Domain(Protocol):
     def each_tile(self, task: Callable[..., Any], planes: Any, volumes: list[np.ndarray]) -> list:
         """The results of `task` on each few rows of `planes`, unless None, and of the volumes."""
 
-    def each_band(
-        self, planes: Any, arrays: list[np.ndarray]
-    ) -> Iterator[tuple[slice, np.ndarray]]:
-        """Consecutive ranges of rows, each with those rows of `planes`.
-
-        During a range's turn, its rows of the arrays are in memory, and so is the row before them.
-        """
+    def stream(
+        self, items: Sequence[Item], views_of: Callable[[Item], list[np.ndarray]]
+    ) -> Iterator[Item]:
+        """Each item in turn, with its views of the arrays in memory."""
 
     def holding(self, views: list[np.ndarray]) -> AbstractContextManager[None]:
         """Keeps a few rows of the arrays in memory."""
@@ -91,222 +89,174 @@ class Sums(NamedTuple):
     """On the same sample: the squared norm of the last step."""
 
 
+class Gradient(NamedTuple):
+    """Where a step's gradient comes from. See `RealDft.descend`."""
+
+    bands: Callable[[list[int]], Iterator[tuple[Any, object]]]
+    """For each of these bands in turn, its rows of the planes, and the port that totals them."""
+    data_term: np.ndarray | None
+    total: np.ndarray | None = None
+    """The array in which those ports keep the gradient."""
+    narrow: tuple[np.ndarray, np.ndarray] | None = None
+    """For a narrow state, the same as `Prox` takes it."""
+
+
 class Halos(Protocol):
     """One step's swap of boundary rows of TV's trial volume with the neighbouring domains."""
 
     sides: list[int]
     """Those that have a neighbour."""
 
-    def send(self, side: int, row: np.ndarray) -> np.ndarray:
-        """Returns the row as the neighbour will have it, without waiting. For any thread."""
+    def send(self, side: int, row: np.ndarray) -> None:
+        """Also changes the row to what the neighbour will have. For any thread."""
 
-    def is_late(self, side: int) -> bool:
-        """Whether `receive` would have to wait."""
-
-    def receive(self, side: int) -> np.ndarray:
-        """The neighbour's row, or if rows are rounded the seam (see `tv`)."""
+    def receive(self, side: int) -> np.ndarray: ...
 
 
-class Watcher(Protocol):
-    """Is shown each new row of `ahead` once, in blocks. `start` is a block's first row."""
+class Follower(Protocol):
+    """Works on each band of the new `ahead` while it is still in memory."""
+
+    def start(self, order: list[int]) -> None:
+        """The bands will be finished in this order."""
 
     def reader(self, start: int) -> object:
-        """A native reader for a block's lines, as `tv.prox_step` takes."""
+        """A native reader for the lines of the band that begins with this row, or None."""
 
-    def finished(self, rows: np.ndarray, start: int) -> None:
-        """Ends a block, while it is still in memory."""
-
-
-@dataclass
-class _Block:
-    """Rows that await their TV step, and what is known of the rows beside them."""
-
-    start: int
-    stop: int
-    dual_before: np.ndarray | None
-    trial_before: np.ndarray | None = None
-    trial_after: np.ndarray | None = None
+    def finished(self, band: int) -> None:
+        """It may run beside the work on later bands."""
 
 
-_Settings = tuple[float, float, bool]
-"""TV's weight, the momentum, and whether values are kept from being negative."""
+class _Turn(NamedTuple):
+    """The bands that take their gradient step, and then the one that takes its TV step."""
+
+    descending: list[int]
+    stepping: int | None
+
+
+def _turns(bands: int, sides: list[int]) -> list[_Turn]:
+    if bands == 1:
+        return [_Turn([0], 0)]
+    edges = [band for side, band in ((AFTER, bands - 1), (BEFORE, 0)) if side in sides]
+    inner = [band for band in range(bands) if band not in edges]
+    turns = [_Turn(edges, None), _Turn(inner[:1], None)]
+    turns += [_Turn(inner[n + 1 : n + 2], band) for n, band in enumerate(inner)]
+    return turns + [_Turn([], band) for band in edges]
 
 
 class Fista:
-    """One solve's state on a domain. `threshold` is TV's weight for a step of `size`."""
+    """One solve on a domain. `threshold` is TV's weight for a step of `size`."""
 
     def __init__(
-        self,
-        domain: Domain,
-        size: float,
-        threshold: float,
-        nonnegative: bool,
-        name: str = "",
+        self, domain: Domain, state: State, size: float, threshold: float, nonnegative: bool
     ) -> None:
-        self.domain = domain
+        self.domain, self.state = domain, state
         self._size, self._threshold, self._nonnegative = size, threshold, nonnegative
-        self._name, self._trailer = name, Trailer("tv")
-        rows, nz, n = shape = (
-            domain.rows.stop - domain.rows.start,
-            domain.geometry.nz,
-            domain.geometry.n,
-        )
-        self.ahead = domain.array(f"ahead{name}", shape, np.float32)
-        """The extrapolated volume, at which the gradient is taken."""
-        self.volume = domain.array(f"volume{name}", shape, np.float32)
-        self.dual = domain.array(f"dual{name}", tv.dual_shape(rows, nz, n), tv.DUAL_DTYPE)
-        self.dual_before: np.ndarray | None = None
+        self._trailer = Trailer("follower")
+        self.before: State | None = None
         """A copy of the dual's row before this domain. Once it is set, steps keep it up to date."""
-        self.has_stepped = False
-        """Since it was made or reset."""
         # The sample is one line of each row, at heights that are spread evenly.
-        heights = np.arange(domain.rows.start, domain.rows.stop) * _GOLDEN % 1 * nz
+        heights = np.arange(domain.rows.start, domain.rows.stop) * _GOLDEN % 1 * state.shape[1]
         self._heights = heights.astype(int)
-        self._last_step = np.zeros((rows, n), np.float32)
-        self._sent: dict[
-            int, np.ndarray
-        ] = {}  # this step's trial rows, as the neighbours have them
-
-    def arrays(self) -> dict[str, np.ndarray]:
-        """The whole state, by name."""
-        named = {"ahead": self.ahead, "volume": self.volume, "dual": self.dual}
-        return {f"{name}{self._name}": array for name, array in named.items()}
-
-    def reset(self) -> None:
-        """Go back to before the first step."""
-
-        def clear(*parts: np.ndarray) -> None:
-            for part in parts:
-                part[...] = 0
-
-        self.domain.each_tile(clear, None, list(self.arrays().values()))
-        self._last_step[...] = 0
-        self.dual_before, self.has_stepped = None, False
+        self._last_step = np.zeros(state.shape[::2], np.float32)
 
     def step(
         self,
         iteration: int,
-        planes: Any,
-        data_term: np.ndarray,
+        gradient: Gradient,
         shortening: float = 1.0,
         halos: Halos | None = None,
-        watcher: Watcher | None = None,
+        follower: Follower | None = None,
     ) -> Sums:
-        """Take step `iteration`, counted from 0, given the planes of `AᴴA ahead`."""
-        domain, count, size = self.domain, len(self.ahead), shortening * self._size
-        settings = shortening * self._threshold, momentum(iteration), self._nonnegative
-        rest, sums = _Block(0, count, self.dual_before), np.zeros(4)
-        late = []  # boundary rows, which wait for the neighbours' until the others are done
+        """Take step `iteration`, counted from 0."""
+        domain, state, cuts = self.domain, self.state, self.domain.cuts
+        size, beta, sums = shortening * self._size, momentum(iteration), np.zeros(4)
+        slope = gradient.narrow and (*gradient.narrow, size)
+        weight, dither = shortening * self._threshold, 0.998 * (iteration * _GOLDEN % 1 - 0.5)
+        prox = Prox(state, weight, beta, self._nonnegative, slope, domain.pool, dither)
+        wave = _Wave(self, prox, halos)
+        turns = _turns(len(cuts), wave.sides)
+        planes = gradient.bands([band for turn in turns for band in turn.descending])
+        arrays = [*state.arrays.values(), *([] if gradient.total is None else [gradient.total])]
 
-        def finish(block: _Block, later: bool = False) -> None:
-            rows, beside = slice(block.start, block.stop), self._beside(block, halos)
+        def views(turn: _Turn) -> list[np.ndarray]:
+            spans = [cuts[band] for band in turn.descending]
+            data = [] if gradient.data_term is None else [gradient.data_term[s] for s in spans]
+            spans += [] if turn.stepping is None else [cuts[turn.stepping]]
+            return data + [a[max(s.start - 1, 0) : s.stop + 1] for a in arrays for s in spans]
 
-            def prox() -> None:
-                sums[:] += self._prox(rows, *beside, settings, watcher, pool)
-
-            trailer.run(prox, domain.holding(self._rows(rows)), later)
-
-        with domain.timed("tv"), self._trailer as trailer:
-            for rows, band in domain.each_band(planes, [data_term, *self.arrays().values()]):
-                streams = rows != slice(0, count) and domain.pool is not None
-                small = streams and self.ahead[rows].size < _WORTH_SHARING
-                pool = None if small else domain.pool
+        if follower:
+            follower.start([turn.stepping for turn in turns if turn.stepping is not None])
+        with self._trailer as trailer:
+            for number, (descending, stepping) in enumerate(domain.stream(turns, views)):
                 with domain.timed("descend"):
-                    self._descend(rows, band, data_term, size, settings, halos, pool)
-                if halos and rest.start == 0 and rows.stop > 1 and halos.is_late(BEFORE):
-                    late.append(self._cut_off(rest, 1, settings, pool))
-                if rows.stop == count and not (halos and halos.is_late(AFTER)):
-                    finish(rest)
-                    continue
-                if rest.start < rows.stop - 1:
-                    finish(self._cut_off(rest, rows.stop - 1, settings, pool), later=streams)
-                if rows.stop == count:
-                    late.append(rest)
-            for block in late:
-                finish(block)
-        self._sent.clear()
-        self.has_stepped = True
+                    for rows in (cuts[band] for band in descending):
+                        part, total = next(planes)
+                        data = None if gradient.data_term is None else gradient.data_term[rows]
+                        domain.z.descend(part, data, state.lines(rows), size, total, domain.pool)
+                with domain.timed("tv"):
+                    if not number:
+                        wave.send_edges()
+                    if stepping is None:
+                        continue
+                    rows = cuts[stepping]
+                    sums[:2] += wave.step(rows, follower and follower.reader(rows.start))
+                    sums[2:] += self._compare_steps(rows, beta)
+                if follower:
+                    with domain.timed("forward"):
+                        task, last = partial(follower.finished, stepping), number == len(turns) - 1
+                        trailer.run(task, domain.holding(state.views(rows)), later=not last)
+        next(planes, None)  # lets it finish
         return Sums(*sums.tolist())
 
-    def _descend(
-        self,
-        rows: slice,
-        planes: np.ndarray,
-        data_term: np.ndarray,
-        size: float,
-        settings: _Settings,
-        halos: Halos | None,
-        pool: Executor | None,
-    ) -> None:
-        """The gradient step. Boundary rows go first, so that they travel during the others'."""
-        domain, whole = self.domain, _Block(0, len(self.ahead), self.dual_before)
-        ends = {BEFORE: 0, AFTER: whole.stop - 1}
-        sides = [s for s in (halos.sides if halos else []) if rows.start <= ends[s] < rows.stop]
-
-        def descend(start: int, stop: int) -> None:
-            part = planes[:, start - rows.start : stop - rows.start]
-            domain.z.descend(part, data_term[start:stop], self.ahead[start:stop], size)
-            for side in sides:
-                if halos and ends[side] == start:
-                    self._sent[start] = halos.send(side, self._trial(whole, start, settings))
-
-        first, stop = rows.start + (BEFORE in sides), rows.stop - (AFTER in sides)
-        tasks = _TASKS_PER_THREAD * getattr(pool, "_max_workers", 1)
-        each = max((stop - first) // tasks, _LEAST_VOXELS // self.ahead[0].size, 1)
-        spans = [(row, row + 1) for row in {ends[side] for side in sides}]
-        spans += [(row, min(row + each, stop)) for row in range(first, stop, each)]
-        parallel_map(lambda span: descend(*span), spans, pool)
-
-    def _trial(self, block: _Block, row: int, settings: _Settings) -> np.ndarray:
-        if row in self._sent:
-            return self._sent[row]
-        ahead, volume, dual = self._rows(slice(row, row + 1))
-        before = block.dual_before if row == block.start else self.dual[row - 1 : row]
-        return tv.trial_row(ahead, volume, dual, before, *settings)
-
-    def _cut_off(
-        self, block: _Block, row: int, settings: _Settings, pool: Executor | None
-    ) -> _Block:
-        """Take the rows before `row` out of a block. The two parts can then step in any order."""
-        trial = partial(self._trial, block, settings=settings)
-        before, after = parallel_map(trial, [row - 1, row], pool)
-        first = replace(block, stop=row, trial_after=after)
-        block.start, block.trial_before = row, before
-        block.dual_before = self.dual[row - 1 : row].copy()
-        return first
-
-    def _beside(
-        self, block: _Block, halos: Halos | None
-    ) -> tuple[tv.Before | None, np.ndarray | None]:
-        before, after = None, block.trial_after
-        with self.domain.timed("halo"):
-            if halos and AFTER in halos.sides and after is None:
-                after = halos.receive(AFTER)
-            if block.dual_before is not None and block.trial_before is not None:
-                before = tv.Before(block.trial_before, block.dual_before)
-            elif block.dual_before is not None and halos:
-                self.dual_before = np.empty_like(block.dual_before)
-                before = tv.Before(halos.receive(BEFORE), block.dual_before, self.dual_before)
-        return before, after
-
-    def _prox(
-        self,
-        rows: slice,
-        before: tv.Before | None,
-        after: np.ndarray | None,
-        settings: _Settings,
-        watcher: Watcher | None,
-        pool: Executor | None,
-    ) -> Sums:
-        ahead, volume, dual = self._rows(rows)
-        sample = np.arange(len(volume)), self._heights[rows]
-        old, readers = volume[sample], partial(watcher.reader, rows.start) if watcher else None
-        change, size = tv.prox_step(ahead, volume, dual, before, after, *settings, pool, readers)
-        if watcher:
-            watcher.finished(ahead, rows.start)
-        step, last = volume[sample] - old, self._last_step[rows].astype(np.float64)
+    def _compare_steps(self, rows: slice, beta: float) -> tuple[float, float]:
+        """The step is read from the momentum, which a narrow volume's rounding doesn't reach."""
+        sample = np.arange(rows.start, rows.stop), self._heights[rows]
+        step = self.state.momentum(sample) / beta if beta else self.state.volume.floats(sample)
+        last = self._last_step[rows].astype(np.float64)
         self._last_step[rows] = step
-        return Sums(change, size, float((step * last).sum()), float((last * last).sum()))
+        return float((step * last).sum()), float((last * last).sum())
 
-    def _rows(self, rows: slice) -> list[np.ndarray]:
-        return [array[rows] for array in self.arrays().values()]
+
+class _Wave:
+    """One step's TV, band after band, and the trial rows and fronts that join the bands."""
+
+    def __init__(self, solve: Fista, prox: Prox, halos: Halos | None) -> None:
+        self._solve, self._prox, self._halos = solve, prox, halos
+        self.sides = halos.sides if halos else []
+        self._count = solve.state.shape[0]
+        self._known: dict[int, np.ndarray] = {}
+        self._front: Front | None = None
+        self._stepped = 0
+
+    def send_edges(self) -> None:
+        rows = {side: 0 if side == BEFORE else self._count - 1 for side in self.sides}
+        for side, row in rows.items():
+            self._known[row] = self._prox.trial(row, self._solve.before, self._row(f"edge{side}"))
+        if halos := self._halos:
+            pool = self._solve.domain.pool if len(self._solve.domain.cuts) > 1 else None
+            parallel_map(lambda side: halos.send(side, self._known[rows[side]]), rows, pool)
+
+    def step(self, rows: slice, reader: object) -> tuple[float, float]:
+        prox, known, first = self._prox, self._known, self._front
+        spare, self._stepped = self._stepped % 2, self._stepped + 1
+        if rows.stop == self._count and AFTER in self.sides:
+            known[self._count] = self._receive(AFTER)
+        if BEFORE in self.sides and rows.start == 1:
+            if 1 not in known:
+                known[1] = prox.trial(1, None, self._row("second"))
+            first = prox.front(known[0], known[1], self._row(f"dual{1 - spare}"), None)
+        elif BEFORE in self.sides and rows.start == 0:
+            out = self._row(f"dual{1 - spare}")
+            first = prox.front(self._receive(BEFORE), known[0], out, self._solve.before)
+        self._front = None
+        if rows.stop < self._count and (rows.start or BEFORE not in self.sides):
+            self._front = Front(self._row(f"trial{spare}"), self._row(f"dual{spare}"))
+        return prox.step(rows, first, known, self._front, reader)
+
+    def _receive(self, side: int) -> np.ndarray:
+        assert self._halos
+        with self._solve.domain.timed("halo"):
+            return self._halos.receive(side)
+
+    def _row(self, name: str) -> np.ndarray:
+        return scratch(f"tv {name}", (1, *self._solve.state.shape[1:]))

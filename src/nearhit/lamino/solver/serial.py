@@ -1,6 +1,6 @@
 """The whole solver in one process, made of the same pieces as the distributed one."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from contextlib import AbstractContextManager, nullcontext
 from functools import cached_property
@@ -14,7 +14,8 @@ from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.spectra import from_spectra, to_spectra
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.solver import step_size
-from nearhit.lamino.solver.fista import Fista
+from nearhit.lamino.solver.fista import Fista, Gradient, Item
+from nearhit.lamino.solver.state import State
 from nearhit.parallel import parallel_map
 
 Compute = Callable[[np.ndarray], None]
@@ -37,6 +38,7 @@ class Operator:
         self.geometry = geometry
         self.pool = pool
         self.rows = slice(0, geometry.n)
+        self.cuts = [self.rows]
         self.planes = Planes(geometry)
         self.z = ZTransform(geometry)
         self.every_plane = np.arange(geometry.planes)
@@ -82,10 +84,10 @@ class Operator:
 
         return self._each(run, self._blocks)
 
-    def each_band(
-        self, planes: np.ndarray, arrays: list[np.ndarray]
-    ) -> Iterator[tuple[slice, np.ndarray]]:
-        yield self.rows, planes
+    def stream(
+        self, items: Sequence[Item], views_of: Callable[[Item], list[np.ndarray]]
+    ) -> Iterator[Item]:
+        return iter(items)
 
     def holding(self, views: list[np.ndarray]) -> AbstractContextManager[None]:
         return nullcontext()
@@ -124,8 +126,9 @@ class Solver:
         self.shortening: float | None = None
         """The factor on the step, once the operator's norm has been measured."""
         size = 1 / operator.planes.lipschitz
-        self._fista = Fista(operator, size, threshold, nonnegative)
-        self.x, self.v, self.dual = self._fista.volume, self._fista.ahead, self._fista.dual
+        state = State(data_term.shape, False, operator.array)
+        self._fista = Fista(operator, state, size, threshold, nonnegative)
+        self.v, self.x, self.dual = state.arrays.values()
 
     def step(self) -> tuple[float, float]:
         """Run one iteration. Returns the squared norms of the change in `x` and of `x`.
@@ -137,14 +140,14 @@ class Solver:
             self.stage(self.v, operator.work, lambda planes: operator.convolve(self.v, planes))
         else:
             self.exact_planes(self.v)
-        sums = self._fista.step(
-            self.iteration, operator.work, self.data_term, self.shortening or 1.0
-        )
+        gradient = Gradient(lambda _: iter([(operator.work, None)]), self.data_term)
+        sums = self._fista.step(self.iteration, gradient, self.shortening or 1.0)
         self.iteration += 1
         if self.shortening is None and step_size.turned_back(sums):
-            norm = step_size.measure_norm(self._fista, self.data_term, self.exact_planes)
+            norm = step_size.measure_norm(operator, self.data_term, self.exact_planes)
             self.shortening = step_size.shortening(operator.planes.lipschitz, norm)
-            self._fista.reset()
+            for array in (self.v, self.x, self.dual):
+                array[...] = 0
             self.iteration = 0
         return sums.change, sums.size
 
@@ -168,7 +171,7 @@ def solve(
     stage: PlaneStage | None = None,
     pool: Executor | None = None,
 ) -> np.ndarray:
-    """The uncropped `[y, z, x]` volume. `threshold` is the `weight` of `tv.prox_step`."""
+    """The uncropped `[y, z, x]` volume. `threshold` is the `weight` of `tv.Prox`."""
     operator = Operator(geometry, pool)
     data_term = operator.backproject(padded)
     return Solver(operator, data_term, threshold, nonnegative, stage).run(iterations)

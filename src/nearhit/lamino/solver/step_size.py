@@ -11,7 +11,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from nearhit.lamino.solver.fista import Domain, Fista, Sums
+from nearhit.lamino.solver.fista import Domain, Sums
 
 _TURNING_BACK = 0.3  # of the last step; a pattern that grows goes back by more than all of it
 _ROUNDING = 1e-4  # of the volume; the direction of a shorter step means nothing
@@ -32,14 +32,13 @@ def shortening(estimate: float, norm: float) -> float:
 
 
 def measure_norm(
-    solve: Fista, data_term: np.ndarray, normal: Callable[[np.ndarray], object]
+    domain: Domain, data_term: np.ndarray, normal: Callable[[np.ndarray], object]
 ) -> float:
     """The normal operator's largest eigenvalue, by Lanczos iteration from the data term.
 
-    `normal(rows)` gives the exact planes of a volume. The solve's own volumes are the working
-    memory, so it must be reset afterwards.
+    `normal(rows)` gives the exact planes of a volume.
     """
-    domain, latest, other = solve.domain, solve.ahead, solve.volume
+    latest, other = (domain.array(name, data_term.shape, np.float32) for name in "ab")
 
     def total(task: Callable[..., float], *volumes: np.ndarray) -> float:
         return _total(domain, domain.each_tile(task, None, list(volumes)))

@@ -10,117 +10,132 @@ iteration to the next:
 Differences are forward, and zero at the volume's far faces. Subtracting `momentum x_old` leaves the
 solution as it is. Without it, momentum and the kept dual make flat regions oscillate.
 
-`u - momentum x_old` is the *trial volume*. Its nearest row is all that a block of rows needs from
-the block after it. From the block before, it also needs the last row of the dual, but it works out
-that row's next value itself, so it can keep a copy up to date.
-
-Either halo may be a *seam*: the trial rows on both sides of the boundary, in order. The block then
-uses the inner one in place of its own. Two blocks that are given the same seam work out the same
-dual between them, even if the seam is only approximate.
+`u - momentum x_old` is the *trial volume*. A band of rows needs only a `Front` from the rows before
+it, and one trial row from those after it. The result is the same, bit for bit, however the volume
+is cut into bands.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import Executor
-from itertools import pairwise, product
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from nearhit.lamino.native import builds
 from nearhit.lamino.scratch import scratch
-from nearhit.parallel import parallel_map
+from nearhit.lamino.solver.state import State
+from nearhit.parallel import parallel_map, split, threads_of
 
 HALO = 2
 """How many rows before it the step of a row depends on."""
-DUAL_DTYPE = np.dtype(np.int16)
 
 _TILE_AREA = 16384  # z by x; what the wavefront carries for this many voxels fits a core's cache
-_LEAST_SIDE = 16
+_USUAL_DEPTH, _LEAST_DEPTH = 32, 8
+_LEAST_VOXELS = 1 << 16  # in a task
 
 
-def dual_shape(rows: int, nz: int, n: int) -> tuple[int, ...]:
-    """The shape of the dual for a block of rows. It starts as zeros."""
-    return rows, nz, 3, n
-
-
-class Before(NamedTuple):
-    """The row before a block, as it was before this step. `trial` may be a seam."""
+class Front(NamedTuple):
+    """Where two bands meet, as float32 rows `[1, z, x]`."""
 
     trial: np.ndarray
+    """Of the later band's first row."""
     dual: np.ndarray
-    new_dual: np.ndarray | None = None
-    """Is given the row's dual after the step."""
+    """The new dual along y, of the earlier band's last row."""
 
 
-def trial_row(
-    v: np.ndarray,
-    x: np.ndarray,
-    dual: np.ndarray,
-    dual_before: np.ndarray | None,
-    weight: float,
-    momentum: float,
-    nonnegative: bool,
-) -> np.ndarray:
-    """The trial volume's first row in a block, given the dual's row before it, if there is one."""
-    operators, out = builds.operators(), np.empty_like(v[:1])
-    work = scratch("work", operators.tv_sizes(1, 1, v.shape[2])[1:])
-    before = dual[:0] if dual_before is None else dual_before
-    operators.tv_trial((v, x, dual), before, out, work, (weight, momentum, nonnegative))
-    return out
+class Prox:
+    """One step of a state.
 
-
-def prox_step(
-    v: np.ndarray,
-    x: np.ndarray,
-    dual: np.ndarray,
-    before: Before | None,
-    after: np.ndarray | None,
-    weight: float,
-    momentum: float,
-    nonnegative: bool,
-    pool: Executor | None = None,
-    new_reader: Callable[[], object] | None = None,
-) -> tuple[float, float]:
-    """Set `x = prox(v)` and `v = x + momentum * (x - x_old)` on a block of `[y, z, x]` rows.
-
-    `after` is the trial volume's row after the block. The result is the same, bit for bit,
-    however the volume is split into blocks. Returns the squared norms of `x - x_old` and of `x`.
-
-    `new_reader` makes a native reader (see `native.h`), which is shown new lines of `v` while they
-    are in the CPU's cache. Threads share one only for lines that differ in z.
+    In a wide state, `ahead` must have had the gradient step already. A narrow one takes it here:
+    `gradient` is its 16-bit integers `[y, z, piece, 128]`, their units `[y, z, piece]`, and the
+    step's size. `dither`, within ±1/2, is added to its dual before that is rounded. If it varies
+    from step to step, changes that are too small for ten bits still add up.
     """
-    if not v.size:
-        return 0.0, 0.0
-    operators = builds.operators()
-    beside = zip((*(before or [None] * 3), after), (v, dual, dual, v), strict=True)
-    state = (v, x, dual), *(like[:0] if row is None else row for row, like in beside)
-    boxes = _boxes(v.shape, getattr(pool, "_max_workers", 1))
-    rim_size, work_size = operators.tv_sizes(
-        max(y1 - y0 for y0, y1, _, _ in boxes), max(z1 - z0 for _, _, z0, z1 in boxes), v.shape[2]
-    )
-    rims = scratch("tv_rims", (len(boxes), rim_size), np.uint8)
-    tiles = [(state, box, rim) for box, rim in zip(boxes, rims, strict=True)]
-    readers = {y0: new_reader() for y0 in sorted({box[0] for box in boxes}) if new_reader}
 
-    def step(tile: tuple) -> tuple[float, float]:
-        work, reader = scratch("work", (work_size,)), readers.get(tile[1][0])
-        return operators.tv_step(tile, work, (weight, momentum, nonnegative), reader)
+    def __init__(
+        self,
+        state: State,
+        weight: float,
+        momentum: float,
+        nonnegative: bool,
+        gradient: tuple[np.ndarray, np.ndarray, float] | None = None,
+        pool: Executor | None = None,
+        dither: float = 0.0,
+    ) -> None:
+        self._state, self._gradient, self._pool = state, gradient, pool
+        self._settings = weight, momentum, nonnegative, gradient[2] if gradient else 0.0, dither
+        self._native = builds.operators()
 
-    pool = pool if len(tiles) > 1 else None
-    parallel_map(lambda tile: operators.tv_save_rim(*tile), tiles, pool)
-    change, size = zip(*parallel_map(step, tiles, pool), strict=True)
-    return sum(change), sum(size)
+    def trial(self, row: int, before: State | None, out: np.ndarray) -> np.ndarray:
+        """The trial volume's row. For row 0, `before` has the dual of the row before it, if any."""
+        state = self._rows(self._state, slice(row, row + 1))
+        earlier, at = (self._state, row - 1) if row else (before, 0)
+        lines = earlier.lines(slice(at, at + 1)) if earlier else None
 
+        def trial(z: tuple[int, int], work: np.ndarray) -> None:
+            self._native.tv_trial((state, 1, *z, None), lines, out, work)
 
-def _boxes(shape: tuple[int, ...], threads: int) -> list[tuple[int, int, int, int]]:
-    """Tiles as (y0, y1, z0, z1): cut in z for the cache, and in y only to occupy the threads."""
-    rows, nz, n = shape
-    along_z = math.ceil(nz / max(2 * _LEAST_SIDE, _TILE_AREA // n))
-    along_z = min(math.ceil(along_z / threads) * threads, max(1, nz // _LEAST_SIDE))
-    along_y = min(math.ceil(threads / along_z), max(1, rows // _LEAST_SIDE))
+        self._each_tile(1, trial)
+        return out
 
-    def cut(size: int, parts: int) -> list[tuple[int, int]]:
-        return list(pairwise(size * part // parts for part in range(parts + 1)))
+    def front(self, own: np.ndarray, later: np.ndarray, out: np.ndarray, of: State | None) -> Front:
+        """The front after row 0, given its trial row and the next.
 
-    return [(*ys, *zs) for ys, zs in product(cut(rows, along_y), cut(nz, along_z))]
+        With `of`, a copy of the row before row 0, it is the front after that, and the copy's dual
+        is brought up to date.
+        """
+        state, stores = self._rows(of or self._state, slice(0, 1)), of is not None
+
+        def dual(z: tuple[int, int], work: np.ndarray) -> None:
+            self._native.tv_dual((state, 1, *z, None), own, later, out, stores, work)
+
+        self._each_tile(1, dual)
+        return Front(later, out)
+
+    def step(
+        self,
+        rows: slice,
+        first: Front | None,
+        known: Mapping[int, np.ndarray],
+        end: Front | None = None,
+        reader: object = None,
+    ) -> tuple[float, float]:
+        """Set `x = prox(v)` and `ahead = x + momentum * (x - x_old)` on a band of rows.
+
+        `known` trial rows stand for the band's last row and for the one after it. Otherwise that
+        one must be as it was before this step, unless the state ends with the band. `end` is filled
+        for the next band. A native `reader` (see `native.h`) is shown each new line of `ahead`.
+        Returns the squared norms of `x - x_old` and of `x`.
+        """
+        count, after = rows.stop - rows.start, known.get(rows.stop)
+        state = self._rows(self._state, slice(rows.start, rows.stop + (after is None)))
+        edges = *(first or (None, None)), known.get(rows.stop - 1), after, *(end or (None, None))
+        depths = self._depths(count)
+        size = self._native.tv_sizes(count, 1, self._state.shape[2])[0]
+        rims = dict(zip(depths, scratch("tv_rims", (len(depths), size), np.uint8), strict=True))
+
+        def step(z: tuple[int, int], work: np.ndarray) -> tuple[float, float]:
+            return self._native.tv_step((state, count, *z, rims[z]), edges, work, reader)
+
+        if len(depths) > 1:
+            self._each_tile(count, lambda z, _: self._native.tv_save_rim(state, count, *z, rims[z]))
+        change, size = zip(*self._each_tile(count, step), strict=True)
+        return sum(change), sum(size)
+
+    def _rows(self, state: State, rows: slice) -> tuple:
+        slope = self._gradient and (self._gradient[0][rows], self._gradient[1][rows])
+        return state.lines(rows), slope, self._settings
+
+    def _depths(self, rows: int) -> list[tuple[int, int]]:
+        """Tiles are cut in z for the cache, and thinner only to occupy the threads."""
+        _, nz, n = self._state.shape
+        threads = max(min(threads_of(self._pool), rows * nz * n // _LEAST_VOXELS), 1)
+        count = math.ceil(nz / max(_USUAL_DEPTH, _TILE_AREA // n) / threads) * threads
+        return [(z.start, z.stop) for z in split(nz, max(min(count, nz // _LEAST_DEPTH), 1))]
+
+    def _each_tile(self, rows: int, task: Callable[[tuple[int, int], np.ndarray], Any]) -> list:
+        depths = self._depths(rows)
+        size = self._native.tv_sizes(1, depths[0][1] + 1, self._state.shape[2])[1]
+        pool = self._pool if len(depths) > 1 else None
+        return parallel_map(lambda z: task(z, scratch("work", (size,))), depths, pool)

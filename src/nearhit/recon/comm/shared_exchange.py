@@ -7,15 +7,15 @@ a paused worker of an old epoch can write only where nobody reads.
 import math
 import mmap
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Sequence, Sized
 from concurrent.futures import Executor
 
 import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.libc import HUGE_PAGE, map_aligned, memfd_create, populate_huge
-from nearhit.parallel import parallel_map
-from nearhit.recon.comm.exchange import Allocate, Spread, Work, owned, owned_table
+from nearhit.parallel import parallel_map, threads_of
+from nearhit.recon.comm.exchange import Spread, Work
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
 from nearhit.recon.comm.shared_sums import SharedSums
 
@@ -26,9 +26,8 @@ _SKEW = 5 * 64
 class SharedExchange:
     """The `Exchange` for workers on one machine."""
 
-    def __init__(self, mesh: Mesh, pool: Executor, allocate: Allocate | None = None) -> None:
-        """With `allocate`, planes have fixed owners, who keep their tables to themselves."""
-        self._mesh, self._pool, self._allocate = mesh, pool, allocate
+    def __init__(self, mesh: Mesh, pool: Executor) -> None:
+        self._mesh, self._pool = mesh, pool
 
     def start(self) -> bool:
         """Collective. False if containers or users keep the workers apart."""
@@ -38,47 +37,37 @@ class SharedExchange:
         return memory is not None
 
     def spread(
-        self, planes: int, spans: Sequence[slice], tail: tuple[int, ...], dtype: DTypeLike
+        self, layers: int, spans: Sequence[slice], tail: tuple[int, ...], dtype: DTypeLike
     ) -> Spread:
-        whole = self._array(planes, (spans[-1].stop, *tail), np.dtype(dtype))
+        whole = self._array(layers, (spans[-1].stop, *tail), np.dtype(dtype))
         return Spread(whole[:, spans[self._mesh.rank]], spans, whole)
 
     def table(
-        self,
-        name: str,
-        planes: int,
-        shape: tuple[int, ...],
-        fill: Callable[[int, np.ndarray], None],
+        self, name: str, owners: np.ndarray, shape: tuple[int, ...], dtype: DTypeLike
     ) -> dict[int, np.ndarray]:
-        if self._allocate:
-            return owned_table(self._mesh, self._pool, self._allocate, name, planes, shape, fill)
-        table = dict(enumerate(self._array(planes, shape, np.dtype(np.float32))))
-        self._deal(range(planes), lambda plane: fill(plane, table[plane]))
-        return table
+        return dict(enumerate(self._array(len(owners), shape, np.dtype(dtype))))
 
-    def run(self, planes: Sequence[int], source: Spread, work: Work, target: Spread) -> None:
+    def each(self, owners: Sized, task: Callable[[int], None]) -> None:
+        """Each layer goes to the first thread of any node that is free."""
+        draw = self._sums.new_counter()
+
+        def work(_: int) -> None:
+            while (layer := draw()) < len(owners):
+                self._mesh.check()
+                task(layer)
+
+        threads = min(threads_of(self._pool), -(-len(owners) // self._mesh.size))
+        parallel_map(work, range(threads), self._pool if threads > 1 else None)
+        self._mesh.barrier()
+
+    def run(self, owners: np.ndarray, source: Spread, work: Work, target: Spread) -> None:
         sources, targets = source.whole, target.whole
         assert sources is not None and targets is not None
         self._mesh.barrier()
-        self._deal(planes, lambda plane: work(plane, sources[plane], targets[plane]))
+        self.each(owners, lambda layer: work(layer, sources[layer], targets[layer]))
 
     def close(self) -> None:
         self._mesh.shortcut = None
-
-    def _deal(self, planes: Sequence[int], task: Callable[[int], None]) -> None:
-        """Unless planes have owners, each goes to the first thread of any node that is free."""
-        if self._allocate:
-            parallel_map(task, owned(planes, self._mesh.rank, self._mesh.size), self._pool)
-        else:
-            draw = self._sums.new_counter()
-
-            def work(_: int) -> None:
-                while (number := draw()) < len(planes):
-                    self._mesh.check()
-                    task(planes[number])
-
-            parallel_map(work, range(getattr(self._pool, "_max_workers", 1)), self._pool)
-        self._mesh.barrier()
 
     def _array(self, planes: int, shape: tuple[int, ...], dtype: np.dtype) -> np.ndarray:
         size = math.prod(shape) * dtype.itemsize
@@ -87,10 +76,9 @@ class SharedExchange:
         if memory is None:
             raise MeshBroken("the workers can no longer share memory")
         whole = np.frombuffer(memory, np.uint8)
-        if not self._allocate:
-            # Small pages take ten times as long to touch and to free, in every worker.
-            pages = range(whole.ctypes.data, whole.ctypes.data + whole.size - HUGE_PAGE, HUGE_PAGE)
-            self._deal(pages, lambda address: populate_huge(address, HUGE_PAGE))
+        # Small pages take ten times as long to touch and to free, in every worker.
+        pages = range(whole.ctypes.data, whole.ctypes.data + whole.size - HUGE_PAGE, HUGE_PAGE)
+        self.each(pages, lambda page: populate_huge(pages[page], HUGE_PAGE))
         rows = whole.reshape(planes, stride)[:, :size]
         return rows.view(dtype).reshape(planes, *shape)
 

@@ -9,7 +9,7 @@ import numpy as np
 from nearhit.recon.comm import _barrier
 from nearhit.recon.comm.mesh import PATIENCE, Mesh
 
-_SLOT = 64 << 10
+_SLOT = 256 << 10
 _NAP_NANOSECONDS = 50_000_000
 
 

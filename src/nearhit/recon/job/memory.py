@@ -1,62 +1,58 @@
 """How much memory and disk a job needs on each node, and how it lives within less."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.cache.local.rows import near_miss_bytes
+from nearhit.cache.local.codes import WHOLE, code_bytes, kept_bytes
+from nearhit.cache.split.owed import owed_bytes
 from nearhit.errors import NearhitError
 from nearhit.lamino.checks.sampling import Sampling
 from nearhit.lamino.geometry import Geometry
-from nearhit.lamino.operators.planes import Planes
-from nearhit.lamino.solver import tv
+from nearhit.lamino.operators.planes import Planes, piece_width
+from nearhit.lamino.solver import state
+from nearhit.recon.comm.socket_exchange import LEAST_LANES
 from nearhit.recon.partition import length, split, tile_count
 
 BATCH_BYTES = 4 << 20
 """How much of the scan one thread reads at a time, unless a frame is larger."""
+STREAMED_COPIES = 3.5
+"""Of streamed planes: those on their way, at their owner and answered, and the last answers."""
+WINDOWS_AHEAD = 2
 
-_PROCESSES = 180 << 20
-"""The agent, the cache process, and a worker with its exchange's buffers but no arrays."""
-_IDLE_BUFFERS = 30 << 20
-"""The part of that which an offloaded job has no use for, as it exchanges only small groups."""
+_PROCESSES = 150 << 20
+"""The agent, the cache process, and a worker with its small buffers but no arrays."""
 _STRIPE_LIBRARIES = 250 << 20
 _MARGIN_LIBRARIES = 40 << 20
 _ROW_THREAD = 6 << 20
 """A block of a save on its way to or from the disk, and the scratch of TV and the z transform."""
 _FRAMES_PER_THREAD = 6
-_ROWS_OF_HALOS = 6
+_HALO_BYTES = 64
+"""For each voxel of a row: TV's fronts, the halos, and the copies that these differ from."""
 _BEFORE_THE_SOLVE = 125 << 20
 """The same three processes while the scan is examined, before there is an exchange or a solver."""
 _EXAMINING = 5.5
 """The leader's peak while it examines the small copy of the scan, in such copies."""
-_WIDE_SHEET = 72 << 20
-"""Its peak for a wide sheet. Even with a small copy, finding the faces can take 58 MiB."""
 
-# In planes, for each thread.
-_CONVOLVING = 2.5
-_GRIDDING = 7
-"""What the set-up's transforms need on top of that."""
-_EXCHANGED = 2
-_FROM_DISK = 4.5
-"""A plane and its kernel in use, another two being read, and two being written."""
+# A thread's scratch, in planes.
+_CONVOLVING, _ROUGHLY, _GRIDDING = 2.2, 1.2, 7
 
-WINDOWS_AHEAD = 2
-_WINDOWS = WINDOWS_AHEAD + 5
-"""Of rows: those being read, two in use and one being written. Two more hold the planes' rows."""
-_PHASE_SHARE = 0.45
-"""Of an offloaded job's room, for windows and threads. The rest holds state, to spare the disk."""
-_ROW_THREAD_SHARE = 0.15
+_WINDOWS = WINDOWS_AHEAD + 4.5
+"""Bands of the state: those being read, three in use, and one or two being written."""
+_BAND_BUFFERS = 3
+"""Bands of an array of planes: one being read, one in use and one being written."""
+_PLANES_PAGED = 2.5
+"""Of a thread's kernel and what it owes: in use, being read, and in part being written."""
+_USUAL_MISSES, _USUAL_BITS, _FIRST_BITS = 0.5, 3, 8
+_PHASE_SHARE = 0.4
+"""Of an offloaded job's room, for bands and planes in turn. The rest holds state."""
+_THREAD_SHARE, _STREAM_SHARE = 0.3, 0.25
 _PADDING = 1.1
 """Thin bands on disk are rounded up to whole pages."""
-_LARGEST_WINDOW = 512 << 20
-
-
-def differences_bytes(geometry: Geometry, rows: int) -> int:
-    """What a node with these `rows` holds so that one solve's misses and halos can be rounded."""
-    seams = 4 * geometry.nz * geometry.n * np.dtype(np.float32).itemsize  # two rows at each side
-    return geometry.planes * rows * near_miss_bytes(2 * geometry.n) + seams
+_LARGEST_WINDOW = 256 << 20
+_ANY = 1 << 62
 
 
 def size_text(size: float) -> str:
@@ -64,60 +60,82 @@ def size_text(size: float) -> str:
 
 
 class Threads(NamedTuple):
-    """How many each phase may use. Their scratch differs tenfold, and they never run together."""
+    """How many each phase may use. Their scratch differs tenfold."""
 
     setup: int
     planes: int
     rows: int
     misfit: int
+    """Also for any other work of the set-up's kind, once the state is in memory."""
 
 
 @dataclass(frozen=True)
 class Budget:
-    """How a worker spends its memory. Every worker of a team has the same."""
+    """How a worker spends its memory, in bytes. Every worker of a team has the same."""
 
     threads: Threads
     arrays: int | None = None
-    """For the arrays that may be offloaded. None if they all fit."""
+    """For the state and the entries. None if they all fit."""
     window: int | None = None
-    """The most of them to work on at a time. None unless they are offloaded."""
+    """The most of an array to work on at a time. None unless they are offloaded."""
+    band_rows: int = 0
+    """Likewise, the most rows in a band."""
+    kernels: int = _ANY
+    data: int = _ANY
+    """For the data term. A cached solve reads it only when it starts."""
+    stack: int = _ANY
+    """For an iteration's stacked planes."""
+    streams: int = 0
+    """For its streamed planes."""
     snapshot: int = 0
     """For a save's copy of the state. Without it the solver waits for a write to its own disk."""
-    spare: int = 0
-    extra_tiles: int = 0
-    """How many tiles of slower nodes a worker has room for."""
+    roomy: bool = False
+    """Whether the state and the kernels may be in memory during the set-up."""
+    wide: "Budget | None" = None
+    """If this one is for a narrow state: the one to go over to, should that have to widen."""
 
 
 @dataclass(frozen=True)
 class MemoryNeeds:
     """Bytes on the node that has the most rows."""
 
+    rows: int
     volume: int
+    """As floats, like the data term."""
     planes: int
+    """All of them, whole."""
+    solver: int
+    """The solves' own states, which are saved."""
+    totals: int
+    """The cache's total of the results, which is passed over with the state."""
+    held: int
+    owed: int
     kernels: int
+    first_misses: int
+    """The planes of the first iterations, which all miss."""
+    usual_misses: int
     spectra: int
     frames: int
     """The prepared projections, which are held only to remove stripes."""
-    solves: int
-    """0 for a filtered backprojection, which has no kernels, state or saves."""
+    fill: int
+    """One more volume, if the columns beside the detector are filled again."""
     saves: bool
     cached: bool
     cores: int
     fixed: int
     row_thread: int
-    convolving: int
-    """A thread's scratch for a plane of an iteration."""
-    setting_up: int
-    """What a thread needs on top of that during the set-up, and to measure the misfit."""
+    plane_thread: int
+    """A thread's scratch for a plane of an iteration, with its share of the exchange's."""
+    paged_plane: int
+    """What it needs on top of that while planes are on disk."""
+    setup_thread: int
+    """Its scratch during the set-up, and to measure the misfit."""
     plane: int
     """The largest thing that one thread of an exchange works on."""
-    row: int
     examining: int
     """What the leader needs for that, which it gives back before the solve."""
-    differences: int
-    """What the cache adds when it has room."""
-    fill: int = 0
-    """One more volume, if the columns beside the detector are filled again."""
+    wide: "MemoryNeeds | None"
+    """If these are for a narrow state."""
 
     @classmethod
     def of(
@@ -128,115 +146,90 @@ class MemoryNeeds:
         solves: int = 1,
         cached: bool = True,
         stripes: bool = False,
-        extra_tiles: int = 0,
+        narrow: bool | None = None,
     ) -> "MemoryNeeds":
-        g, tiles = geometry, tile_count(geometry)
-        nodes = min(nodes, tiles)
-        bounds = split(g.n, tiles)
+        """No `solves` is a filtered backprojection. By default a cached state is `narrow`."""
+        g, tiles, cached = geometry, tile_count(geometry), cached and solves > 0
+        narrow = cached and narrow is not False
+        nodes, bounds = min(nodes, tiles), split(g.n, tiles)
         rows = max(sum(map(length, bounds[share])) for share in split(tiles, nodes))
-        rows += extra_tiles * math.ceil(g.n / tiles) + bool(extra_tiles and g.n % tiles)
-        angles = math.ceil(len(g.angles) / nodes)
-        row, plane = 4 * g.nz * g.n, 8 * g.n**2
-        kernel = 4 * math.prod(Planes(g).kernel_shape)
+        angles, owned = math.ceil(len(g.angles) / nodes), math.ceil(g.planes / nodes)
+        operator, width, bits = Planes(g), piece_width(g.n), 16 if narrow else WHOLE
+        plane, kernel = 8 * g.n**2, 4 * math.prod(operator.kernel_shape)
+        owed = cached * g.n * owed_bytes(width)
         spectrum = 8 * len(g.angles) * g.padded_width
         frame = 4 * max(g.height, g.padded_height) * max(g.width, g.padded_width)
-        filtering = 48 * g.width * (len(g.angles) + g.width)
-        convolving, gridding = int(_CONVOLVING * plane), _GRIDDING * plane + 2 * spectrum
-        reading = _FRAMES_PER_THREAD * max(frame, BATCH_BYTES)
-        setup = max(stripes * filtering, convolving + gridding, reading)
-        if g.offset_scan:  # its iterations use the set-up's transforms
-            convolving += gridding
+        largest = max(plane, spectrum, frame)
+        gridding = int((_CONVOLVING + _GRIDDING) * plane) + 2 * spectrum
+        filtering = stripes * 48 * g.width * (len(g.angles) + g.width)
+        setup = max(filtering, gridding, _FRAMES_PER_THREAD * max(frame, BATCH_BYTES))
+        convolving = int((_ROUGHLY if narrow else _CONVOLVING) * plane)
+        first, usual = (
+            code_bytes(width, each) if cached else 8 * g.n for each in (_FIRST_BITS, _USUAL_BITS)
+        )
         libraries = stripes * _STRIPE_LIBRARIES + g.wide * _MARGIN_LIBRARIES
         return cls(
-            volume=rows * row,
-            planes=g.planes * rows * 8 * g.n,
-            kernels=bool(solves) * math.ceil(g.planes / nodes) * kernel,
+            rows=rows,
+            volume=4 * rows * g.nz * g.n,
+            planes=8 * g.planes * rows * g.n,
+            solver=solves * rows * state.row_bytes(g.nz, g.n, narrow),
+            totals=cached * solves * rows * g.nz * kept_bytes(g.n, bits),
+            held=cached * solves * g.planes * rows * kept_bytes(width, bits),
+            owed=solves * owned * owed,
+            kernels=bool(solves) * owned * kernel,
+            first_misses=bool(solves) * g.planes * rows * first,
+            usual_misses=int(solves * (_USUAL_MISSES if cached else 1) * g.planes * rows * usual),
             spectra=g.planes * angles * 8 * g.padded_width,
             frames=stripes * angles * 4 * g.height * g.width,
-            solves=solves,
+            fill=bool(solves) * g.refilled * 4 * rows * g.nz * g.n,
             saves=nodes > 1 and solves > 0,
             cached=cached,
             cores=cores,
-            fixed=_PROCESSES + libraries + _ROWS_OF_HALOS * state_bytes(row),
-            row_thread=_ROW_THREAD + 8 * g.planes * g.n,
-            convolving=convolving,
-            setting_up=setup - convolving,
-            plane=max(plane, spectrum, frame),
-            row=row_bytes(g),
+            fixed=_PROCESSES + libraries + (nodes > 1) * _HALO_BYTES * g.nz * g.n,
+            row_thread=_ROW_THREAD,
+            plane_thread=(convolving if operator.convolves else gridding + 2 * plane)
+            + LEAST_LANES * g.n * first,
+            paged_plane=int(_PLANES_PAGED * (kernel + owed)) + (_BAND_BUFFERS + 1) * g.n * first,
+            setup_thread=setup + (LEAST_LANES + 1) * largest,
+            plane=largest,
             examining=_examining(g),
-            differences=cached * solves * differences_bytes(g, rows),
-            fill=bool(solves) * g.refilled * rows * row,
+            wide=cls.of(g, nodes, cores, solves, cached, stripes, False) if narrow else None,
         )
-
-    @property
-    def working(self) -> int:
-        """The processes, and the scratch of every core while it iterates."""
-        return self.fixed + self.cores * self._per_core
-
-    @property
-    def _per_core(self) -> int:
-        return self.row_thread + self.convolving + _EXCHANGED * self.plane
-
-    @property
-    def least_window(self) -> int:
-        return 2 * max(self.plane, self.row)
 
     @property
     def state(self) -> int:
         """The arrays that iterations pass over."""
-        planes = self.planes * (self.solves if self.cached else 1)
-        volumes = self.volume + self.fill + self.solves * state_bytes(self.volume)
-        return volumes + planes + self.kernels
+        exact = 0 if self.cached else self.volume + self.first_misses
+        return self._changing + self.kernels + exact
 
     @property
     def saved(self) -> int:
         """One save, with the data term."""
-        return self.saves * (self.volume + self.solves * state_bytes(self.volume))
-
-    @property
-    def arrays(self) -> int:
-        """The most that is held at once, during set-up or while iterating."""
-        return max(
-            self.state, self.spectra + max(self.frames, self.planes + self.volume + self.fill)
-        )
-
-    @property
-    def memory(self) -> int:
-        """With this much, nothing is offloaded, every core works, and saves of state are staged."""
-        setup = self.arrays + self.cores * self.setting_up
-        return self.working + max(setup, self.state + self._saved_again + self.setting_up)
+        return self.saves * (self.volume + self.solver)
 
     @property
     def iterating_memory(self) -> int:
         """With this much, nothing is offloaded and every core iterates."""
-        return self.working + self.arrays + self.setting_up
+        return self._in_memory(self.cores)
 
     @property
-    def _saved_again(self) -> int:
-        """A save without the data term, which is saved once and as a rule by itself."""
-        return self.saved - self.saves * self.volume
+    def memory(self) -> int:
+        """With this much, every core also sets up, and saves of the state are staged."""
+        setup = self.fixed + self._setup_arrays + self.cores * self.setup_thread
+        return max(setup, self.iterating_memory + self.saves * self.solver)
 
     @property
     def useful_memory(self) -> int:
-        """With this much, the cache has its extra room, and the misfit has every core."""
-        held = self.state + self.saved + self.differences + self.cores * self.setting_up
-        return max(self.memory, self.working + held)
+        """With this much, everything is in memory at once, even if the state has to widen."""
+        streams = int(STREAMED_COPIES * self.first_misses) + self.volume * self.cached
+        most = self.memory + self.saves * self.volume + streams + self.cores * self.setup_thread
+        return max(most, self.wide.useful_memory if self.wide else 0)
 
     @property
     def least_memory(self) -> int:
-        in_memory = self._per_core + self.setting_up + self.arrays
-        offloaded = self.row_thread + _EXCHANGED * self.plane + self._least_phase
-        solving = self.fixed + min(in_memory, offloaded - _IDLE_BUFFERS)
-        return max(solving, _BEFORE_THE_SOLVE + self.examining)
-
-    @property
-    def _paged_plane(self) -> int:
-        """What a thread needs for an iteration's planes while they are on disk."""
-        return self.convolving + int(_FROM_DISK * self.plane)
-
-    @property
-    def _least_phase(self) -> int:
-        return max(_WINDOWS * self.least_window, self._paged_plane + self.setting_up)
+        solving = min(self._in_memory(1), self.fixed + self._least_offloaded)
+        widened = self.wide.least_memory if self.wide else 0
+        return max(solving, widened, _BEFORE_THE_SOLVE + self.examining)
 
     @property
     def saves_disk(self) -> int:
@@ -245,10 +238,9 @@ class MemoryNeeds:
 
     def scratch_disk(self, budget: Budget) -> int:
         if budget.arrays is None:
-            return 0
-        entries = self.cached * self.planes  # beside the planes of exact passes
-        setup = self.spectra + self.frames - self.kernels
-        return int(_PADDING * (self.state + max(entries, setup)))
+            return max(self.volume - budget.data, 0)
+        passing = max(self.spectra + self.frames + self.planes, self.kernels + self.planes)
+        return int(_PADDING * (self._changing + self.volume + self.fill + passing))
 
     def budget(self, limit: int, whose: str) -> Budget:
         """How to run within `limit`. `whose` says where the limit comes from, for a refusal."""
@@ -257,45 +249,114 @@ class MemoryNeeds:
                 f"this job needs at least {size_text(self.least_memory)} on each node, and {whose} "
                 f"is {size_text(limit)}. Allow more memory, or bin the scan."
             )
-        room = limit - self.fixed
+        cores = max(n for n in range(self.cores + 1) if not n or self._in_memory(n) <= limit)
         # The disk is so slow that half of the cores are worth more than all of them with it.
-        cores = min((room - self.arrays - self.setting_up) // self._per_core, self.cores)
-        offloaded = self._offloaded(room + _IDLE_BUFFERS)
-        if offloaded and 2 * cores < offloaded.threads.planes:
-            return offloaded
-        return self._in_memory(room - cores * self._per_core, cores)
+        if 2 * cores < self.cores and limit - self.fixed >= self._least_offloaded:
+            budget = self._offloaded(limit - self.fixed)
+        else:
+            budget = self._resident(limit, cores)
+        return replace(budget, wide=self.wide.budget(limit, whose)) if self.wide else budget
 
-    def _in_memory(self, room: int, cores: int) -> Budget:
+    @property
+    def _changing(self) -> int:
+        return self.solver + self.totals + self.held + self.owed
+
+    @property
+    def _setup_arrays(self) -> int:
+        return self.spectra + max(self.frames, self.planes + self.volume + self.fill)
+
+    @property
+    def _stack(self) -> int:
+        """A refill's planes are whole."""
+        return max(self.first_misses, self.planes * bool(self.fill))
+
+    def _iterating(self, cores: int) -> int:
+        """Without the data term of a cached solve."""
+        arrays = self._changing + self.kernels + self.fill + self.volume * (not self.cached)
+        return self.fixed + arrays + self._stack + cores * (self.row_thread + self.plane_thread)
+
+    def _in_memory(self, cores: int) -> int:
+        """One thread sets up, and measures the misfit once the entries are gone."""
+        ending = self.fixed + self.solver + self.kernels + self.volume + self.planes + self.fill
+        one = max(self.fixed + self._setup_arrays, ending) + self.setup_thread
+        return max(self._iterating(cores), one)
+
+    def _resident(self, limit: int, cores: int) -> Budget:
+        """What is spare goes to staging saves, then to the data term, and then to streaming."""
+
         def threads(free: int) -> int:
-            return min(free // self.setting_up, cores) if self.setting_up else cores
+            return max(min(free // self.setup_thread, cores), 1)
 
-        spare = room - self.state - self.setting_up
-        snapshot = max(size for size in (0, self._saved_again, self.saved) if size <= max(spare, 0))
+        spare = limit - self._iterating(cores)
+        snapshot = self.saves * self.solver * (self.solver <= spare)
         spare -= snapshot
-        unused = spare - self.differences if spare >= self.differences else spare
-        counts = Threads(
-            threads(room - self.arrays), cores, cores, threads(unused + self.setting_up)
+        data = self.volume if not self.cached or self.volume <= spare else 0
+        spare -= data * self.cached
+        if snapshot and self.volume <= spare - STREAMED_COPIES * self.usual_misses:
+            snapshot, spare = self.saved, spare - self.volume
+        setting_up = limit - self.fixed - self._setup_arrays
+        ending = limit - self.fixed - self.solver - self.kernels - self.planes - self.fill
+        counts = Threads(threads(setting_up), cores, cores, threads(ending - data - snapshot))
+        return Budget(
+            counts,
+            data=data,
+            stack=self._stack + spare,
+            streams=self.first_misses * self.cached + spare,
+            snapshot=snapshot,
+            roomy=setting_up >= cores * self.setup_thread + self._changing + self.kernels,
         )
-        return Budget(counts, snapshot=snapshot, spare=spare)
 
-    def _offloaded(self, room: int) -> Budget | None:
-        """The phases take turns with one share of the memory."""
-        setup = self._paged_plane + self.setting_up
-        wanted = max(_WINDOWS * _LARGEST_WINDOW, self.cores * self._paged_plane)
-        phase = max(min(int(_PHASE_SHARE * room), wanted), self._least_phase)
-        for_rows = int(_ROW_THREAD_SHARE * room)
-        rows = max(min(for_rows // self.row_thread, self.cores), 1)
-        planes = min(phase // self._paged_plane, self.cores)
-        left = room - phase - rows * self.row_thread - planes * _EXCHANGED * self.plane
+    @property
+    def _band(self) -> int:
+        """What a pass holds in memory for each row of a band."""
+        passed = self.solver + self.totals + self.volume * (not self.cached)
+        return int(_WINDOWS * passed + _BAND_BUFFERS * (self.held + self.first_misses)) // self.rows
+
+    @property
+    def _setup_on_disk(self) -> int:
+        return self.setup_thread + (_BAND_BUFFERS + 3) * self.plane
+
+    @property
+    def _least_offloaded(self) -> int:
+        iterating = self.row_thread + self.plane_thread + max(2 * self._band, self.paged_plane)
+        return max(iterating, self._setup_on_disk)
+
+    def _offloaded(self, room: int) -> Budget:
+        """Bands and planes take turns with one share of the memory."""
+
+        def threads(share: float, each: int) -> int:
+            return max(min(int(share * room) // each, self.cores), 1)
+
+        rows = threads(_THREAD_SHARE / 2, self.row_thread)
+        planes = min(
+            threads(_THREAD_SHARE, self.plane_thread), threads(_PHASE_SHARE, self.paged_plane)
+        )
+        wanted = min(int(_PHASE_SHARE * room), int(_WINDOWS * _LARGEST_WINDOW))
+        phase = max(wanted, planes * self.paged_plane, 2 * self._band)
+        left = room - phase - rows * self.row_thread - planes * self.plane_thread
         if left < 0:
-            rows, planes = 1, 1
-            left = room - phase - self.row_thread - _EXCHANGED * self.plane
-        if left < 0:
-            return None
-        others = min(phase // setup, planes)
-        threads = Threads(others, planes, rows, others)
-        window = max(min(phase // _WINDOWS, _LARGEST_WINDOW), self.least_window)
-        return Budget(threads, left, window)
+            rows, planes, phase = 1, 1, max(self.paged_plane, 2 * self._band)
+            left = room - phase - self.row_thread - self.plane_thread
+        streams = int(STREAMED_COPIES * self.usual_misses)
+        streams = streams if self.cached and streams <= min(_STREAM_SHARE * room, left) else 0
+        stack = streams if self.cached else min(left, self.planes)
+        left -= stack
+        arrays = min(left, self._changing)
+        data = min(left - arrays, self.volume * (not self.cached))
+        kernels = min(left - arrays - data, self.kernels)
+        setup = max(min((room - kernels - data) // self._setup_on_disk, self.cores), 1)
+        misfit = max(min((room - left) // self._setup_on_disk, setup), 1)
+        window = max(min(phase // 8, _LARGEST_WINDOW), self.plane)
+        return Budget(
+            Threads(setup, planes, rows, misfit),
+            arrays=arrays,
+            window=window,
+            band_rows=max(phase // self._band - 1, 1),
+            kernels=kernels,
+            data=data,
+            stack=stack,
+            streams=streams,
+        )
 
 
 def examining_threads(geometry: Geometry, cores: int, limit: int | None) -> int:
@@ -308,16 +369,4 @@ def examining_threads(geometry: Geometry, cores: int, limit: int | None) -> int:
 
 def _examining(geometry: Geometry) -> int:
     sampling = Sampling(np.array(geometry.angles), geometry.height, geometry.width)
-    copy = 4 * len(sampling.views) * sampling.size
-    return max(int(_EXAMINING * copy), _WIDE_SHEET * geometry.wide)
-
-
-def row_bytes(geometry: Geometry) -> int:
-    """What one row takes of the volumes that a step passes over, or of the planes if more."""
-    row = 4 * geometry.nz * geometry.n
-    return max(row + state_bytes(row), 8 * geometry.planes * geometry.n)
-
-
-def state_bytes(volume: int) -> int:
-    """Of a solve's two volumes and its dual, given the bytes of one volume."""
-    return 2 * volume + volume // 4 * 3 * tv.DUAL_DTYPE.itemsize
+    return int(_EXAMINING * 4 * len(sampling.views) * sampling.size)

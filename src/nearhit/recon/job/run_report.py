@@ -13,6 +13,8 @@ class Tally(msgspec.Struct):
     hits_remote: int = 0
     near_misses: int = 0
     """Misses that travelled as a difference from a stored entry. They are not hits."""
+    late_answers: int = 0
+    """Misses whose answer came too late for some rows, which used the last result. Not hits."""
     late: int = 0
     bypassed: int = 0
     change: list[float] = []
@@ -22,8 +24,8 @@ class Tally(msgspec.Struct):
     """For each iteration, one character for each plane: 1 for a hit (first TV weight)."""
     audits: list[tuple[int, float]] = []
     """Pairs of an iteration and a relative error that an audit measured in it."""
-    seconds_saved: float = 0.0
-    """The cache's own estimate of the time that it saved, less the time that it took."""
+    idle: float | None = None
+    """The share of the nodes' core time that was unused during the last epoch's iterations."""
     repaired_pixels: int = 0
     shortening: float | None = None
     """The factor on the estimated step, if the solve had to measure the operator's norm."""

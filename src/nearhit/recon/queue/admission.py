@@ -161,8 +161,7 @@ def agree_on_budget(
     limit = int(mesh.allreduce(np.array([mine], np.int64))[0])
     _, tightest = capacity.memory_left(team, team)
     needs = capacity.needs_of(spec, team)
-    uneven = capacity.uneven_budget(spec, team, limit)
-    budget = uneven[0] if uneven else capacity.budget_within(needs, limit, tightest)
+    budget = capacity.budget_within(needs, limit, tightest)
     if mesh.rank == 0 and spec.request and spec.request.slab is None:
         # The command could check the disks only for the thinnest slab that the nodes might find.
         record = Ledger(cluster.registry, job).read()

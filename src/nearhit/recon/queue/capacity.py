@@ -5,7 +5,6 @@ import os
 import shutil
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
@@ -16,14 +15,13 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
 from nearhit.recon.job.memory import Budget, MemoryNeeds, size_text
 from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.job.widths import starts_narrow
 from nearhit.state.saves.saver import free_space
 
 _OF_THE_MACHINE = 0.9
 """The share of a machine's memory that the jobs on its nodes may have between them."""
 _SPARE_WORKER = 64 << 20
 """A job also has a waiting worker on each node that is not in its team."""
-_MOST_EXTRA = 1 / 16
-"""Of its own rows, how many a node may take over from slower ones."""
 _MOST_UNSEEN = 4
 """A slab may be this many times as thick as all that the detector can see."""
 
@@ -74,7 +72,7 @@ def solving_nodes(cluster: Cluster) -> list[Member]:
     return [node for node in cluster.members() if node.up and not node.cache_only]
 
 
-def needs_of(spec: JobSpec, team: list[Member], extra_tiles: int = 0) -> MemoryNeeds:
+def needs_of(spec: JobSpec, team: list[Member]) -> MemoryNeeds:
     return MemoryNeeds.of(
         spec.problem.geometry,
         len(team),
@@ -82,7 +80,7 @@ def needs_of(spec: JobSpec, team: list[Member], extra_tiles: int = 0) -> MemoryN
         0 if spec.problem.direct else len(spec.problem.tv_weights),
         spec.problem.tolerance is not None,
         spec.source.remove_stripe_method != "none",
-        extra_tiles,
+        starts_narrow(spec.problem.tolerance, spec.problem.tv_weights),
     )
 
 
@@ -116,24 +114,11 @@ def budget_within(needs: MemoryNeeds, limit: int, node: Member) -> Budget:
     return needs.budget(limit, whose)
 
 
-def uneven_budget(spec: JobSpec, team: list[Member], limit: int) -> tuple[Budget, int] | None:
-    """A budget with room for tiles of slower machines, and its bytes. None if that doesn't fit."""
-    if len({node.host for node in team}) < 2:
-        return None
-    extra = math.ceil(_MOST_EXTRA * spec.tiles / len(team))
-    needs = needs_of(spec, team, extra)
-    if (memory := max(needs.useful_memory, needs.least_memory)) > limit:
-        return None
-    return replace(budget_within(needs, limit, team[0]), extra_tiles=extra), memory
-
-
 def reserve(spec: JobSpec, needs: MemoryNeeds, team: list[Member], limit: int) -> Reservation:
     """As much of `limit` as the job has a use for, and the disk that it then needs."""
     memory = max(min(needs.useful_memory, limit), needs.least_memory)
     disk = needs.saves_disk + needs.scratch_disk(budget_within(needs, memory, team[0]))
     disk += spec.out_on_nodes * _output_bytes(spec) // len(team)
-    if uneven := uneven_budget(spec, team, limit):
-        _, memory = uneven
     return Reservation(tuple(node.name for node in team), memory, disk)
 
 

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from nearhit.lamino.solver.state import Volume
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.relay import Files
@@ -23,7 +24,7 @@ _BYTES_IN_PLACE = 256 << 20
 
 
 def write_and_measure(
-    workspace: Workspace, spec: JobSpec, files: Files, findings: Findings, solved: list[np.ndarray]
+    workspace: Workspace, spec: JobSpec, files: Files, findings: Findings, solved: list[Volume]
 ) -> tuple[list[str], float | None]:
     """Collective. Returns `NODE:PATH` for each file that stays on this node, and the misfit.
 
@@ -46,7 +47,7 @@ def write_and_measure(
 
 
 def _write_volumes(
-    workspace: Workspace, spec: JobSpec, files: Files, solved: list[np.ndarray]
+    workspace: Workspace, spec: JobSpec, files: Files, solved: list[Volume]
 ) -> list[str]:
     labelled, crop = spec.solved_volumes, workspace.geometry.crop
     kept = slice(max(workspace.rows.start, crop.start), min(workspace.rows.stop, crop.stop))
@@ -54,7 +55,8 @@ def _write_volumes(
         return []
     place, slices = shifted(kept, -crop.start), spec.written_slices
     parts = []
-    for number, whole in enumerate(solved):
+    for number, each in enumerate(solved):
+        whole = each.floats(slice(None))
         rows = whole[shifted(kept, -workspace.rows.start), :, crop]
         rows = rows[:, slices.start : slices.stop] if slices else np.zeros_like(rows[:, :1])
         if spec.out_on_nodes:

@@ -8,129 +8,133 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.parallel import PhasedPool
-from nearhit.recon.comm.at_owners import AtOwners
-from nearhit.recon.comm.exchange import Exchange, Spread, Work, owned
-from nearhit.recon.comm.mesh import Mesh
-from nearhit.recon.comm.stacks import Group, InMemory, OnDisk, Stack
-from nearhit.recon.job.memory import Budget
-from nearhit.recon.partition import batches, length
-from nearhit.state.offload.banded import Banded
+from nearhit.recon.comm.exchange import Exchange, Spread, Work, in_groups
+from nearhit.recon.comm.socket_exchange import at
+from nearhit.recon.comm.stacks import InMemory, OnDisk, Stack
+from nearhit.recon.partition import length
+from nearhit.recon.solve.node_rows import NodeRows
 from nearhit.state.offload.pager import Pager
+
+AtOwners = dict[int, np.ndarray]
+"""This node's whole planes, which have come to their owners already."""
 
 
 class PlaneStacks:
     """One node's side of the stacks of a job, in memory or on disk. Every method is collective."""
 
-    def __init__(
-        self,
-        exchange: Exchange,
-        budget: Budget,
-        cores: int,
-        mesh: Mesh,
-        pool: PhasedPool,
-        pager: Pager,
-    ) -> None:
-        self.exchange, self._cores = exchange, cores
-        self._budget, self._mesh, self._pool, self._pager = budget, mesh, pool, pager
+    def __init__(self, exchange: Exchange, local: NodeRows, pool: PhasedPool, pager: Pager) -> None:
+        self.exchange, self._local = exchange, local
+        self._pool, self._pager, self._mesh = pool, pager, local.mesh
+        self._last: tuple[tuple, Stack] | None = None
+        self._memory: Spread | None = None
 
     def new(
         self,
         name: str,
-        planes: int,
+        layers: int,
         spans: Sequence[slice],
         cuts: Sequence[slice],
         tail: tuple[int, ...],
         dtype: DTypeLike,
     ) -> Stack:
         """A stack for the set-up. This node holds its one of `spans`, and works on it in `cuts`."""
-        if not self._budget.window:
-            return InMemory(self.exchange.spread(planes, spans, tail, dtype), cuts)
-        room = self.room(self._budget.threads.setup, spans, tail, dtype)
-        return OnDisk(self.banded(name, planes, cuts, tail, dtype), cuts, room, self._pool)
+        if not self._local.budget.window:
+            return InMemory(self.exchange.spread(layers, spans, tail, dtype), cuts)
+        return self._on_disk(name, layers, spans, cuts, tail, dtype, 0)
 
-    def nothing(self, like: InMemory) -> InMemory:
+    def planes(self) -> Stack:
+        """`of_rows` for every plane, whole."""
+        g = self._local.geometry
+        return self.of_rows(g.planes, (2, g.n), np.float32)
+
+    def of_rows(
+        self, layers: int, tail: tuple[int, ...], dtype: DTypeLike, room: int | None = None
+    ) -> Stack:
+        """A stack in the volume's rows and bands, of which `room` bytes may be in memory.
+
+        By default that is all, unless the job is offloaded. It takes the place of the last such
+        stack, whose memory it may use.
+        """
+        spans, cuts = self._local.partition.rows, self._local.cuts
+        row = math.prod(tail) * np.dtype(dtype).itemsize
+        size = layers * max(map(length, spans)) * row
+        room = size * (not self._local.budget.window) if room is None else room
+        fits = size <= room
+        form = layers, tail, dtype, fits
+        if not self._last or self._last[0] != form:
+            self._last = None
+            if fits:
+                self._last = form, InMemory(self._in_memory(layers, row, tail, dtype), cuts)
+            else:
+                self._memory = None
+                self._last = form, self._on_disk("planes", layers, spans, cuts, tail, dtype, room)
+        return self._last[1]
+
+    def release(self) -> None:
+        """Give back the memory of `of_rows`."""
+        self._last = self._memory = None
+
+    def nothing(self, like: Stack) -> InMemory:
         """A stack with one value a row, for work whose planes need to travel only one way."""
-        spread = self.exchange.spread(like.count, like.spread.spans, (1,), np.float32)
-        return InMemory(spread, like.cuts)
-
-    def room(
-        self, threads: int, spans: Sequence[slice], tail: tuple[int, ...], dtype: DTypeLike
-    ) -> Spread:
-        """Memory for a group of planes from the disk: one or more for each thread of each node."""
-        plane = spans[-1].stop * math.prod(tail) * np.dtype(dtype).itemsize
-        each = max((self._budget.window or 0) // 2 // plane // threads, 1) * threads
-        return self.exchange.spread(each * self._mesh.size, spans, tail, dtype)
-
-    def banded(
-        self,
-        name: str,
-        planes: int,
-        cuts: Sequence[slice],
-        tail: tuple[int, ...],
-        dtype: DTypeLike,
-        busy: bool = True,
-    ) -> Banded:
-        """A band on disk is as many cuts as fit in a window, since short transfers are slow."""
-        cut = (
-            planes * max(map(length, cuts), default=1) * math.prod(tail) * np.dtype(dtype).itemsize
-        )
-        joined = batches(len(cuts), (self._budget.window or 0) // cut)
-        bands = [slice(cuts[some.start].start, cuts[some.stop - 1].stop) for some in joined]
-        shape = (planes, cuts[-1].stop if cuts else 0, *tail)
-        return self._pager.banded(name, shape, dtype, bands, busy)
+        spans = self._local.partition.rows
+        return InMemory(self.exchange.spread(like.count, spans, (1,), np.float32), like.cuts)
 
     def each_plane(
         self,
         source: Stack | AtOwners,
         work: Work,
         target: Stack,
-        chosen: Sequence[int] | None = None,
-        table: dict[int, np.ndarray] | None = None,
-        threads: int | None = None,
+        planes: np.ndarray | None = None,
     ) -> None:
-        """Run the exchange, reading ahead what `work` needs of `table`.
-
-        Work with a table is an iteration's. Other work by default has the set-up's threads.
-        """
-        planned = self._budget.threads.setup if table is None else self._budget.threads.planes
-        self._pool.resize(min(threads or planned, self._cores))
-        chosen = range(source.count) if chosen is None else chosen
-        if isinstance(source, AtOwners):
-            assert isinstance(target, InMemory)
-            work = partial(_from, source.planes, work)
-            source = self.nothing(target)
+        """Run the exchange on stacks of these `planes`, by default the first."""
+        planes = np.arange(target.count) if planes is None else planes
+        owners, work = self._local.partition.owner_of(planes), partial(at, planes, work)
+        if isinstance(source, dict):
+            work, source = partial(_from, source, work), self.nothing(target)
         if isinstance(source, InMemory) and isinstance(target, InMemory):
-            self.exchange.run(chosen, source.spread, work, target.spread)
+            self.exchange.run(owners, source.spread, work, target.spread)
             return
         assert isinstance(source, OnDisk) and isinstance(target, OnDisk)
-        groups, rows = self._groups(chosen, min(source.most, target.most)), table or {}
+        groups = in_groups(
+            owners, min(len(s.room.local) for s in (source, target)) // self._mesh.size
+        )
         passes = [source.groups(groups, read=True, write=target is source)]
         if target is not source:
             passes.append(target.groups(groups, read=False, write=True))
-        streamed = self._pager.stream(groups, lambda group: [rows[p] for p in group if p in rows])
-        for group, *spreads in zip(streamed, *passes, strict=True):
-            planes = {place: plane for plane, place in group.items()}
-            self.exchange.run(sorted(planes), spreads[0], partial(_at, planes, work), spreads[-1])
+        for group, *rooms in zip(groups, *passes, strict=True):
+            self.exchange.run(owners[group], rooms[0], partial(at, group, work), rooms[-1])
 
-    def _groups(self, chosen: Sequence[int], most: int) -> list[Group]:
-        """Each has as many planes for every node, in places that keep their owners."""
-        size = self._mesh.size
-        each, groups = most // size, list[Group]()
-        for rank in range(size):
-            for index, plane in enumerate(owned(chosen, rank, size)):
-                if index // each == len(groups):
-                    groups.append({})
-                groups[index // each][plane] = index % each * size + rank
-        return [dict(sorted(group.items())) for group in groups]
+    def _in_memory(self, layers: int, row: int, tail: tuple[int, ...], dtype: DTypeLike) -> Spread:
+        """Fresh memory is slow to touch, so each layer lies at the start of one that was before."""
+        spans, memory = self._local.partition.rows, self._memory
+        if memory is None or layers > len(memory.local) or row > memory.local.shape[2]:
+            memory = self._memory = None
+            memory = self._memory = self.exchange.spread(layers, spans, (row,), np.uint8)
+        held = memory.local if memory.whole is None else memory.whole
+        flat = held.reshape(len(held), -1)[:layers, : held.shape[1] * row]
+        array = flat.view(dtype).reshape(layers, held.shape[1], *tail)
+        if memory.whole is None:
+            return Spread(array, spans)
+        return Spread(array[:, spans[self._mesh.rank]], spans, array)
+
+    def _on_disk(
+        self,
+        name: str,
+        layers: int,
+        spans: Sequence[slice],
+        cuts: Sequence[slice],
+        tail: tuple[int, ...],
+        dtype: DTypeLike,
+        resident: int,
+    ) -> OnDisk:
+        """Its room has one layer or more for each thread of each node."""
+        layer = spans[-1].stop * math.prod(tail) * np.dtype(dtype).itemsize
+        threads = getattr(self.exchange, "threads", 1)
+        each = max((self._local.budget.window or 0) // 2 // layer // threads, 1) * threads
+        room = self.exchange.spread(each * self._mesh.size, spans, tail, dtype)
+        shape = layers, cuts[-1].stop if cuts else 0, *tail
+        return OnDisk(self._pager.banded(name, shape, dtype, cuts, resident), room, self._pool)
 
 
-def _from(
-    sources: dict[int, np.ndarray], work: Work, plane: int, _: np.ndarray, target: np.ndarray
-) -> None:
+def _from(sources: AtOwners, work: Work, plane: int, _: np.ndarray, target: np.ndarray) -> None:
     work(plane, sources[plane], target)
-
-
-def _at(
-    planes: dict[int, int], work: Work, place: int, source: np.ndarray, target: np.ndarray
-) -> None:
-    work(planes[place], source, target)

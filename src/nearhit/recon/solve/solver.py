@@ -1,74 +1,184 @@
 """One node's rows of a job's solves, which advance in lockstep: one for each TV weight."""
 
-from typing import Any
+from collections.abc import Sequence
+from functools import partial
 
+import msgspec
 import numpy as np
 
 from nearhit.lamino.solver import step_size
-from nearhit.lamino.solver.fista import Fista, Sums
-from nearhit.lamino.solver.survey import tv_threshold
+from nearhit.lamino.solver.fista import Sums
+from nearhit.lamino.solver.state import State, Volume
+from nearhit.parallel import parallel_map
+from nearhit.recon.comm.stacks import Stack
+from nearhit.recon.job import widths
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.partition import length
-from nearhit.recon.solve.halos import Neighbours
-from nearhit.recon.solve.normal import Normal
+from nearhit.recon.solve.misses import Misses
+from nearhit.recon.solve.solves import CachedSolve, Solve
 from nearhit.recon.solve.workspace import Workspace
-from nearhit.state.offload.constant import ConstantRows
+
+_SUMS = len(Sums._fields)
 
 
 class Solver:
-    """Holds the state. Its step is in the `Tally` that is saved with it."""
+    """Holds the data term and the state. Every method that steps or starts again is collective.
 
-    def __init__(self, workspace: Workspace) -> None:
-        self._workspace = workspace
-        geometry, problem, norm = (
-            workspace.geometry,
-            workspace.spec.problem,
-            workspace.operator.lipschitz,
-        )
-        self.solves = [
-            Fista(
-                workspace.local,
-                1 / norm,
-                tv_threshold(geometry, workspace.spec.survey, norm, weight),
-                problem.nonnegative,
-                str(number),
-            )
-            for number, weight in enumerate(() if problem.direct else problem.tv_weights)
-        ]
-        shape = length(workspace.rows), geometry.nz, geometry.n
-        self.data_term = workspace.local.array("data", shape, np.float32)
-        # The steps only read it, so they may take its rows from cache-only nodes.
-        self._data: Any = ConstantRows(self.data_term, workspace.local.cuts, workspace.pager)
-        self.neighbours = Neighbours(workspace.mesh, workspace.couriers)
+    An iteration is `step` and then `agree`, which is its only sum.
+    """
+
+    def __init__(self, workspace: Workspace, narrow: bool | None = None) -> None:
+        """By default the state has the width that the workspace's budget is for."""
+        w, problem = workspace, workspace.spec.problem
+        self._workspace, self._shape = w, (length(w.rows), w.geometry.nz, w.geometry.n)
+        self._weights: Sequence[float] = () if problem.direct else problem.tv_weights
+        self.narrow = w.budget.wide is not None if narrow is None else narrow
+        if not self.narrow:
+            w.widen()
+        self.data_term = w.pager.array("data", self._shape, np.float32, w.budget.data)
+        self.states = [self._new_state(number) for number in range(len(self._weights))]
+        self.solves: list[Solve] = []
+        self._counted = Tally()  # by solves that have been given up
+        self._judged = False
 
     @property
-    def volumes(self) -> list[np.ndarray]:
+    def volumes(self) -> list[Volume]:
         """The results. A filtered backprojection has no solve, and is held as the data term."""
-        return [solve.volume for solve in self.solves] or [self.data_term]
+        return [state.volume for state in self.states] or [Volume(self.data_term)]
 
     def arrays(self) -> dict[str, np.ndarray]:
         """The state that changes, by name."""
-        return {name: array for solve in self.solves for name, array in solve.arrays().items()}
+        return {name: array for state in self.states for name, array in state.arrays.items()}
 
-    def step(self, normal: Normal, iteration: int, tally: Tally) -> np.ndarray:
-        """Collective. Returns this node's `Sums` for each solve."""
-        sums = []
-        for number, solve in enumerate(self.solves):
-            done = iteration - tally.discarded - 1
-            planes = normal.apply(solve.ahead, number, zero=done == 0)
-            halos = self.neighbours.swap(solve, number, normal.bits(number))
-            shortening, watcher = tally.shortening or 1.0, normal.watcher(number)
-            sums.append(solve.step(done, planes, self._data, shortening, halos, watcher))
-        normal.next_iteration()
+    def entries(self) -> list[np.ndarray]:
+        """Collective. The memory of the cache's entries, for the caller to touch."""
+        self._begin()
+        cached = [solve.entries for solve in self.solves if isinstance(solve, CachedSolve)]
+        return [array for entries in cached for array in entries.memory]
+
+    def step(
+        self, done: int, iterations: int, shortening: float = 1.0, solves: int | None = None
+    ) -> np.ndarray:
+        """Take the step after `done` of them, in the first `solves`. Returns this node's `Sums`."""
+        w = self._workspace
+        w.begin_iterating()
+        self._begin()
+        self._stepping, self._at = self.solves[:solves], (done, iterations)
+        if done and not self._judged:
+            self._sum(np.zeros(0))
+        sums: list[Sums] = []
+        for solve in self._stepping:
+            if sums and not w.is_streaming:
+                w.mesh.barrier()  # others may still be reading the last solve's shared planes
+            sums.append(solve.step(done, shortening, is_last=done + 1 == iterations))
+        self._at = done + 1, iterations
         return np.array(sums)
 
-    def check_step(self, normal: Normal, iteration: int, sums: list[Sums], tally: Tally) -> None:
-        """Collective. Start again with a measured step, if the summed `sums` call for it."""
+    def agree(self, mine: np.ndarray, votes: Sequence[float] = ()) -> tuple[list[Sums], np.ndarray]:
+        """The totals of a step's sums and of the nodes' `votes`."""
+        total = self._sum(np.concatenate([mine.ravel(), votes]))
+        sums = [Sums(*each) for each in total[: mine.size].reshape(-1, _SUMS).tolist()]
+        done, iterations = self._at
+        cached = [solve for solve in self._stepping if isinstance(solve, CachedSolve)]
+        faint = any(widths.must_widen(solve.planner.contrast, done) for solve in cached)
+        if self.narrow and faint and done < iterations:
+            with self._workspace.timer.timed("widen"):
+                self._widen()
+        return sums, total[mine.size :]
+
+    def check_step(self, iteration: int, sums: list[Sums], tally: Tally) -> None:
+        """Start again with a measured step, if the summed `sums` call for it."""
+        w = self._workspace
         if tally.shortening is not None or not any(map(step_size.turned_back, sums)):
             return
-        with self._workspace.timer.timed("step size"):
-            norm = step_size.measure_norm(self.solves[0], self.data_term, normal.exact)
-            tally.shortening = step_size.shortening(self._workspace.operator.lipschitz, norm)
+        with w.timer.timed("step size"):
+            self.stop()
+            norm = step_size.measure_norm(w.local, self.data_term, self._exact)
+            tally.shortening = step_size.shortening(w.operator.lipschitz, norm)
             tally.discarded = iteration
-            for solve in self.solves:
-                solve.reset()
+            self.reset()
+
+    def reset(self) -> None:
+        """Go back to before the first step."""
+
+        def clear(*parts: np.ndarray) -> None:
+            for part in parts:
+                part[...] = 0
+
+        self.stop()
+        self._workspace.local.each_tile(clear, None, list(self.arrays().values()))
+
+    def stop(self) -> None:
+        """Give up the solves' entries, and keep only their states."""
+        for solve in self.solves:
+            solve.drain()
+        self._counted = self.added_to(Tally())
+        self.solves = self._stepping = []
+        self._workspace.stacks.release()
+
+    def forget_counts(self) -> None:
+        self._counted = Tally()
+
+    @property
+    def hit_rate(self) -> float:
+        return self._count(Tally(), self._counted).hit_rate
+
+    def added_to(self, earlier: Tally) -> Tally:
+        """`earlier`, with what the cache has done in this epoch."""
+        tally = self._count(earlier, self._counted)
+        tally.hits = earlier.hits + self._counted.hits
+        tally.audits = earlier.audits + self._counted.audits
+        if self.solves and isinstance(first := self.solves[0], CachedSolve):
+            rows = [np.zeros(len(first.entries.held.versions), bool)] * first.from_zero
+            rows += first.planner.hits[: first.steps - first.from_zero]
+            tally.hits += [(row.astype(np.uint8) + ord("0")).tobytes().decode() for row in rows]
+            tally.audits += [(n + 1, float(e)) for n, _, e in first.planner.report()["audits"]]
+        return tally
+
+    def _count(self, *tallies: Tally) -> Tally:
+        names = "lookups", "hits_local", "near_misses", "late_answers", "bypassed"
+        counts = [solve.counts for solve in self.solves if isinstance(solve, CachedSolve)]
+        totals = {name: sum(getattr(each, name) for each in (*tallies, *counts)) for name in names}
+        return msgspec.structs.replace(tallies[0], **totals)
+
+    def _sum(self, others: np.ndarray) -> np.ndarray:
+        w, parts = self._workspace, [solve.measure() for solve in self._stepping]
+        with w.timer.timed("agree"):
+            total = w.mesh.allreduce(np.concatenate([others, *parts]))
+        others, *totals = np.split(total, np.cumsum([len(others), *map(len, parts[:-1])]))
+        if np.isfinite(others).all():
+            for solve, each in zip(self._stepping, totals, strict=True):
+                solve.judge(each, *self._at)
+        self._judged = True
+        return others
+
+    def _begin(self) -> None:
+        """Make the solves, unless there are some."""
+        w = self._workspace
+        if self.solves:
+            return
+        kind = Solve if w.spec.problem.tolerance is None else CachedSolve
+        self.solves = [
+            kind(w, state, self.data_term, weight, w.budget.streams // len(self.states))
+            for state, weight in zip(self.states, self._weights, strict=True)
+        ]
+        self._judged = False
+
+    def _new_state(self, number: int) -> State:
+        return State(self._shape, self.narrow, self._workspace.local.array, str(number))
+
+    def _widen(self) -> None:
+        w = self._workspace
+        self.stop()
+        w.widen()
+        self.narrow = False
+        self.states = [self._widened(state, number) for number, state in enumerate(self.states)]
+
+    def _widened(self, narrow: State, number: int) -> State:
+        local, wide = self._workspace.local, self._new_state(number)
+        for rows in local.stream(local.cuts, lambda rows: narrow.views(rows) + wide.views(rows)):
+            parallel_map(partial(wide.widen, narrow), range(rows.start, rows.stop), local.pool)
+        return wide
+
+    def _exact(self, volume: np.ndarray) -> Stack:
+        return Misses(self._workspace).stack(lambda rows: volume[rows], lambda rows: [volume[rows]])

@@ -1,11 +1,12 @@
 """What every phase of one worker's epoch works with."""
 
 import os
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import xxhash
+from numpy.typing import DTypeLike
 
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.membership.member import Member
@@ -15,71 +16,59 @@ from nearhit.recon.comm.exchange import Exchange
 from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.comm.shared_exchange import SharedExchange
 from nearhit.recon.comm.socket_exchange import SocketExchange
-from nearhit.recon.comm.stacks import InMemory, OnDisk, Stack
+from nearhit.recon.comm.trip import Fail
 from nearhit.recon.job.memory import Budget
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.partition import Partition, even_shares, shares_by_speed
+from nearhit.recon.partition import Partition, even_shares
 from nearhit.recon.solve.binding import own_cores
 from nearhit.recon.solve.node_rows import NodeRows
-from nearhit.recon.solve.node_speeds import node_speeds
 from nearhit.recon.solve.phases import PhaseTimer
 from nearhit.recon.solve.plane_stacks import PlaneStacks
 from nearhit.state.offload.pager import Pager
 
 
 class Workspace:
-    """A worker's part of the job, its threads and operators, and its planes, for one epoch."""
+    """A worker's part of the job, its threads and its operators, for one epoch."""
 
     def __init__(
-        self, spec: JobSpec, budget: Budget, mesh: Mesh, team: list[Member], scratch: Path
+        self,
+        spec: JobSpec,
+        budget: Budget,
+        mesh: Mesh,
+        team: list[Member],
+        scratch: Path,
+        fail: Fail,
     ) -> None:
-        self.budget = budget
-        node = team[mesh.rank]
-        self.spec, self.mesh, self.node = spec, mesh, node
+        """`fail` must end the mesh. It hears of errors that the calling thread may never see."""
+        self.spec, self.budget, self.mesh, self.node = spec, budget, mesh, team[mesh.rank]
         self.geometry = geometry = spec.problem.geometry
-        counts = even_shares(spec.tiles, mesh.size)
-        if budget.extra_tiles and not spec.problem.direct:
-            speeds = node_speeds(mesh, node.cores, geometry.n**2 * geometry.nz)
-            counts = shares_by_speed(spec.tiles, speeds, budget.extra_tiles)
-        self.partition = Partition.of(geometry, counts, mesh.rank)
+        self.seed = xxhash.xxh3_64_intdigest(scratch.name.encode())
+        """Of the cache's keys. The folder is named after the job."""
+        self.partition = Partition.of(geometry, even_shares(spec.tiles, mesh.size), mesh.rank)
         self.rows = self.partition.rows[mesh.rank]
-        self._allowed, own = os.sched_getaffinity(0), []
-        if not budget.window and all(member.host == node.host for member in team):
+        self._fewest_cores = min(member.cores for member in team)
+        widest = budget.wide or budget
+        together = not widest.window and all(member.host == self.node.host for member in team)
+        self._allowed, self._own = os.sched_getaffinity(0), list[int]()
+        if together:
             shares = [member.cores for member in team]
-            own = own_cores(shares, mesh.rank, self._allowed, geometry.n**2 * geometry.nz)
-        self.pool = PhasedPool(min(node.cores, budget.threads.setup), "solver", own)
+            self._own = own_cores(shares, mesh.rank, self._allowed, geometry.n**2 * geometry.nz)
+        self.pool = PhasedPool(1, "solver", self._own)
         """For frames and whole planes, whose scratch is large. `local.pool` is for rows."""
-        self.couriers = ThreadPoolExecutor(6, "halo")
-        """Two wait for the neighbours' rows, and the others relay rows for other nodes."""
-        self.pager = Pager(scratch, self.budget.arrays)
+        self.couriers = ThreadPoolExecutor(2, "halo")
+        """They wait for the neighbours' rows."""
+        self.pager = Pager(scratch, budget.arrays)
         self.timer = PhaseTimer()
-        self.local = NodeRows(
-            geometry,
-            self.partition,
-            budget,
-            mesh,
-            self.pool,
-            node.cores,
-            self.pager,
-            self.timer,
-            own,
-        )
-        self.exchange = self._choose_exchange(team)
+        self.exchange = self._choose_exchange(together, fail)
+        self.is_streaming = isinstance(self.exchange, SocketExchange) and mesh.size > 1
+        """Whether planes cross links, so that they are best sent as soon as they are made."""
         self.operator = Planes(geometry)
-        self.z = self.local.z
-        self.stacks = PlaneStacks(self.exchange, budget, node.cores, mesh, self.pool, self.pager)
-        self.planes = self.new_planes()
         self.kernels: dict[int, np.ndarray] = {}
-        """If the set-up has made them already."""
-        bind_thread(own or self._allowed)
-
-    @property
-    def has_room_beside_spectra(self) -> bool:
-        """Whether the state and kernels may be held early, as no save needs its memory yet."""
-        g, stripes = self.geometry, self.spec.source.remove_stripe_method != "none"
-        view = 8 * g.planes * g.padded_width + stripes * 4 * g.height * g.width
-        held = view * len(g.angles) / self.mesh.size
-        return self.node.memory is None and self.budget.snapshot >= held
+        self._has_kernels = self._is_iterating = False
+        self._spend_budget()
+        self.z = self.local.z
+        self.use_threads(budget.threads.setup)
+        bind_thread(self._own or self._allowed)
 
     def close(self) -> None:
         bind_thread(self._allowed)
@@ -89,28 +78,78 @@ class Workspace:
         self.exchange.close()
         self.pager.close()
 
-    def new_kernels(self, fill: Callable[[int, np.ndarray], None]) -> dict[int, np.ndarray]:
-        """Collective."""
-        shape = self.operator.kernel_shape
-        return self.exchange.table("kernels", self.geometry.planes, shape, fill)
+    def use_threads(self, threads: int) -> None:
+        """For the work on whole planes, alike on every node."""
+        self._is_iterating = False
+        self.pool.resize(min(threads, self.node.cores))
+        if isinstance(self.exchange, SocketExchange):
+            self.exchange.threads = min(threads, self._fewest_cores)
 
-    def new_planes(self) -> Stack:
-        """Collective."""
-        g, rows, cuts = self.geometry, self.partition.rows, self.local.cuts
-        if not self.budget.window:
-            return InMemory(self.exchange.spread(g.planes, rows, (2, g.n), np.float32), cuts)
-        busy = self.spec.problem.tolerance is None  # or iterations use the cache's entries instead
-        array = self.stacks.banded("planes", g.planes, cuts, (2, g.n), np.float32, busy)
-        room = self.stacks.room(self.budget.threads.planes, rows, (2, g.n), np.float32)
-        return OnDisk(array, cuts, room, self.pool)
+    def begin_iterating(self) -> None:
+        """Collective. The set-up's planes and scratch make way for the entries."""
+        if not self._is_iterating:
+            self.make_kernels()
+            if self.spec.problem.tolerance is not None:
+                self.stacks.release()
+            if self.budget.arrays is not None:
+                self.pool.renew()
+            self.use_threads(self.budget.threads.planes)
+            self._is_iterating = True
 
-    def _choose_exchange(self, team: list[Member]) -> Exchange:
-        """Shared pages belong to no one node, so under a limit only a few planes are shared."""
-        mesh, few = self.mesh, self.budget.window is not None
-        willing = (few or self.node.memory is None) and not os.environ.get(SOCKETS_ONLY_VARIABLE)
-        together = willing and all(member.host == self.node.host for member in team)
-        shared = SharedExchange(mesh, self.pool, self.pager.array if few else None)
-        if mesh.allreduce(np.array([int(together)]))[0] == mesh.size and shared.start():
+    def new_kernels(self) -> None:
+        """Collective. The caller must call `make_kernel` for each plane."""
+        owners, shape = self._every_owner, self.operator.kernel_shape
+        self.kernels = self.exchange.table("kernels", owners, shape, np.float32)
+        self._has_kernels = True
+
+    def make_kernel(self, plane: int) -> None:
+        self.mesh.check()
+        with self.pager.using([self.kernels[plane]]):
+            self.operator.kernel(plane, self.kernels[plane])
+
+    def make_kernels(self) -> None:
+        """Collective. Unless they have been made."""
+        if not self._has_kernels:
+            with self.timer.timed("kernels"):
+                self.new_kernels()
+                self.exchange.each(self._every_owner, self.make_kernel)
+
+    def widen(self) -> None:
+        """Go over to the budget for a wide state. Nothing may be using the bands."""
+        if self.budget.wide:
+            if self.local.pool is not self.pool:
+                self.local.pool.shutdown()
+            self.budget, self._is_iterating = self.budget.wide, False
+            self._spend_budget()
+
+    @property
+    def _every_owner(self) -> np.ndarray:
+        return self.partition.owner_of(np.arange(self.geometry.planes))
+
+    def _spend_budget(self) -> None:
+        """Where rows and planes may have as many threads, they share them, and planes go first."""
+        budget, pool = self.budget, self.pool
+        if len(set(budget.threads)) > 1:
+            pool = PhasedPool(min(self.node.cores, budget.threads.rows), "rows", self._own)
+        self.pager.budget = budget.arrays
+        self.local = NodeRows(
+            self.geometry, self.partition, budget, self.mesh, pool, self.pager, self.timer
+        )
+        self.stacks = PlaneStacks(self.exchange, self.local, self.pool, self.pager)
+        if isinstance(self.exchange, SocketExchange):
+            self.exchange.spare = budget.streams
+
+    def _choose_exchange(self, together: bool, fail: Fail) -> Exchange:
+        """Shared pages belong to no one node, so nodes that have a limit share none."""
+        mesh = self.mesh
+        willing = (
+            together and self.node.memory is None and not os.environ.get(SOCKETS_ONLY_VARIABLE)
+        )
+        shared = SharedExchange(mesh, self.pool)
+        if mesh.allreduce(np.array([int(willing)]))[0] == mesh.size and shared.start():
             return shared
-        threads = min(self.budget.threads.planes, *(member.cores for member in team))
-        return SocketExchange(mesh, self.pool, threads, self.pager.array, self.budget.spare // 8)
+        return SocketExchange(mesh, self.pool, self._table, fail)
+
+    def _table(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
+        own = {"kernels": self.budget.kernels, "notes": 1 << 62}.get(name)
+        return self.pager.array(name, shape, dtype, own)

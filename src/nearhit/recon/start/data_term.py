@@ -4,7 +4,6 @@ In a filtered backprojection they are filtered first, and the data term is the v
 """
 
 from collections.abc import Callable
-from contextlib import nullcontext
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -14,9 +13,6 @@ from nearhit.lamino.operators import spectra
 from nearhit.lamino.solver import margin
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.parallel import parallel_map
-from nearhit.recon.comm.at_owners import AtOwners
-from nearhit.recon.comm.exchange import Work
-from nearhit.recon.comm.socket_exchange import SocketExchange
 from nearhit.recon.comm.stacks import Stack
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.memory import BATCH_BYTES
@@ -25,6 +21,7 @@ from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.start.gaps import Gaps
 from nearhit.recon.start.refill import Refill
+from nearhit.recon.start.spectra_routes import StackedSpectra, StreamedSpectra
 from nearhit.scans.content import added, content_part
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.stripes import remove_stripes
@@ -112,33 +109,19 @@ def compute_data_term(
         if workspace.mesh.rank == 0:
             findings.samples.keep(samples.tobytes())
     with workspace.timer.timed("backproject"):
-        work: Work = (fbp or workspace.operator).backproject
-        if isinstance(detector, AtOwners) and not fbp and workspace.has_room_beside_spectra:
-            work = _with_kernels(workspace)
-        workspace.stacks.each_plane(detector, work, workspace.planes)
-        workspace.local.each_tile(workspace.z.adjoint, workspace.planes, [data_term], write=False)
+        planes = detector.backproject()
+        workspace.local.each_tile(workspace.z.adjoint, planes, [data_term], write=False)
         if fbp:
             for y, row in enumerate(data_term, workspace.rows.start):
                 with workspace.pager.using([row]):
                     fbp.clear_corners(row, y)
-        refill = None if fbp else Refill.if_needed(workspace, detector, projections.gaps)
+        refill = None if fbp else Refill.if_needed(workspace, detector.spectra, projections.gaps)
     return sum(projections.repaired.values()), refill
-
-
-def _with_kernels(workspace: Workspace) -> Work:
-    """Collective. Between machines the links set the pace, so the cores have time for kernels."""
-    workspace.kernels = workspace.new_kernels(lambda *_: None)
-
-    def work(plane: int, spectrum: np.ndarray, out: np.ndarray) -> None:
-        workspace.operator.backproject(plane, spectrum, out)
-        workspace.operator.kernel(plane, workspace.kernels[plane])
-
-    return work
 
 
 def _spectra(
     workspace: Workspace, projections: _Projections, fbp: "Fbp | None"
-) -> tuple[Stack | AtOwners, np.ndarray]:
+) -> tuple[StackedSpectra | StreamedSpectra, np.ndarray]:
     """This node's spectra, and its share of the samples for the misfit."""
     g, mine = workspace.geometry, projections.angles
     projections.solve_for_gaps()
@@ -152,7 +135,12 @@ def _spectra(
     cleaned = (
         _cleaned(workspace, projections, cuts).bands(read=True, write=False) if stripes else None
     )
-    detector = _new_spectra(workspace, cuts, projections.gaps)
+    gaps, work = projections.gaps, (fbp or workspace.operator).backproject
+    detector: StackedSpectra | StreamedSpectra
+    if workspace.is_streaming and not workspace.budget.window and not (gaps and gaps.needs_refill):
+        detector = StreamedSpectra(workspace, work, with_kernels=not fbp and workspace.budget.roomy)
+    else:
+        detector = StackedSpectra(workspace, work, cuts)
     probe = Probe(g)
     samples = np.zeros((len(probe.views), 2, *probe.shape[1:]), np.float32)
 
@@ -161,31 +149,16 @@ def _spectra(
         frames = parts[0].swapaxes(0, 1) if cleaned else projections.read(batch)
         frames = upright(frames, g.axis, g.roll)
         padded = spectra.pad(g, frames) if coarse is None else margin.fill(g, coarse, frames, span)
-        place = detector.filling(span) if isinstance(detector, AtOwners) else nullcontext(parts[-1])
-        with place as out:
+        with detector.filling(batch, parts[-1]) as out:
             spectra.to_spectra(g, fbp.filter(padded, span) if fbp else padded, out)
         for number, view in enumerate(probe.views):
             if 0 <= (index := view - span.start) < len(frames):
                 samples[number] = probe.sample(frames[index], out[:, index])
 
-    passes = [cleaned] if cleaned else []
-    if not isinstance(detector, AtOwners):
-        passes.append(detector.bands(read=False, write=True))
+    passes = [*([cleaned] if cleaned else []), detector.bands()]
     for cut, *bands in zip(cuts, *passes, strict=True):
         _each_batch(workspace, transform, cut, bands)
-    if isinstance(detector, AtOwners):
-        detector.wait()
     return detector, samples
-
-
-def _new_spectra(workspace: Workspace, cuts: list[slice], gaps: Gaps | None) -> Stack | AtOwners:
-    """Between machines they travel while later frames are read, unless a refill needs them here."""
-    w, g, angles = workspace, workspace.geometry, workspace.partition.angles
-    travel = isinstance(w.exchange, SocketExchange) and w.mesh.size > 1
-    if not travel or w.budget.window or (gaps and gaps.needs_refill):
-        return w.stacks.new("spectra", g.planes, angles, cuts, (g.padded_width,), np.complex64)
-    every = [[shifted(batch, span.start) for batch in _batches(w, span)] for span in angles]
-    return AtOwners(w.mesh, g.planes, every, (g.padded_width,), np.complex64)
 
 
 def _cleaned(workspace: Workspace, projections: _Projections, cuts: list[slice]) -> Stack:

@@ -9,11 +9,10 @@ import numpy as np
 from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.solver import step_size
-from nearhit.lamino.solver.fista import Sums
+from nearhit.lamino.solver.state import Volume
 from nearhit.parallel import parallel_map
-from nearhit.recon.comm.at_owners import AtOwners
 from nearhit.recon.comm.stacks import Stack
-from nearhit.recon.solve.normal import Normal
+from nearhit.recon.solve.plane_stacks import AtOwners
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.start.gaps import Gaps
@@ -38,36 +37,34 @@ class Refill:
         if workspace.geometry.refilled and workspace.spec.request is not None:
             fills.append(_Margin(workspace, detector))
         if gaps and gaps.needs_refill:
-            assert not isinstance(detector, AtOwners)
+            assert not isinstance(detector, dict)
             fills += [_InGaps(workspace, detector, gaps)] * _GAP_ROUNDS
         return cls(workspace, fills) if fills else None
 
-    def sharpen(self, solver: Solver, normal: Normal) -> None:
+    def sharpen(self, solver: Solver) -> None:
         """Change the solver's data term, and leave its solves at their start."""
-        w, solve = self._workspace, solver.solves[0]
-        every = np.arange(w.geometry.planes)
-        for fill in self._fills:
-            with normal.apart() as rough:
-                solved = any(self._solve_roughly(solver, rough, factor) for factor in _SHORTENINGS)
-            if solved:
-                w.local.each_tile(
-                    lambda out, tile: w.z.forward(tile, every, out),
-                    w.planes,
-                    [solve.volume],
-                    write=True,
-                )
-                fill.exchange(solver.data_term)
-        solve.reset()
+        w, every = self._workspace, np.arange(self._workspace.geometry.planes)
 
-    def _solve_roughly(self, solver: Solver, normal: Normal, shortening: float) -> bool:
+        def transform(out: np.ndarray, *rows: np.ndarray) -> None:
+            w.z.forward(Volume(*rows).floats(slice(None)), every, out)
+
+        for fill in self._fills:
+            solved = any(self._solve_roughly(solver, factor) for factor in _SHORTENINGS)
+            solver.stop()
+            if solved:
+                w.use_threads(w.budget.threads.misfit)
+                planes = w.stacks.planes()
+                w.local.each_tile(transform, planes, solver.volumes[0].arrays, write=True)
+                fill.exchange(planes, solver.data_term)
+        solver.reset()
+        solver.forget_counts()
+
+    def _solve_roughly(self, solver: Solver, shortening: float) -> bool:
         """False if the step proves too long."""
-        w, solve = self._workspace, solver.solves[0]
-        solve.reset()
+        solver.reset()
         for done in range(_ROUGH_ITERATIONS):
-            planes = normal.apply(solve.ahead, 0, zero=done == 0)
-            halos = solver.neighbours.swap(solve, 0, normal.bits(0))
-            mine = solve.step(done, planes, solver.data_term, shortening, halos)
-            if step_size.turned_back(Sums(*w.mesh.allreduce(np.array(mine)).tolist())):
+            sums, _ = solver.agree(solver.step(done, _ROUGH_ITERATIONS, shortening, solves=1))
+            if step_size.turned_back(sums[0]):
                 return False
         return True
 
@@ -78,24 +75,24 @@ class _Margin:
     def __init__(self, workspace: Workspace, detector: Stack | AtOwners) -> None:
         self._workspace = w = workspace
         shape = (w.rows.stop - w.rows.start, w.geometry.nz, w.geometry.n)
-        self._coarse = w.local.array("fill", shape, np.float32)
-        w.stacks.each_plane(detector, self._backproject, w.planes)
-        w.local.each_tile(w.z.adjoint, w.planes, [self._coarse], write=False)
+        self._coarse = w.pager.array("fill", shape, np.float32, 0 if w.budget.window else None)
+        w.stacks.each_plane(detector, self._backproject, planes := w.stacks.planes())
+        w.local.each_tile(w.z.adjoint, planes, [self._coarse], write=False)
 
-    def exchange(self, data_term: np.ndarray) -> None:
-        """Fill with the shadow of the volume whose planes are in the workspace."""
+    def exchange(self, planes: Stack, data_term: np.ndarray) -> None:
+        """Fill with the shadow of the volume that has these planes."""
         w = self._workspace
 
         def through_margin(plane: int, content: np.ndarray, _: np.ndarray) -> None:
             self._backproject(plane, w.operator.project(plane, content), content)
 
-        def swap(planes: np.ndarray, coarse: np.ndarray, data_term: np.ndarray) -> None:
+        def swap(rows: np.ndarray, coarse: np.ndarray, data_term: np.ndarray) -> None:
             data_term -= coarse
-            w.z.adjoint(planes, coarse)
+            w.z.adjoint(rows, coarse)
             data_term += coarse
 
-        w.stacks.each_plane(w.planes, through_margin, w.planes)
-        w.local.each_tile(swap, w.planes, [self._coarse, data_term], write=False)
+        w.stacks.each_plane(planes, through_margin, planes)
+        w.local.each_tile(swap, planes, [self._coarse, data_term], write=False)
 
     def _backproject(self, plane: int, spectrum: np.ndarray, out: np.ndarray) -> None:
         w = self._workspace
@@ -115,8 +112,8 @@ class _InGaps:
             for values in parallel_map(self._behind_gaps, _views(band), workspace.pool)
         ]
 
-    def exchange(self, data_term: np.ndarray) -> None:
-        """Fill with the shadow of the volume whose planes are in the workspace."""
+    def exchange(self, planes: Stack, data_term: np.ndarray) -> None:
+        """Fill with the shadow of the volume that has these planes."""
         w, done = self._workspace, 0
 
         def project(plane: int, content: np.ndarray, out: np.ndarray) -> None:
@@ -130,17 +127,17 @@ class _InGaps:
             self._filled[angle] = sharp
             spectra.to_spectra(w.geometry, change, view)
 
-        def add(planes: np.ndarray, data_term: np.ndarray) -> None:
+        def add(rows: np.ndarray, data_term: np.ndarray) -> None:
             change = np.empty_like(data_term)
-            w.z.adjoint(planes, change)
+            w.z.adjoint(rows, change)
             data_term += change
 
-        w.stacks.each_plane(w.planes, project, self._detector)
+        w.stacks.each_plane(planes, project, self._detector)
         for band in self._detector.bands(read=True, write=True):
             parallel_map(keep_the_change, list(enumerate(_views(band), done)), w.pool)
             done += band.shape[1]
-        w.stacks.each_plane(self._detector, w.operator.backproject, w.planes)
-        w.local.each_tile(add, w.planes, [data_term], write=False)
+        w.stacks.each_plane(self._detector, w.operator.backproject, planes)
+        w.local.each_tile(add, planes, [data_term], write=False)
 
     def _behind_gaps(self, view: np.ndarray) -> np.ndarray:
         self._workspace.mesh.check()

@@ -3,19 +3,23 @@
 import math
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import ExitStack, suppress
+from functools import partial
+from operator import call
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
 
-from nearhit.cache.client import connect
+from nearhit.cache.local.codes import Damaged
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.lamino.solver.fista import Sums
+from nearhit.lamino.solver.state import NARROW
 from nearhit.libc import return_freed_arrays
+from nearhit.parallel import parallel_map
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
@@ -23,8 +27,7 @@ from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.admission import agree_on_budget
-from nearhit.recon.solve.entries.borrowed_memory import BorrowedMemory
-from nearhit.recon.solve.normal import Normal
+from nearhit.recon.solve.idleness import Idleness
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.start.data_term import compute_data_term
@@ -44,7 +47,15 @@ from nearhit.state.saves.saver import Saver
 
 _BEAT = 0.2
 
-RECOVERABLE = (MeshBroken, Fenced, StateLost, RegistryUnavailable, ConnectionError, TimeoutError)
+RECOVERABLE = (
+    MeshBroken,
+    Damaged,
+    Fenced,
+    StateLost,
+    RegistryUnavailable,
+    ConnectionError,
+    TimeoutError,
+)
 """Failures that end the epoch but not the job. The next election finds out what is really lost."""
 
 
@@ -90,7 +101,7 @@ class Epoch:
             scratch = Path(self._node.data_dir) / "scratch" / self._job
             budget = agree_on_budget(self._cluster, self._job, self._spec, self._team.members, mesh)
             self._workspace = workspace = Workspace(
-                self._spec, budget, mesh, self._team.members, scratch
+                self._spec, budget, mesh, self._team.members, scratch, self._fail
             )
             stack.callback(workspace.close)
             workspace.timer.seconds["examine"] = examining
@@ -99,23 +110,10 @@ class Epoch:
                 workspace.pager, workspace.budget.snapshot,
             )  # fmt: skip
             stack.callback(saver.close)
-            cache = None
-            if problem.tolerance is not None:
-                cache = stack.enter_context(
-                    connect(
-                        self._cluster,
-                        job=self._job,
-                        geometry=msgspec.to_builtins(problem.geometry),
-                        tolerance=problem.tolerance,
-                        node=self._node.name,
-                        memory=workspace.budget.spare,
-                        iterations=range(self._first - 1, problem.iterations),
-                    )
-                )
             # Again, to unblock every thread before the callbacks above wait for them.
             stack.push(self._end_on_failure)
-            self._solver = Solver(workspace)
-            self._previews.show(workspace, self._solver.volumes[0])
+            self._solver = Solver(workspace, self._saved_narrow(saver))
+            self._previews.show(workspace, self._solver)
             stack.callback(self._previews.hide)
             self._saving = Saving(
                 saver,
@@ -130,14 +128,11 @@ class Epoch:
             refill = self._start()
             if problem.direct:
                 return self._finish()
-            normal = Normal(workspace, cache)
             if refill:
-                refill.sharpen(self._solver, normal)
+                refill.sharpen(self._solver)
                 del refill  # it holds a volume
-            borrowed = BorrowedMemory(self._cluster, self._job, workspace)
-            stack.callback(borrowed.close)
             stack.enter_context(touch_snapshot(workspace, self._solver, saver))
-            if self._solve(normal, borrowed):
+            if self._solve():
                 self._finish()
             else:
                 self._suspend()
@@ -167,12 +162,24 @@ class Epoch:
             for number, rows in self._workspace.partition.tiles.items()
         }
 
+    def _saved_narrow(self, saver: Saver) -> bool | None:
+        """Collective. Whether the saved state is, if there is one."""
+        if not (self._record.saved and self._record.saved.iteration):
+            return None
+        narrow = None
+        if self._leads:
+            manifest = saver.open_saved(self._record, saver.read_manifest(self._record))
+            narrow = any(tile.name.startswith(NARROW) for tile in manifest.tiles)
+        return bool(self._mesh.share(narrow, bool))
+
     def _start(self) -> Refill | None:
         workspace, refill = self._workspace, None
         if self._record.saved:
             self._progress.state = "loading"
+            load = partial(self._saving.load, self._record, self._tiles, workspace.node.cores)
+            steps: list[Callable[[], Any]] = [workspace.make_kernels, load]
             with workspace.timer.timed("load"):
-                manifest = self._saving.load(self._record, self._tiles, workspace.node.cores)
+                _, manifest = parallel_map(call, steps, 2 if workspace.budget.roomy else None)
             self._tally = msgspec.msgpack.decode(manifest.meta, type=Tally)
             self._progress.iteration = manifest.iteration
         else:
@@ -183,35 +190,38 @@ class Epoch:
             self._tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
         return refill
 
-    def _solve(self, normal: Normal, borrowed: BorrowedMemory) -> bool:
+    def _solve(self) -> bool:
         """True after the last iteration, and False if the job was told to stop before it."""
         workspace, tally, iteration = self._workspace, self._tally, self._first - 1
         self._progress.state = "solving"
-        at_start = msgspec.msgpack.encode(tally)
+        at_start, solver = msgspec.msgpack.encode(tally), self._solver
+        idleness = Idleness(workspace.node.cores)
         while iteration < (last := self._spec.problem.iterations + tally.discarded):
             iteration, began = iteration + 1, time.perf_counter()
             self._progress.iterations = self._saving.iterations = last
-            with borrowed.iteration(normal):
-                mine = self._solver.step(normal, iteration, tally)
+            done = iteration - tally.discarded - 1
+            mine = solver.step(done, self._spec.problem.iterations, tally.shortening or 1.0)
             stop = self._leads and self._orders.suspend and iteration < last
             with workspace.timer.timed("agree"):
                 order = self._saving.decide(iteration, stop) if self._leads else Order.NONE
-                agreed = self._mesh.allreduce(np.array([order, stop, *mine.ravel()]))
-            if not np.isfinite(agreed).all():
+            sums, agreed = solver.agree(mine, [order, stop])
+            if not np.isfinite(sums).all():
                 raise NearhitError(f"the volume stopped being finite in iteration {iteration}")
-            sums = [Sums(*each) for each in agreed[2:].reshape(mine.shape).tolist()]
             tally.change.append(math.sqrt(sums[0].change / sums[0].size) if sums[0].size else 0.0)
-            self._solver.check_step(normal, iteration, sums, tally)
+            solver.check_step(iteration, sums, tally)
             tally.iteration_seconds.append(time.perf_counter() - began)
-            self._progress.iteration, self._progress.hit_rate = iteration, normal.hit_rate
+            self._progress.iteration, self._progress.hit_rate = iteration, solver.hit_rate
             if (order := Order(int(agreed[0]))) == Order.DATA:
                 self._save(0, order, at_start)
             elif order:
-                figures = normal.added_to(tally) if self._leads else None
+                figures = solver.added_to(tally) if self._leads else None
                 self._save(iteration, order, msgspec.msgpack.encode(figures))
             if agreed[1]:
                 return False
-        self._tally = normal.added_to(tally)
+        solver.stop()
+        self._tally = solver.added_to(tally)
+        unused, whole = self._mesh.allreduce(np.array(idleness.seconds())).tolist()
+        self._tally.idle = unused / whole
         return True
 
     def _save(self, iteration: int, order: Order, figures: bytes) -> None:

@@ -7,12 +7,11 @@ import logging
 import math
 import threading
 
-import numpy as np
-
 from nearhit.cluster.registry.base import Registry
 from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.job.preview import Piece, PreviewRecords
 from nearhit.recon.job.records import Progress
+from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
 
 log = logging.getLogger(__name__)
@@ -27,12 +26,12 @@ class Previews:
     def __init__(self, registry: Registry, progress: Progress, mesh: Mesh) -> None:
         self._records, self._progress = PreviewRecords(registry, progress.id), progress
         self._mesh, self._passed_on = mesh, 0
-        self._shown: tuple[Workspace, np.ndarray] | None = None
+        self._shown: tuple[Workspace, Solver] | None = None
         self._lock = threading.Lock()
         mesh.on(_ASKED, lambda _, tag: self._begin(tag[1]))
 
-    def show(self, workspace: Workspace, rows: np.ndarray) -> None:
-        self._shown = workspace, rows
+    def show(self, workspace: Workspace, solver: Solver) -> None:
+        self._shown = workspace, solver
 
     def hide(self) -> None:
         """Let go of the volume. A request that is under way is answered again later."""
@@ -58,7 +57,7 @@ class Previews:
         except Exception as error:  # whatever goes wrong, the solve is not to be disturbed
             log.warning("no preview: %r", error)
 
-    def _cut(self, request: int, workspace: Workspace, rows: np.ndarray) -> Piece:
+    def _cut(self, request: int, workspace: Workspace, solver: Solver) -> Piece:
         g, mine, progress = workspace.geometry, workspace.rows, self._progress
         iteration, size = progress.iteration, g.crop.stop - g.crop.start
         step = math.ceil(size / _MOST_PIXELS)
@@ -68,10 +67,12 @@ class Previews:
         across_z, across_y, across_x = [], b"", []
         for y in chosen:
             if mine.start <= y < mine.stop:
-                with workspace.pager.using([row := rows[y - mine.start]]):
-                    across_z.append(row[g.nz // 2, xs].tobytes())
-                    across_x.append(row[zs, middle].tobytes())
-                    across_y = row[zs, xs].tobytes() if y == middle else across_y
+                volume, row = solver.volumes[0], y - mine.start
+                with workspace.pager.using([volume.values[row]]):
+                    lines = volume.floats((row, zs))
+                    across_z.append(volume.floats((row, g.nz // 2))[xs].tobytes())
+                    across_x.append(lines[:, middle].tobytes())
+                    across_y = lines[:, xs].tobytes() if y == middle else across_y
         return Piece(
             request, progress.epoch, progress.nodes, iteration, (g.nz, size), step,
             b"".join(across_z), across_y, b"".join(across_x),

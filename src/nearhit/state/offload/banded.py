@@ -8,18 +8,14 @@ the first axis. A band is one long read. A group of layers is a few short reads 
 import math
 import os
 import weakref
-from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor, Future
-from contextlib import suppress
-from functools import partial
-from itertools import accumulate
+from itertools import accumulate, repeat
 
 import numpy as np
 from numpy.typing import DTypeLike
 
-from nearhit.errors import NearhitError
-from nearhit.state.offload.copies import ArrayCopies, Moving, Piece, pieces_of
+from nearhit.state.errors import DiskFailed
 from nearhit.state.offload.mapping import HUGE_PAGE
 from nearhit.state.offload.transfers import MOST_AT_ONCE, Transfer, transfer
 from nearhit.state.packs import aligned_buffer, whole_pages
@@ -45,27 +41,32 @@ class Banded:
         most_resident: int,
         open_file: Callable[[int], int],
         disk: Executor,
-        copies: ArrayCopies,
     ) -> None:
         self.shape, self.dtype, self.cuts = shape, np.dtype(dtype), bands
-        self._disk, self.copies = disk, copies
+        self._disk = disk
         row = math.prod(shape[2:]) * self.dtype.itemsize
         self._pitches = [whole_pages((band.stop - band.start) * row) for band in bands]
         self._starts = [0, *accumulate(pitch * shape[0] for pitch in self._pitches)]
         self._kept = max(n for n, start in enumerate(self._starts) if start <= most_resident)
         self.resident = self._starts[self._kept]
-        self._memory = aligned_buffer(max(self.resident, 1))
-        self._file = open_file(self._starts[-1] - self.resident)
-        weakref.finalize(self, os.close, self._file)
+        self.memory = aligned_buffer(max(self.resident, 1))
+        if self.resident < self._starts[-1]:
+            self._file = open_file(self._starts[-1] - self.resident)
+            weakref.finalize(self, os.close, self._file)
 
     def bands(
-        self, *, read: bool, write: bool, only: Sequence[int] | None = None, first: int = 0
+        self,
+        *,
+        read: bool,
+        write: bool,
+        only: Sequence[int] | None = None,
+        order: Sequence[int] | None = None,
     ) -> Iterator[np.ndarray]:
-        """`array[:, band]` for each band from the `first` on, valid until the next.
+        """`array[:, band]` for each band, or for those in this `order`, valid until the next.
 
         With `only`, a rising list, no other layers are moved, and the caller must leave them alone.
         """
-        count, chosen = self.shape[0], range(first, len(self.cuts))
+        count, chosen = self.shape[0], range(len(self.cuts)) if order is None else order
         runs = [(0, 0, count)] if only is None else [(p, p, n) for p, _, n in _runs(only)]
         steps = [self._transfers(band, runs, 0) for band in chosen]
         size = count * max(self._pitches[self._kept :], default=0)
@@ -87,7 +88,7 @@ class Banded:
             for group in groups
         ]
         size = before[-1] * max(map(len, groups), default=0)
-        kept = [self._view(band, self.shape[0], self._memory) for band in range(self._kept)]
+        kept = [self._view(band, self.shape[0], self.memory) for band in range(self._kept)]
         for buffer, group in zip(self._pass(steps, size, read, write), groups, strict=True):
             moved = [
                 self._view(band, len(group), buffer[len(group) * pitches :])
@@ -106,7 +107,7 @@ class Banded:
 
     def _view(self, band: int, layers: int, buffer: memoryview) -> np.ndarray:
         """A band that stays in memory ignores the buffer."""
-        memory = self._memory[self._starts[band] :] if band < self._kept else buffer
+        memory = self.memory[self._starts[band] :] if band < self._kept else buffer
         shape = (self.cuts[band].stop - self.cuts[band].start, *self.shape[2:])
         padded = np.frombuffer(memory[: layers * self._pitches[band]], self.dtype)
         return padded.reshape(layers, -1)[:, : math.prod(shape)].reshape(layers, *shape)
@@ -114,10 +115,13 @@ class Banded:
     def _pass(
         self, steps: list[list[Transfer]], size: int, read: bool, write: bool
     ) -> Iterator[memoryview]:
+        if not size:
+            yield from repeat(self.memory[:0], len(steps))
+            return
         if size > HUGE_PAGE:  # or its ends would be small pages, each a segment for the disk
             size += -size % HUGE_PAGE
-        buffers = [aligned_buffer(max(size, 1)) for _ in range(1 + read + write)]
-        busy: list[list[Future[None] | Moving]] = [[] for _ in buffers]
+        buffers = [aligned_buffer(size) for _ in range(1 + read + write)]
+        busy: list[list[Future[None]]] = [[] for _ in buffers]
 
         def settle(slot: int) -> None:
             while busy[slot]:
@@ -126,58 +130,25 @@ class Banded:
         def start(step: int, writing: bool) -> None:
             slot = step % len(buffers)
             settle(slot)
-            busy[slot] += self._start(buffers[slot], steps[step], writing)
+            for task in _tasks(steps[step]):
+                busy[slot].append(self._disk.submit(self._move, buffers[slot], task, writing))
 
-        try:
-            for step in range(len(steps)):
-                for ahead in (0, 1) if step == 0 else (step + 1,):
-                    if read and ahead < len(steps):
-                        start(ahead, writing=False)
-                settle(step % len(buffers))
-                yield buffers[step % len(buffers)]
-                if write:
-                    start(step, writing=True)
-            for slot in range(len(buffers)):
-                settle(slot)
-        finally:  # a pass that was left must not go on to make copies of what the next one changes
-            for moving in (each for some in busy for each in some if isinstance(each, Moving)):
-                with suppress(NearhitError):
-                    moving.result()
-
-    def _start(
-        self, buffer: memoryview, transfers: list[Transfer], write: bool
-    ) -> list[Future[None] | Moving]:
-        """What to wait for, from the last to the first: the copies' deadlines follow the disk."""
-
-        def on_disk(some: list[Transfer]) -> list[Future[None]]:
-            return [self._disk.submit(self._move, buffer, task, write) for task in _tasks(some)]
-
-        copies = self.copies
-        if not copies.in_use:
-            return [*on_disk(transfers)]
-        pieces = [piece for each in transfers for piece in self._pieces(*each)]
-        if write:
-            return [copies.put(buffer, pieces), *on_disk(transfers)]
-        held, others = list[Piece](), list[Piece]()
-        for piece in pieces:
-            (held if copies.holds(piece) else others).append(piece)
-        fetching = copies.get(buffer, held, partial(self._move, buffer, write=False))
-        reads = on_disk([piece.transfer for piece in others] if held else transfers)
-        new = [piece for piece in others if copies.covers(piece.layer)]
-        return [copies.put(buffer, new, after=reads), fetching, *reads]
-
-    def _pieces(self, offset: int, at: int, size: int) -> Iterator[Piece]:
-        band = bisect_right(self._starts, offset + self.resident) - 1
-        pitch = self._pitches[band]
-        first = (offset + self.resident - self._starts[band]) // pitch
-        for n in range(size // pitch):
-            yield from pieces_of(first + n, offset + n * pitch, at + n * pitch, pitch)
+        for step in range(len(steps)):
+            for ahead in (0, 1) if step == 0 else (step + 1,):
+                if read and ahead < len(steps):
+                    start(ahead, writing=False)
+            settle(step % len(buffers))
+            yield buffers[step % len(buffers)]
+            if write:
+                start(step, writing=True)
+        for slot in range(len(buffers)):
+            settle(slot)
 
     def _move(self, buffer: memoryview, task: list[Transfer], write: bool) -> None:
         try:
             transfer(self._file, buffer, task, write)
         except OSError as error:
-            raise NearhitError(f"the disk of offloaded state failed: {error.strerror}") from None
+            raise DiskFailed(f"the disk of offloaded state failed: {error.strerror}") from None
 
 
 def _runs(layers: Sequence[int]) -> list[tuple[int, int, int]]:

@@ -16,9 +16,8 @@ from numpy.lib.array_utils import byte_bounds
 from numpy.typing import DTypeLike
 
 from nearhit.cluster.disk.space import reserve
-from nearhit.errors import NearhitError
+from nearhit.state.errors import DiskFailed
 from nearhit.state.offload.banded import Banded
-from nearhit.state.offload.copies import Copies
 from nearhit.state.offload.mapping import HUGE_PAGE, Mapping
 from nearhit.state.packs import PAGE, aligned_buffer, open_direct
 
@@ -61,9 +60,8 @@ class Pager:
     """
 
     def __init__(self, folder: Path, budget: int | None) -> None:
-        self.copies = Copies()
         self._folder = Path(folder)
-        self._budget = (1 << 62) if budget is None else budget
+        self.budget = budget
         self._charges: dict[int, int] = {}  # resident bytes, by their owner's id
         self._mappings: dict[int, Mapping] = {}
         self._lock = threading.RLock()
@@ -72,21 +70,25 @@ class Pager:
         self._writing: dict[int, list[Future[None]]] = {}  # by the thread that started them
         self._abandoned: list[list[_Span]] = []  # still pinned, until the next use
 
-    def array(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
+    def array(
+        self, name: str, shape: tuple[int, ...], dtype: DTypeLike, own: int | None = None
+    ) -> np.ndarray:
         """An ordinary array, right to read and write at any time, for use in ranges of rows.
 
         Only what is touched inside `using` or `stream` is taken out of memory afterwards.
+        With a budget of its `own`, it takes nothing from the pager's.
         """
         size = math.prod(shape) * np.dtype(dtype).itemsize
         with self._lock:
-            resident = size if size <= self._left else self._left - self._left % HUGE_PAGE
+            room = self._room(own)
+            resident = size if size <= room else room - room % HUGE_PAGE
             if resident == size:
                 whole = np.frombuffer(aligned_buffer(max(size, PAGE)), np.uint8, size)
             else:
                 mapping = Mapping(self._open(name, os.open, size - resident), size, resident)
                 whole = mapping.as_bytes()
                 self._mappings[id(whole)] = mapping
-            self._charge(whole, resident)
+            self._charge(whole, resident if own is None else 0)
         return whole.view(dtype).reshape(shape)
 
     def banded(
@@ -95,17 +97,13 @@ class Pager:
         shape: tuple[int, ...],
         dtype: DTypeLike,
         bands: Sequence[slice],
-        busy: bool = True,
+        own: int | None = None,
     ) -> Banded:
-        """An array for use in `bands` of its second axis, and in groups along its first.
-
-        Unless it is `busy`, it leaves the budget to other arrays.
-        """
+        """An array for use in `bands` of its second axis, and in groups along its first."""
         with self._lock:
             open_file = partial(self._open, name, open_direct)
-            most, copies = self._left * busy, self.copies.of_array()
-            array = Banded(shape, dtype, bands, most, open_file, self._reads, copies)
-            self._charge(array, array.resident)
+            array = Banded(shape, dtype, bands, self._room(own), open_file, self._reads)
+            self._charge(array, array.resident if own is None else 0)
         return array
 
     @contextmanager
@@ -160,7 +158,6 @@ class Pager:
         return bool(self._spans([view]))
 
     def close(self) -> None:
-        self.copies.network.shutdown(wait=False)
         self._reads.shutdown()
         self._writes.shutdown()
 
@@ -182,14 +179,14 @@ class Pager:
         except OSError as error:
             if file is not None:
                 os.close(file)
-            raise NearhitError(
+            raise DiskFailed(
                 f"{self._folder} can't take {size >> 20} MiB for {name}: {error.strerror}"
             ) from None
         return file
 
-    @property
-    def _left(self) -> int:
-        return self._budget - sum(self._charges.copy().values())
+    def _room(self, own: int | None) -> int:
+        budget = (1 << 62) if self.budget is None else self.budget
+        return max(budget - sum(self._charges.copy().values()), 0) if own is None else own
 
     def _charge(self, owner: object, resident: int) -> None:
         self._charges[id(owner)] = resident
@@ -234,4 +231,4 @@ class Pager:
             for future in earlier:
                 future.result()
         except OSError as error:
-            raise NearhitError(f"cannot write to {self._folder}: {error.strerror}") from None
+            raise DiskFailed(f"cannot write to {self._folder}: {error.strerror}") from None

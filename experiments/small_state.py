@@ -1,0 +1,44 @@
+"""Drift with a wide and a narrow state, with no guard, beside the contrast that the guard measures.
+
+python -m experiments.small_state [SIZE] [SEED]
+"""
+
+import sys
+from dataclasses import replace
+from unittest import mock
+
+from benchmarks.reuse.drift import CASES, HARD_CASES
+from benchmarks.reuse.trials import Case, Trial, on_each_core
+from nearhit.recon.job import widths
+
+STRONG_TV = [Case(phantom, tv=tv) for phantom in ("chip", "tissue") for tv in (3, 10, 30)]
+NOISY = [
+    Case("tissue", width=3, contrast=c, plate=1.25, dose=d)
+    for c in (0.03, 0.1, 0.3)
+    for d in (100, 1e3)
+]
+
+
+def measure(case):
+    trial, seen = Trial(case), {}
+    wide = trial.in_recon(streamed=True, narrow=False)[0]
+    with mock.patch.object(widths, "must_widen", lambda share, steps: seen.update({steps: share})):
+        narrow = trial.in_recon(streamed=True, narrow=True)[0]
+    shares = " ".join(f"{seen[n]:.2f}" for n in (2, 4, 6, 10, 20, 40, 79) if n in seen)
+    both = (
+        f"{o.hits:3.0%} {o.drift:5.2%} {o.sample_drift:5.2%} {o.contrast:5.1%}"
+        for o in (wide, narrow)
+    )
+    return " | ".join([*both, shares])
+
+
+if __name__ == "__main__":
+    size, seed = map(int, [*sys.argv[1:], *("128", "11")[len(sys.argv) - 1 :]])
+    cases = [
+        case
+        for case in CASES + STRONG_TV + NOISY + HARD_CASES
+        if case.tv >= widths.DAMPING_TV_WEIGHT
+    ]
+    scaled = [replace(case, size=size, seed=seed + i) for i, case in enumerate(cases)]
+    for case, line in zip(cases, on_each_core(measure, scaled), strict=True):
+        print(f"{case!s:56} {line}", flush=True)

@@ -1,0 +1,140 @@
+"""The one codec for differences, and the one table of entries that they are differences from.
+
+Arrays are `[places, rows, ...]`, and each row is cut into pieces of 128 values. A piece of *codes*
+is one unit and 128 integers of a few bits, or plain floats at `WHOLE` bits. A piece of a *table* is
+kept in 16 or 32 bits with a checksum, which is verified whenever the piece is built on.
+
+The work is done by *ports* (`ports.h`). A native transform can use one as its input or output, so
+that whole values never reach memory. `pass_rows` uses one on an ordinary array.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from nearhit.cache.native import _codes
+from nearhit.cache.policy.rounding import WHOLE
+
+PIECE = 128
+_OPEN, _SEND, _ANSWER, _ADD = range(4)
+_NO_CODES = 0, None, None
+_NO_TABLE = 0, None, None, 0, None, (0, 0)
+_NARROW = np.dtype([("counts", np.int16, PIECE), ("unit", np.float32), ("checksum", np.uint32)])
+_FIRST = np.zeros(1, np.int32)
+
+Port = object
+
+
+class Damaged(Exception):
+    """An entry does not match its checksum."""
+
+
+def code_bytes(width: int, bits: int) -> int:
+    """Of the codes for one row of `width` values."""
+    return math.ceil(width / PIECE) * (4 * PIECE if bits == WHOLE else 2 + PIECE // 8 * bits)
+
+
+def kept_bytes(width: int, bits: int) -> int:
+    """Of one row of a table."""
+    return math.ceil(width / PIECE) * (4 * PIECE + 4 if bits == WHOLE else _NARROW.itemsize)
+
+
+def slots_of(chosen: np.ndarray, places: int) -> np.ndarray:
+    """For each place, its index in `chosen`, or -1."""
+    slots = np.full(places, -1, np.int32)
+    slots[chosen] = np.arange(len(chosen))
+    return slots
+
+
+def narrow_values(kept: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Views of a 16-bit table: integers `[places, rows, pieces, 128]`, and each piece's unit."""
+    pieces = kept.view(_NARROW)
+    return pieces["counts"], pieces["unit"]
+
+
+class Codes(NamedTuple):
+    """Rounded rows of `width` values: `array[slots[place], rows, bytes]` for some of the places."""
+
+    array: np.ndarray
+    width: int
+    bits: int
+    slots: np.ndarray = _FIRST
+
+    def reader(self, also: Port | None = None) -> Port:
+        """Gives their values, plus those of another reader."""
+        return self._port(_OPEN, _NO_TABLE, None, also)
+
+    def writer(self) -> Port:
+        """Rounds the values that it is given."""
+        return self._port(_SEND, _NO_TABLE, None, None)
+
+    def answerer(self, figures: np.ndarray) -> Port:
+        """The same for one place. It adds the values' squares to `figures[0]`, and a signed
+        sample of one value in `PIECE` to `figures[1 + row]`."""
+        return self._port(_ANSWER, _NO_TABLE, figures, None)
+
+    def _port(self, action: int, table: tuple, figures: np.ndarray | None, also: Port) -> Port:
+        shape = len(self.slots), self.array.shape[1], math.ceil(self.width / PIECE)
+        return _codes.port(action, shape, (self.bits, self.array, self.slots), table, figures, also)
+
+
+class Table:
+    """Entries of `width` values a row, in `bits` bits. All start as zeros.
+
+    The caller holds their bytes, `row_bytes` for each row, in memory or on a disk. The table knows
+    which version of each place they must be.
+    """
+
+    def __init__(self, places: int, width: int, bits: int, versions: np.ndarray | None = None):
+        """`versions` is for a table that several processes share."""
+        self.width, self.bits, self.row_bytes = width, bits, kept_bytes(width, bits)
+        self.versions = np.zeros(places, np.uint32) if versions is None else versions
+
+    def update(self, places: np.ndarray | slice = slice(None), fresh: bool = False) -> "Update":
+        """Begin to change every row of these places, once. If `fresh`, they count as zeros."""
+        old = self.versions * np.uint32(not fresh)
+        self.versions[places] = new = int(self.versions.max()) + 1
+        return Update(self, old, new)
+
+
+class Update:
+    """One change to a table. Each port works on `kept`, its bytes from `origin` on."""
+
+    def __init__(self, table: Table, old: np.ndarray, new: int) -> None:
+        self._table, self._old, self._new = table, old, new
+        self.damaged = np.zeros(len(old), bool)
+        """The places at which a port has met damage so far. What it made of them is worthless."""
+
+    def sender(self, kept: np.ndarray, codes: Codes, origin: tuple[int, int] = (0, 0)) -> Port:
+        """`codes = round(values - kept)`, `kept += codes`, and `values = kept`."""
+        return codes._port(_SEND, self._arguments(kept, origin), None, None)
+
+    def adder(self, kept: np.ndarray, origin: tuple[int, int] = (0, 0)) -> Port:
+        """`kept += values`, and `values = kept`."""
+        shape = len(kept), kept.shape[1], math.ceil(self._table.width / PIECE)
+        return _codes.port(_ADD, shape, _NO_CODES, self._arguments(kept, origin), None, None)
+
+    def answerer(self, kept: np.ndarray, codes: Codes, figures: np.ndarray) -> Port:
+        """As `codes.answerer`, but `codes = round(values + kept)` and `kept` is what that lost."""
+        return codes._port(_ANSWER, self._arguments(kept, (0, 0)), figures, None)
+
+    def check(self, what: str) -> None:
+        if self.damaged.any():
+            raise Damaged(f"{what} did not match its checksum")
+
+    def _arguments(self, kept: np.ndarray, origin: tuple[int, int]) -> tuple:
+        places = slice(origin[0], origin[0] + len(kept))
+        return self._table.bits, kept, self._old[places], self._new, self.damaged[places], origin
+
+
+def flat_rows(array: np.ndarray) -> np.ndarray:
+    """A view `[places, rows, width]`. Each row must be contiguous."""
+    view = array.view()
+    view.shape = (*array.shape[:2], math.prod(array.shape[2:]))
+    return view
+
+
+def pass_rows(values: np.ndarray, port: Port, then: Port = None, *, write: bool) -> None:
+    """Pass the rows of those `values[place]` that `port` has, and with `write` keep the outcome."""
+    _codes.pass_rows(port, then, flat_rows(values), write)

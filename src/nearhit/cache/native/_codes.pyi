@@ -1,0 +1,14 @@
+from typing import Any
+
+import numpy as np
+
+def port(
+    action: int,
+    shape: tuple[int, int, int],
+    codes: tuple[Any, ...],
+    kept: tuple[Any, ...],
+    figures: np.ndarray | None,
+    also: object,
+    /,
+) -> object: ...
+def pass_rows(first: object, second: object, values: np.ndarray, writes: bool, /) -> None: ...

@@ -1,0 +1,66 @@
+"""The owner's end of a near miss: a location travels as a few bits of difference from its entry.
+
+The operator is linear, and both ends remember what has been sent:
+
+1. Each node sends `d = round(x - held)` for its rows, and adds `d` to `held`.
+2. The owner computes `r = N d + owed`, answers `a = round(r)`, and keeps `owed = r - a`.
+3. Each node adds `a` to its rows of the result.
+
+So the result is always `N held - owed`. Rounding errors don't add up, since each end carries its
+own into the next message.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from nearhit.cache.local.codes import PIECE, Codes, Port, Table, kept_bytes, pass_rows
+
+_BITS = 16
+
+Operate = Callable[[Port, Port], None]
+"""Applies the operator to the values that one port gives, and hands the result to the other."""
+
+
+def owed_bytes(width: int) -> int:
+    """For each row of a location."""
+    return kept_bytes(width, _BITS)
+
+
+def notes_shape(rows: int) -> tuple[int]:
+    """Of a location's float64 notes: its version, a sum of squares, and its result's sketch."""
+    return (2 + rows,)
+
+
+def answer(
+    operate: Operate,
+    difference: Codes,
+    reply: Codes,
+    owed: np.ndarray | None,
+    notes: np.ndarray,
+    fresh: bool,
+) -> tuple[float, float]:
+    """Answer one location. Returns the squared norms of the answer and, roughly, of its result.
+
+    `owed[rows, owed_bytes]` and `notes` start as zeros. Without `owed`, the reply must be whole.
+    `fresh` says that the nodes start again from zero. Raises `Damaged`.
+    """
+    notes[1 : None if fresh else 2] = 0
+    if owed is None:
+        operate(difference.reader(), reply.answerer(notes[1:]))
+    else:
+        update = Table(1, reply.width, _BITS, notes.view(np.uint32)[:1]).update(fresh=fresh)
+        operate(difference.reader(), update.answerer(owed[None], reply, notes[1:]))
+        update.check("what an owner had still to answer")
+    return float(notes[1]), PIECE * float(notes[2:] @ notes[2:])
+
+
+def on_array(operate: Callable[[np.ndarray], None], whole: np.ndarray) -> Operate:
+    """For an operator that replaces an array by its result. `whole` is its working memory."""
+
+    def through_array(source: Port, target: Port) -> None:
+        pass_rows(whole[None], source, write=True)
+        operate(whole)
+        pass_rows(whole[None], target, write=False)
+
+    return through_array

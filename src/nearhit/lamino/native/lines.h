@@ -1,0 +1,52 @@
+/* The solver's state, as lines of n values at one (y, z). `solver/state.py` describes both forms. */
+enum { Y, Z, X };        /* the dual's components */
+enum { NARROW_RUN = 32 }; /* narrow lines are padded to a multiple of this */
+
+typedef struct {
+    Py_buffer *ahead, *x, *dual; /* narrow: `ahead` holds the momentum */
+    Py_buffer *units;            /* narrow: of x and of the momentum */
+    idx count, nz, n;
+    int narrow;
+} Lines;
+
+typedef struct {
+    void *ahead, *x, *dual;
+    float *units;
+} Line;
+
+INLINE idx narrow_length(idx n) { return (n + NARROW_RUN - 1) / NARROW_RUN * NARROW_RUN; }
+
+INLINE Line line_at(const Lines *lines, idx y, idx z) {
+    return (Line){at(lines->ahead, y, z), lines->x ? at(lines->x, y, z) : NULL,
+                  lines->dual ? at(lines->dual, y, z) : NULL,
+                  lines->narrow ? at(lines->units, y, z) : NULL};
+}
+
+INLINE vec narrow_x(Line line, idx i) {
+    return widened(*(shorts *)((int16_t *)line.x + i)) * line.units[0];
+}
+
+INLINE vec narrow_ahead(Line line, idx i) {
+    return narrow_x(line, i) + widened_bytes(*(bytes *)((int8_t *)line.ahead + i)) * line.units[1];
+}
+
+/* Reads float rows, a wide (ahead, x, dual) or a narrow (momentum, x, dual, units, n). */
+static Lines take_lines(Arrays *a, PyObject *object, int access) {
+    PyObject *ahead = object, *x = NULL, *dual = NULL, *units = NULL;
+    Lines l = {0};
+    if (!a->failed && PyTuple_Check(object))
+        a->failed = !PyArg_ParseTuple(object, "OOO|On", &ahead, &x, &dual, &units, &l.n);
+    l.narrow = units != NULL;
+    idx length = l.narrow ? narrow_length(l.n) : ANY;
+    l.ahead = TAKE(a, ahead, access, l.narrow ? "b" : "f", 1, ANY, ANY, length);
+    l.count = l.ahead->shape[0], l.nz = l.ahead->shape[1], length = l.ahead->shape[2];
+    if (x) l.x = TAKE(a, x, access, l.narrow ? "h" : "f", 1, l.count, l.nz, length);
+    if (l.narrow) {
+        l.dual = TAKE(a, dual, access, "i", 1, l.count, l.nz, length);
+        l.units = TAKE(a, units, access, "f", 1, l.count, l.nz, 2);
+    } else {
+        l.n = length;
+        if (dual) l.dual = TAKE(a, dual, access, "h", 2, l.count, l.nz, 3, length);
+    }
+    return l;
+}

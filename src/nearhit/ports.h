@@ -1,0 +1,36 @@
+/* What the native modules of all packages share: CPU dispatch, and ports.
+ *
+ * A port lets one module's loop hand values to another's while they are in the nearest cache. The
+ * cache makes ports that round, add up and verify (`cache/local/codes.py`). A transform reads its
+ * input from one, or writes its output to one, in pieces of PIECE values.
+ */
+#pragma once
+#include <Python.h>
+
+#if defined(__x86_64__) && defined(__GLIBC__) && !defined(__clang__) && __GNUC__ >= 12
+#define FOR_EACH_CPU __attribute__((target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")))
+#elif defined(__x86_64__) && defined(__GLIBC__) && (!defined(__clang__) || __clang_major__ >= 14)
+#define FOR_EACH_CPU __attribute__((target_clones("avx512f", "avx2", "default")))
+#else
+#define FOR_EACH_CPU
+#endif
+
+#define PORT_NAME "nearhit.port"
+enum { PIECE = 128, MOST_CHUNKS = 12 };
+
+typedef struct {
+    Py_ssize_t place, row, piece;
+} Where;
+
+typedef struct Port {
+    /* Takes, gives or changes one piece. Returns 0, and leaves `values`, if it has none to give. */
+    int (*pass)(const struct Port *, Where, float *values);
+    /* Lists the memory that `pass` will touch, in up to MOST_CHUNKS chunks of 128 bytes. */
+    int (*touches)(const struct Port *, Where, const float **chunks);
+    Py_ssize_t places, rows, pieces;
+} Port;
+
+/* The port in a capsule, or NULL for any other object. */
+static inline const Port *port_of(PyObject *object) {
+    return PyCapsule_IsValid(object, PORT_NAME) ? PyCapsule_GetPointer(object, PORT_NAME) : NULL;
+}

@@ -1,0 +1,39 @@
+"""One solve's entries on one node, whether their bytes are in memory or on disk.
+
+The gradient is linear in the planes' results, so the node keeps only their total, less the data
+term, in its own rows of the volume. An answer is added to it, and a hit adds nothing. For each
+plane the node also holds the input that its result is for. See `cache/split/owed.py`.
+"""
+
+import numpy as np
+
+from nearhit.cache.local.codes import WHOLE, Table
+from nearhit.cache.split import owed
+from nearhit.lamino.operators.planes import piece_width
+from nearhit.recon.partition import length
+from nearhit.recon.solve.workspace import Workspace
+
+
+class Entries:
+    """Making them is collective. Unless answers are `rounded`, an owner never owes anything.
+
+    They are made in the order in which they deserve memory.
+    """
+
+    def __init__(self, workspace: Workspace, narrow: bool, rounded: bool) -> None:
+        w, g, bits = workspace, workspace.geometry, 16 if narrow else WHOLE
+        rows, owners = length(w.rows), w.partition.owner_of(np.arange(g.planes))
+        self.narrow, self.width = narrow, piece_width(g.n)
+        self.notes = w.exchange.table("notes", owners, owed.notes_shape(g.n), np.float64)
+        self.gradient = Table(rows, g.n, bits)
+        self.gradient_rows = w.local.array("gradient", (rows, g.nz, self.gradient.row_bytes), "u1")
+        self.held = Table(g.planes, self.width, bits)
+        shape = g.planes, rows, self.held.row_bytes
+        self.held_rows = w.pager.banded("held", shape, np.uint8, w.local.cuts)
+        each = g.n, owed.owed_bytes(self.width)
+        self.owed = w.exchange.table("owed", owners, each, np.uint8) if rounded else {}
+
+    @property
+    def memory(self) -> list[np.ndarray]:
+        held = np.frombuffer(self.held_rows.memory, np.uint8)
+        return [self.gradient_rows, held, *self.owed.values()]

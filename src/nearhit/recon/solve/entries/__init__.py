@@ -1,1 +1,0 @@
-"""Where an offloaded job keeps its cache entries: on its disk, and on cache-only nodes."""

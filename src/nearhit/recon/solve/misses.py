@@ -1,0 +1,204 @@
+"""The plane stage of an iteration: the z transform, the exchange and each plane's normal operator.
+
+The planes that are computed for an iteration take one of two routes:
+
+- **Streamed.** Each band is transformed and sent from within the step that makes it, and answers
+  are taken in as they come. This is for nodes that talk over sockets and have the room.
+- **Stacked.** All are made after that step, in a stack in memory or on disk, which then goes
+  through the exchange.
+
+On either, `Misses` are whole planes in the exact solve and `NearMisses` with the cache.
+"""
+
+import threading
+from collections.abc import Callable, Iterator
+from functools import partial
+from itertools import repeat
+from typing import Any
+
+import numpy as np
+
+from nearhit.cache.local.codes import Codes, Port, code_bytes, slots_of
+from nearhit.cache.policy.rounding import Bits
+from nearhit.cache.split import owed
+from nearhit.cache.split.planner import Plan
+from nearhit.lamino.operators.planes import from_pieces, to_pieces
+from nearhit.lamino.scratch import scratch
+from nearhit.parallel import threads_of
+from nearhit.recon.comm.exchange import Spread
+from nearhit.recon.comm.socket_exchange import SocketExchange, at
+from nearhit.recon.comm.stacks import InMemory, Stack
+from nearhit.recon.comm.trip import Layout, Trip
+from nearhit.recon.job.memory import STREAMED_COPIES
+from nearhit.recon.partition import length
+from nearhit.recon.solve.entries import Entries
+from nearhit.recon.solve.node_rows import BANDS
+from nearhit.recon.solve.workspace import Workspace
+
+Lines = Callable[[slice], Any]
+"""Gives some rows of the input as the z transform takes them."""
+
+
+class Misses:
+    """Some planes of one input, on their way to their owners and back."""
+
+    def __init__(self, workspace: Workspace, planes: np.ndarray | None = None) -> None:
+        g = workspace.geometry
+        self._workspace, self.trip = workspace, None
+        self.planes = np.arange(g.planes) if planes is None else planes
+        self._owners = workspace.partition.owner_of(self.planes)
+        self._sent = self._answered = Layout(workspace.partition.rows, (2, g.n), np.float32)
+        self._unsent: list[tuple[slice, np.ndarray]] = []
+        own = self.planes[self._owners == workspace.mesh.rank].tolist()
+        self._following = dict(zip(own, own[threads_of(workspace.pool) :], strict=False))
+
+    answers: Stack
+    trip: Trip | None
+    """If they are streamed."""
+
+    def can_stream(self, room: int) -> bool:
+        """Within `room` bytes. It is the same on every node."""
+        w, layout = self._workspace, self._answered
+        row = int(np.prod(layout.tail)) * np.dtype(layout.dtype).itemsize
+        size = len(self.planes) * max(map(length, layout.spans)) * row
+        return w.is_streaming and STREAMED_COPIES * size <= room
+
+    def stream(self) -> None:
+        """Collective. Begin to stream. The step calls `start`, then `send` for each band."""
+        w, back = self._workspace, self._answered
+        assert isinstance(w.exchange, SocketExchange)
+        local = np.empty((len(self.planes), length(w.rows), *back.tail), back.dtype)
+        self.answers = InMemory(Spread(local, back.spans), w.local.cuts)
+        work, target = partial(at, self.planes, self._work), None if back == self._sent else back
+        self.trip = w.exchange.start(self._owners, self._sent, work, target, list(local))
+
+    def start(self, order: list[int]) -> None:
+        self._held, self._rows_left = self._held_bands(order), length(self._workspace.rows)
+
+    def send(self, rows: slice, lines: Lines) -> None:
+        """Thin bands wait for one another, since a message costs as much as many kilobytes."""
+        assert self.trip
+        block = np.empty((len(self.planes), length(rows), *self._sent.tail), self._sent.dtype)
+        self._make(rows, lines, next(self._held), block)
+        self._unsent.append((rows, block))
+        self._rows_left -= length(rows)
+        waiting = sum(length(rows) for rows, _ in self._unsent)
+        if not self._rows_left or 2 * BANDS * waiting > length(self._workspace.rows):
+            self.trip.send(self._unsent)
+            self._unsent = []
+        if not self._rows_left:
+            next(self._held, None)  # lets it finish writing
+
+    def stack(self, lines: Lines, views: Callable[[slice], list[np.ndarray]]) -> Stack:
+        """Collective. The whole stacked route. `views` gives what must be in memory for `lines`."""
+        w, layout = self._workspace, self._sent
+        cuts = w.local.cuts
+        self.answers = w.stacks.of_rows(len(self.planes), layout.tail, layout.dtype, w.budget.stack)
+        blocks, held = self.answers.bands(read=False, write=True), self._held_bands(None)
+        with w.timer.timed("forward"):
+            for rows, block in zip(w.local.stream(cuts, views), blocks, strict=True):
+                self._make(rows, lines, next(held), block)
+            next(held, None)
+        with w.timer.timed("planes"):
+            w.stacks.each_plane(self.answers, self._work, self.answers, self.planes)
+        return self.answers
+
+    def results(self, band: int, block: np.ndarray, earlier: Any) -> Any:
+        """What the z transform takes, given this band of the `answers`."""
+        return block
+
+    def _held_bands(self, order: list[int] | None) -> Iterator[Any]:
+        return repeat(None)
+
+    def _make(self, rows: slice, lines: Lines, held: Any, block: np.ndarray) -> None:
+        local = self._workspace.local
+        local.z.forward(lines(rows), self.planes, block, local.pool)
+
+    def _work(self, plane: int, source: np.ndarray, target: np.ndarray) -> None:
+        following = [self._following[plane]] if plane in self._following else []
+        upcoming = [view for each in following for view in self._paged(each)]
+        with self._workspace.pager.using(self._paged(plane), upcoming):
+            self._operate(plane, source, target)
+
+    def _paged(self, plane: int) -> list[np.ndarray]:
+        return [self._workspace.kernels[plane]]
+
+    def _operate(self, plane: int, source: np.ndarray, target: np.ndarray) -> None:
+        self._workspace.operator.apply(self._workspace.kernels[plane], source)
+
+
+class NearMisses(Misses):
+    """Planes that travel as differences from their entries.
+
+    An answer is added to each band once. A late one reaches some bands only in the next step.
+    """
+
+    _locks = tuple(threading.Lock() for _ in range(1021))
+    """A late plane's next difference may reach its owner while that still works on this one."""
+
+    def __init__(self, workspace: Workspace, plan: Plan, entries: Entries) -> None:
+        super().__init__(workspace, plan.missed)
+        self.plan, self._entries = plan, entries
+        self._use_bits(plan.bits)
+        self._slots = slots_of(plan.missed, workspace.geometry.planes)
+        self._update = entries.held.update(plan.missed, plan.fresh)
+        self._added = np.zeros((len(workspace.local.cuts), len(plan.missed)), bool)
+        self.squares = np.zeros((2, workspace.geometry.planes))
+        """Of each answer that this node has made, and of its result."""
+
+    @property
+    def late(self) -> np.ndarray:
+        """The planes whose answers some band still lacks."""
+        return self.planes[~self._added.all(0)]
+
+    def stack(self, lines: Lines, views: Callable[[slice], list[np.ndarray]]) -> Stack:
+        self._use_bits(Bits(self._bits.answers, self._bits.answers))  # answers take their place
+        return super().stack(lines, views)
+
+    def results(self, band: int, block: np.ndarray, earlier: Any) -> Port:
+        new = ~self._added[band] & (self.trip.arrived if self.trip else True)
+        self._added[band] |= new
+        slots = np.full_like(self._slots, -1)
+        slots[self.planes[new]] = np.flatnonzero(new)
+        return Codes(block, self._entries.width, self._bits.answers, slots).reader(earlier)
+
+    def _use_bits(self, bits: Bits) -> None:
+        self._bits = bits
+        self._sent, self._answered = (
+            Layout(self._sent.spans, (code_bytes(self._entries.width, each),), np.uint8)
+            for each in bits
+        )
+
+    def _held_bands(self, order: list[int] | None) -> Iterator[Any]:
+        only, read = np.sort(self.planes).tolist(), not self.plan.fresh
+        return self._entries.held_rows.bands(read=read, write=True, only=only, order=order)
+
+    def _make(self, rows: slice, lines: Lines, held: Any, block: np.ndarray) -> None:
+        codes = Codes(block, self._entries.width, self._bits.inputs, self._slots)
+        port: Any = self._update.sender(held, codes, (0, rows.start))
+        super()._make(rows, lines, held, port)
+        self._update.check("the input of an entry")
+
+    def _paged(self, plane: int) -> list[np.ndarray]:
+        owing = self._entries.owed
+        return super()._paged(plane) + ([owing[plane]] if owing else [])
+
+    def _operate(self, plane: int, source: np.ndarray, target: np.ndarray) -> None:
+        operator, entries = self._workspace.operator, self._entries
+        kernel = self._workspace.kernels[plane]
+
+        def convolve(difference: Port, reply: Port) -> None:
+            operator.convolve(kernel, (difference, reply), rough=entries.narrow)
+
+        def apply(pieces: np.ndarray) -> None:
+            operator.apply(kernel, whole := from_pieces(pieces))
+            to_pieces(whole, pieces)
+
+        operate: owed.Operate = convolve
+        if not operator.convolves:
+            operate = owed.on_array(apply, scratch("pieces", (len(source), entries.width)))
+        difference = Codes(source[None], entries.width, self._bits.inputs)
+        reply = Codes(target[None], entries.width, self._bits.answers)
+        with self._locks[plane % len(self._locks)]:
+            kept = entries.owed.get(plane), entries.notes[plane]
+            self.squares[:, plane] = owed.answer(operate, difference, reply, *kept, self.plan.fresh)

@@ -1,0 +1,285 @@
+"""One TV weight's solve on one node: exact, or through the cache.
+
+get the misses' answers -> step, and send the next misses -> one sum -> judge the keys
+"""
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from nearhit.cache.keys.contrast import contrast_of_rows
+from nearhit.cache.keys.key import Sketch
+from nearhit.cache.local.codes import WHOLE, Codes, narrow_values
+from nearhit.cache.split.planner import Planner, Verdict
+from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.operators.planes import piece_width
+from nearhit.lamino.solver.fista import Fista, Gradient, Sums
+from nearhit.lamino.solver.state import State
+from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, tv_threshold
+from nearhit.parallel import in_rounds
+from nearhit.recon.comm.socket_exchange import SocketExchange
+from nearhit.recon.job.run_report import Tally
+from nearhit.recon.job.widths import DAMPING_TV_WEIGHT
+from nearhit.recon.partition import length
+from nearhit.recon.solve.entries import Entries
+from nearhit.recon.solve.halos import Halos, halo_bits
+from nearhit.recon.solve.misses import Misses, NearMisses
+from nearhit.recon.solve.workspace import Workspace
+
+_FEW_VIEWS = 16
+MOST_LATE = 0.25
+"""The share of an iteration's answers without which a node may begin its step."""
+
+
+def cap_share(tv_weight: float, geometry: Geometry) -> float:
+    """The cap on errors suits ordinary scans and settings. Others get this share of it.
+
+    Weak TV, weak weighting and very few views all remove errors more slowly, and noise that TV
+    leaves passes for contrast in a faint sample.
+    """
+    weighted = geometry.weighting >= DEFAULT_WEIGHTING
+    if tv_weight < DAMPING_TV_WEIGHT:
+        return 0.3 if weighted else 0.2
+    usual = weighted and tv_weight >= DEFAULT_TV_WEIGHT and len(geometry.angles) >= _FEW_VIEWS
+    return 1.0 if usual else 0.75
+
+
+class Solve:
+    """The exact solve. It is also its own step's `fista.Follower`.
+
+    `room` is the memory that it may use for streamed planes. All but `__init__` is collective.
+    """
+
+    def __init__(
+        self, workspace: Workspace, state: State, data_term: np.ndarray, weight: float, room: int
+    ) -> None:
+        w, norm = workspace, workspace.operator.lipschitz
+        self._workspace, self.state, self._data_term, self._room = w, state, data_term, room
+        threshold = tv_threshold(w.geometry, w.spec.survey, norm, weight)
+        self.fista = Fista(w.local, state, 1 / norm, threshold, w.spec.problem.nonnegative)
+        self._coming: Any = None  # the misses of the coming step, once they are under way
+        self._halos: Halos | None = None
+
+    def step(self, done: int, shortening: float, is_last: bool) -> Sums:
+        """Take the step that follows `done` others."""
+        w = self._workspace
+        self._halos = self._halos or Halos(w.mesh, w.couriers, self.fista)
+        gradient, bits = self._gradient(done)
+        self._coming = None if is_last else self._next_misses()
+        if self._coming and self._coming.can_stream(self._room):
+            self._coming.stream()
+        self._halos.begin(bits)
+        sums = self.fista.step(done, gradient, shortening, self._halos, self)
+        self._halos.end()
+        return sums
+
+    def measure(self) -> np.ndarray:
+        """This node's share of what must be summed after a step, or before the first."""
+        return np.zeros(0)
+
+    def judge(self, total: np.ndarray, done: int, iterations: int) -> None:
+        """Take in that sum, after `done` steps."""
+
+    def drain(self) -> None:
+        """Wait for the planes that are under way, before the solve is given up."""
+        self._finish(self._coming)
+
+    def start(self, order: list[int]) -> None:
+        if self._coming and self._coming.trip:
+            self._coming.start(order)
+
+    def reader(self, start: int) -> object:
+        return None
+
+    def finished(self, band: int) -> None:
+        if self._coming and self._coming.trip:
+            self._coming.send(self._workspace.local.cuts[band], self.state.lines)
+
+    def _next_misses(self) -> Misses | None:
+        return Misses(self._workspace)
+
+    def _gradient(self, done: int) -> tuple[Gradient, int]:
+        """Also gives the bits of the step's halos."""
+        used = [self._coming or Misses(self._workspace)] if done else []
+        for misses in used:
+            self._finish(misses)
+            if not misses.trip:
+                misses.stack(self.state.lines, self._inputs)
+
+        def bands(order: list[int]) -> Iterator[tuple[Any, object]]:
+            return ((results, None) for _, results in self._results(used, order))
+
+        return Gradient(bands, self._data_term), WHOLE
+
+    def _results(self, used: list[Any], order: list[int]) -> Iterator[tuple[slice, Any]]:
+        """For each band in turn, its rows and the sum of the answers that it still lacks."""
+        g, cuts = self._workspace.geometry, self._workspace.local.cuts
+        stacks = [misses.answers.bands(read=True, write=False, order=order) for misses in used]
+        for band, *blocks in zip(order, *stacks, strict=True):
+            results = None
+            for misses, block in zip(used, blocks, strict=True):
+                results = misses.results(band, block, results)
+            if results is None:
+                empty = np.empty((0, length(cuts[band]), 2 * piece_width(g.n)), np.uint8)
+                results = Codes(empty, piece_width(g.n), 8, np.full(g.planes, -1, "i4")).reader()
+            yield cuts[band], results
+
+    def _inputs(self, rows: slice) -> list[np.ndarray]:
+        return self.state.views(rows)[:1]
+
+    def _finish(self, misses: Misses | None) -> None:
+        exchange = self._workspace.exchange
+        if misses and misses.trip and isinstance(exchange, SocketExchange):
+            with self._workspace.timer.timed("planes"):
+                exchange.finish(misses.trip)
+
+
+class CachedSolve(Solve):
+    """A solve that computes only the planes that miss, as differences from their entries."""
+
+    def __init__(
+        self, workspace: Workspace, state: State, data_term: np.ndarray, weight: float, room: int
+    ) -> None:
+        super().__init__(workspace, state, data_term, weight, room)
+        w, g, problem = workspace, workspace.geometry, workspace.spec.problem
+        assert problem.tolerance is not None
+        damped = weight >= DAMPING_TV_WEIGHT
+        self.entries = Entries(w, state.narrow, rounded=damped)
+        owners = w.partition.owner_of(np.arange(g.planes)) if w.is_streaming else None
+        self.planner = Planner(
+            g.planes, problem.iterations, problem.tolerance, w.operator.norm,
+            cap_share(weight, g), damped, owners,
+        )  # fmt: skip
+        self._sketch = Sketch(w.seed)
+        self._keys: np.ndarray | None = None  # of the rows of `ahead`, for each z
+        self._contrast = np.zeros(4)
+        self._verdict = Verdict(None, np.zeros(0, bool))
+        self._used: list[NearMisses] = []  # by the last step
+        self._overdue: list[NearMisses] = []
+        self._near_misses = 0
+        self.steps = self.from_zero = 0
+        """The steps that it has taken, and how many of those had no input to look up."""
+
+    @property
+    def counts(self) -> Tally:
+        planes, hits = self._workspace.geometry.planes, self.planner.hits
+        found = sum(map(np.count_nonzero, hits[: self.steps - self.from_zero]))
+        return Tally(
+            lookups=planes * (self.steps - self.from_zero),
+            hits_local=int(found),
+            near_misses=self._near_misses,
+            late_answers=self.planner.late_answers,
+            bypassed=planes * self.from_zero,
+        )
+
+    def measure(self) -> np.ndarray:
+        w, answers = self._workspace, np.zeros((3, self._workspace.geometry.planes))
+        for misses in self._used:
+            if misses.trip:
+                with w.timer.timed("planes"):
+                    misses.trip.wait_for_own_work()
+            answers[:2] += misses.squares
+            answers[2, misses.late] = 1
+        self._overdue, self._used = [misses for misses in self._used if len(misses.late)], []
+        with w.timer.timed("cache"):
+            keys = w.z.of_row(self._read_keys() if self._keys is None else self._keys)
+            return self.planner.measure(keys.reshape(len(keys), -1), self._contrast, answers)
+
+    def judge(self, total: np.ndarray, done: int, iterations: int) -> None:
+        if done == iterations:
+            self.planner.finish(total)
+            return
+        with self._workspace.timer.timed("cache"):
+            early = self._workspace.is_streaming and done + 1 < iterations
+            self._verdict = self.planner.judge(total, done, early)
+
+    def drain(self) -> None:
+        for misses in (*self._overdue, self._coming):
+            self._finish(misses)
+
+    def start(self, order: list[int]) -> None:
+        super().start(order)
+        self._keys = np.zeros((self.state.shape[1], self._sketch.size), np.float32)
+        self._contrast = np.zeros(4)
+
+    def reader(self, start: int) -> object:
+        assert self._keys is not None
+        return self._sketch.reader(self._workspace.rows.start + start, self._keys)
+
+    def finished(self, band: int) -> None:
+        super().finished(band)
+        self._add_contrast(self._workspace.local.cuts[band])
+
+    def _next_misses(self) -> Misses | None:
+        plan = self.planner.early
+        return (
+            NearMisses(self._workspace, plan, self.entries) if plan and plan.missed.size else None
+        )
+
+    def _gradient(self, done: int) -> tuple[Gradient, int]:
+        entries, used = self.entries, self._answered()
+        fresh = not done or any(misses.plan.fresh for misses in used)
+        update = entries.gradient.update(fresh=fresh)
+        self.steps, self.from_zero = self.steps + 1, self.from_zero + (not done)
+        self._near_misses += sum(len(m.planes) for m in used if m.plan.bits.inputs < WHOLE)
+        lacking, self._used, self._overdue = [*self._overdue, *used], used, []
+
+        def bands(order: list[int]) -> Iterator[tuple[Any, object]]:
+            for rows, results in self._results(lacking, order):
+                yield results, update.adder(entries.gradient_rows[rows], (rows.start, 0))
+            update.check("the total of the planes' results")
+
+        narrow = narrow_values(entries.gradient_rows) if entries.narrow else None
+        gradient = Gradient(
+            bands, self._data_term if fresh else None, entries.gradient_rows, narrow
+        )
+        bits = halo_bits(max(misses.plan.bits.inputs for misses in used)) if used else WHOLE
+        return gradient, bits
+
+    def _answered(self) -> list[NearMisses]:
+        """This step's misses, once enough of their answers are here."""
+        w, early, (more, may_be_late) = self._workspace, self._coming, self._verdict
+        for misses in self._overdue:
+            self._finish(misses)
+        if early and not early.trip:
+            early.stack(self.state.lines, self._inputs)
+        used = [early] if early else []
+        if more:
+            if early and not early.trip:
+                w.stacks.release()  # or this stack would take the place of that one
+            used.insert(0, NearMisses(w, more, self.entries))
+            used[0].stack(self.state.lines, self._inputs)
+        if early and early.trip:
+            needed, least = ~may_be_late[early.planes], (1 - MOST_LATE) * len(early.planes)
+            with w.timer.timed("planes"):
+                early.trip.wait(lambda here: here[needed].all() and here.sum() >= least)
+                if w.budget.window:  # bands and planes take turns with the same memory
+                    early.trip.wait_for_own_work()
+                w.pool.submit(int).result()  # answers can still come until a thread is free
+        return used
+
+    def _read_keys(self) -> np.ndarray:
+        """For a state that no step of this solve has written."""
+        local, state = self._workspace.local, self.state
+
+        def of_row(row: int) -> np.ndarray:
+            return self._sketch.of_rows(state.ahead(slice(row, row + 1)), local.rows.start + row)
+
+        keys = np.zeros((state.shape[1], self._sketch.size), np.float32)
+        for rows in local.stream(local.cuts, self._inputs):
+            for part in in_rounds(of_row, range(rows.start, rows.stop), local.pool):
+                keys += part
+            self._add_contrast(rows)
+        return keys
+
+    def _add_contrast(self, rows: slice) -> None:
+        def lines(index: tuple[np.ndarray, np.ndarray]) -> np.ndarray:
+            return self.state.ahead((rows.start + index[0], index[1]))
+
+        shape, first = (
+            (length(rows), *self.state.shape[1:]),
+            self._workspace.rows.start + rows.start,
+        )
+        with np.errstate(all="ignore"):
+            self._contrast += contrast_of_rows(lines, shape, first)

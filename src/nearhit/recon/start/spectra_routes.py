@@ -1,0 +1,85 @@
+"""How the projections' spectra reach their planes' owners, who backproject them.
+
+Both classes are collective. The caller goes through `bands`, fills each batch of its projections
+inside `filling`, and then calls `backproject`, which gives this node's rows of the planes.
+"""
+
+import threading
+from collections.abc import Iterator
+from concurrent.futures import Future
+from contextlib import AbstractContextManager, contextmanager, nullcontext
+
+import numpy as np
+
+from nearhit.recon.comm.exchange import Work
+from nearhit.recon.comm.socket_exchange import SocketExchange
+from nearhit.recon.comm.stacks import InMemory, Stack
+from nearhit.recon.comm.trip import Layout
+from nearhit.recon.partition import length
+from nearhit.recon.solve.plane_stacks import AtOwners
+from nearhit.recon.solve.workspace import Workspace
+
+
+class StackedSpectra:
+    """They are all made first, in memory or on disk."""
+
+    def __init__(self, workspace: Workspace, work: Work, cuts: list[slice]) -> None:
+        self._workspace, self._work, g = workspace, work, workspace.geometry
+        angles, tail = workspace.partition.angles, (g.padded_width,)
+        self.spectra = workspace.stacks.new("spectra", g.planes, angles, cuts, tail, np.complex64)
+
+    def bands(self) -> Iterator[np.ndarray]:
+        return self.spectra.bands(read=False, write=True)
+
+    def filling(self, batch: slice, part: np.ndarray) -> AbstractContextManager[np.ndarray]:
+        return nullcontext(part)
+
+    def backproject(self) -> Stack:
+        planes = self._workspace.stacks.planes()
+        self._workspace.stacks.each_plane(self.spectra, self._work, planes)
+        return planes
+
+
+class StreamedSpectra:
+    """Between machines, they travel while later frames are read.
+
+    The links then set the pace, so `with_kernels` the cores use their spare time to make those.
+    """
+
+    def __init__(self, workspace: Workspace, work: Work, with_kernels: bool) -> None:
+        w, g = workspace, workspace.geometry
+        self._planes, self._exchange = planes, exchange = w.stacks.planes(), w.exchange
+        assert isinstance(planes, InMemory) and isinstance(exchange, SocketExchange)
+        if with_kernels:
+            w.new_kernels()
+
+        def backproject(plane: int, spectrum: np.ndarray, out: np.ndarray) -> None:
+            work(plane, spectrum, out)
+            if with_kernels:
+                w.make_kernel(plane)
+
+        source = Layout(w.partition.angles, (g.padded_width,), np.complex64)
+        target = Layout(w.partition.rows, (2, g.n), np.float32)
+        owners, answers = w.partition.owner_of(np.arange(g.planes)), list(planes.spread.local)
+        self._trip = exchange.start(owners, source, backproject, target, answers, paced=True)
+        self._shape = g.planes, length(w.partition.angles[w.mesh.rank]), g.padded_width
+        self._sending: dict[int, list[Future[None]]] = {}  # by the thread that filled the batch
+        self.spectra: AtOwners = dict(zip(self._trip.own, self._trip.sources, strict=True))
+
+    def bands(self) -> Iterator[np.ndarray]:
+        """One band, which holds nothing."""
+        return iter([np.empty((*self._shape[:2], 0))] * bool(self._shape[1]))
+
+    @contextmanager
+    def filling(self, batch: slice, _: np.ndarray) -> Iterator[np.ndarray]:
+        """A thread has one batch under way at a time."""
+        for sending in self._sending.pop(threading.get_ident(), ()):
+            sending.result()
+        block = np.empty((self._shape[0], length(batch), self._shape[2]), np.complex64)
+        yield block
+        self._sending[threading.get_ident()] = self._trip.send([(batch, block)])
+
+    def backproject(self) -> Stack:
+        assert isinstance(self._exchange, SocketExchange)
+        self._exchange.finish(self._trip)
+        return self._planes
