@@ -1,0 +1,61 @@
+"""Records every worker's phases and planes. Put this folder on the nodes' PYTHONPATH.
+
+Each worker writes $TRACE/RANK.json when it has iterated. `summary.py` reads those.
+"""
+
+import importlib.machinery
+import json
+import os
+import time
+from contextlib import contextmanager
+
+EVENTS = []
+
+
+def watch(epoch):
+    from nearhit.recon.solve import misses, phases, solver
+
+    timed, operate, step, solve = (
+        phases.PhaseTimer.timed, misses.Misses._work, solver.Solver.step, epoch.Epoch._solve
+    )  # fmt: skip
+
+    @contextmanager
+    def timing(self, phase):
+        began = time.time()
+        with timed(self, phase):
+            yield
+        EVENTS.append((phase, began, time.time(), 0))
+
+    def working(self, *arguments):
+        began, used = time.time(), time.thread_time()
+        operate(self, *arguments)
+        EVENTS.append(("plane", began, time.time(), time.thread_time() - used))
+
+    def stepping(self, *arguments, **options):
+        with open("/proc/stat") as file:
+            ticks = list(map(int, file.readline().split()[1:9]))
+        bits = [getattr(getattr(s._coming, "plan", None), "bits", None) for s in self.solves]
+        share = [getattr(getattr(s, "planner", None), "contrast", None) for s in self.solves]
+        EVENTS.append(("step", time.time(), time.process_time(), [ticks, bits, share]))
+        return step(self, *arguments, **options)
+
+    def solving(self):
+        try:
+            return solve(self)
+        finally:
+            with open(f"{os.environ['TRACE']}/{self._mesh.rank}.json", "w") as file:
+                json.dump(EVENTS, file)
+            EVENTS.clear()
+
+    phases.PhaseTimer.timed, misses.Misses._work = timing, working
+    solver.Solver.step, epoch.Epoch._solve = stepping, solving
+
+
+def exec_module(self, module, load=importlib.machinery.SourceFileLoader.exec_module):
+    load(self, module)
+    if module.__name__ == "nearhit.recon.worker.epoch":
+        watch(module)
+
+
+if os.environ.get("TRACE"):
+    importlib.machinery.SourceFileLoader.exec_module = exec_module
