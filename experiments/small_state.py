@@ -11,7 +11,7 @@ from benchmarks.reuse.drift import CASES, HARD_CASES
 from benchmarks.reuse.trials import Case, Trial, on_each_core
 from nearhit.recon.job import widths
 
-STRONG_TV = [Case(phantom, tv=tv) for phantom in ("chip", "tissue") for tv in (3, 10, 30)]
+STRONG_TV = [Case(phantom, tv=tv) for phantom in ("chip", "tissue") for tv in (3, 10)]
 NOISY = [
     Case("tissue", width=3, contrast=c, plate=1.25, dose=d)
     for c in (0.03, 0.1, 0.3)

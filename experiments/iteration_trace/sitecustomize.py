@@ -1,15 +1,36 @@
 """Records every worker's phases and planes. Put this folder on the nodes' PYTHONPATH.
 
 Each worker writes $TRACE/RANK.json when it has iterated. `summary.py` reads those.
+
+With $WITHOUT, one of the `CHANGES` is undone in every other run of three iterations. Machines that
+share a host change speed within minutes, so only such runs within one job can be compared.
 """
 
 import importlib.machinery
 import json
 import os
+import threading
 import time
 from contextlib import contextmanager
 
 EVENTS = []
+CHANGES = "streaming", "late answers", "leading", "normal priority"
+
+
+def alternate(solver, done):
+    from nearhit.recon.solve import solves
+
+    without = os.environ.get("WITHOUT") if done // 3 % 2 else None
+    solves.MOST_LATE = 0 if without == "late answers" else 0.25
+    for solve in solver.solves:
+        solve._room = (without != "streaming") * solver._workspace.budget.streams
+        leader = solve.fista._leader
+        run = type(leader).run.__get__(leader)
+        leader.run = lambda *task, later, run=run: run(*task, later and without != "leading")
+    if os.environ.get("WITHOUT") == "normal priority":  # needs root
+        for thread in threading.enumerate():
+            if thread.name.startswith("solver"):
+                os.setpriority(os.PRIO_PROCESS, thread.native_id, 10 * bool(without))
 
 
 def watch(epoch):
@@ -32,6 +53,7 @@ def watch(epoch):
         EVENTS.append(("plane", began, time.time(), time.thread_time() - used))
 
     def stepping(self, *arguments, **options):
+        alternate(self, arguments[0])
         with open("/proc/stat") as file:
             ticks = list(map(int, file.readline().split()[1:9]))
         bits = [getattr(getattr(s._coming, "plan", None), "bits", None) for s in self.solves]

@@ -27,5 +27,7 @@ for path in sorted(sys.argv[1:], key=lambda path: int(path.split("/")[-1][:-5]))
         f"| {len(planes) / (LAST - FIRST):6.1f}", *(f"{1000 * t:5.0f}" for t in planes.mean(0)),
         f"| {worker:6.0%} {1 - worker - idle:5.0%} {idle:4.0%}",
     )  # fmt: skip
-print("bits", *(step[3][1][0] and "{}/{}".format(*step[3][1][0]) for step in steps[::4]))
-print("contrast", *(f"{step[3][2][0] or 0:.2f}" for step in steps[1::4]))
+print(
+    "bits", *(step[3][1][0] and "{}/{}".format(*step[3][1][0]) for step in steps[::4] if step[3][1])
+)
+print("contrast", *(f"{step[3][2][0] or 0:.2f}" for step in steps[1::4] if step[3][2]))

@@ -19,7 +19,8 @@
 enum { PIECE = 128, MOST_CHUNKS = 12 };
 
 typedef struct {
-    Py_ssize_t place, row, piece;
+    int64_t place;
+    int32_t row, piece; /* so that it is passed in registers */
 } Where;
 
 typedef struct Port {

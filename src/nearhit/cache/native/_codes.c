@@ -77,9 +77,9 @@ INLINE void move_any_levels(uint16_t *levels, char *packed, int bits, const int 
 }
 
 /* Codes are the top 16 bits of a unit, then levels that count units from the lowest. `values`
- * become what `decode` will give, bit for bit. */
-INLINE void encode(float *restrict values, char *codes, int bits) {
-    if (bits == WHOLE) return (void)memcpy(codes, values, 4 * PIECE);
+ * become what `decode` will give, bit for bit. Returns the unit. */
+INLINE float encode(float *restrict values, char *codes, int bits) {
+    if (bits == WHOLE) return memcpy(codes, values, 4 * PIECE), 0;
     _Alignas(64) uint16_t levels[PIECE];
     const float middle = (1 << (bits - 1)) - 0.5f;
     Word unit = {.value = largest(values) * (1.001f / (middle + 0.5f))};
@@ -92,6 +92,7 @@ INLINE void encode(float *restrict values, char *codes, int bits) {
     }
     memcpy(codes, &(uint16_t){unit.bits >> 16}, 2);
     move_any_levels(levels, codes + 2, bits, 1);
+    return unit.value;
 }
 
 INLINE void decode(float *restrict values, char *codes, int bits) {
@@ -107,8 +108,8 @@ INLINE void decode(float *restrict values, char *codes, int bits) {
  * count too, which catches a piece that is misplaced, out of date or was never written. */
 INLINE uint32_t checksum(const Coder *c, Where at, uint32_t version, const char *kept, const int bits) {
     const Bits *words = (const Bits *)kept;
-    uint64_t place = (c->origin.place + at.place) << 40 ^ (c->origin.row + at.row) << 20 ^ at.piece;
-    uint32_t sum = mix(place + version * 0x9E3779B97F4A7C15u) + (bits == 16 ? words[PIECE / 2] : 0);
+    uint32_t sum = (c->origin.place + at.place) * 0x2545F491u + (c->origin.row + at.row) * 0x1B873593u +
+                   at.piece * 0xCC9E2D51u + version * 0x27D4EB2Fu + (bits == 16 ? words[PIECE / 2] : 0);
 #pragma omp simd reduction(+ : sum)
     for (uint32_t i = 0; i < PIECE * bits / 32; i++)
         sum += (words[i] ^ (uint32_t)words[i] >> 15) * (0x9E3779B1u + i * 0x85EBCA6Au);
@@ -125,12 +126,14 @@ INLINE void load_kept(const Coder *c, Where at, float *restrict values, const in
     EACH_VALUE values[i] = bits == WHOLE ? ((const float *)kept)[i] : narrow->counts[i] * narrow->unit;
 }
 
-INLINE void store_kept(const Coder *c, Where at, const float *restrict values, const int bits) {
+/* No value may exceed `top`. */
+INLINE void store_kept(const Coder *c, Where at, const float *restrict values, float top,
+                       const int bits) {
     char *kept = kept_at(c, at);
     if (bits == WHOLE) memcpy(kept, values, 4 * PIECE);
     if (bits == 16) {
         Narrow *narrow = (Narrow *)kept;
-        const float unit = largest(values) * (1 / 32767.0f), inverse = unit > 1e-35f ? 1 / unit : 0;
+        const float unit = top * (1 / 32767.0f), inverse = unit > 1e-35f ? 1 / unit : 0;
         EACH_VALUE narrow->counts[i] = (Word){.value = values[i] * inverse + NEAREST}.bits;
         narrow->unit = unit;
     }
@@ -138,7 +141,7 @@ INLINE void store_kept(const Coder *c, Where at, const float *restrict values, c
 }
 
 INLINE void update(const Coder *c, Where at, float *restrict values, const int kept_bits) {
-    _Alignas(64) float old[PIECE];
+    _Alignas(64) float old[PIECE], top;
     load_kept(c, at, old, kept_bits);
     if (c->action == ANSWER) {
         double *figures = c->views[FIGURES].buf;
@@ -147,7 +150,7 @@ INLINE void update(const Coder *c, Where at, float *restrict values, const int k
         EACH_VALUE squares += values[i] * values[i];
         figures[0] += squares, figures[1 + at.row] += mix(at.piece) & 1 ? sample : -sample;
         EACH_VALUE old[i] = values[i] += old[i];
-        encode(values, codes_at(c, at), c->bits);
+        top = 0.52f * encode(values, codes_at(c, at), c->bits);
         EACH_VALUE values[i] = old[i] - values[i];
     } else {
         if (c->action == SEND) {
@@ -156,8 +159,9 @@ INLINE void update(const Coder *c, Where at, float *restrict values, const int k
         }
         __asm__("" ::: "memory"); /* or a fused product could differ from the receiver's sum */
         EACH_VALUE values[i] += old[i];
+        top = kept_bits == 16 ? largest(values) : 0;
     }
-    store_kept(c, at, values, kept_bits);
+    store_kept(c, at, values, top, kept_bits);
 }
 
 FOR_EACH_CPU static int pass_update(const Port *port, Where at, float *values) {
@@ -222,7 +226,7 @@ static PyObject *port(PyObject *self, PyObject *args) {
     Coder *c = PyMem_Calloc(1, sizeof(Coder));
     PyObject *capsule = c ? PyCapsule_New(c, PORT_NAME, release) : PyErr_NoMemory(), *a[ARRAYS], *also;
     int made = capsule && PyArg_ParseTuple(
-        args, "i(nnn)(iOO)(iOOIO(nn))OO", &c->action, &c->port.places, &c->port.rows, &c->port.pieces,
+        args, "i(nnn)(iOO)(iOOIO(Li))OO", &c->action, &c->port.places, &c->port.rows, &c->port.pieces,
         &c->bits, a + CODES, a + SLOTS, &c->kept_bits, a + KEPT, a + VERSIONS, &c->version,
         a + DAMAGED, &c->origin.place, &c->origin.row, a + FIGURES, &also);
     for (int i = 0; made && i < ARRAYS; i++)

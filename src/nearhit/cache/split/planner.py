@@ -82,6 +82,10 @@ class Planner:
         self._lesson: tuple[Decision, np.ndarray] | None = None
         self._since_fresh = self._digest = 0
 
+    def start_from_zero(self, key_size: int) -> None:
+        """Before a step that has no input to look up."""
+        self._keys = np.zeros((self._count, key_size), np.float32)
+
     def measure(self, keys: np.ndarray, contrast: np.ndarray, answers: np.ndarray) -> np.ndarray:
         """This node's share of the sum, given its share of the `keys` of the coming inputs.
 
@@ -150,6 +154,7 @@ class Planner:
         size = fit.norm * self.contrast * self._cap
         decision = self._policy.decide(self._path, iteration, travel, size, fit)
         reuse = decision.reuse
+        self._path.cautious = False  # this solver never restarts, whatever one step may look like
         if self.owners is not None and self._is_ordinary(decision):
             reuse = evened_hits(decision.load, self.owners) & ~decision.audited
             self._path.reused = reuse.copy()

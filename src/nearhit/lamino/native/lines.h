@@ -1,6 +1,6 @@
 /* The solver's state, as lines of n values at one (y, z). `solver/state.py` describes both forms. */
 enum { Y, Z, X };        /* the dual's components */
-enum { NARROW_RUN = 32 }; /* narrow lines are padded to a multiple of this */
+enum { NARROW_RUN = 64 }; /* narrow lines are padded to a multiple of this */
 
 typedef struct {
     Py_buffer *ahead, *x, *dual; /* narrow: `ahead` holds the momentum */

@@ -6,7 +6,7 @@
  * The planes may be a port, whose pieces are the real and the imaginary parts of 64 columns. The rows
  * that are transformed may be narrow (see `lines.h`).
  */
-enum { PAIR = 2 * LANES, GROUP = 128, PAIR_GROUP = GROUP / PAIR };
+enum { PAIR = 2 * LANES, GROUP = 128, PAIR_GROUP = GROUP / PAIR, SOON = 12 };
 enum { FAR = 32 << 20 }; /* bytes: planes that span this much are streamed past the caches */
 
 typedef struct {
@@ -107,7 +107,11 @@ static void transform_panels(const Dft *z, idx first, Mode mode, Upcoming *upcom
 static void forward_group(const Dft z, idx y, idx first, const int32_t *wanted, idx count,
                           int streaming) {
     for (idx k = 0; k < z.nz; k++) {
-        Line line = line_at(&z.rows, y, k);
+        Line line = line_at(&z.rows, y, k), soon = line_at(&z.rows, y, MIN(k + SOON, z.nz - 1));
+        if (z.rows.narrow) {
+            prefetch((float *)((int16_t *)soon.x + first), GROUP / 2), prefetch(soon.units, 1);
+            prefetch((float *)((int8_t *)soon.ahead + first), GROUP / 4);
+        }
         EACH_PANEL (z, first) {
             cvec pair = z.rows.narrow ? (cvec){narrow_ahead(line, x), narrow_ahead(line, x + LANES)}
                                       : load_pair(line.ahead, x, z.n);

@@ -170,30 +170,44 @@ INLINE void store_narrow(Line line, float *fresh, idx n, float momentum, ivec to
     }
 }
 
+/* The dual's step on one vector. Returns the new dual's divergence. */
+INLINE vec step_dual(const State *s, Line line, const Front *f, vec *px_before, idx i, const idx count,
+                     const int narrow) {
+    const idx n = s->lines.n;
+    prefetch((float *)f->upcoming.dual + (narrow ? i : 3 * i / 2), narrow ? 1 : 3 * LANES / 2);
+    vec here = load(f->u[0] + i), next[3] = {load(f->u[1] + i), load(f->u[2] + i), load(f->u[0] + i + 1)};
+    vec p[3], negative = {0}; /* the squared length, so that `at_least` can keep it finite */
+    UNROLLED for (int c = 0; c < 3; c++) {
+        p[c] = DUAL(line.dual, c) + s->gain * (next[c] - here);
+        negative -= p[c] * p[c];
+    }
+    vec shrink = narrow ? at_most(s->unit * rough_inverse_root(1 - negative), 1)
+                        : over_root(s->unit, at_least(-at_least(negative, -1e37f), s->unit * s->unit));
+    UNROLLED for (int c = 0; c < 3; c++) p[c] *= shrink;
+    vec divergence = p[X] - shifted(px_before, p[X]);
+    divergence += (p[Y] - load(f->py + i)) + (p[Z] - load(f->pz + i));
+    store(f->py + i, p[Y]), store(f->pz + i, p[Z]);
+    if (f->stores_dual) store_dual(s, line.dual, p, i, count, narrow);
+    return divergence;
+}
+
+/* A narrow line's arithmetic sets the pace, and two loops keep its chains of dependent steps short.
+ * A wide line waits for memory, and one loop asks for that evenly. */
 INLINE void update_line(const State s, Line line, const Front f, double sums[2], const int narrow) {
     const idx n = s.lines.n;
-    float units[2] = {narrow && f.stores_x ? line.units[0] : 0, narrow && f.stores_x ? line.units[1] : 0};
-    const Line old = {line.ahead, line.x, line.dual, units};
     vec px_before = {0}, change = {0}, size = {0};
+    if (narrow || !f.stores_x) {
+        EACH_VECTOR(n, store(f.fresh + i, step_dual(&s, line, &f, &px_before, i, count, narrow));)
+    }
+    if (!f.stores_x) return;
+    float units[2] = {narrow ? line.units[0] : 0, narrow ? line.units[1] : 0};
+    const Line old = {line.ahead, line.x, line.dual, units};
     ivec tops[2] = {{0}, {0}};
     EACH_VECTOR(n,
         prefetch((float *)f.upcoming.ahead + (narrow ? i / 4 : i), 1);
         prefetch((float *)f.upcoming.x + (narrow ? i / 2 : i), 1);
-        prefetch((float *)f.upcoming.dual + (narrow ? i : 3 * i / 2), narrow ? 1 : 3 * LANES / 2);
         if (narrow) prefetch((float *)f.upcoming_slope.counts + i / 2 + i / 64, 1);
-        vec here = load(f.u[0] + i), next[3] = {load(f.u[1] + i), load(f.u[2] + i), load(f.u[0] + i + 1)};
-        vec p[3], negative = {0}; /* the squared length, so that `at_least` can keep it finite */
-        UNROLLED for (int c = 0; c < 3; c++) {
-            p[c] = DUAL(line.dual, c) + s.gain * (next[c] - here);
-            negative -= p[c] * p[c];
-        }
-        vec shrink = over_root(s.unit, at_least(-at_least(negative, -1e37f), s.unit * s.unit));
-        UNROLLED for (int c = 0; c < 3; c++) p[c] *= shrink;
-        vec divergence = p[X] - shifted(&px_before, p[X]);
-        divergence += (p[Y] - load(f.py + i)) + (p[Z] - load(f.pz + i));
-        store(f.py + i, p[Y]), store(f.pz + i, p[Z]);
-        if (f.stores_dual) store_dual(&s, line.dual, p, i, count, narrow);
-        if (!f.stores_x) continue;
+        vec divergence = narrow ? load(f.fresh + i) : step_dual(&s, line, &f, &px_before, i, count, 0);
         vec value = at_least(load_v(&s, old, f.slope, i, count, narrow) + s.weight * divergence, s.floor);
         for (idx lane = count; lane < LANES; lane++) value[lane] = 0;
         vec step = value - load_x(old, i, count, narrow);
@@ -207,7 +221,7 @@ INLINE void update_line(const State s, Line line, const Front f, double sums[2],
             store_clipped((float *)line.ahead + i, 0, count, value + s.momentum * step);
         }
     )
-    if (narrow && f.stores_x) store_narrow(line, f.fresh, n, s.momentum, tops);
+    if (narrow) prefetch(f.upcoming.units, 1), store_narrow(line, f.fresh, n, s.momentum, tops);
     sums[0] += total(change), sums[1] += total(size);
 }
 
@@ -280,7 +294,7 @@ static State take_state(Arrays *a, PyObject *description) {
         s.gradient_units = TAKE(a, units, READ, "f", 0, l.count, l.nz, s.gradient->shape[2]);
         require(a, l.n <= PIECE || s.gradient->strides[2] == s.gradient_units->strides[2], "units");
     }
-    s.unit = l.narrow ? 511 : 32767, s.weight = weight / s.unit;
+    s.unit = l.narrow ? 510 : 32767, s.weight = weight / s.unit;
     s.gain = weight > 1e-25 ? DUAL_STEP * s.unit / weight : 0, s.floor = nonnegative ? 0 : -INFINITY;
     return s;
 }
@@ -354,17 +368,17 @@ static PyObject *py_tv_dual(PyObject *self, PyObject *args) {
     Tile t = take_tile(&a, tile);
     Py_buffer *rows[3] = {take_row(&a, &t.s, own), take_row(&a, &t.s, next), take_row(&a, &t.s, out)};
     idx n = t.s.lines.n, pitch = line_floats(n);
-    float *u = take_work(&a, work, 5 * pitch);
+    float *u = take_work(&a, work, 6 * pitch);
     require(&a, rows[0] && rows[1] && rows[2], "rows");
     if (a.failed) return finish(&a);
     PyThreadState *thread = PyEval_SaveThread();
-    memset(u, 0, 5 * pitch * sizeof(float));
+    memset(u, 0, 6 * pitch * sizeof(float));
     for (idx z = t.z0; z < t.z1; z++) {
         Line line = line_at(&t.s.lines, 0, z);
         copy_u(u, rows[0], z, n), copy_u(u + pitch, rows[1], z, n);
         copy_u(u + 2 * pitch, rows[0], MIN(z + 1, t.s.lines.nz - 1), n);
-        Front front = {{u, u + pitch, u + 2 * pitch}, u + 3 * pitch, u + 4 * pitch, NULL, line,
-                       .upcoming_slope = {(char *)u}, .stores_dual = stores};
+        Front front = {{u, u + pitch, u + 2 * pitch}, u + 3 * pitch, u + 4 * pitch, u + 5 * pitch, line,
+                       .stores_dual = stores};
         update(&t.s, line, &front, (double[2]){0});
         memcpy(at(rows[2], 0, z), front.py, n * sizeof(float));
     }

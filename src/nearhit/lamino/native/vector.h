@@ -70,6 +70,7 @@ INLINE vec widened_bytes(bytes b) { return _mm512_cvtepi32_ps(_mm512_cvtepi8_epi
 INLINE bytes rounded_bytes(vec v) { return (bytes)_mm512_cvtsepi32_epi8(_mm512_cvtps_epi32(v)); }
 INLINE vec as_floats(ivec whole) { return _mm512_cvtepi32_ps((__m512i)whole); }
 INLINE vec at_least(vec v, float floor) { return _mm512_max_ps(_mm512_set1_ps(floor), v); }
+INLINE vec at_most(vec v, float top) { return _mm512_min_ps(_mm512_set1_ps(top), v); }
 INLINE vec rough_inverse_root(vec v) { return _mm512_rsqrt14_ps(v); }
 #else
 INLINE vec widened(shorts s) { return _mm256_cvtepi32_ps(_mm256_cvtepi16_epi32((__m128i)s)); }
@@ -86,6 +87,7 @@ INLINE bytes rounded_bytes(vec v) {
 }
 INLINE vec as_floats(ivec whole) { return _mm256_cvtepi32_ps((__m256i)whole); }
 INLINE vec at_least(vec v, float floor) { return _mm256_max_ps(_mm256_set1_ps(floor), v); }
+INLINE vec at_most(vec v, float top) { return _mm256_min_ps(_mm256_set1_ps(top), v); }
 INLINE vec rough_inverse_root(vec v) { return _mm256_rsqrt_ps(v); }
 #endif
 INLINE vec over_root(float top, vec v) {
@@ -113,6 +115,8 @@ INLINE vec over_root(float top, vec v) {
     for (int lane = 0; lane < LANES; lane++) v[lane] = top / sqrtf(v[lane]);
     return v;
 }
+INLINE vec at_most(vec v, float top) { return -at_least(-v, -top); }
+INLINE vec rough_inverse_root(vec v) { return over_root(1, v); }
 #endif
 
 /* Stores past the caches, which spares reading what is overwritten. `to` must be aligned. Other

@@ -5,8 +5,9 @@
     ahead = x + momentum (x - x_old)
 
 A step passes over the state once, a band of rows at a time. TV follows one band behind the gradient
-step, since it needs the next row's, and a `Follower` follows TV. The two boundary rows take their
-gradient step first and their TV last, so the neighbours' rows have the whole pass to arrive.
+step, since it needs the next row's, and a `Follower` follows TV. The three run side by side, so
+that threads find work while one of them ends a band. The two boundary rows take their gradient step
+first and their TV last, so the neighbours' rows have the whole pass to arrive.
 
 A `Domain` says where the rows live. `serial` has one for a single process, and `recon` one for a
 node of a job.
@@ -152,6 +153,7 @@ class Fista:
         self.domain, self.state = domain, state
         self._size, self._threshold, self._nonnegative = size, threshold, nonnegative
         self._trailer = Trailer("follower")
+        self._leader = Trailer("descent")
         self.before: State | None = None
         """A copy of the dual's row before this domain. Once it is set, steps keep it up to date."""
         # The sample is one line of each row, at heights that are spread evenly.
@@ -186,13 +188,21 @@ class Fista:
 
         if follower:
             follower.start([turn.stepping for turn in turns if turn.stepping is not None])
-        with self._trailer as trailer:
+
+        def descend(bands: list[int]) -> None:
+            for rows in (cuts[band] for band in bands):
+                part, total = next(planes)
+                data = None if gradient.data_term is None else gradient.data_term[rows]
+                domain.z.descend(part, data, state.lines(rows), size, total, domain.pool)
+
+        with self._trailer as trailer, self._leader as leader:
             for number, (descending, stepping) in enumerate(domain.stream(turns, views)):
                 with domain.timed("descend"):
-                    for rows in (cuts[band] for band in descending):
-                        part, total = next(planes)
-                        data = None if gradient.data_term is None else gradient.data_term[rows]
-                        domain.z.descend(part, data, state.lines(rows), size, total, domain.pool)
+                    if not number:
+                        descend(descending)
+                    following = turns[number + 1] if number + 1 < len(turns) else _Turn([], None)
+                    task, held = partial(descend, following.descending), views(following)
+                    leader.run(task, domain.holding(held), later=bool(following.descending))
                 with domain.timed("tv"):
                     if not number:
                         wave.send_edges()

@@ -19,13 +19,13 @@ Allocate = Callable[[str, tuple[int, ...], DTypeLike], np.ndarray]
 
 NARROW = "narrow"
 """Starts the name of a narrow state's one array."""
-_RUN = 32  # narrow lines are padded to a multiple of this, as in `lines.h`
-_WIDE_DUAL, _NARROW_DUAL = 32767, 511  # the stored length of a dual vector of length 1
+_RUN = 64  # narrow lines are padded to a multiple of this, as in `lines.h`
+_WIDE_DUAL, _NARROW_DUAL = 32767, 510  # the stored length of a dual vector of length 1
 
 
 def row_bytes(nz: int, n: int, narrow: bool) -> int:
     """Of the state of one row."""
-    return nz * (7 * (n + -n % _RUN) + 32 if narrow else 14 * n)
+    return nz * (7 * (n + -n % _RUN) + 64 if narrow else 14 * n)
 
 
 class Volume(NamedTuple):

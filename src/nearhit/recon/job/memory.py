@@ -37,10 +37,10 @@ _EXAMINING = 5.5
 """The leader's peak while it examines the small copy of the scan, in such copies."""
 
 # A thread's scratch, in planes.
-_CONVOLVING, _ROUGHLY, _GRIDDING = 2.2, 1.2, 7
+_CONVOLVING, _ROUGHLY, _GRIDDING = 2.2, 1.2, 5.5
 
-_WINDOWS = WINDOWS_AHEAD + 4.5
-"""Bands of the state: those being read, three in use, and one or two being written."""
+_WINDOWS = WINDOWS_AHEAD + 5
+"""Bands of the state: those being read, and others in use or being written."""
 _BAND_BUFFERS = 3
 """Bands of an array of planes: one being read, one in use and one being written."""
 _PLANES_PAGED = 2.5
@@ -62,6 +62,7 @@ def size_text(size: float) -> str:
 class Threads(NamedTuple):
     """How many each phase may use. Their scratch differs tenfold."""
 
+    frames: int
     setup: int
     planes: int
     rows: int
@@ -128,8 +129,10 @@ class MemoryNeeds:
     """A thread's scratch for a plane of an iteration, with its share of the exchange's."""
     paged_plane: int
     """What it needs on top of that while planes are on disk."""
+    frame_thread: int
+    """Its scratch for preparing frames."""
     setup_thread: int
-    """Its scratch during the set-up, and to measure the misfit."""
+    """The same for the set-up's work on planes, and to measure the misfit."""
     plane: int
     """The largest thing that one thread of an exchange works on."""
     examining: int
@@ -160,9 +163,9 @@ class MemoryNeeds:
         spectrum = 8 * len(g.angles) * g.padded_width
         frame = 4 * max(g.height, g.padded_height) * max(g.width, g.padded_width)
         largest = max(plane, spectrum, frame)
-        gridding = int((_CONVOLVING + _GRIDDING) * plane) + 2 * spectrum
+        gridding = int((_CONVOLVING + _GRIDDING) * plane) + spectrum
         filtering = stripes * 48 * g.width * (len(g.angles) + g.width)
-        setup = max(filtering, gridding, _FRAMES_PER_THREAD * max(frame, BATCH_BYTES))
+        reading = _FRAMES_PER_THREAD * max(frame, BATCH_BYTES)
         convolving = int((_ROUGHLY if narrow else _CONVOLVING) * plane)
         first, usual = (
             code_bytes(width, each) if cached else 8 * g.n for each in (_FIRST_BITS, _USUAL_BITS)
@@ -190,7 +193,8 @@ class MemoryNeeds:
             plane_thread=(convolving if operator.convolves else gridding + 2 * plane)
             + LEAST_LANES * g.n * first,
             paged_plane=int(_PLANES_PAGED * (kernel + owed)) + (_BAND_BUFFERS + 1) * g.n * first,
-            setup_thread=setup + (LEAST_LANES + 1) * largest,
+            frame_thread=reading,
+            setup_thread=max(filtering, gridding, reading) + (LEAST_LANES + 1) * largest,
             plane=largest,
             examining=_examining(g),
             wide=cls.of(g, nodes, cores, solves, cached, stripes, False) if narrow else None,
@@ -296,7 +300,10 @@ class MemoryNeeds:
             snapshot, spare = self.saved, spare - self.volume
         setting_up = limit - self.fixed - self._setup_arrays
         ending = limit - self.fixed - self.solver - self.kernels - self.planes - self.fill
-        counts = Threads(threads(setting_up), cores, cores, threads(ending - data - snapshot))
+        frames = max(min(setting_up // self.frame_thread, cores), 1)
+        counts = Threads(
+            frames, threads(setting_up), cores, cores, threads(ending - data - snapshot)
+        )
         return Budget(
             counts,
             data=data,
@@ -314,7 +321,7 @@ class MemoryNeeds:
 
     @property
     def _setup_on_disk(self) -> int:
-        return self.setup_thread + (_BAND_BUFFERS + 3) * self.plane
+        return self.setup_thread + (_BAND_BUFFERS + 1) * self.plane
 
     @property
     def _least_offloaded(self) -> int:
@@ -347,8 +354,9 @@ class MemoryNeeds:
         setup = max(min((room - kernels - data) // self._setup_on_disk, self.cores), 1)
         misfit = max(min((room - left) // self._setup_on_disk, setup), 1)
         window = max(min(phase // 8, _LARGEST_WINDOW), self.plane)
+        frames = max(min((room - _WINDOWS * window) // self.frame_thread, self.cores), 1)
         return Budget(
-            Threads(setup, planes, rows, misfit),
+            Threads(frames, setup, planes, rows, misfit),
             arrays=arrays,
             window=window,
             band_rows=max(phase // self._band - 1, 1),

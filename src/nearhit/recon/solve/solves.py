@@ -173,6 +173,11 @@ class CachedSolve(Solve):
             bypassed=planes * self.from_zero,
         )
 
+    def step(self, done: int, shortening: float, is_last: bool) -> Sums:
+        if not done:
+            self.planner.start_from_zero(2 * self._sketch.size)
+        return super().step(done, shortening, is_last)
+
     def measure(self) -> np.ndarray:
         w, answers = self._workspace, np.zeros((3, self._workspace.geometry.planes))
         for misses in self._used:

@@ -12,7 +12,7 @@ from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.solver import margin
 from nearhit.lamino.solver.misfit import Probe
-from nearhit.parallel import parallel_map
+from nearhit.parallel import parallel_map, threads_of
 from nearhit.recon.comm.stacks import Stack
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.memory import BATCH_BYTES
@@ -188,7 +188,9 @@ def _each_batch(workspace: Workspace, task: Callable[..., None], cut: slice, ban
     def run(batch: slice) -> None:
         task(shifted(batch, cut.start), *(band[:, batch] for band in bands))
 
-    parallel_map(run, _batches(workspace, cut), workspace.pool)
+    threads = min(workspace.budget.threads.frames, workspace.node.cores)
+    pool = workspace.pool if threads == threads_of(workspace.pool) else threads
+    parallel_map(run, _batches(workspace, cut), pool)
 
 
 def _batches(workspace: Workspace, cut: slice) -> list[slice]:
