@@ -34,7 +34,11 @@ async def connect(address: Address, secret: bytes) -> socket.socket:
     """An authenticated connection to the first of the host's addresses that takes one."""
     loop, (host, port) = asyncio.get_running_loop(), address
     failure: type[WireError] = WireError
-    for family, kind, _, _, place in await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM):
+    try:  # an address in figures needs no thread to look it up
+        places = socket.getaddrinfo(host, port, 0, socket.SOCK_STREAM, 0, socket.AI_NUMERICHOST)
+    except socket.gaierror:
+        places = await asyncio.to_thread(socket.getaddrinfo, host, port, 0, socket.SOCK_STREAM)
+    for family, kind, _, _, place in places:
         sock = socket.socket(family, kind | socket.SOCK_NONBLOCK)
         try:
             await loop.sock_connect(sock, place)

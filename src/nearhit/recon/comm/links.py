@@ -29,6 +29,9 @@ _MAX_VECTORS = 1024  # IOV_MAX
 _TURN_BYTES = 1 << 20
 """Once a connection has moved this much, the others that are ready get their turn."""
 _TCP_INFO = struct.Struct("=2xBB20xI28xI")  # retries, probes, unacknowledged, ms since the last ack
+_WRITABLE = select.EPOLLOUT | select.EPOLLRDHUP
+_SENT: Future[None] = Future()
+_SENT.set_result(None)
 
 
 class Poller:
@@ -94,33 +97,43 @@ class Outbox:
         self._queue: deque[tuple[list[memoryview], Future[None]]] = deque()
         self._lock = threading.Lock()
         self._error: Callable[[], Exception] | None = None
-        self._waiting = False
         self._head_left = _HEAD.size
         self._used = False
         self._unanswered_since: float | None = awake()
 
     def connect(self, sock: socket.socket) -> None:
         with self._lock:
-            self._socket, self._waiting, self._unanswered_since = sock, True, None
-            self._poller.watch(sock, select.EPOLLOUT | select.EPOLLRDHUP, self._on_ready)
+            self._socket, self._unanswered_since = sock, None
+            self._poller.watch(sock, _WRITABLE, self._on_ready)
 
     def post(self, tag: Tag, payload: tuple[np.ndarray, ...]) -> Future[None]:
-        views, future, kind = byte_views(payload), Future[None](), tag[0].encode()
+        """Most messages go at once, and then cost neither views nor a future of their own."""
+        kind, size, count = tag[0].encode(), sum([part.nbytes for part in payload]), 0
         if len(kind) > _KIND_BYTES:
             raise ValueError(f"the kind {tag[0]!r} is longer than {_KIND_BYTES} bytes")
-        size = sum(map(len, views))
-        views.insert(0, memoryview(_HEAD.pack(kind, tag[1], tag[2], size)))
-        future.set_running_or_notify_cancel()
+        parts = _HEAD.pack(kind, tag[1], tag[2], size), *payload
         with self._lock:
+            if self._socket and not (self._queue or self._error):
+                self._used = True
+                try:
+                    count = self._socket.sendmsg(parts[:_MAX_VECTORS], (), socket.MSG_NOSIGNAL)
+                except OSError:  # the poller tries again, and reports a broken connection
+                    count = 0
+                if count == _HEAD.size + size:
+                    self.posted += size
+                    self.sent += size
+                    return _SENT
+            future: Future[None] = Future()
+            future.set_running_or_notify_cancel()
             if self._error:
                 future.set_exception(self._error())
                 return future
-            self._queue.append((views, future))
+            self._queue.append((byte_views(parts), future))
             self.posted += size
-            mine = self._socket and not self._waiting
-        if mine:
-            self._flush()
-        return future
+            if self._socket and len(self._queue) == 1:
+                self._note_sent(count)
+                self._poller.change(self._socket, _WRITABLE)
+            return future
 
     def unanswered(self) -> float:
         """For how long the peer's machine has been called or sent data, and has not answered.
@@ -147,40 +160,40 @@ class Outbox:
             future.set_exception(error())
 
     def _on_ready(self, events: int) -> None:
-        if events == select.EPOLLOUT:
-            self._flush()
-        else:
-            self._lost(WireError("the connection was closed"))
-
-    def _flush(self) -> None:
         done: list[Future[None]] = []
         try:
+            if events != select.EPOLLOUT:
+                raise WireError("the connection was closed")
             with self._lock:
                 if self._socket and not self._error:
                     self._send(self._socket, done)
+        except BlockingIOError:
+            pass
         except OSError as error:
             self._lost(error)
         for future in done:
             future.set_result(None)
 
     def _send(self, sock: socket.socket, done: list[Future[None]]) -> None:
-        queue, moved, self._used = self._queue, 0, True
-        with suppress(BlockingIOError):
-            while queue and moved < _TURN_BYTES:
-                views, future = queue[0]
-                moved += (count := sock.sendmsg(views[:_MAX_VECTORS], (), socket.MSG_NOSIGNAL))
-                of_head = min(count, self._head_left)
-                self._head_left -= of_head
-                self.sent += count - of_head
-                _drop(views, count)
-                if views:
-                    break
-                done.append(future)
-                queue.popleft()
-                self._head_left = _HEAD.size
-        if self._waiting != bool(queue):
-            self._waiting = bool(queue)
-            self._poller.change(sock, select.EPOLLRDHUP | select.EPOLLOUT * self._waiting)
+        queue, turn_ends, self._used = self._queue, self.sent + _TURN_BYTES, True
+        while queue:
+            views, future = queue[0]
+            self._note_sent(sock.sendmsg(views[:_MAX_VECTORS], (), socket.MSG_NOSIGNAL))
+            if views:
+                return
+            done.append(future)
+            queue.popleft()
+            self._head_left = _HEAD.size
+            if queue and self.sent >= turn_ends:
+                return
+        self._poller.change(sock, select.EPOLLRDHUP)
+
+    def _note_sent(self, count: int) -> None:
+        """Of the first message in the queue."""
+        of_head = min(count, self._head_left)
+        self._head_left -= of_head
+        self.sent += count - of_head
+        _drop(self._queue[0][0], count)
 
 
 class Inbox:
@@ -198,7 +211,6 @@ class Inbox:
         self._head = memoryview(bytearray(_HEAD.size))
         self._views = [self._head]
         """The rest of the message that is arriving, and then the next head."""
-        self._left = 0
         self._arrived: Callable[[], None] | None = None
         poller.watch(sock, select.EPOLLIN, self._on_ready)
 
@@ -208,31 +220,29 @@ class Inbox:
         return False
 
     def _on_ready(self, _: int) -> None:
-        self.heard, moved = awake(), 0
+        self.heard, moved, views = awake(), 0, self._views
         while moved < _TURN_BYTES:
             try:
-                if not (count := self._socket.recvmsg_into(self._views[:_MAX_VECTORS])[0]):
+                if not (count := self._socket.recvmsg_into(views[:_MAX_VECTORS])[0]):
                     raise WireError("the connection was closed")
             except BlockingIOError:
                 return
             except OSError as error:
                 return self._lost(error)
             moved += count
-            _drop(self._views, count)
-            self._left = max(self._left - count, 0)
-            self._deliver()
-            if self._views:
+            _drop(views, count)
+            if self._arrived and len(views) <= 1:
+                arrived, self._arrived = self._arrived, None
+                arrived()
+            if views:
                 return
-            kind, first, second, self._left = _HEAD.unpack(self._head)
-            tag = kind.rstrip(b"\0").decode(), first, second
-            views, self._arrived = self._land(tag, self._left)
-            self._views = [*views, self._head]
-            self._deliver()
-
-    def _deliver(self) -> None:
-        if self._arrived and not self._left:
-            arrived, self._arrived = self._arrived, None
-            arrived()
+            kind, first, second, size = _HEAD.unpack(self._head)
+            into, arrived = self._land((kind.rstrip(b"\0").decode(), first, second), size)
+            views += [*into, self._head]
+            if size:
+                self._arrived = arrived
+            else:
+                arrived()
 
 
 def _drop(views: list[memoryview], count: int) -> None:

@@ -13,7 +13,6 @@ from contextlib import suppress
 from typing import Any, TypeVar
 
 import msgspec
-import uvloop
 
 from nearhit.recon.comm.ending import Ending, Evidence
 from nearhit.recon.comm.mesh import Mesh
@@ -85,7 +84,7 @@ class Listener:
         port = listen(host)
         port.setblocking(False)
         self.endpoint = Endpoint((advertised, port.getsockname()[1]), secrets.token_hex(8))
-        self._loop = uvloop.new_event_loop()
+        self._loop = asyncio.new_event_loop()
         self._loop.set_default_executor(ThreadPoolExecutor(_BLOCKING_THREADS, "listener"))
         serve = self._loop.run_until_complete
         threading.Thread(
