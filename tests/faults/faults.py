@@ -135,6 +135,24 @@ def lose_scratch_disk(rig, chance, who):
     rig.clear(trap)
 
 
+def drop_straggler(rig, chance, who):
+    """The node is slow to take copies, so a save is waiting for it when it is dropped."""
+    name, epoch = victim(rig, chance, who), rig.epoch()
+    stall = rig.trap("pack.writing", "dawdle", node=name, role="agent", times=None)
+    in_flight(rig, chance)
+    rig.trap("decide", f"drop {name}")
+    rig.release(1)
+    _recovers_naming(rig, name, epoch)
+    rig.clear(stall)
+    done = [event.iteration for event in rig.events("iteration") if event.epoch >= epoch]
+    if len(done) != len(set(done)):
+        raise Broken("no needless rollback", f"dropping {name} repeated iterations: {done}")
+    force_recovery(rig, chance)
+    goes_on(rig)
+    if name in rig.team():
+        raise Broken("straggler stays out", f"{name} is in the team {rig.team()}")
+
+
 def pause_everything(rig, chance):
     """As a batch system suspends a job, for longer than anyone waits for a silent peer."""
     with no_rollback(rig, "a pause of all processes"), no_verdicts(rig):

@@ -214,6 +214,7 @@ def _(module):
     def _(decide, self, iteration, *more):
         note("iteration", iteration=iteration, **self._saver.recorded_as)
         reach("iteration", (iteration, self._mesh))
+        reach("decide", self)
         return decide(self, iteration, *more)
 
     @around(module.Saving, "_in_background")

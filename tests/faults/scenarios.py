@@ -133,9 +133,13 @@ _WIDE = [
 
 QUIET_FROM = 371
 QUIET = _both(
-    ("lose_error", "thread"), ("lose_error", "future"), ("stand_still",), ("lose_scratch_disk",)
+    ("lose_error", "thread"),
+    ("lose_error", "future"),
+    ("stand_still",),
+    ("lose_scratch_disk",),
+    ("drop_straggler",),
 )
-RUNS = 387
+RUNS = 391
 
 
 def scenario(seed):

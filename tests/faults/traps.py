@@ -101,6 +101,9 @@ def _act(action, trap, subject, chance):
             from nearhit.state.errors import DiskFailed
 
             raise DiskFailed("its scratch folder can't take 1 MiB")
+        case _ if action.startswith("drop "):
+            name = action.removeprefix("drop ")
+            subject.regroup(name, f"node {name} was slow")
         case "flip":
             subject[chance.randrange(len(subject))] ^= 1 << chance.randrange(8)
         case "flip bit 6":

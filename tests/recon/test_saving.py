@@ -1,39 +1,50 @@
+from itertools import pairwise
+
 import pytest
 
 from nearhit.recon.worker.save_schedule import Schedule
 
 
-def saves(cost, pace, iterations=80, resumed=0):
-    """The iterations at which saves start, if each takes `cost` seconds."""
-    schedule, started = Schedule(0, resumed * pace), [resumed]
+def saves(cost, pace, iterations=80, resumed=0, set_up=15, machines=16):
+    """The iterations at which saves of the state start, if each takes `cost` seconds."""
+    schedule, started = Schedule(0, machines, resumed * pace - set_up), [resumed]
     schedule.cost = cost
     for iteration in range(resumed + 1, iterations):
         schedule.note_iteration(iteration * pace)
-        gap = (iteration - started[-1]) * pace
-        idle = gap >= cost or len(started) == 1
-        if idle and schedule.is_due(iteration, iterations, started[-1], gap):
+        gap, first = (iteration - started[-1]) * pace, started == [0]
+        if (gap >= cost or first) and schedule.is_due(iteration, iterations, gap, first):
             started.append(iteration)
     return started[1:]
 
 
 @pytest.mark.parametrize(("cost", "gap"), [(2.0, 40), (500.0, 600)])
-def test_saves_take_a_twentieth_of_the_time_but_start_every_ten_minutes(cost, gap):
-    assert saves(cost, 1.0, 10_000)[:3] == [gap, 2 * gap, 3 * gap]
+def test_a_long_job_saves_for_a_twentieth_of_its_time_but_every_ten_minutes(cost, gap):
+    assert saves(cost, 1.0, 12_000)[:3] == [gap, 2 * gap, 3 * gap]
 
 
-@pytest.mark.parametrize(("cost", "start"), [(4, 36), (8, 32), (25, 32)])
-def test_a_short_job_saves_by_half_way_but_never_before_two_fifths(cost, start):
-    assert saves(cost, 1.0) == [start]
+@pytest.mark.parametrize("pace", [0.55, 1.0, 3.5])
+@pytest.mark.parametrize("cost", [1, 3, 5])
+def test_a_crash_never_costs_a_job_on_many_machines_over_a_quarter_of_its_time(cost, pace):
+    started = [0, *saves(cost, pace), 80]
+    longest = max(later - earlier for earlier, later in pairwise(started))
+    assert (longest - 1) * pace + cost <= (15 + 80 * pace) / 4
 
 
-def test_a_resumed_job_saves_half_way_only_if_it_has_not_yet():
-    assert saves(8, 1.0, resumed=19) == [32]
-    assert saves(8, 1.0, resumed=32) == []
+def test_saves_that_are_too_slow_for_that_still_leave_the_links_some_rest():
+    assert len(saves(12, 0.55)) == 2
 
 
-def test_no_save_starts_that_the_job_would_outrun():
-    schedule = Schedule(0, 0.0)
-    schedule.cost = 5.0
-    schedule.note_iteration(1.0)
-    assert schedule.is_due(990, 1000, 800, gap=190.0)
-    assert not schedule.is_due(997, 1000, 800, gap=197.0)
+@pytest.mark.parametrize(("pace", "machines"), [(0.5, 1), (0.02, 16)])
+def test_a_job_on_one_machine_or_of_a_few_seconds_saves_half_way(pace, machines):
+    assert saves(5 * pace, pace, set_up=10 * pace, machines=machines) == [40]
+
+
+def test_no_save_starts_that_the_iterations_would_outrun():
+    assert saves(8, 1.0, resumed=73) == []
+
+
+def test_going_back_costs_the_healthy_pace_and_without_a_save_the_set_up_too():
+    schedule = Schedule(0, 16, 0.0)
+    for now in (15, 16, 17, 18, 22, 26, 30, 34, 38):
+        schedule.note_iteration(now)
+    assert (schedule.seconds_to_redo(9, 2), schedule.seconds_to_redo(9, None)) == (7, 24)

@@ -10,6 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import get_args
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -222,6 +223,23 @@ def test_holders_that_are_slow_to_answer_have_not_lost_the_save(rig, monkeypatch
             saver.open_saved(record)
         assert available(rig, JOB, record, [rig.nodes["n0"]])
     assert rig.resume()[1].iteration == 1
+
+
+@pytest.mark.parametrize("slow", [["n0"], ["n0", "n1"]])
+def test_a_load_takes_the_other_copy_or_waits_for_a_holder_that_is_slow_to_accept(
+    rig, monkeypatch, slow
+):
+    manifest = rig.save(rig.new_epoch()[:1], 1)
+    saver, until, connect = rig.new_epoch()[2], time.monotonic() + 0.6, Connection.open
+
+    def slowly(address, *more):
+        if address in [rig.nodes[name].agent for name in slow] and time.monotonic() < until:
+            raise WireTimeout("nothing moved for 2 s")
+        return connect(address, *more)
+
+    monkeypatch.setattr(peers.Connection, "open", slowly)
+    saver.load(manifest, loaded := {name: 0 * row for name, row in rows_at(1).items()})
+    np.testing.assert_equal(loaded, rows_at(1))
 
 
 def test_a_save_is_not_committed_if_a_tile_that_it_carries_over_is_gone(make_rig):

@@ -15,6 +15,7 @@ from nearhit.state.disks.service import StateService
 from nearhit.state.disks.store import runs_in
 from nearhit.state.errors import SaveDelayed
 from nearhit.state.offload.pager import Pager
+from nearhit.state.saves import loading
 from nearhit.state.saves import saver as saver_module
 from nearhit.state.saves.saver import Saver, available, discard
 from nearhit.state.saves.staging import Snapshots
@@ -279,7 +280,7 @@ def test_loading_uses_both_holders_but_not_one_that_has_left_the_team(make_rig, 
     first, _, third = rig.new_epoch()
     tiles = {"large": np.arange(3 << 20, dtype=np.int32)}
     manifest = first.commit(1, first.secure(first.stage(1, tiles, None)), b"")
-    monkeypatch.setattr(saver_module, "_BLOCKS_A_READER", 1)
+    monkeypatch.setattr(loading, "_BLOCKS_A_TASK", 1)
     monkeypatch.setattr(Peers, "session", lambda self, d: asked.add(d.node) or session(self, d))
     without_n0 = Saver(rig, JOB, 1, rig.nodes["n2"], [rig.nodes["n1"], rig.nodes["n2"]])
     for saver, holders in ((third, {"n0", "n1"}), (without_n0, {"n1"})):

@@ -17,7 +17,7 @@ from contextlib import suppress
 import numpy as np
 
 from nearhit.clock import awake
-from nearhit.wire.frames import WireError, byte_views
+from nearhit.wire.frames import Buffer, WireError, byte_views
 
 Tag = tuple[str, int, int]
 Landing = tuple[list[memoryview], Callable[[], None]]
@@ -111,7 +111,7 @@ class Outbox:
         kind, size, count = tag[0].encode(), sum([part.nbytes for part in payload]), 0
         if len(kind) > _KIND_BYTES:
             raise ValueError(f"the kind {tag[0]!r} is longer than {_KIND_BYTES} bytes")
-        parts = _HEAD.pack(kind, tag[1], tag[2], size), *payload
+        parts: list[Buffer] = [_HEAD.pack(kind, tag[1], tag[2], size), *payload]
         with self._lock:
             if self._socket and not (self._queue or self._error):
                 self._used = True

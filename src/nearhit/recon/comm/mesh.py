@@ -65,10 +65,13 @@ class Mesh:
         """The nodes with which no connection could be made."""
         self.shortcut: Callable[[np.ndarray], np.ndarray | None] | None = None
         """A faster `allreduce`, which declines on every rank or on none."""
+        self.on_failure: Callable[[BaseException], None] | None = None
+        """Is told first of what `fail` is given, and may end the mesh or the job itself."""
         self._lock = threading.Lock()
         self._calls = count()
+        self._cancels: list[Callable[[], None]] = []
         self.lanes = [
-            Lane(name, partial(self._dial, number), self._lost, self._failed)
+            Lane(name, partial(self._dial, number), self._lost, self.fail)
             for number, name in enumerate(("bulk", "control"))
         ]
         self.bulk, self.control = self.lanes
@@ -95,9 +98,28 @@ class Mesh:
             if self.ending:
                 return
             self.ending = Ending(reason, blamed, evidence, leave_out)
+            self.on_failure = None  # it would keep the epoch's arrays
             self.ended.set()
         for lane in reversed(self.lanes):
             lane.close(partial(MeshBroken, reason))
+        while self._cancels:
+            self._cancels.pop()()
+
+    def fail(self, error: BaseException) -> None:
+        """End the mesh for an error in another thread than the one that runs the epoch."""
+        if not self.ending:
+            log.error("the epoch fails", exc_info=error)
+        if on_failure := self.on_failure:
+            on_failure(error)
+        name = self.names[self.rank]
+        self.end(f"node {name} failed: {error!r}", name)
+
+    def on_end(self, cancel: Callable[[], None]) -> None:
+        """Call this once the mesh has ended, to wake threads that wait for something else."""
+        with self._lock:
+            if not self.ending:
+                return self._cancels.append(cancel)
+        cancel()
 
     def check(self) -> None:
         if self.ending:
@@ -209,9 +231,3 @@ class Mesh:
     def _lost(self, peer: int, error: OSError) -> None:
         name = self.names[peer]
         self.end(f"the connection with node {name} ended: {error}", name, Evidence.CLOSED)
-
-    def _failed(self, error: Exception) -> None:
-        if not self.ending:
-            log.error("a message could not be handled", exc_info=error)
-        name = self.names[self.rank]
-        self.end(f"node {name} could not handle a message: {error!r}", name)

@@ -1,39 +1,63 @@
-"""When a job saves if the user has not said how often."""
+"""When a job saves if the user has not said how often. See journal/less-to-redo.md."""
 
+import math
 from collections import deque
+from statistics import median
 
+MOST_REDONE = 0.25
+"""Of a job's time, the most that losing one of several machines should have it do again."""
+MOST_REDONE_ON_ONE_MACHINE = 0.6
+"""There only a process can fail and leave the job running, and saves share the solver's memory."""
 SHARE = 0.05
-"""Of a long job's time, the part in which a save is running."""
+"""A long job saves more often than that, until a save is running for this part of its time."""
 LONGEST_GAP = 600.0
-_MOST_LEAD = 0.1
-"""Of the iterations: how long before half way a slow save may start."""
-_RECENT = 1 / 3
-"""Of the iterations: a save from later than this makes the one at half way needless."""
+LEAST_REDONE = 5.0
+"""Seconds of work that aren't worth a further save."""
 _LEAST_COST = 0.1
 _LIKELY_RATE = 100e6
 """Bytes a second, until a save has been timed."""
 
 
 class Schedule:
-    """Saves half way through the iterations, and more often as far as saves are cheap.
+    """Spaces saves evenly up to the last iteration. Make it when the job's set-up begins.
 
-    A crash before that save and one at the very end then cost about the same.
+    A crash costs most just before a save is committed: the gap since the save before it, and the
+    time that this one has taken.
     """
 
-    def __init__(self, state_bytes: int, now: float) -> None:
+    def __init__(self, state_bytes: int, machines: int, now: float) -> None:
         self.cost = state_bytes / _LIKELY_RATE
         """The seconds that the next save is expected to take."""
-        self._times = deque([now], maxlen=8)
+        self._redone = MOST_REDONE if machines > 1 else MOST_REDONE_ON_ONE_MACHINE
+        self._last, self._set_up = now, 0.0
+        self._seconds: deque[float] = deque(maxlen=9)
+        self._best_pace = math.inf
 
     def note_iteration(self, now: float) -> None:
-        self._times.append(now)
+        if self._set_up:
+            self._seconds.append(now - self._last)
+            self._best_pace = min(self._best_pace, median(self._seconds))
+        else:
+            self._set_up = max(now - self._last, 1e-9)
+        self._last = now
 
-    def is_due(self, iteration: int, iterations: int, saved: int, gap: float) -> bool:
-        """`saved` is the last saved iteration, and its save began `gap` seconds ago."""
-        pace = (self._times[-1] - self._times[0]) / max(len(self._times) - 1, 1)
-        lead = min(self.cost / pace, _MOST_LEAD * iterations) if pace else 0
-        if saved < _RECENT * iterations and iteration >= iterations / 2 - lead:
-            return True
-        if (iterations - iteration) * pace < self.cost:
-            return False  # the job would end first
-        return gap >= min(max(self.cost, _LEAST_COST) / SHARE, LONGEST_GAP)
+    def seconds_to_redo(self, iteration: int, saved: int | None) -> float:
+        """The work since the save of iteration `saved`, on a team without a slow node."""
+        pace = self._best_pace if self._seconds else 0.0
+        return (iteration - (saved or 0)) * pace + self._set_up * (saved is None)
+
+    def is_due(self, iteration: int, iterations: int, gap: float, at_least_one: bool) -> bool:
+        """The last save began `gap` seconds ago. `at_least_one` more is wanted, however short."""
+        if not self._seconds:
+            return False
+        pace = median(self._seconds)
+        left = (iterations - iteration) * pace
+        redone = max(self._redone * (self._set_up + iterations * pace), LEAST_REDONE)
+        longest = min(
+            max(redone - self.cost, 1.5 * self.cost),
+            max(self.cost, _LEAST_COST) / SHARE,
+            LONGEST_GAP,
+        )
+        gaps = max(math.ceil((gap + left) / longest), 1 + at_least_one)
+        in_time = at_least_one or left > self.cost  # or the iterations would end first
+        return gaps > 1 and in_time and gap + pace / 2 >= (gap + left) / gaps

@@ -4,6 +4,7 @@ The leader decides and tells the others with each iteration's sums. One save run
 """
 
 import logging
+import math
 import threading
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Executor
@@ -13,9 +14,11 @@ from enum import IntFlag
 import numpy as np
 
 from nearhit.clock import awake
+from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
-from nearhit.recon.worker.save_schedule import Schedule
+from nearhit.recon.worker.save_schedule import LEAST_REDONE, Schedule
+from nearhit.recon.worker.team import Team
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.records import JobRecord, Manifest, Tile
 from nearhit.state.saves.guard import LOOK_SECONDS, CopyGuard
@@ -27,6 +30,8 @@ LEAST = 2
 _RETRY_GAP = 2.0
 _SLOWEST_DISK = 20e6
 """Bytes a second. The solve stops waiting for a first save that runs slower than this."""
+_MANY_MACHINES = 4
+"""From so many on, gathering a volume takes longer than a save, and leaves most links idle."""
 _ONE_DISK = "only one node has a disk, so nothing counts as saved"
 _SAVED, _WHY, _BECAUSE = "saved", "why not saved", "not saved because"
 CONSTANT = "data"
@@ -41,6 +46,8 @@ class Order(IntFlag):
     DATA = 2
     """Alone, it is a save of iteration 0, at which the state was zero."""
     EVERYTHING = STATE | DATA
+    REGROUP = 4
+    """The team then waits for the save, and ends the epoch."""
 
 
 class Saving:
@@ -54,6 +61,7 @@ class Saving:
         iterations: int,
         every: int | None,
         state_bytes: int,
+        gathers_volume: bool = True,
     ) -> None:
         self._saver, self._mesh = saver, mesh
         self.iterations, self._every = iterations, every
@@ -67,7 +75,16 @@ class Saving:
         self._idle.set()
         self._began = awake()
         self._patience = 10 + state_bytes / _SLOWEST_DISK
-        self._state_bytes, self._schedule = state_bytes, Schedule(state_bytes, self._began)
+        machines = len({node.host for node in saver.team})
+        self._state_bytes, self._schedule = (
+            state_bytes,
+            Schedule(state_bytes, machines, self._began),
+        )
+        self._writes_long = gathers_volume and machines >= _MANY_MACHINES
+        self._left_out = Team.of(saver.record).left_out
+        self._regrouping: tuple[Member, str, float] | None = None
+        saver.avoid(self._left_out)
+        mesh.on_end(saver.close)
         self._guard = CopyGuard(saver)
         mesh.control.on_message(_WHY, self._find_delay)
         mesh.control.on_message(
@@ -84,12 +101,12 @@ class Saving:
     ) -> Manifest:
         """Collective. Fill the `tiles` from the last save. The leader restores its copies."""
         mesh = self._mesh
-        stored = b"" if mesh.rank else self._saver.read_manifest(record)
-        stored = mesh.share(stored, bytes, ("manifest", 0, 0))
-        self.manifest = manifest = self._saver.open_saved(record, stored)
-        self._saver.load(
-            manifest, tiles(Order.EVERYTHING if manifest.iteration else Order.DATA), cores
-        )
+        with self._cancelled_by_the_mesh():
+            stored = b"" if mesh.rank else self._saver.read_manifest(record)
+            stored = mesh.share(stored, bytes, ("manifest", 0, 0))
+            self.manifest = manifest = self._saver.open_saved(record, stored)
+            wanted = Order.EVERYTHING if manifest.iteration else Order.DATA
+            self._saver.load(manifest, tiles(wanted), cores)
         self._mesh.gather(None, None, ("loaded", 0, 0))
         self._constant = [tile for tile in manifest.tiles if tile.name.startswith(CONSTANT)]
         if self._mesh.rank == 0:
@@ -98,6 +115,17 @@ class Saving:
                 self._in_background(lambda: self._saver.repair(manifest))
         return manifest
 
+    def regroup(self, without: str, reason: str, rate: float = math.inf) -> None:
+        """Leader, from any thread: go on without this node, from a save that `decide` orders next.
+
+        The team stops for that save, since whatever it did meanwhile would be lost. But if the
+        node's tiles would take longer, at its `rate` in bytes a second, than doing again all since
+        the last save, it goes back to that one. A node that the team has had to take back stays.
+        """
+        node = self._saver.team[self._mesh.names.index(without)]
+        if node.life not in self._left_out:
+            self._regrouping = node, reason, rate
+
     def decide(self, iteration: int, urgent: bool) -> Order:
         """The leader's choice after `iteration`."""
         self._schedule.note_iteration(awake())
@@ -105,6 +133,12 @@ class Saving:
             self._delay = _ONE_DISK
             return Order.NONE
         last = iteration == self.iterations
+        if self._regrouping and not (last or urgent):
+            node, reason, rate = self._regrouping
+            redo = self._schedule.seconds_to_redo(iteration, max(self.saved, default=None))
+            if redo < self._state_bytes / rate:
+                self._mesh.end(reason, node.name, leave_out=True)
+            return Order.REGROUP | (Order.STATE if self._constant else Order.EVERYTHING)
         if self._guard.lost and self._is_idle() and awake() - self._began > _RETRY_GAP:
             self._constant = []  # the nodes still have everything in memory
             return Order.EVERYTHING
@@ -114,11 +148,12 @@ class Saving:
             due = False
         elif last:
             due = len(self.saved) < LEAST and self.wait() and len(self.saved) < LEAST
+            due |= self._writes_long and awake() - self._began > LEAST_REDONE and self._is_idle()
         elif not self._is_idle() or (self._delay and awake() - self._began < _RETRY_GAP):
             due = False
         else:
-            saved, gap = max(self.saved, default=0), awake() - self._began
-            due = self._schedule.is_due(iteration, self.iterations, saved, gap)
+            gap, owed = awake() - self._began, len(self.saved) < LEAST
+            due = self._schedule.is_due(iteration, self.iterations, gap, owed)
             if not due and not self.saved:
                 return Order.DATA
             due |= not self._constant
@@ -167,21 +202,50 @@ class Saving:
         pool: Executor,
     ) -> None:
         """Every rank calls this on the leader's order. The solver may change `tiles` afterwards."""
+        if Order.REGROUP in order:
+            self._clear_the_way()
         self._began = awake()
         staged: list[Staged] | str
         try:
             staged = self._saver.stage_all(iteration, tiles, pool)
         except (OSError, SaveDelayed) as error:
             staged = self._blame(error)
-        self._in_background(lambda: self._complete(iteration, staged, meta))
+        self._in_background(lambda: self._complete(iteration, order, staged, meta))
+        if Order.REGROUP in order:
+            self._end_after_saving(iteration)
+
+    def _clear_the_way(self) -> None:
+        """Collective. A save that is running would wait for the slow node as a partner too."""
+        life = self._mesh.share(self._regrouping and self._regrouping[0].life, str)
+        self._saver.close()
+        self._wait_until_idle()
+        self._saver.reopen()
+        self._mesh.check()
+        self._saver.avoid([life])
+
+    def _end_after_saving(self, iteration: int) -> None:
+        """Collective. If the save fails, the team goes on as it is."""
+        self._wait_until_idle()
+        regrouping, self._regrouping = self._regrouping, None
+        if regrouping and iteration in self.saved:
+            self._mesh.end(regrouping[1], regrouping[0].name, leave_out=True)
+        self._mesh.share(None, None)
+
+    def _wait_until_idle(self) -> None:
+        while not self._idle.wait(LOOK_SECONDS):
+            self._mesh.check()
+        self._mesh.check()
 
     def hand_off(self) -> None:
         """Leader: copy the last save to the shared folder, for other machines to resume from."""
         self.wait()
         if self.manifest:
-            self._saver.hand_off(self.manifest)
+            with self._cancelled_by_the_mesh():
+                self._saver.hand_off(self.manifest)
 
-    def _complete(self, iteration: int, staged: list[Staged] | str, meta: bytes) -> None:
+    def _complete(
+        self, iteration: int, order: Order, staged: list[Staged] | str, meta: bytes
+    ) -> None:
         mine: list[Tile] | str
         try:
             mine = staged if isinstance(staged, str) else self._saver.secure_all(staged)
@@ -192,14 +256,18 @@ class Saving:
             return
         if failures := [part for part in parts if isinstance(part, str)]:
             raise SaveDelayed(failures[0])
-        tiles = [*self._constant, *(tile for part in parts for tile in part)]
+        carried = [] if Order.DATA in order else self._constant
+        if not (carried or Order.DATA in order):
+            raise SaveDelayed("the data term must be saved again")
+        tiles = [*carried, *(tile for part in parts for tile in part)]
         self._keep(self._saver.commit(iteration, tiles, meta))
         self._constant = [tile for tile in tiles if tile.name.startswith(CONSTANT)]
         self.saved.append(iteration)
         self.seconds.append(awake() - self._began)
         self._delay = ""
-        share = sum(tile.size for tile in parts[0]) / self._state_bytes
-        self._schedule.cost = self.seconds[-1] / min(share, 1)
+        sizes = [(tile.size, tile.name.startswith(CONSTANT)) for tile in parts[0]]
+        self._state_bytes = sum(size for size, once in sizes if not once) or self._state_bytes
+        self._schedule.cost = self.seconds[-1] * self._state_bytes / sum(size for size, _ in sizes)
         self._patience = max(4 * self._schedule.cost, 5.0)
 
     def _keep(self, manifest: Manifest) -> None:
@@ -226,6 +294,15 @@ class Saving:
             self._mesh.end(
                 self._blame(f"saving failed: {error!r}"), self._mesh.names[self._mesh.rank]
             )
+
+    @contextmanager
+    def _cancelled_by_the_mesh(self) -> Iterator[None]:
+        """The mesh's end closes the saver. What that interrupts must not fail the job."""
+        try:
+            yield
+        except SaveDelayed:
+            self._mesh.check()
+            raise
 
     def _blame(self, error: object) -> str:
         return f"node {self._mesh.names[self._mesh.rank]}: {error}"

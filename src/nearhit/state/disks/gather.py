@@ -10,7 +10,7 @@ from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore
 from nearhit.state.errors import StateLost
 from nearhit.state.packs import Block, Extent
-from nearhit.wire import WireTimeout
+from nearhit.wire import NotListening, Unauthenticated, WireError
 
 Source = PackStore | Disk
 _Read = Callable[[int, memoryview], None]
@@ -28,7 +28,8 @@ class Gatherer:
         self._untried = iter(sources)
         self._readers: dict[str, _Read] = {}
         self._problems: dict[str, str] = {}
-        self._timed_out = False
+        self.late: set[str] = set()
+        """The nodes that did not answer in time, or whose connection broke."""
         self._stack = ExitStack()
 
     def read(self, block: Block, buffer: memoryview) -> memoryview:
@@ -57,7 +58,7 @@ class Gatherer:
                 wanted = [Block([extent]) for extent in damaged]
         self._peers.check_open()
         problems = "; ".join(f"{name}: {why}" for name, why in self._problems.items())
-        if self._timed_out:
+        if self.late:
             raise TimeoutError(f"a holder of {self._pack} is too slow to answer: {problems}")
         raise StateLost(problems or "no node that is up holds it")
 
@@ -69,7 +70,8 @@ class Gatherer:
 
     def _failed(self, name: str, error: OSError) -> None:
         self._problems[name] = cause(error)
-        self._timed_out |= isinstance(error, WireTimeout)
+        if isinstance(error, WireError) and not isinstance(error, NotListening | Unauthenticated):
+            self.late.add(name)
 
     def _sources(self) -> Iterator[tuple[str, _Read]]:
         yield from list(self._readers.items())

@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 
 from nearhit.parallel import parallel_map
@@ -26,6 +26,8 @@ STALL_SECONDS = 10.0  # without a block moving
 FAN_OUT = 16
 _SHUNNED_SECONDS = 60.0
 _SLOWEST_SYNC = 10e6  # bytes a second
+_Working = Callable[[], None] | None
+"""Called whenever a disk says that a long operation is advancing."""
 
 
 def cause(error: Exception) -> str:
@@ -39,9 +41,9 @@ class Session:
         self._connection = connection
         self._heading = (disk.id, run, epoch)
 
-    def call(self, operation: Operation, seconds: float) -> Done:
+    def call(self, operation: Operation, seconds: float, working: _Working = None) -> Done:
         self._request(operation, seconds)
-        return self._done()
+        return self._done(working)
 
     def read(self, pack: str, offset: int, into: memoryview) -> None:
         self.call(protocol.Read(pack, offset, len(into)), STALL_SECONDS)
@@ -67,9 +69,10 @@ class Session:
             raise Fenced(reply.reason) if reply.fenced else OSError(reply.reason)
         return reply
 
-    def _done(self) -> Done:
+    def _done(self, working: _Working = None) -> Done:
         while isinstance(reply := self._reply(), Working):
-            pass
+            if working:
+                working()
         return reply
 
 
@@ -110,12 +113,14 @@ class Peers:
                 with self._lock:
                     self._open.discard(connection)
 
-    def call(self, disk: Disk, operation: Operation, seconds: float) -> Done:
+    def call(
+        self, disk: Disk, operation: Operation, seconds: float, working: _Working = None
+    ) -> Done:
         with self.session(disk) as session:
-            return session.call(operation, seconds)
+            return session.call(operation, seconds, working)
 
     def broadcast(
-        self, operation: List | Collect | Sweep, disks: Sequence[Disk]
+        self, operation: List | Collect | Sweep, disks: Sequence[Disk], working: _Working = None
     ) -> dict[str, list[str]]:
         """Tell every disk, down a tree, so that no node calls more than `FAN_OUT` that answer.
 
@@ -127,7 +132,9 @@ class Peers:
                 onward = list(branch[index + 1 :])
                 seconds = STALL_SECONDS * (1 + _depth(len(onward)))
                 try:
-                    return self.call(disk, protocol.Relay(operation, onward), seconds).packs
+                    return self.call(
+                        disk, protocol.Relay(operation, onward), seconds, working
+                    ).packs
                 except OSError:
                     continue
             return {}
@@ -140,6 +147,7 @@ class Peers:
             for part in parallel_map(tell, branches, FAN_OUT)
             for id_, packs in part.items()
         }
+        self.check_open()  # or every disk would pass for silent
         self.silent |= {disk: time.monotonic() for disk in asked if disk.id not in held}
         return held
 
@@ -149,6 +157,9 @@ class Peers:
             connections = list(self._open)
         for connection in connections:
             connection.close()
+
+    def reopen(self) -> None:
+        self._closed = False
 
 
 def _depth(disks: int) -> int:

@@ -54,13 +54,6 @@ class Read(_Message, frozen=True):
     size: Annotated[int, msgspec.Meta(gt=0, le=BLOCK_SIZE)]
 
 
-class Verify(_Message, frozen=True):
-    """Read a pack through, and refuse if an extent fails its checksum."""
-
-    pack: PackName
-    extents: list[Extent]
-
-
 class Restore(_Message, frozen=True):
     """Put a pack together from whichever copies are intact, here or in the hand-off folder."""
 
@@ -72,6 +65,9 @@ class Restore(_Message, frozen=True):
 
 class List(_Message, frozen=True):
     """Only list the packs that each disk holds."""
+
+    verify: dict[PackName, list[Extent]] = {}
+    """If there are any, a disk lists only those that it has read through and found intact."""
 
 
 class Collect(_Message, frozen=True):
@@ -96,7 +92,7 @@ class Measure(_Message, frozen=True):
     """Answered by `Done` with the disk's space."""
 
 
-Operation = Put | Read | Verify | Restore | Relay | Measure
+Operation = Put | Read | Restore | Relay | Measure
 
 
 class Space(msgspec.Struct, frozen=True):

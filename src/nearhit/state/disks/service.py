@@ -3,6 +3,8 @@
 import logging
 import shutil
 import threading
+import time
+from collections.abc import Callable
 from pathlib import Path
 
 from nearhit.cluster.handle import Cluster
@@ -15,12 +17,13 @@ from nearhit.state.disks.protocol import Done, Refused, Request, Working
 from nearhit.state.disks.store import PackStore, handoff_store, runs_in, shared_stores
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger, job_of
-from nearhit.state.packs import BLOCK_SIZE, PAGE, Block, aligned_buffer, blocks
+from nearhit.state.packs import BLOCK_SIZE, PAGE, Block, Extent, aligned_buffer, blocks
 from nearhit.wire.connection import Connection
 from nearhit.wire.frames import WireError
 
 SWEEP_SECONDS = 60.0
 _IDLE_SECONDS = 120.0
+_WORKING_SECONDS = 0.5
 
 _log = logging.getLogger(__name__)
 
@@ -81,7 +84,7 @@ class StateService:
                 protocol.send(connection, Done(), buffer[:size])
                 return
             case protocol.Relay() as relay:
-                protocol.send(connection, Done(self._relay(relay, store, peers)))
+                protocol.send(connection, Done(self._relay(connection, relay, store, peers)))
                 return
             case protocol.Measure():
                 free = shutil.disk_usage(self._data_dir).free
@@ -90,13 +93,21 @@ class StateService:
                 return
             case protocol.Put() as put:
                 _take(connection, put, store, _epoch(peers), buffer)
-            case protocol.Verify() as verify:
-                _verify(connection, verify, store, buffer)
             case protocol.Restore() as restore:
                 self._restore(connection, restore, store, peers, buffer)
         protocol.send(connection, Done())
 
-    def _relay(self, relay: protocol.Relay, store: PackStore, peers: Peers) -> dict[str, list[str]]:
+    def _relay(
+        self, connection: Connection, relay: protocol.Relay, store: PackStore, peers: Peers
+    ) -> dict[str, list[str]]:
+        told = time.monotonic()
+
+        def working() -> None:
+            nonlocal told
+            if time.monotonic() - told > _WORKING_SECONDS:
+                told = time.monotonic()
+                protocol.send(connection, Working())
+
         def here() -> dict[str, list[str]]:
             if peers.epoch is not None:
                 store.fence(peers.epoch)
@@ -105,10 +116,13 @@ class StateService:
                     store.collect(_epoch(peers), iteration, keep)
                 case protocol.Sweep() if store.folder.exists():
                     self.sweep(peers.run)
+                case protocol.List(verify) if verify:
+                    asked = [pack for pack in store.packs() if pack in verify]
+                    return {self._disk: [p for p in asked if _intact(store, p, verify[p], working)]}
             return {self._disk: store.packs()}
 
         def onward() -> dict[str, list[str]]:
-            return peers.broadcast(relay.operation, relay.onward)
+            return peers.broadcast(relay.operation, relay.onward, working)
 
         mine, theirs = parallel_map(lambda part: part(), [here, onward], 2)
         return mine | theirs
@@ -172,12 +186,19 @@ def _take(
         writer.finish()
 
 
-def _verify(
-    connection: Connection, verify: protocol.Verify, store: PackStore, buffer: memoryview
-) -> None:
-    with store.reader(verify.pack) as reader:
-        for block in blocks(verify.extents):
-            reader.read(block.offset, buffer[: block.size])
-            if block.damaged(buffer):
-                raise OSError("its copy fails the checksum")
-            protocol.send(connection, Working())
+def _intact(
+    store: PackStore, pack: str, extents: list[Extent], working: Callable[[], None]
+) -> bool:
+    buffer = aligned_buffer()
+    try:
+        with store.reader(pack) as reader:
+            for block in blocks(extents):
+                reader.read(block.offset, buffer[: block.size])
+                if block.damaged(buffer):
+                    return False
+                working()
+    except WireError:
+        raise
+    except OSError:
+        return False
+    return True

@@ -4,8 +4,7 @@ A disk counts as a copy only for the packs that it reports at the time of asking
 comes back with an empty or an old disk counts for nothing that it has lost.
 """
 
-from collections.abc import Collection, Iterator
-from contextlib import suppress
+from collections.abc import Callable, Iterator
 from functools import cache
 from pathlib import Path
 
@@ -17,7 +16,7 @@ from nearhit.state.disks.peers import FAN_OUT, STALL_SECONDS, Peers, cause, sync
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore, shared_stores
 from nearhit.state.errors import SaveDelayed, StateLost
-from nearhit.state.packs import EXTENT_SIZE, aligned_buffer, blocks, checksum
+from nearhit.state.packs import EXTENT_SIZE, Extent, aligned_buffer, blocks, checksum
 from nearhit.state.records import Manifest, PackContents, Saved, decode
 from nearhit.state.saves.placement import Placement
 from nearhit.state.steps import reached
@@ -60,19 +59,15 @@ class Copies:
         return [c.describe() for c in packs if c.pack not in shared and not self.holders(c.pack)]
 
     def gatherer(
-        self, contents: PackContents, turn: int = 0, team: Collection[str] = ()
+        self, contents: PackContents, in_order: Callable[[list[Disk]], list[Disk]] = list
     ) -> Gatherer:
-        """This disk, the first holders, shared folders, and only then a search of every disk.
-
-        Readers with an odd and an even `turn` start with different holders. One outside the `team`
-        comes last, since it may be a lost machine that has yet to be marked down.
-        """
+        """This disk, the first holders, shared folders, and only then a search of every disk."""
 
         def sources() -> Iterator[Source]:
             if self._local:
                 yield self._local
             first = [d for d in self._placement.disks if d.node in contents.tiles[0].holders]
-            yield from sorted(first[:: -1 if turn % 2 else 1], key=lambda d: d.node not in team)
+            yield from in_order(first)
             yield from shared_stores(self._folder, self._peers.run)
             yield from self.holders(contents.pack)
 
@@ -101,18 +96,18 @@ class Copies:
     def ensure_two(self, packs: list[PackContents], *, verify: bool) -> None:
         """Give each pack two independent copies, or raise `SaveDelayed` after doing what can be.
 
-        With `verify`, a copy counts only once its holder has read it through, and packs that lack
-        one go first. The error is `StateLost` if some pack has no copy left at all.
+        With `verify`, a copy counts only once its holder has read it through. The error is
+        `StateLost` if some pack has no copy left at all.
         """
         if not self._listing()[0]:
             self._peers.silent.clear()
             raise SaveDelayed("no node's agent answers")
 
-        def has_two(contents: PackContents) -> bool:
-            return self._placement.enough(self.holders(contents.pack))
-
-        packs = sorted(packs, key=has_two) if verify else [c for c in packs if not has_two(c)]
-        problems = parallel_map(lambda contents: self._ensure_two(contents, verify), packs, FAN_OUT)
+        good = self._list({c.pack: c.extents() for c in packs})[1] if verify else self._listing()[1]
+        lacking = [c for c in packs if not self._placement.enough(good.get(c.pack, ()))]
+        problems = parallel_map(
+            lambda c: self._ensure_two(c, good.get(c.pack, [])), lacking, FAN_OUT
+        )
         for kind in (StateLost, SaveDelayed):
             if error := next((p for p in problems if isinstance(p, kind)), None):
                 self._peers.silent.clear()  # they are needed, so next time they are worth the wait
@@ -135,19 +130,20 @@ class Copies:
         self._listing()
         parallel_map(copy, [each for each in packs if each.pack not in present], FAN_OUT)
 
-    def _list(self) -> tuple[set[str], dict[str, list[Disk]]]:
+    def _list(
+        self, verify: dict[str, list[Extent]] | None = None
+    ) -> tuple[set[str], dict[str, list[Disk]]]:
         """The ids of the disks that answered, and the holders of each pack."""
-        held = self._peers.broadcast(protocol.List(), self._placement.disks)
+        held = self._peers.broadcast(protocol.List(verify or {}), self._placement.disks)
         holders: dict[str, list[Disk]] = {}
         for disk in self._placement.disks:
             for pack in held.get(disk.id, ()):
                 holders.setdefault(pack, []).append(disk)
         return set(held), holders
 
-    def _ensure_two(self, contents: PackContents, verify: bool) -> NearhitError | None:
-        placement = self._placement
+    def _ensure_two(self, contents: PackContents, good: list[Disk]) -> NearhitError | None:
+        placement, good = self._placement, list(good)
         listed = self.holders(contents.pack)
-        good = [disk for disk in listed if not verify or self._intact(contents, disk)]
         spread = placement.disks[hash(contents.pack) % len(placement.disks)]
         answered = self._listing()[0]
         problems: dict[str, str] = {}
@@ -172,14 +168,6 @@ class Copies:
         if len(good) > 1:
             holders = "only one host"
         return kind(f"{holders} holds {contents.describe()}: {placement.shortfall(problems)}")
-
-    def _intact(self, contents: PackContents, disk: Disk) -> bool:
-        with suppress(OSError):
-            self._peers.call(
-                disk, protocol.Verify(contents.pack, contents.extents()), STALL_SECONDS
-            )
-            return True
-        return False
 
     def _restore(
         self,

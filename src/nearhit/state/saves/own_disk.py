@@ -9,6 +9,7 @@ from nearhit.state.disks import peers
 from nearhit.state.saves.staging import Staged
 
 _LOOK_SECONDS = 0.05
+_SETTLE_SECONDS = 2.0
 
 
 class OwnDisk:
@@ -21,6 +22,10 @@ class OwnDisk:
     def __init__(self, check_open: Callable[[], None]) -> None:
         self._check_open = check_open
         self._abandoned: list[Future[BaseException | None]] = []
+
+    def settle(self) -> None:
+        """Give writes that were only cancelled the time to notice."""
+        wait(self._abandoned, _SETTLE_SECONDS)
 
     def keep(self, staged: Staged) -> None:
         if not all(write.done() for write in self._abandoned):

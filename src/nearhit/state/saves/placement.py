@@ -22,10 +22,11 @@ class Placement:
     """The disks that are up, in a ring that alternates between hosts.
 
     A disk's partner is the next one round the ring that is on another host, so that every disk
-    takes about as many second copies as it sends.
+    takes about as many second copies as it sends. The disks of `avoided` nodes come last.
     """
 
-    def __init__(self, disks: Iterable[Disk]) -> None:
+    def __init__(self, disks: Iterable[Disk], avoided: Collection[str] = ()) -> None:
+        self._avoided = avoided
         unique = {disk.id: disk for disk in disks}.values()
         on_host: Counter[str] = Counter()
         places = {}
@@ -47,7 +48,9 @@ class Placement:
 
     def ring_from(self, first: Disk) -> list[Disk]:
         start = next((n for n, disk in enumerate(self.disks) if disk.id == first.id), 0)
-        return self.disks[start:] + self.disks[:start]
+        return sorted(
+            self.disks[start:] + self.disks[:start], key=lambda d: d.node in self._avoided
+        )
 
     def partners(self, own: Disk) -> list[Disk]:
         """The disks on other hosts over which a large save is spread.
@@ -56,6 +59,7 @@ class Placement:
         In a long ring they don't include the next disk each way, whose links carry the halos.
         """
         others = [disk for disk in self.ring_from(own) if disk.host != own.host]
+        others = [disk for disk in others if disk.node not in self._avoided]
         if len(others) >= MOST_PARTNERS + 2:
             others = others[1:-1]
         both_ways = chain.from_iterable(zip(others, reversed(others), strict=True))

@@ -10,7 +10,7 @@ tiles over from the previous one. What it doesn't list, and is older than it, is
 
 import threading
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from concurrent.futures import Executor
 from contextlib import contextmanager, suppress
 from itertools import zip_longest
@@ -31,16 +31,18 @@ from nearhit.state.disks.store import PackStore, handoff_store, shared_stores
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.ledger import Ledger
 from nearhit.state.offload.pager import Pager
-from nearhit.state.packs import Block, aligned_buffer, blocks
+from nearhit.state.packs import BLOCK_SIZE
 from nearhit.state.records import JobRecord, Manifest, PackContents, Saved, Tile, by_pack
 from nearhit.state.saves.copies import Copies, lost
+from nearhit.state.saves.loading import Loading
 from nearhit.state.saves.own_disk import OwnDisk
 from nearhit.state.saves.placement import Placement, disk_of, live_disks
-from nearhit.state.saves.staging import Arrays, Buffer, Snapshots, Staged, as_array
+from nearhit.state.saves.staging import Buffer, Snapshots, Staged, as_array
 from nearhit.state.steps import Step, reached
 
 LEAST_SPREAD_PACK = 32 << 20
-_BLOCKS_A_READER = 8
+_READERS = 10
+"""Two for each holder of a node's rows, since it is links and disks that they wait for."""
 _READERS_A_CORE = 2
 _LOOK_SECONDS = 5.0
 
@@ -68,6 +70,8 @@ class Saver:
             raise Fenced(f"Job {job} is not in epoch {epoch}")
         self._run = record.run
         self._epoch = epoch
+        self.record = record
+        """The job's, as the epoch began."""
         self._saved = record.saved
         self._me = disk_of(me)
         self._store = PackStore(Path(me.data_dir), record.run)
@@ -75,7 +79,9 @@ class Saver:
         self._own_disk = OwnDisk(self._peers.check_open)
         self._pager = pager
         self._snapshots = Snapshots(snapshot_memory)
+        self.team = team
         self._team = {member.name for member in team}
+        self._avoided: set[str] = set()
         self._placement = Placement(map(disk_of, team))
         self._failures: Counter[str] = Counter()
         self._waits: list[str] = []
@@ -212,31 +218,11 @@ class Saver:
                     f"The save of iteration {manifest.iteration} has no tile {name} of "
                     f"{array.nbytes} bytes"
                 )
-        copies = self._copies()
-
-        def read(task: tuple[int, PackContents, list[Block]]) -> str | None:
-            turn, contents, parts = task
-            placed = {tile.offset: targets[tile.name] for tile in contents.tiles if tile.size}
-            arrays, buffer = Arrays(placed, self._pager), aligned_buffer()
-            try:
-                with copies.gatherer(contents, turn, self._team) as gatherer:
-                    for block in parts:
-                        arrays.copy(block, gatherer.read(block, buffer), to_arrays=True)
-            except StateLost as error:
-                return f"{contents.describe()}: {error}"
-            return None
-
-        tasks = [
-            (turn, contents, parts[first : first + _BLOCKS_A_READER])
-            for contents in by_pack(tiles[name] for name in targets)
-            for parts in [list(blocks(contents.extents()))]
-            for turn, first in enumerate(range(0, len(parts), _BLOCKS_A_READER))
-        ]
-        # Every pack advances at the same pace, so the links and this disk are busy together.
-        counts = Counter(contents.pack for _, contents, _ in tasks)
-        tasks.sort(key=lambda task: task[0] / counts[task[1].pack])
-        problems = parallel_map(read, tasks, _READERS_A_CORE * cores)
-        if missing := [*dict.fromkeys(filter(None, problems))]:
+        readers = _READERS_A_CORE * cores
+        if self._snapshots.limit >= _READERS * BLOCK_SIZE:  # that memory is not in use yet
+            readers = max(readers, _READERS)
+        loading = Loading(self._copies, self._team)
+        if missing := loading.run([tiles[name] for name in targets], targets, self._pager, readers):
             raise lost(manifest.iteration, missing)
         self._reached("recover.loaded", manifest.iteration)
 
@@ -248,7 +234,10 @@ class Saver:
         with self._committing, self._waiting("second copies of the last save"):
             self._reached("repair.started", manifest.iteration)
             self._repair_failed = True
-            self._copies(refresh=True).ensure_two(self._packs_of(manifest), verify=True)
+            packs = self._packs_of(manifest)
+            with suppress(SaveDelayed, StateLost):  # first what is missing, which is more urgent
+                self._copies(refresh=True).ensure_two(packs, verify=False)
+            self._copies().ensure_two(packs, verify=True)
             self._repair_failed = False
             self._reached("repair.finished", manifest.iteration)
 
@@ -272,9 +261,20 @@ class Saver:
             present = {p for store in shared_stores(folder, self._run) for p in store.packs()}
             self._copies().hand_off(self._packs_of(manifest), present)
 
+    def avoid(self, lives: Collection[str]) -> None:
+        """From now on these nodes take others' second copies only if no other disk can."""
+        if not self._avoided.issuperset(lives):
+            self._avoided.update(lives)
+            self._refresh_placement()
+
     def close(self) -> None:
         """Cancel whatever is in flight, which then raises `SaveDelayed`."""
         self._peers.close()
+
+    def reopen(self) -> None:
+        """After `close`, once what it cancelled has ended."""
+        self._own_disk.settle()
+        self._peers.reopen()
 
     def _place(self, staged: Staged, partner: Disk | None, problems: dict[str, str]) -> None:
         """Put the pack on two disks that have no known `problems`, and release it."""
@@ -304,6 +304,7 @@ class Saver:
                             contents = staged.contents(self._peers.check_open)
                             session.put(staged.pack, staged.size, contents)
             except OSError as error:
+                self._peers.check_open()  # or it is no fault of that disk
                 problems[disk.node] = cause(error)
                 self._failures[disk.node] += 1
             else:
@@ -354,7 +355,9 @@ class Saver:
     def _refresh_placement(self, max_age: float = 0.0) -> None:
         """Not part of an ordinary `secure`, so a save's load on the registry is the leader's."""
         with suppress(RegistryUnavailable):
-            self._placement = Placement(live_disks(self._cluster.members(max_age)))
+            members = self._cluster.members(max_age)
+            avoided = {member.name for member in members if member.life in self._avoided}
+            self._placement = Placement(live_disks(members), avoided)
 
     @contextmanager
     def _waiting(self, what: str) -> Iterator[None]:

@@ -87,23 +87,23 @@ class Snapshots:
     """
 
     def __init__(self, limit: int) -> None:
-        self._limit = limit
+        self.limit = limit
         self._memory = memoryview(b"")
         self._end = self._lent = self._loans = 0
         self._lock = threading.Lock()
 
     def reserve(self) -> memoryview:
         """The memory from which packs will be lent. Call it before the first loan."""
-        self._memory = aligned_buffer(self._limit + _PACKS * _USUAL_PADDING)
+        self._memory = aligned_buffer(self.limit + _PACKS * _USUAL_PADDING)
         return self._memory
 
     def borrow(self, size: int, padding: int) -> memoryview | None:
         """The `padding` within `size` is not held against the limit."""
         with self._lock:
-            if self._lent + size - padding > self._limit:
+            if self._lent + size - padding > self.limit:
                 return None
             if self._end + size > len(self._memory):
-                self._memory, self._end = aligned_buffer(self._limit + _PACKS * padding), 0
+                self._memory, self._end = aligned_buffer(self.limit + _PACKS * padding), 0
             self._lent += size - padding
             self._loans += 1
             self._end += size
