@@ -28,6 +28,7 @@ from nearhit.scans import open_scan
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.stripes import remove_stripes
 from nearhit.scans.source import ScanSource
+from nearhit.scans.volumes import staging
 from nearhit.scans.volumes import writing as volumes
 
 TILT, AXIS_SHIFT, STRIPE_ROWS = 20.0, 6.5, 32
@@ -115,12 +116,13 @@ def writing(simulator, scan, folder):
     for kind in ("h5", "tiff", "zarr"):
         spec = volumes.VolumeSpec(str(folder / f"volume.{kind}"), kind, (nz, n, n))
         with timed(f"write {kind}, 16 rows a call"):
-            volumes.check(spec)
-            volumes.create(spec)
-            starts = range(0, n, 16)
-            blocks = [rows[y : y + 16] for y in starts]
-            list(POOL.map(volumes.write_rows, [spec] * len(starts), starts, blocks))
-            volumes.finish(spec)
+            staging.check(spec)
+            staging.prepare(spec, "run")
+            staging.begin(draft := staging.Draft(spec, "run", 1), spec)
+            writer, starts = volumes.Writer(draft), range(0, n, 16)
+            list(POOL.map(writer.write, [volumes.Block(y, 0, rows[y : y + 16]) for y in starts]))
+            writer.commit([*starts, n])
+            volumes.finish(draft)
         with volumes.open_volume(spec.path) as volume:
             assert np.array_equal(volume[nz - 1 :][0], rows[:, -1])
     pair = (folder / "volume.zarr", folder / "volume.h5")

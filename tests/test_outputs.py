@@ -18,7 +18,7 @@ from nearhit.cli.html.page import render
 from nearhit.cli.main import app
 from nearhit.lamino.simulation.scan_file import write_truth
 from nearhit.recon.job.run_report import RunReport
-from nearhit.scans.volumes import formats, writing
+from nearhit.scans.volumes import formats, staging, writing
 from nearhit.trials.folder import Trials
 from tests.recon.jobs import simulate
 
@@ -73,7 +73,7 @@ def test_another_programs_folder_is_no_volume(tmp_path):
     for name in ("zarr", "tiff"):
         spec = writing.VolumeSpec(str(tmp_path / name), name, (2, 4, 4), overwrite=True)
         with pytest.raises(NearhitError, match="something other"):
-            writing.check(spec)
+            staging.check(spec)
 
 
 RECON = "recon scan.h5 --lamino-angle 20 --slices 8 --nodes 1 --overwrite"

@@ -14,11 +14,12 @@ import pytest
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.folder import FolderRegistry
 from nearhit.errors import NearhitError
-from nearhit.scans.volumes import writing
+from nearhit.scans.volumes import staging, writing
 from nearhit.state.disks.store import handoff_store, shared_stores
 from nearhit.state.offload.pager import Pager
 from nearhit.state.packs import PAGE
 from tests.recon.jobs import TILT, command, read, simulate
+from tests.scans.making import begin, write_rows
 
 
 @pytest.fixture
@@ -117,16 +118,16 @@ def test_two_machines_write_one_volume(views, name):
     shape = (3, 12, 300)
     a, b = (writing.VolumeSpec(str(v / name), writing.format_for(name), shape) for v in views)
     rows = np.random.default_rng(0).random((12, 3, 300), np.float32)
-    writing.check(b)
-    assert not writing.is_staged(b)
-    writing.create(a)
-    assert writing.is_staged(b)
+    staging.check(b)
+    assert not staging.is_prepared(b, "run")
+    drafts = begin(a), staging.Draft(b, "run", 1)
+    assert staging.is_prepared(b, "run")
     with ThreadPoolExecutor(2) as pool:
-        list(pool.map(lambda y: writing.write_rows((a, b)[y % 2], y, rows[y : y + 1]), range(12)))
-    writing.finish(a)
-    assert not writing.is_staged(b)
+        list(pool.map(lambda y: write_rows(drafts[y % 2], y, rows[y : y + 1]), range(12)))
+    writing.finish(drafts[0])
+    assert not staging.is_prepared(b, "run") and staging.is_published(b, "run")
     with pytest.raises(NearhitError, match="already exists"):
-        writing.check(b)
+        staging.check(b)
     with writing.open_volume(b.path) as volume:
         np.testing.assert_array_equal(volume.read(), rows.transpose(1, 0, 2))
 

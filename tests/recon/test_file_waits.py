@@ -2,6 +2,8 @@
 
 import gc
 import os
+import re
+import signal
 import subprocess
 import sys
 import threading
@@ -17,7 +19,9 @@ from tests.recon.jobs import read, start_recon
 STALLER = """
 import os, sys, time
 from nearhit.recon.job import file_waits
-file_waits.NOTICE_SECONDS, file_waits.LONGEST, file_waits._LOOK = 1, {longest}, 0.1
+from nearhit.cli import stuck
+stuck.GRACE = 2
+file_waits.NOTICE_SECONDS, file_waits.LONGEST, file_waits.LOOK = 1, {longest}, 0.1
 
 def hook(event, arguments):
     if event == "open" and {name!r} in str(arguments[0]):
@@ -68,9 +72,37 @@ def test_a_stalled_scan_is_named_and_the_job_goes_on_once_it_answers(
     assert recon.returncode == 0
 
 
+@pytest.mark.parametrize("name", ["chip.h5", ".result.h5", "result.h5.work/registry/posts"])
+def test_a_command_that_is_stuck_itself_ends(scan, tmp_path, stalling, name):
+    stalling(name, "pipe:", 2)
+    recon = start_recon(scan, tmp_path / "result.h5", "--nodes", 1)
+    said = recon.communicate(timeout=100)[0]
+    assert recon.returncode == 1
+    assert re.search("error: the disk of .* has not answered the command for 2 s", said)
+
+
+# As on a hard NFS mount, the waiting thread takes no signal but SIGKILL.
+DEAF = """
+import signal, sys, time
+from nearhit.cli import stuck
+stuck.GRACE, stuck.file_waits.LOOK = 0.5, 0.1
+with stuck.ending_if_stuck(str):
+    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT})
+    print(flush=True)
+    exec("time.sleep(1000)", {"__name__": "nearhit.scans.stalled", "time": time})
+"""
+
+
+def test_ctrl_c_ends_a_command_that_is_stuck():
+    with subprocess.Popen([sys.executable, "-c", DEAF], stdout=subprocess.PIPE) as process:
+        process.stdout.readline()
+        process.send_signal(signal.SIGINT)
+        assert process.wait(60) == 1
+
+
 def test_long_work_on_a_file_is_no_stall(monkeypatch):
     monkeypatch.setattr(file_waits, "NOTICE_SECONDS", 1)
-    monkeypatch.setattr(file_waits, "_LOOK", 0.1)
+    monkeypatch.setattr(file_waits, "LOOK", 0.1)
     ended, told = threading.Event(), []
     file_waits.watch_files(ended, told.append, told.append)
     work = "until = time.monotonic() + 2\nwhile time.monotonic() < until: pass"
@@ -83,7 +115,7 @@ def test_long_work_on_a_file_is_no_stall(monkeypatch):
 CHURN = """
 import gc, os, threading, time
 from nearhit.recon.job import file_waits
-file_waits._LOOK = 1e-4
+file_waits.LOOK = 1e-4
 gc.set_threshold(5)
 
 def litter():
@@ -112,7 +144,7 @@ def test_looking_at_threads_survives_garbage_collection():
 def test_looking_at_threads_keeps_none_of_their_variables():
     def work():
         large = threading.Event()
-        file_waits._threads_in_files()
+        file_waits.threads_in_files()
         return weakref.ref(large)
 
     gc.disable()

@@ -38,7 +38,6 @@ def test_a_job_goes_on_with_the_slab_that_it_had_settled(name, options, job, sol
         assert not list(folder.glob(f"*{name}.h5.*"))
 
 
-@pytest.mark.xfail(reason="the command deletes the save before it asks")
 def test_a_restart_asks_for_the_thickness_and_keeps_the_save_until_then():
     with unpacked(ARCHIVE, FOLDER) as folder:
         again = command(*f"{COMMAND} --out found.h5 --restart".split())

@@ -1,6 +1,7 @@
 """Small scans with a known attenuation, written without the code under test."""
 
 import math
+import os
 from dataclasses import dataclass
 
 import h5py
@@ -10,6 +11,7 @@ import tifffile
 from nearhit.scans import open_scan
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
+from nearhit.scans.volumes import staging, writing
 
 
 @dataclass
@@ -85,3 +87,26 @@ def assert_reads_as(made, path, **options):
     np.testing.assert_allclose(degrees, made.degrees, atol=1e-4)
     assert attenuation.dtype == np.float32
     assert repaired == 0
+
+
+def begin(spec, epoch=1, run="run"):
+    """A draft of the volume, as a command and the leader of an epoch make it."""
+    staging.prepare(spec, run)
+    staging.begin(draft := staging.Draft(spec, run, epoch), spec)
+    return draft
+
+
+def write_rows(draft, y0, rows):
+    """`rows[y, z, x]` of the slab, in as many blocks as the format allows."""
+    writer, together = writing.Writer(draft), writing.slices_together(draft.spec)
+    first = draft.spec.slab[0] if draft.spec.slab else 0
+    cuts = range(together - first % together, rows.shape[1], together)
+    for z, values in zip([0, *cuts], np.split(rows, cuts, axis=1), strict=True):
+        writer.write(writing.Block(y0, first + z, values))
+    writer.commit([y0, y0 + len(rows)])
+
+
+def write_volume(spec, rows):
+    staging.check(spec)
+    write_rows(draft := begin(spec, run=os.urandom(4).hex()), 0, rows)
+    writing.finish(draft)

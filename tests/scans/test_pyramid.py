@@ -1,3 +1,4 @@
+import os
 from itertools import pairwise
 
 import numpy as np
@@ -5,21 +6,23 @@ import pytest
 import zarr
 from msgspec.structs import replace
 
-from nearhit.scans.volumes import pyramid, writing
+from nearhit.scans.volumes import writing
 from nearhit.scans.volumes.writing import VolumeSpec
+from tests.scans.making import begin, write_rows
 
 VOLUME = np.random.default_rng(0).normal(size=(11, 301, 530)).astype("f4")
 
 
 def write(spec, cuts, volume=VOLUME):
-    writing.check(spec)
-    writing.create(spec)
+    draft = begin(spec, run=os.urandom(4).hex())
     for start, stop in pairwise([0, *cuts, volume.shape[1]]):
-        writing.write_rows(spec, start, volume[:, start:stop].swapaxes(0, 1))
+        write_rows(draft, start, volume[:, start:stop].swapaxes(0, 1))
+    return draft
 
 
-def levels(spec):
-    writing.finish(spec)
+def levels(draft):
+    writing.finish(draft)
+    spec = draft.spec
     group = zarr.open_group(spec.path, mode="r")
     return [group[level["path"]][:] for level in group.attrs["multiscales"][0]["datasets"]]
 
@@ -39,12 +42,10 @@ def spec(tmp_path):
 
 
 def test_levels_are_means_and_do_not_depend_on_who_wrote_which_rows(spec):
-    write(spec, [])
-    whole = levels(spec)
+    whole = levels(write(spec, []))
     check_means(whole, VOLUME)
     for cuts in ([150], [1, 2, 7, 100, 299, 300], range(3, 301, 3)):
-        write(spec, cuts)
-        for found, expected in zip(levels(spec), whole, strict=True):
+        for found, expected in zip(levels(write(spec, cuts)), whole, strict=True):
             np.testing.assert_array_equal(found, expected)
     last = zarr.open_group(spec.path, mode="r").attrs["multiscales"][0]["datasets"][-1]
     scale, shift = last["coordinateTransformations"]
@@ -52,25 +53,16 @@ def test_levels_are_means_and_do_not_depend_on_who_wrote_which_rows(spec):
 
 
 def test_rows_that_are_written_again_after_a_crash_leave_nothing_old(spec):
-    write(spec, [], -VOLUME)
-    write(spec, [101, 203])
-    check_means(levels(spec), VOLUME)
+    draft = write(spec, [], -VOLUME)
+    for start, stop in pairwise([0, 101, 203, 301]):
+        write_rows(draft, start, VOLUME[:, start:stop].swapaxes(0, 1))
+    check_means(levels(draft), VOLUME)
 
 
 @pytest.mark.parametrize("slab", [(3, 7), (2, 11), (5, 6)])
 def test_slices_outside_the_slab_count_as_zero(spec, slab):
     spec = replace(spec, slab=slab)
-    write(spec, [77], VOLUME[slice(*slab)])
+    draft = write(spec, [77], VOLUME[slice(*slab)])
     padded = np.zeros_like(VOLUME)
     padded[slice(*slab)] = VOLUME[slice(*slab)]
-    check_means(levels(spec), padded)
-
-
-def test_a_volume_that_was_begun_without_a_pyramid_is_finished_and_read(spec, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(pyramid, "shapes", lambda shape: [shape])
-        writing.create(spec)
-    write(spec, [77])
-    assert len(levels(spec)) == 1
-    with writing.open_volume(spec.path) as volume:
-        np.testing.assert_array_equal(volume.read(), VOLUME)
+    check_means(levels(draft), padded)

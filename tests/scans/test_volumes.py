@@ -4,7 +4,8 @@ import multiprocessing
 import os
 import shutil
 from concurrent.futures import ProcessPoolExecutor
-from itertools import pairwise
+from contextlib import suppress
+from itertools import count, pairwise
 
 import h5py
 import numpy as np
@@ -15,8 +16,9 @@ from msgspec.structs import replace
 from PIL import Image
 
 from nearhit.errors import NearhitError
-from nearhit.scans.volumes import writing
+from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.writing import VolumeSpec
+from tests.scans.making import begin, write_rows, write_volume
 
 VOLUME = np.random.default_rng(0).normal(size=(35, 22, 22)).astype("f4")
 ROWS = VOLUME.transpose(1, 0, 2)
@@ -30,10 +32,7 @@ def spec(request, tmp_path):
 
 
 def write(spec, rows=ROWS):
-    writing.check(spec)
-    writing.create(spec)
-    writing.write_rows(spec, 0, rows)
-    writing.finish(spec)
+    write_volume(spec, rows)
 
 
 def read_independently(spec):
@@ -71,14 +70,14 @@ def processes():
 
 
 def test_processes_write_any_rows_at_once(spec, tmp_path, processes):
-    writing.check(spec)
-    writing.create(spec)
-    ranges = list(pairwise([0, 1, 4, 4, 11, 12, 19, 22]))[::-1]
-    for task in [processes.submit(writing.write_rows, spec, a, ROWS[a:b]) for a, b in ranges]:
+    staging.check(spec)
+    draft = begin(spec)
+    ranges = list(pairwise([0, 1, 4, 11, 12, 19, 22]))[::-1]
+    for task in [processes.submit(write_rows, draft, a, ROWS[a:b]) for a, b in ranges]:
         task.result()
     assert not os.path.exists(spec.path)
-    writing.finish(spec)
-    writing.finish(spec)
+    writing.finish(draft)
+    writing.finish(draft)
     voxels, size, parameters = read_independently(spec)
     np.testing.assert_array_equal(voxels, VOLUME, strict=True)
     assert (size, parameters) == (pytest.approx(0.65), PARAMETERS)
@@ -93,40 +92,40 @@ def test_processes_write_any_rows_at_once(spec, tmp_path, processes):
         np.testing.assert_array_equal(volume[3:9:2, 5:12:3, 4:], VOLUME[3:9:2, 5:12:3, 4:])
 
 
-def test_a_resumed_job_keeps_its_rows_and_a_partial_volume_is_never_published(spec):
-    writing.create(spec)
-    writing.write_rows(spec, 0, ROWS[:9])
+def test_beginning_again_keeps_the_rows_and_a_partial_volume_is_never_published(spec):
+    draft = begin(spec)
+    write_rows(draft, 0, ROWS[:9])
     with pytest.raises(NearhitError, match=r"13 rows .* never written, from y = 9"):
-        writing.finish(spec)
+        writing.finish(draft)
     assert not os.path.exists(spec.path)
-    assert not writing.is_staged(replace(spec, parameters={"lamino_angle": 21.0}))
-    writing.create(spec)
-    writing.write_rows(spec, 9, ROWS[9:])
-    writing.finish(spec)
+    assert not staging.is_prepared(replace(spec, parameters={"lamino_angle": 21.0}), "run")
+    draft = begin(spec)
+    write_rows(draft, 9, ROWS[9:])
+    writing.finish(draft)
     np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
 
 
 def test_a_volume_is_replaced_only_when_asked_and_only_by_a_whole_one(spec):
     write(spec)
     with pytest.raises(NearhitError, match="already exists; pass --overwrite"):
-        writing.check(spec)
+        staging.check(spec)
     thinner = replace(spec, shape=(4, 22, 22), overwrite=True)
-    writing.create(thinner)
-    writing.write_rows(thinner, 0, ROWS[:5, :4])
-    writing.abandon(thinner)
+    draft = begin(thinner)
+    write_rows(draft, 0, ROWS[:5, :4])
+    staging.abandon(thinner)
     np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
     write(thinner, 2 * ROWS[:, :4])
     np.testing.assert_array_equal(read_independently(spec)[0], 2 * VOLUME[:4])
 
 
 def test_a_volume_that_appears_during_the_run_is_kept_and_so_is_the_new_one(spec):
-    writing.create(spec)
-    writing.write_rows(spec, 0, 2 * ROWS)
+    draft = begin(spec)
+    write_rows(draft, 0, 2 * ROWS)
     write(replace(spec, parameters={}))
     with pytest.raises(NearhitError, match=r"already exists.*new volume is kept"):
-        writing.finish(spec)
+        writing.finish(draft)
     np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
-    writing.finish(replace(spec, overwrite=True))
+    writing.finish(replace(draft, spec=replace(spec, overwrite=True)))
     np.testing.assert_array_equal(read_independently(spec)[0], 2 * VOLUME)
 
 
@@ -134,13 +133,13 @@ def test_overwrite_spares_other_folders_and_the_inputs(spec, tmp_path):
     spec = replace(spec, overwrite=True)
     write(spec)
     with pytest.raises(NearhitError, match="would replace the input"):
-        writing.check(spec, [f"{tmp_path}/../{tmp_path.name}/out.{spec.format}"])
+        staging.check(spec, [f"{tmp_path}/../{tmp_path.name}/out.{spec.format}"])
     with pytest.raises(NearhitError, match="holds something other than"):
-        writing.check(replace(spec, path=str(tmp_path)))
+        staging.check(replace(spec, path=str(tmp_path)))
     if spec.format != "h5":
         (tmp_path / spec.path / "recon_notes.txt").write_text("mine")
         with pytest.raises(NearhitError, match="holds something other than"):
-            writing.check(spec)
+            staging.check(spec)
 
 
 def test_what_would_stop_the_writing_is_found_before_solving(spec, tmp_path):
@@ -155,7 +154,7 @@ def test_what_would_stop_the_writing_is_found_before_solving(spec, tmp_path):
         ({"shape": (too_deep, 2048, 2048)}, "GB free"),
     ]:
         with pytest.raises(NearhitError, match=message):
-            writing.check(replace(spec, **change))
+            staging.check(replace(spec, **change))
     assert sorted(os.listdir(tmp_path)) == ["file", "pipe"]
 
 
@@ -169,31 +168,31 @@ def failing(code):
 def test_a_folder_that_cannot_be_written_is_found_before_solving(spec, monkeypatch):
     monkeypatch.setattr(os, "open", failing(errno.EROFS))
     with pytest.raises(NearhitError, match="Read-only file system"):
-        writing.check(spec)
+        staging.check(spec)
 
 
 @pytest.mark.parametrize("call", ["pwrite", "fdatasync"])
 def test_a_disk_that_fills_is_reported_and_the_rows_can_be_written_later(spec, monkeypatch, call):
-    writing.create(spec)
+    draft = begin(spec)
     with monkeypatch.context() as patch:
         patch.setattr(os, call, failing(errno.ENOSPC))
         with pytest.raises(NearhitError, match="No space left"):
-            writing.write_rows(spec, 0, ROWS)
+            write_rows(draft, 0, ROWS)
     with pytest.raises(NearhitError, match="never written"):
-        writing.finish(spec)
+        writing.finish(draft)
     write(spec)
     np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
 
 
 def test_rows_past_two_to_the_31_voxels(tmp_path):
     spec = VolumeSpec(str(tmp_path / "huge.h5"), "h5", (9, 16384, 16384))
-    writing.create(spec)
+    draft = begin(spec)
     row = np.arange(9 * 16384, dtype="f4").reshape(1, 9, 16384)
-    writing.write_rows(spec, 16383, row)
-    [staged] = tmp_path.glob(".*/volume")
+    write_rows(draft, 16383, row)
+    [staged] = tmp_path.glob(".*/*/*/volume")
     with h5py.File(staged) as file:
         np.testing.assert_array_equal(file["exchange/data"][:, -1], row[0])
-    writing.abandon(spec)
+    staging.abandon(spec)
 
 
 def test_format_follows_the_name():
@@ -202,3 +201,62 @@ def test_format_follows_the_name():
     assert writing.format_for("a", "tiff") == "tiff"
     with pytest.raises(NearhitError, match="doesn't fit"):
         writing.format_for("a.h5", "zarr")
+
+
+def test_integers_are_written_times_their_scales(spec):
+    rng = np.random.default_rng(1)
+    values, scales = rng.integers(-32767, 32767, ROWS.shape, "i2"), rng.random((22, 35), "f4")
+    (writer := writing.Writer(draft := begin(spec))).write(writing.Block(0, 0, values, scales))
+    writer.commit([0, 22])
+    writing.finish(draft)
+    voxels = (values * scales[..., None]).swapaxes(0, 1)
+    np.testing.assert_array_equal(read_independently(spec)[0], voxels, strict=True)
+
+
+@pytest.mark.parametrize("call", ["mkdir", "pwrite", "fdatasync", "rename"])
+@pytest.mark.parametrize("earlier", [False, True])
+def test_an_epoch_that_wakes_cannot_touch_the_volume(spec, tmp_path, monkeypatch, call, earlier):
+    """It hangs before each of its calls in turn, and the next epoch finishes meanwhile."""
+    spec, real = replace(spec, shape=(2, 22, 22), overwrite=True), getattr(os, call)
+    monkeypatch.setattr(staging, "in_threads", lambda task, items: list(map(task, items)))
+    monkeypatch.setattr(writing, "in_threads", lambda task, items: list(map(task, items)))
+
+    def run_epoch(epoch):
+        if staging.begin(draft := staging.Draft(spec, run, epoch), spec):
+            write_rows(draft, 0, epoch * ROWS[:, :2])
+        writing.finish(draft)
+
+    def hang(*arguments):
+        if next(calls) == hangs_at:
+            run_epoch(2)
+            handed_over.append(read_independently(spec)[0])
+        return real(*arguments)
+
+    for hangs_at in count():
+        if earlier:
+            write(spec, ROWS[:, :2])
+        staging.prepare(spec, run := f"run{hangs_at}")
+        calls, handed_over = count(), []
+        with monkeypatch.context() as patch, suppress(NearhitError):
+            patch.setattr(os, call, hang)
+            run_epoch(1)
+        if not handed_over:
+            break
+        np.testing.assert_array_equal(handed_over[0], 2 * VOLUME[:2])
+        np.testing.assert_array_equal(read_independently(spec)[0], handed_over[0])
+        assert os.listdir(tmp_path) == [os.path.basename(spec.path)]
+        os.remove(spec.path) if spec.format == "h5" else shutil.rmtree(spec.path)
+    assert hangs_at
+
+
+def test_only_the_latest_epoch_publishes_and_only_once(spec):
+    write_rows(old := begin(spec), 0, ROWS)
+    new = begin(spec, epoch=2)
+    with pytest.raises(NearhitError):
+        writing.finish(old)
+    with pytest.raises(NearhitError, match="a later epoch"):
+        staging.begin(old, spec)
+    write_rows(new, 0, 2 * ROWS)
+    staging.publish(new)
+    assert not staging.begin(replace(new, epoch=3), spec)
+    np.testing.assert_array_equal(read_independently(spec)[0], 2 * VOLUME)

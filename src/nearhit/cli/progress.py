@@ -6,7 +6,8 @@ import time
 from collections.abc import Callable, Container, Iterator
 from contextlib import contextmanager
 
-from nearhit.recon.job.records import Progress
+from nearhit.cli.stuck import ending_if_stuck
+from nearhit.recon.job.records import STUCK, Progress
 from nearhit.recon.job.run_report import RunReport
 
 _LOG_SECONDS = 10.0
@@ -26,18 +27,22 @@ def progress_bar(
     Those that have been printed are added to `noticed`.
     After Ctrl-C it says what became of the job, which goes on if it is on a standing `cluster`.
     """
-    noticed, job = set() if noticed is None else noticed, ""
+    noticed, job, stuck = set() if noticed is None else noticed, "", ""
 
     def watch(progress: Progress) -> None:
-        nonlocal job
+        nonlocal job, stuck
+        if progress.state == STUCK:
+            stuck = progress.notice
+            return
         job = progress.id
         if progress.notice and progress.notice not in noticed:
             noticed.add(progress.notice)
             print(f"note: {progress.notice}", file=sys.stderr)
         show(progress)
 
+    display = _bar if sys.stderr.isatty() else _lines
     try:
-        with (_bar if sys.stderr.isatty() else _lines)(label) as show:
+        with ending_if_stuck(lambda: stuck), display(label) as show:
             yield watch
     except KeyboardInterrupt:
         if job:
@@ -101,10 +106,11 @@ def _fit(report: RunReport) -> Iterator[str]:
     used = report.parameters
     yield "misfit not measured" if report.misfit is None else f"misfit {report.misfit:.3g}"
     if isinstance(axis := used.get("rotation_axis"), float):
-        yield f"rotation axis {axis:.2f}"
+        assumed = " (the middle column, not measured)" * bool(used.get("rotation_axis_assumed"))
+        yield f"rotation axis {axis:.2f}{assumed}"
     if isinstance(roll := used.get("rotation_axis_roll"), float) and roll:
         yield f"roll {roll:.2f}°"
-    if isinstance(slab := used.get("solved_slices"), list):
+    if isinstance(slab := used.get("solved_slices"), list) and slab != [0, used["slices"]]:
         if slab[0] >= 0 and slab[1] <= int(str(used["slices"])):
             yield f"solved slices {slab[0]} to {slab[1] - 1} of {used['slices']}"
         else:

@@ -20,8 +20,8 @@ from nearhit.errors import NearhitError
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.released import released_job
 from nearhit.recon.command.same_scan import job_for_content
+from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.watching import StallWatch, Watch, Watcher
-from nearhit.recon.job import relay
 from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
@@ -35,7 +35,8 @@ from nearhit.recon.queue.capacity import OutputDisk, check_nodes, check_thicknes
 from nearhit.scans.mends import Mends
 from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
-from nearhit.scans.volumes import writing
+from nearhit.scans.volumes import staging
+from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.state.disks.store import shared_stores
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.wire.server import Server
@@ -79,20 +80,21 @@ def drive(
         if report is None:
             if not (nodes := solving_nodes(cluster)):
                 raise NearhitError(f"the cluster {cluster.spec} has no node with a disk that is up")
+            run.as_solved().check_thickness_is_known()
             notices = run.check_rivals()
             for volume in run.unwritten():
-                writing.check(volume, source.files)
+                staging.check(volume, source.files)
             run.check_room(nodes)
-            served = relay.Relay(spec, scan, stamp)
+            served = Relay(job, spec, scan, stamp)
             server = stack.enter_context(Server(_facing(nodes), cluster.secret, served.answer))
             stopping = stack.enter_context(_on_sigterm(catch=not options.cluster))
-            orders = Orders(Settings(options.save_every, options.nodes), server.address)
-            watch = Watch(cluster, job, run.ticket(), served, watcher)
+            orders = Orders(Settings(options.save_every, options.nodes), (server.address,))
+            watch = Watch(cluster, job, run.ticket(), orders, served, watcher)
             stalls.follow(watch)
-            run.submit(orders, watch)
+            run.submit(watch)
             for notice in [*mends.describe(), *notices]:
                 watcher(Progress(job, options.iterations, notice=notice))
-            if not (report := watch.until_done(orders, stopping, has_latecomers)):
+            if not (report := watch.until_done(stopping, has_latecomers)):
                 return None
             if served.report:
                 run.record_done(report)
@@ -114,6 +116,7 @@ class _Run:
         self._ledger = Ledger(cluster.registry, job)
         self._job_records = JobRecords(cluster.registry, job)
         self._most_nodes = min(options.nodes or spec.tiles, spec.tiles)
+        self._run = ""
 
     def finished_unseen(self) -> RunReport | None:
         """The report of a run that finished while no command was attached to it."""
@@ -122,7 +125,7 @@ class _Run:
             return None
         if self._job_records.collected.peek() or self._superseded():
             return None
-        written = all(map(relay.is_published, self._spec.gathered))
+        written = all(staging.is_published(volume, record.run) for volume in self._spec.gathered)
         return self._job_records.report.peek() if written else None
 
     def check_rivals(self) -> list[str]:
@@ -155,13 +158,18 @@ class _Run:
     def _cancel_command(self, job: str) -> str:
         return shlex.join(["nearhit", "jobs", "cancel", self._cluster.spec, job])
 
+    def as_solved(self) -> JobSpec:
+        """With the geometry that the nodes have settled, if the job goes on from there."""
+        record = self._ledger.read()
+        if record and record.needs_state and not self._options.restart:
+            return as_solved(self._cluster.registry, self._spec, record)
+        return self._spec
+
     def check_room(self, nodes: list[Member]) -> None:
         record = self._ledger.read()
         others = Queue(self._cluster).holdings(but=self._job)
         resumes = bool(record and record.needs_state)
-        # The leader checks again once it has found the slab.
-        spec = as_solved(self._cluster.registry, self._spec, record) if record else self._spec
-        check_nodes(self._cluster, spec.least(), nodes[: self._most_nodes], others, resumes)
+        check_nodes(self._cluster, self.as_solved(), nodes[: self._most_nodes], others, resumes)
 
     def ticket(self) -> Ticket | None:
         if not self._options.cluster:
@@ -169,25 +177,27 @@ class _Run:
         paths = tuple(volume.path for volume in self._spec.gathered)
         return Ticket(self._job, paths, OutputDisk.of(self._spec), self._most_nodes)
 
-    def unwritten(self) -> list[writing.VolumeSpec]:
+    def unwritten(self) -> list[VolumeSpec]:
         """The volumes, less any that the job published just before it was interrupted."""
         record = self._ledger.read()
-        resumes = record and record.needs_state and not self._options.restart
-        return [v for v in self._spec.gathered if not (resumes and relay.is_published(v))]
+        if not (record and record.needs_state) or self._options.restart:
+            return list(self._spec.gathered)
+        return [v for v in self._spec.gathered if not staging.is_published(v, record.run)]
 
-    def submit(self, orders: Orders, watch: Watch) -> None:
+    def submit(self, watch: Watch) -> None:
         if self._options.restart and self._ledger.read():
             endings.cancel(self._cluster, self._job)
-        for volume in self.unwritten():
-            writing.create(volume)
-        self._job_records.orders.post(orders)
         self._job_records.collected.post(False)
         self._job_records.ended.post(None)
         self._job_records.progress.post(Progress(self._job, self._spec.problem.iterations))
         superseded = self._superseded()
         record = self._ledger.create(msgspec.json.encode(self._spec))
+        self._run = record.run
+        for volume in self._spec.gathered:
+            staging.prepare(volume, record.run)
+        watch.give_orders()  # at which the leader reads the specification again
         for volume in superseded:
-            writing.abandon(volume)
+            staging.abandon(volume)
         try:
             with suppress(RegistryUnavailable):  # the wait tries again
                 watch.start()
@@ -196,7 +206,7 @@ class _Run:
                 endings.cancel(self._cluster, self._job)
             raise self._output_taken(taken.job, taken.path) from None
 
-    def _superseded(self) -> list[writing.VolumeSpec]:
+    def _superseded(self) -> list[VolumeSpec]:
         """An earlier command's volumes, if this one labels or places them differently."""
         earlier = read_spec(self._ledger.spec()).gathered if self._ledger.read() else ()
         labels = [(volume.pixel_size, volume.parameters) for volume in self._spec.gathered]
@@ -221,6 +231,8 @@ class _Run:
 
     def clean_up(self) -> None:
         """The job is finished whether or not the registry answers. A later command tidies up."""
+        for volume in self._spec.gathered if self._run else ():
+            staging.abandon(volume, self._run)  # this command may have come as the job ended
         with suppress(RegistryUnavailable):
             if self._ledger.read():
                 self._job_records.collected.post(True)

@@ -10,11 +10,13 @@ from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.options import NodeOptions
 from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.recon.job.parts import Parts
 from nearhit.recon.queue import queue_record
 from nearhit.state.saves.idle_guard import IdleGuard
 
 _COPIES_SECONDS = 0.5
 _QUEUE_SECONDS = 2.0
+_PARTS_SECONDS = 1.0
 _AFTER_FAILURE_SECONDS = 30.0
 _log = logging.getLogger(__name__)
 
@@ -23,6 +25,19 @@ def start(cluster: Cluster, options: NodeOptions) -> None:
     guard = IdleGuard(cluster, options.name, Path(options.data_dir))
     _repeat("idle copies", lambda: guard.look(awake()), _COPIES_SECONDS)
     _repeat("queue", _QueueKeeper(cluster, options.name).look, _QUEUE_SECONDS)
+    _repeat("parts of volumes", _PartsKeeper(cluster, options.data_dir).look, _PARTS_SECONDS)
+
+
+class _PartsKeeper:
+    """Deletes the parts of volumes that ended epochs have left on this node."""
+
+    def __init__(self, cluster: Cluster, data_dir: str) -> None:
+        self._cluster, self._parts, self._jobs = cluster, Parts(data_dir), frozenset[str]()
+
+    def look(self) -> None:
+        jobs = self._cluster.roster.view.jobs
+        self._parts.sweep(self._cluster.registry, again=jobs != self._jobs)
+        self._jobs = jobs
 
 
 class _QueueKeeper:

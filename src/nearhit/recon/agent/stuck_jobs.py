@@ -2,7 +2,7 @@
 
 from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
-from nearhit.recon.job import relay
+from nearhit.recon.job.commands import WAITING
 from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.queue.admission import Queue
 
@@ -23,7 +23,7 @@ class StuckJobs:
         self._signs = {job: self._signs.get(job, (None, now)) for job in running}
         for job, (last, since) in list(self._signs.items()):
             progress = JobRecords(self._registry, job).progress.peek()
-            if progress and progress != last and progress.notice != relay.WAITING:
+            if progress and progress != last and progress.notice != WAITING:
                 self._signs[job] = progress, now
             elif now - since > SILENCE:
                 self._queue.send_back(job)

@@ -1,7 +1,9 @@
 """The cluster that a `recon` command runs on: a standing one, its launcher's ranks, or its own."""
 
+import signal
+import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
@@ -47,7 +49,7 @@ def cluster_for(options: Options, place: Ranks) -> Iterator[Callable[[], Cluster
             if place.size > 1:
                 cluster, _ = stack.enter_context(joining())
             else:
-                ready = stack.enter_context(local.starting(folder, nodes, *limits))
+                ready = _starting_alone(stack, partial(local.starting, folder, nodes, *limits))
             try:
                 yield (lambda: cluster) if place.size > 1 else ready
             finally:
@@ -59,3 +61,16 @@ def cluster_for(options: Options, place: Ranks) -> Iterator[Callable[[], Cluster
     finally:
         if empty:
             local.remove(folder)
+
+
+def _starting_alone(
+    stack: ExitStack, starting: Callable[[], AbstractContextManager[Callable[[], Cluster]]]
+) -> Callable[[], Cluster]:
+    """As among ranks, SIGUSR1 counts as SIGTERM, and the nodes inherit ignoring it."""
+    is_main = threading.current_thread() is threading.main_thread()
+    if not is_main or signal.getsignal(signal.SIGUSR1) is not signal.SIG_DFL:
+        return stack.enter_context(starting())
+    stack.callback(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, signal.SIG_IGN))
+    ready = stack.enter_context(starting())
+    signal.signal(signal.SIGUSR1, lambda *_: signal.raise_signal(signal.SIGTERM))
+    return ready

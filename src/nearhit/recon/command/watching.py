@@ -14,10 +14,12 @@ from nearhit.cluster.launch.local import NodesFailed
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon.job import file_waits, relay
+from nearhit.recon.command.serving import Relay
+from nearhit.recon.job import file_waits
+from nearhit.recon.job.commands import WAITING
 from nearhit.recon.job.file_waits import Stalled
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.records import JobRecords, Orders, Progress
+from nearhit.recon.job.records import STUCK, JobRecords, Orders, Progress
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.queue import endings
 from nearhit.recon.queue.admission import Queue, Ticket
@@ -29,7 +31,9 @@ _POLL = 0.01
 _SLOWEST_POLL = 0.5
 _CHECK_AFTER = 2.0
 _CHECK_QUEUE = 0.5
+_WORTH_A_NOTE = 30.0
 _CRASHES = 5
+_MOST_COMMANDS = 8
 SILENCE = 120.0
 """How long a job may show no sign of life, not counting time in which the command is paused."""
 
@@ -48,11 +52,12 @@ class Watch:
         cluster: Cluster,
         job: str,
         ticket: Ticket | None,
-        server: relay.Relay,
+        orders: Orders,
+        server: Relay,
         watcher: Watcher,
     ) -> None:
         self._cluster, self._job, self._ticket = cluster, job, ticket
-        self._relay, self._watcher = server, watcher
+        self._orders, self._relay, self._watcher = orders, server, watcher
         self._ledger, self._job_records = (
             Ledger(cluster.registry, job),
             JobRecords(cluster.registry, job),
@@ -69,6 +74,19 @@ class Watch:
     def job(self) -> str:
         return self._job
 
+    def give_orders(self) -> None:
+        """Earlier commands stay listed, since they may outlast this one."""
+        earlier = self._job_records.orders.peek()
+        relays = dict.fromkeys((*self._orders.relays, *(earlier.relays if earlier else ())))
+        self._job_records.orders.post(replace(self._orders, relays=(*relays,)[:_MOST_COMMANDS]))
+
+    def _stay_listed(self) -> None:
+        """Another command's orders may have left this one out."""
+        listed = self._job_records.orders.peek()
+        if listed and self._orders.relays[0] not in listed.relays:
+            relays = (*self._orders.relays, *listed.relays)[:_MOST_COMMANDS]
+            self._job_records.orders.post(replace(listed, relays=relays))
+
     def start(self) -> None:
         """Have the job run, or wait its turn. Harmless if that is so already."""
         if self._ticket is None:
@@ -83,7 +101,7 @@ class Watch:
             self._ledger.set_status(None, "failed", cause)
 
     def until_done(
-        self, orders: Orders, stopping: threading.Event, has_latecomers: Callable[[], bool]
+        self, stopping: threading.Event, has_latecomers: Callable[[], bool]
     ) -> RunReport | None:
         """None once the job has stopped for latecomers, which it does only in its first half."""
 
@@ -92,22 +110,22 @@ class Watch:
             return stopping.is_set() or bool(early and has_latecomers())
 
         try:
-            return self._wait(orders, should_stop)
+            return self._wait(should_stop)
         except Suspended:
             if stopping.is_set() or not self._posted or self._posted.state != "suspended":
                 raise
         self._tell(notice="more of the launcher's tasks have come, and the job goes on with them")
         return None
 
-    def _wait(self, orders: Orders, should_stop: Callable[[], bool]) -> RunReport:
+    def _wait(self, should_stop: Callable[[], bool]) -> RunReport:
         began = time.monotonic()
         while awake() - self._heard_at < SILENCE:
             if self._relay.report:
                 return self._relay.report
-            if should_stop() and not orders.suspend:
-                orders.suspend = True
+            if should_stop() and not self._orders.suspend:
+                self._orders.suspend = True
                 try:
-                    self._job_records.orders.post(orders)
+                    self.give_orders()
                 except RegistryUnavailable as error:
                     raise Suspended(f"stopped without a further save, since {error}") from None
             with suppress(RegistryUnavailable):
@@ -135,9 +153,12 @@ class Watch:
             self._relayed = self._relay.progress = None
             self._heard_at = self._checked_at = awake()
             self._watcher(progress)
+            if progress.notice == WAITING:
+                self._stay_listed()
         if record is None:
             raise NearhitError(
-                f"job {self._job} ended so long ago that the cluster no longer has its report"
+                f"the cluster no longer knows job {self._job}: it ended long ago, or the registry "
+                "was restored from a backup. If the volume is missing, run the command again"
             )
         if record.status == "done" and (report := self._job_records.report.peek()):
             return report
@@ -161,10 +182,15 @@ class Watch:
                 self._wait_in_queue()
             else:
                 self._check_workers()
+                self._mention_silence()
         except RegistryUnavailable as error:
             if not self._trouble:
                 self._trouble = f"nothing can be saved, since {error}"
                 self._tell(notice=self._trouble)
+
+    def _mention_silence(self) -> None:
+        if awake() - self._heard_at > _WORTH_A_NOTE and self._posted and not self._posted.notice:
+            self._tell(notice=f"no worker has been heard from for {_WORTH_A_NOTE:.0f} s")
 
     def _tell(self, **changes: str) -> None:
         if last := self._relayed or self._posted:
@@ -217,7 +243,9 @@ class StallWatch:
 
     def __exit__(self, *_: object) -> None:
         self._ended.set()
-        self._thread.join()  # or the interpreter's exit could stop it while it holds a lock
+        self._thread.join(
+            file_waits.LOOK
+        )  # or the interpreter's exit could stop it while it holds a lock
 
     def follow(self, watch: Watch) -> None:
         self._watch = watch
@@ -229,8 +257,10 @@ class StallWatch:
             self._watcher(Progress(job, self._iterations, "waiting", notice=notice))
 
     def _give_up(self, which: Stalled) -> None:
+        cause = file_waits.failure(self._paths[which], "the command")
+        self._watcher(Progress("", self._iterations, STUCK, notice=cause))
         if self._watch:
-            self._watch.fail(file_waits.failure(self._paths[which], "the command"))
+            self._watch.fail(cause)
 
 
 def _stopped(progress: Progress) -> str:

@@ -18,9 +18,13 @@ from nearhit.clock import awake
 
 NOTICE_SECONDS = 30.0
 LONGEST = 600.0
-_LOOK = 1.0
+LOOK = 1.0
 READERS = ("nearhit.scans.", "nearhit.recon.job.scan_stamp", "nearhit.recon.job.synthetic")
 """The modules that touch the scan or the volume."""
+_OTHER_FILES = (
+    "pathlib", "posixpath", "shutil", "nearhit.outputs", "nearhit.cluster.cluster_folder",
+    "nearhit.cluster.data_folder", "nearhit.cluster.disk.", "nearhit.cluster.registry.folder",
+)  # fmt: skip
 _looking = threading.Lock()
 
 
@@ -30,6 +34,7 @@ class Stalled(IntEnum):
     NOTHING = 0
     SCAN = 1
     VOLUME = 2
+    OTHER = 3
 
 
 def notice(path: str, who: str) -> str:
@@ -43,23 +48,33 @@ def failure(path: str, who: str) -> str:
     )
 
 
+class Waits:
+    """A thread has stalled if it stays in the code of a file and uses no processor time.
+
+    Its state in the kernel would not do: network file systems wait in several, and wake now and
+    then to retry.
+    """
+
+    def __init__(self) -> None:
+        self._since: dict[tuple[Stalled, int, str], float] = {}
+
+    def longest(self, any_file: bool = False) -> tuple[float, Stalled]:
+        """Look again. The seconds for which some thread has stalled, and on which file."""
+        now = awake()
+        self._since = {wait: self._since.get(wait, now) for wait in threads_in_files(any_file)}
+        waits = ((now - began, wait[0]) for wait, began in self._since.items())
+        return max(waits, default=(0.0, Stalled.NOTHING))
+
+
 def watch_files(
     ended: threading.Event, tell: Callable[[Stalled], None], give_up: Callable[[Stalled], None]
 ) -> threading.Thread:
-    """Until `ended`, `tell` when a stall begins or ends, and `give_up` if it lasts too long.
-
-    A thread has stalled if it stays in the code of a file and uses no processor time. Its state in
-    the kernel would not do: network file systems wait in several, and wake now and then to retry.
-    """
+    """Until `ended`, `tell` when a stall begins or ends, and `give_up` if it lasts too long."""
 
     def watch() -> None:
-        since: dict[tuple[Stalled, int, str], float] = {}
-        told = Stalled.NOTHING
-        while not ended.wait(_LOOK):
-            now = awake()
-            since = {wait: since.get(wait, now) for wait in _threads_in_files()}
-            waits = ((now - began, wait[0]) for wait, began in since.items())
-            seconds, which = max(waits, default=(0.0, Stalled.NOTHING))
+        waits, told = Waits(), Stalled.NOTHING
+        while not ended.wait(LOOK):
+            seconds, which = waits.longest()
             if seconds >= LONGEST:
                 return give_up(which)
             if told != (stalled := which if seconds >= NOTICE_SECONDS else Stalled.NOTHING):
@@ -96,11 +111,12 @@ def threads_by_id() -> dict[int, threading.Thread]:
     return found | {os.getpid(): main}
 
 
-def _threads_in_files() -> list[tuple[Stalled, int, str]]:
+def threads_in_files(any_file: bool = False) -> list[tuple[Stalled, int, str]]:
     """Each with its file, its id and the processor time that it has had."""
     stacks, found = modules_by_thread(), []
     for number, thread in threads_by_id().items():
-        if (modules := stacks.get(thread.ident or 0)) and (which := _file_of(modules)):
+        which = _file_of(stacks.get(thread.ident or 0, ["threading"]))
+        if which and (any_file or which is not Stalled.OTHER):
             with suppress(OSError):
                 stat = Path(f"/proc/self/task/{number}/stat").read_text(errors="replace")
                 ticks = " ".join(stat.rpartition(")")[2].split()[11:13])
@@ -115,4 +131,6 @@ def _file_of(modules: list[str]) -> Stalled:
         return Stalled.VOLUME
     if any(name.startswith(READERS) for name in modules):
         return Stalled.SCAN
+    if any(name.startswith(_OTHER_FILES) for name in modules):
+        return Stalled.OTHER
     return Stalled.NOTHING

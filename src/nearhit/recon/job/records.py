@@ -6,9 +6,12 @@ import msgspec
 
 from nearhit.cluster.registry.base import Registry
 from nearhit.recon.job.run_report import RunReport
+from nearhit.state.ledger import Ledger
 from nearhit.wire import Address
 
 Value = TypeVar("Value")
+STUCK = "stuck"
+"""The state in which the command gives up on a disk. The notice is then its error."""
 
 
 class Endpoint(msgspec.Struct, frozen=True):
@@ -45,8 +48,8 @@ class Orders(msgspec.Struct):
     """What the latest `recon` command asks of the workers."""
 
     settings: Settings
-    relay: Address | None = None
-    """Where the command serves the scan and takes the volume, for nodes that see neither."""
+    relays: tuple[Address, ...] = ()
+    """Where commands serve the scan and take the volume, the latest first. Some may have ended."""
     suspend: bool = False
 
 
@@ -69,7 +72,8 @@ class JobRecords:
     """One job's posted values in the registry."""
 
     def __init__(self, registry: Registry, job: str) -> None:
-        self._registry, self._job = registry, job
+        self._registry, self.job = registry, job
+        self.ledger = Ledger(registry, job)
         self.progress = PostedValue(registry, f"progress/{job}", Progress)
         self.orders = PostedValue(registry, f"orders/{job}", Orders)
         self.report = PostedValue(registry, f"reports/{job}", RunReport)
@@ -81,7 +85,7 @@ class JobRecords:
         """Written only to find out whether the registry takes writes."""
 
     def endpoint(self, node: str) -> PostedValue[Endpoint]:
-        return PostedValue(self._registry, f"seats/{self._job}/{node}", Endpoint)
+        return PostedValue(self._registry, f"seats/{self.job}/{node}", Endpoint)
 
     def delete_working_records(self) -> None:
         """Those that only the workers of an unfinished job read."""
@@ -93,4 +97,4 @@ class JobRecords:
 
     def _delete(self, *kinds: str) -> None:
         for kind in kinds:
-            self._registry.delete(f"{kind}/{self._job}")  # ids are of one length
+            self._registry.delete(f"{kind}/{self.job}")  # ids are of one length

@@ -162,14 +162,7 @@ def agree_on_budget(
     _, tightest = capacity.memory_left(team, team)
     needs = capacity.needs_of(spec, team)
     uneven = capacity.uneven_budget(spec, team, limit)
-    budget = uneven[0] if uneven else capacity.budget_within(needs, limit, tightest)
-    if mesh.rank == 0 and spec.request and spec.request.slab is None:
-        # The command could check the disks only for the thinnest slab that the nodes might find.
-        record = Ledger(cluster.registry, job).read()
-        if record and not record.saved:
-            wanted = Holding(capacity.reserve(spec, needs, team, limit), None)
-            capacity.check_disks(cluster, wanted, queue.holdings(but=job))
-    return budget
+    return uneven[0] if uneven else capacity.budget_within(needs, limit, tightest)
 
 
 def _joined(tickets: list[Ticket], new: Ticket) -> list[Ticket]:

@@ -7,7 +7,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import read_spec
 from nearhit.recon.queue.admission import Queue
-from nearhit.scans.volumes import writing
+from nearhit.scans.volumes import staging
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.saves.saver import discard
 
@@ -25,7 +25,7 @@ def cancel(cluster: Cluster, job: str) -> None:
     spec = read_spec(Ledger(cluster.registry, job).spec())
     release(cluster, job)
     for volume in spec.gathered:
-        writing.abandon(volume)
+        staging.abandon(volume)
 
 
 def release(cluster: Cluster, job: str) -> None:

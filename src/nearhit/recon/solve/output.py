@@ -1,113 +1,156 @@
 """Writing this node's rows of the finished volumes, while their misfit is measured."""
 
-from collections.abc import Callable
+import math
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import numpy as np
 
+from nearhit.cluster.membership.member import Member
+from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.findings import Findings
-from nearhit.recon.job.relay import Files
+from nearhit.recon.job.parts import Parts
+from nearhit.recon.job.relay import Files, RelayedWriter, VolumeSink
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.partition import batches, length, shifted
+from nearhit.recon.partition import length, shifted
 from nearhit.recon.solve.misfit import measure_misfit
 from nearhit.recon.solve.workspace import Workspace
-from nearhit.scans.volumes import writing
+from nearhit.scans.volumes import staging, writing
+from nearhit.scans.volumes.spec import VolumeSpec
+from nearhit.scans.volumes.staging import Draft
+from nearhit.state.ledger import job_of
 
-_ROWS_AT_ONCE = 16
-_BYTES_AT_ONCE = 64 << 20
-_BYTES_IN_PLACE = 256 << 20
+_BAND_BYTES = 512 << 20
+"""Of float32 voxels: the most rows that are taken from the solver at once."""
+_BLOCK_BYTES = 4 << 20
+"""Likewise, a band's slices that one thread converts and writes at once."""
+_BLOCK_COPIES = 4
+_CONNECTIONS = 16
+"""To the command, from all nodes together, unless there are more nodes."""
+
+_Stored = tuple[np.ndarray, np.ndarray | None]
+"""The `values` and `scales` of a `Block`."""
 
 
 def write_and_measure(
-    workspace: Workspace, spec: JobSpec, files: Files, findings: Findings, solved: list[np.ndarray]
+    workspace: Workspace,
+    spec: JobSpec,
+    files: Files,
+    findings: Findings,
+    solved: list[np.ndarray],
+    drafts: list[Draft],
 ) -> tuple[list[str], float | None]:
     """Collective. Returns `NODE:PATH` for each file that stays on this node, and the misfit.
 
     Writing waits for disks and measuring for the network, so they overlap where memory allows.
     """
-    if spec.gathered and spec.settled:
-        if workspace.mesh.rank == 0:
-            for number, volume in enumerate(spec.solved_volumes):
-                files.remake(number, volume)
-        workspace.mesh.barrier()
-    steps: list[Callable[[], Any]] = [
-        (lambda: None)
-        if spec.problem.direct
-        else partial(measure_misfit, workspace, findings, solved[0]),
-        partial(_write_volumes, workspace, spec, files, solved),
-    ]
+    mesh, pairs = workspace.mesh, zip(drafts, spec.solved_volumes, strict=True)
+    begun = [files.begin(*pair) for pair in pairs] if spec.gathered and not mesh.rank else []
+    begun = mesh.share(begun, list[bool])
+
+    def measure() -> float | None:
+        with suppress(RegistryUnavailable):  # the pixels to compare with are kept there
+            return None if spec.problem.direct else measure_misfit(workspace, findings, solved[0])
+        return None
+
+    def write() -> list[str]:
+        mine = [_Rows(workspace, spec, volume) for volume in solved]
+        if spec.out_on_nodes:
+            return _write_parts(workspace.node, spec, mine, drafts[0])
+        for rows, draft, volume, due in zip(mine, drafts, spec.solved_volumes, begun, strict=True):
+            if due and length(rows.place):
+                files.write(draft, partial(rows.write, volume, rows.place.start))
+        return []
+
+    steps: list[Callable[[], Any]] = [measure, write]
     unlimited = workspace.node.memory is None and workspace.budget.window is None
     misfit, parts = parallel_map(lambda step: step(), steps, 2 if unlimited else None)
     return parts, misfit
 
 
-def _write_volumes(
-    workspace: Workspace, spec: JobSpec, files: Files, solved: list[np.ndarray]
-) -> list[str]:
-    labelled, crop = spec.solved_volumes, workspace.geometry.crop
-    kept = slice(max(workspace.rows.start, crop.start), min(workspace.rows.stop, crop.stop))
-    if length(kept) <= 0:
-        return []
-    place, slices = shifted(kept, -crop.start), spec.written_slices
-    parts = []
-    for number, whole in enumerate(solved):
-        rows = whole[shifted(kept, -workspace.rows.start), :, crop]
-        rows = rows[:, slices.start : slices.stop] if slices else np.zeros_like(rows[:, :1])
-        if spec.out_on_nodes:
-            part = _part(labelled[number], place, Path(workspace.node.data_dir) / "volumes")
-            writing.create(part)
-            _write(workspace, rows, 0, partial(writing.write_rows, part), part.format == "h5")
-            writing.finish(part)
-            parts.append(f"{workspace.node.name}:{part.path}")
-        else:
-            volume = spec.volumes[number]
-            in_place = volume.format == "h5" and writing.is_staged(volume)
-            _write(workspace, rows, place.start, partial(files.write_rows, number), in_place)
-    return parts
+class _Rows:
+    """This node's rows of one solved volume, cropped to what is written."""
+
+    def __init__(self, workspace: Workspace, spec: JobSpec, solved: np.ndarray) -> None:
+        self._workspace, self._solved, self._slices = workspace, solved, spec.written_slices
+        held, crop = workspace.rows, workspace.geometry.crop
+        first = max(held.start, crop.start)
+        self._kept = slice(first, max(first, min(held.stop, crop.stop)))
+        self.place = shifted(self._kept, -crop.start)
+        """Its rows of the output."""
+
+    def write(self, volume: VolumeSpec, first: int, sink: VolumeSink) -> None:
+        """Write them all from the row `first` of `volume` on, and commit them."""
+        w, (_, _, width) = self._workspace, volume.shape
+        slab, together = range(*volume.slab or volume.shape[:1]), writing.slices_together(volume)
+        threads = min(w.node.cores, w.budget.threads.misfit)
+        if isinstance(sink, RelayedWriter):
+            threads = min(threads, math.ceil(_CONNECTIONS / w.mesh.size))
+        band_bytes = min(w.budget.window or _BAND_BYTES, _BAND_BYTES)
+        block_bytes = min(band_bytes // (_BLOCK_COPIES * threads), _BLOCK_BYTES)
+        most = max(min(band_bytes // len(slab), block_bytes // together) // (4 * width), 1)
+        # Bands end on multiples of a power of two, so that they hold whole rows of a Zarr pyramid.
+        cuts = _cuts(range(first, first + length(self.place)), 2 ** (most.bit_length() - 1))
+
+        def write_block(y0: int, stored: _Stored, ends: tuple[int, int]) -> None:
+            w.mesh.check()
+            chosen = shifted(slice(*ends), -slab.start)
+            values, scales = (None if part is None else part[:, chosen] for part in stored)
+            assert values is not None
+            sink.write(writing.Block(y0, ends[0], values, scales))
+
+        for start, stop in pairwise(cuts):
+            depth = together * max(block_bytes // (4 * width * (stop - start) * together), 1)
+            with self._stored(shifted(slice(start, stop), -first)) as stored:
+                blocks = pairwise(_cuts(slab, depth))
+                parallel_map(partial(write_block, start, stored), blocks, threads)
+        sink.commit(cuts)
+
+    @contextmanager
+    def _stored(self, band: slice) -> Iterator[_Stored]:
+        """Some of the kept rows as the solver holds them."""
+        w, z = self._workspace, self._slices
+        values, scales = self._solved[shifted(band, self._kept.start - w.rows.start)], None
+        with w.pager.using([values]):
+            if not z:
+                yield np.zeros_like(values[:, :1, w.geometry.crop]), None
+                return
+            z_kept = slice(z.start, z.stop)
+            yield values[:, z_kept, w.geometry.crop], None if scales is None else scales[:, z_kept]
 
 
-def _part(volume: writing.VolumeSpec, rows: slice, folder: Path) -> writing.VolumeSpec:
-    """The job's id is in the path, so a part replaces only the same rows of the same job."""
+def _cuts(span: range, step: int) -> list[int]:
+    """Its ends, and the multiples of `step` between them."""
+    return [span.start, *range(span.start - span.start % step + step, span.stop, step), span.stop]
+
+
+def _write_parts(node: Member, spec: JobSpec, mine: list[_Rows], like: Draft) -> list[str]:
+    """`like` gives the run and the epoch."""
+    here, place = Parts(node.data_dir), mine[0].place
+    folder = here.folder(job_of(like.run))
+    parts = [_part(volume, place, folder) for volume in spec.solved_volumes if length(place)]
+    with staging.explained(spec.volumes[0]):
+        here.declare(like.run, like.epoch, [Path(part.path).name for part in parts])
+    for part, rows in zip(parts, mine, strict=False):
+        staging.prepare(part, like.run)
+        staging.begin(draft := Draft(part, like.run, like.epoch), part)
+        rows.write(part, 0, writing.Writer(draft))
+        writing.finish(draft)
+    return [f"{node.name}:{part.path}" for part in parts]
+
+
+def _part(volume: VolumeSpec, rows: slice, folder: Path) -> VolumeSpec:
     name = Path(volume.path)
-    name = name.with_stem(f"{name.stem}_y{rows.start:05d}")
     return msgspec.structs.replace(
         volume,
-        path=str(folder / str(volume.parameters["job"]) / name.name),
+        path=str(folder / name.with_stem(f"{name.stem}_y{rows.start:05d}").name),
         shape=(volume.shape[0], length(rows), volume.shape[2]),
         parameters=volume.parameters | {"first_y": rows.start},
         overwrite=True,
     )
-
-
-def _write(
-    workspace: Workspace,
-    rows: np.ndarray,
-    first: int,
-    write: Callable[[int, np.ndarray], None],
-    in_place: bool,
-) -> None:
-    """`in_place` says that `write` puts the rows in one file, without a copy of them."""
-
-    def write_batch(batch: slice) -> None:
-        workspace.mesh.check()
-        with workspace.pager.using([rows[batch]]):
-            write(first + batch.start, rows[batch])
-
-    window, threads = (
-        workspace.budget.window,
-        min(workspace.node.cores, workspace.budget.threads.misfit),
-    )
-    size = min(_BYTES_AT_ONCE, window // workspace.node.cores) if window else _BYTES_AT_ONCE
-    most = min(_ROWS_AT_ONCE, size // rows.strides[0])
-    # Batches end on multiples of a power of two, so that they hold whole rows of a Zarr pyramid.
-    step = 2 ** (max(most, 1).bit_length() - 1)
-    ends = [0, *range(step - first % step, len(rows), step), len(rows)]
-    cuts = list(map(slice, ends, ends[1:]))
-    if in_place and not window and workspace.node.memory is None:
-        # Threads would only spin on the file's lock. The second writes while the first syncs.
-        cuts, threads = batches(len(rows), _BYTES_IN_PLACE // rows.strides[0]), 2
-    parallel_map(write_batch, cuts, threads)

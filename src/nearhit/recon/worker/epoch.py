@@ -232,12 +232,9 @@ class Epoch:
     def _finish(self) -> None:
         self._progress.state = "writing"
         Finishing(
-            self._cluster, self._job, self._record.epoch, self._team, self._workspace,
-            self._findings, self._saving, self._use_files, self._post,
+            self._cluster, self._job, self._record, self._team, self._workspace,
+            self._findings, self._saving, self._files, self._post,
         ).run(self._spec, self._solver, self._tally)  # fmt: skip
-
-    def _use_files(self, files: Files) -> None:
-        self._files = files
 
     def _watch(self) -> None:
         standstill = Standstill(self._mesh, self._progress)
@@ -247,9 +244,10 @@ class Epoch:
     def _beat(self) -> None:
         while not self._mesh.ended.is_set():
             with suppress(RegistryUnavailable):
-                self._orders = self._job_records.orders.peek() or self._orders
+                self._orders = self._files.follow() or self._orders
                 self._post()
-                self._previews.look()
+                if not self._files.registry_is_down:
+                    self._previews.look()
             self._mesh.ended.wait(_BEAT)
 
     def _post(self, state: str | None = None) -> None:

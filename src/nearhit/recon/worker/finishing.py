@@ -2,23 +2,28 @@
 
 import resource
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 
 import msgspec
 
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import RunReport, Tally
-from nearhit.recon.job.spec import JobSpec, read_spec
+from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.solve.output import write_and_measure
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.worker.saving import Saving
 from nearhit.recon.worker.team import Team
+from nearhit.scans.volumes.staging import Draft
 from nearhit.state.ledger import Ledger
+from nearhit.state.records import JobRecord
 
+_RETRY_SECONDS = 0.5
 _Usage = tuple[int, int, list[str]]
 """A worker's peak memory, the bytes that it sent, and the files that it keeps."""
 
@@ -29,41 +34,59 @@ class Finishing:
 
     cluster: Cluster
     job: str
-    epoch: int
+    record: JobRecord
     team: Team
     workspace: Workspace
     findings: Findings
     saving: Saving
-    use_files: Callable[[Files], None]
-    """Tells the epoch through which files to announce its progress from now on."""
+    files: Files
     post: Callable[[str], None]
     """Announces the job's new state at once."""
 
     def run(self, spec: JobSpec, solver: Solver, tally: Tally) -> None:
-        workspace, mesh = self.workspace, self.workspace.mesh
-        ledger = Ledger(self.cluster.registry, self.job)
+        """Only the last step needs the registry, and the command need not wait for that."""
+        workspace, mesh, files = self.workspace, self.workspace.mesh, self.files
         with workspace.timer.timed("write"):
-            # A command that has attached since may have asked for the volumes in another way.
-            latest = read_spec(ledger.spec()) if mesh.rank == 0 else None
-            spec = mesh.share(latest, JobSpec).settle(spec.settled)
-            records = JobRecords(self.cluster.registry, self.job)
-            files = Files(spec, records, self.cluster.secret, mesh)
-            self.use_files(files)
-            parts, misfit = write_and_measure(workspace, spec, files, self.findings, solver.volumes)
+            spec = files.latest_spec().settle(spec.settled)
+            drafts = [Draft(volume, self.record.run, self.record.epoch) for volume in spec.volumes]
+            parts, misfit = write_and_measure(
+                workspace, spec, files, self.findings, solver.volumes, drafts
+            )
             peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
             usage = mesh.gather((peak, mesh.bytes_sent, parts), _Usage)
+        report = None
         if mesh.rank == 0:
             with workspace.timer.timed("last save"):
                 if self.saving.owes_a_save():
                     self.saving.wait()
             with workspace.timer.timed("write"):
-                self.post("finishing")
-                for number in range(len(spec.gathered)):
-                    files.finish(number)
-            files.announce(self._report(spec, tally, usage, misfit))
-            self.post("done")
-            ledger.set_status(self.epoch, "done")
+                with suppress(RegistryUnavailable):
+                    self.post("finishing")
+                for draft in drafts if spec.gathered else ():
+                    files.finish(draft)
+            report = self._report(spec, tally, usage, misfit)
+        while not mesh.share(report and self._record_done(spec, report), bool | None):
+            mesh.ended.wait(_RETRY_SECONDS)
         mesh.barrier()
+
+    def _record_done(self, spec: JobSpec, report: RunReport) -> bool:
+        """False if the registry takes no writes. The commands then get the report from here.
+
+        Parts on the nodes count only once their epoch is recorded as the last, so with those a
+        command is told only if it can make room in a registry that answers.
+        """
+        ledger = Ledger(self.cluster.registry, self.job, patience=0)
+        if spec.gathered and self.files.registry_is_down:
+            self.files.tell(report)
+        try:
+            JobRecords(self.cluster.registry, self.job).report.post(report)
+            self.post("done")
+            ledger.set_status(self.record.epoch, "done")
+        except RegistryUnavailable:
+            if spec.gathered or self.files.follow():
+                self.files.tell(report)
+            return False
+        return True
 
     def _report(
         self, spec: JobSpec, tally: Tally, usage: list[_Usage], misfit: float | None

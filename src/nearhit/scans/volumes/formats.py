@@ -24,14 +24,12 @@ def slice_file(volume: Path, format: SaveFormat, z: int, level: int = 0) -> Path
     return volume / (f"recon_{z:05d}.tiff" if format == "tiff" else f"{level}/{z}/0/0")
 
 
-def level_count(volume: Path) -> int:
-    """How many levels a Zarr volume has. One that 0.1.0 began has no pyramid."""
-    return len(json.loads((volume / ".zattrs").read_bytes())["multiscales"][0]["datasets"])
+def create_empty(spec: VolumeSpec, volume: Path, run: str = "") -> int:
+    """Make the volume's files, and return the offset in each at which its voxels start.
 
-
-def create_empty(spec: VolumeSpec, volume: Path) -> int:
-    """Make the volume's files, and return the offset in each at which its voxels start."""
-    return {"h5": _hdf5, "tiff": _tiff, "zarr": _zarr}[spec.format](spec, volume)
+    `run` is stored too, so that a job can tell whether a volume is the one that it was making.
+    """
+    return {"h5": _hdf5, "tiff": _tiff, "zarr": _zarr}[spec.format](spec, volume, run)
 
 
 def _description(spec: VolumeSpec) -> dict[str, object]:
@@ -43,7 +41,7 @@ def _write_json(path: Path, content: object) -> None:
     path.write_text(json.dumps(content, indent=2), encoding="utf-8")
 
 
-def _hdf5(spec: VolumeSpec, volume: Path) -> int:
+def _hdf5(spec: VolumeSpec, volume: Path, run: str) -> int:
     import h5py
 
     properties = h5py.h5p.create(h5py.h5p.DATASET_CREATE)
@@ -53,6 +51,7 @@ def _hdf5(spec: VolumeSpec, volume: Path) -> int:
     with h5py.File(volume, "w", locking=False, **aligned) as file:
         file["implements"] = "exchange:process"
         file["process/parameters"] = msgspec.json.encode(spec.parameters).decode()
+        file["process"].attrs["run"] = run
         space = h5py.h5s.create_simple(spec.shape)
         group = file.create_group("exchange")
         data = h5py.Dataset(
@@ -64,11 +63,11 @@ def _hdf5(spec: VolumeSpec, volume: Path) -> int:
         return int(data.id.get_offset())
 
 
-def _tiff(spec: VolumeSpec, volume: Path) -> int:
+def _tiff(spec: VolumeSpec, volume: Path, run: str) -> int:
     import tifffile
 
     volume.mkdir()
-    _write_json(volume / PARAMETERS_FILE, _description(spec))
+    _write_json(volume / PARAMETERS_FILE, _description(spec) | {"run": run})
     first, size = slice_file(volume, "tiff", 0), spec.pixel_size
     metadata: dict[str, object] = {"Info": json.dumps(_description(spec))}
     if size:
@@ -91,9 +90,9 @@ def _tiff(spec: VolumeSpec, volume: Path) -> int:
     return offset
 
 
-def _zarr(spec: VolumeSpec, volume: Path) -> int:
+def _zarr(spec: VolumeSpec, volume: Path, run: str) -> int:
     """OME-Zarr 0.4, the version that Fiji and napari both read, with one chunk for each slice."""
-    volume.mkdir(parents=True)
+    volume.mkdir()
     shapes = pyramid.shapes(spec.shape)
     unit = {"unit": "micrometer"} if spec.pixel_size else {}
     image = {
@@ -104,12 +103,15 @@ def _zarr(spec: VolumeSpec, volume: Path) -> int:
         "type": "mean",
     }
     _write_json(volume / ".zgroup", {"zarr_format": 2})
-    _write_json(volume / ".zattrs", {"multiscales": [image], "nearhit": _description(spec)})
+    described = _description(spec) | {"run": run}
+    _write_json(volume / ".zattrs", {"multiscales": [image], "nearhit": described})
     plain = {"compressor": None, "filters": None, "fill_value": 0.0, "order": "C"}
     for level, shape in enumerate(shapes):
+        (volume / str(level)).mkdir()
         for z in range(shape[0]):
             chunk = slice_file(volume, "zarr", z, level)
-            chunk.parent.mkdir(parents=True)
+            chunk.parent.parent.mkdir()  # never with `parents`: a deleted draft must stay so
+            chunk.parent.mkdir()
             _write_sparse(chunk, b"", 4 * math.prod(shape[1:]))
         array = {"zarr_format": 2, "shape": shape, "chunks": (1, *shape[1:]), "dtype": "<f4"}
         _write_json(volume / f"{level}/.zarray", array | plain | {"dimension_separator": "/"})

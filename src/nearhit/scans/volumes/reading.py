@@ -19,6 +19,7 @@ class Volume:
         self.shape = stack.shape
         self.pixel_size: float | None = description.get("pixel_size_um")
         self.parameters: dict[str, Any] = description.get("parameters", {})
+        self.run: str | None = description.get("run")
         self._stack = stack
         self._files = files
 
@@ -68,6 +69,7 @@ def _open_hdf5(path: Path, files: ExitStack) -> tuple[Stack, dict[str, Any]]:
         description["pixel_size_um"] = float(np.ravel(dataset.attrs["element_size_um"])[-1])
     if (parameters := hdf5.find(file, "/process/parameters")) is not None:
         description["parameters"] = json.loads(parameters[()])
+        description["run"] = parameters.parent.attrs.get("run")
     return Hdf5Stack(dataset), description
 
 

@@ -1,0 +1,128 @@
+"""A worker's connections to the `recon` commands that are attached to its job."""
+
+import threading
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.errors import NearhitError
+from nearhit.recon.comm.mesh import PATIENCE, Mesh
+from nearhit.recon.job.records import JobRecords
+from nearhit.recon.job.relay_messages import Answer, Request
+from nearhit.wire import Address, WireError
+from nearhit.wire.connection import Connection
+
+WAITING = "waiting for the recon command: the nodes cannot see its files as they were submitted"
+_ANSWER_SECONDS = 120.0
+_CONNECT_SECONDS = 5.0
+_RETRY_SECONDS = 0.5
+
+
+class Reply(NamedTuple):
+    content: bytearray
+    command: Address
+
+
+class Commands:
+    """Any command may serve any request. The one that answered last is asked first.
+
+    Thread-safe. Connections stay open for the next request, until the mesh ends.
+    """
+
+    def __init__(self, job_records: JobRecords, secret: bytes, mesh: Mesh) -> None:
+        self._job_records, self._secret, self._mesh = job_records, secret, mesh
+        self.addresses: Sequence[Address] = ()
+        """As the orders last gave them, so that they are known while the registry is down."""
+        self.notice = ""
+        self._last: Address | None = None
+        self._lock = threading.Lock()
+        self._idle: dict[Address, list[Connection]] = {}
+        self._open: set[Connection] = set()
+        self._closer = threading.Thread(target=self._close_at_the_end, name="links", daemon=True)
+
+    def ask(self, request: Request, payload: bytes = b"") -> Reply:
+        """Waits for the command to be run again if all have gone."""
+        for _ in range(int(PATIENCE / _RETRY_SECONDS)):
+            if reply := self.try_asking(request, payload, _ANSWER_SECONDS):
+                self.notice = ""
+                return reply
+            self.notice = WAITING
+            self._mesh.ended.wait(_RETRY_SECONDS)
+            self._mesh.check()
+        raise NearhitError(f"gave up {self.notice}. Run the command again to go on.")
+
+    def try_asking(self, request: Request, payload: bytes, timeout: float) -> Reply | None:
+        """None if no command answers. Raises if those that do all fail."""
+        errors, tried = [], set[Address]()
+        for fresh in (False, True):
+            if fresh:
+                self._look_up()
+            for address in sorted(self.addresses, key=lambda each: each != self._last):
+                if address not in tried:
+                    tried.add(address)
+                    try:
+                        reply = self._exchange(address, request, payload, timeout)
+                        self._last = address
+                        return reply
+                    except WireError:
+                        self._mesh.check()
+                    except NearhitError as error:
+                        errors.append(str(error))
+        if errors:
+            raise NearhitError(errors[0])
+        return None
+
+    def tell_all(self, request: Request, payload: bytes) -> bool:
+        """Whether any command has heard it."""
+        heard = False
+        for address in self.addresses or self._look_up():
+            with suppress(WireError):
+                heard = bool(self._exchange(address, request, payload, _CONNECT_SECONDS))
+        return heard
+
+    def _look_up(self) -> Sequence[Address]:
+        with suppress(RegistryUnavailable):
+            if orders := self._job_records.orders.peek():
+                self.addresses = orders.relays
+        return self.addresses
+
+    def _exchange(
+        self, address: Address, request: Request, payload: bytes, timeout: float
+    ) -> Reply:
+        link = self._link_to(address, min(timeout, _CONNECT_SECONDS))
+        try:
+            link.settimeout(timeout)
+            link.send(request, payload)
+            answer, _ = link.receive(Answer)
+            content = link.receive_bytes()
+        except WireError:
+            with self._lock:
+                self._open.discard(link)
+            raise
+        with self._lock:
+            self._idle.setdefault(address, []).append(link)
+        if answer.error:
+            raise NearhitError(answer.error)
+        return Reply(content, address)
+
+    def _link_to(self, address: Address, timeout: float) -> Connection:
+        with self._lock:
+            if idle := self._idle.get(address):
+                return idle.pop()
+        link = Connection.open(address, self._secret, timeout)
+        link.send(self._job_records.job)  # another job's command may have the port by now
+        with self._lock:
+            if self._mesh.ended.is_set():
+                link.close()
+            elif not self._closer.ident:
+                self._closer.start()
+            self._open.add(link)
+        return link
+
+    def _close_at_the_end(self) -> None:
+        self._mesh.ended.wait()
+        with self._lock:
+            links = list(self._open)
+        for link in links:
+            link.close()

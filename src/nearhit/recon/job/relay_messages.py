@@ -1,0 +1,63 @@
+"""What a worker asks of a `recon` command, and what it gets back.
+
+A connection starts with the job's id, and then carries one request after another.
+"""
+
+import msgspec
+
+from nearhit.scans.volumes.spec import VolumeSpec
+from nearhit.scans.volumes.staging import Draft
+
+
+class GetReferences(msgspec.Struct, tag=True):
+    pass
+
+
+class Read(msgspec.Struct, tag=True):
+    start: int
+    stop: int
+
+
+class RenewStamp(msgspec.Struct, tag=True):
+    pass
+
+
+class CheckScan(msgspec.Struct, tag=True):
+    stamp: str
+
+
+class Announce(msgspec.Struct, tag=True):
+    """The payload is the leader's progress, or if `final` its report."""
+
+    final: bool
+
+
+class Begin(msgspec.Struct, tag=True):
+    draft: Draft
+    wanted: VolumeSpec
+
+
+class Write(msgspec.Struct, tag=True):
+    """The payload is a block."""
+
+    draft: Draft
+    y0: int
+    z0: int
+
+
+class Commit(msgspec.Struct, tag=True):
+    draft: Draft
+    cuts: list[int]
+
+
+class Finish(msgspec.Struct, tag=True):
+    draft: Draft
+
+
+class Answer(msgspec.Struct):
+    error: str = ""
+
+
+Request = (
+    GetReferences | Read | RenewStamp | CheckScan | Announce | Begin | Write | Commit | Finish
+)  # fmt: skip

@@ -1,0 +1,257 @@
+"""Where an unfinished volume lies, and how it takes its name exactly once.
+
+    .NAME.DIGEST.partial/RUN/EPOCH/volume
+
+The command makes `RUN`, and each epoch makes a volume of its own in it. An epoch that hangs and
+wakes later can therefore write only to files that the next one has deleted. It can't make new ones
+once `RUN` is gone, and it can't publish: the next epoch first moves its volume away, and only one
+of those two renames succeeds.
+"""
+
+import math
+import os
+import re
+import shutil
+import tempfile
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+import xxhash
+
+from nearhit import outputs
+from nearhit.cluster.disk import nfs
+from nearhit.cluster.disk.files import make_folder, sync_folder
+from nearhit.errors import NearhitError
+from nearhit.scans.frames import in_threads
+from nearhit.scans.volumes import pyramid
+from nearhit.scans.volumes.formats import PARAMETERS_FILE, create_empty
+from nearhit.scans.volumes.reading import open_volume
+from nearhit.scans.volumes.spec import VolumeSpec
+
+_SPARE_BYTES = 1 << 20
+_VOLUME, _LAYOUT = "volume", "layout"
+_REPLACEABLE = re.compile(r"recon_[0-9]+\.tiff|\.z(group|attrs|metadata)|\.DS_Store|\.(_|nfs).*")
+"""In a volume's folder: its own files, and the litter of file browsers and of NFS."""
+
+
+class Layout(msgspec.Struct, frozen=True):
+    """What a draft holds, and the offset in each of its files at which the voxels start."""
+
+    spec: VolumeSpec
+    offset: int
+
+
+class Draft(msgspec.Struct, frozen=True):
+    """One epoch's unfinished volume. `spec` is as it was given to `prepare`."""
+
+    spec: VolumeSpec
+    run: str
+    epoch: int
+
+    @property
+    def folder(self) -> Path:
+        return _stage(self.spec) / self.run / str(self.epoch)
+
+    @property
+    def volume(self) -> Path:
+        return self.folder / _VOLUME
+
+    @property
+    def written(self) -> Path:
+        """A folder with an empty file `START-STOP` for each range of rows that is on disk."""
+        return self.folder / "written"
+
+    def layout(self) -> Layout:
+        nfs.refresh_way_to(self.volume)
+        return msgspec.json.decode((self.folder / _LAYOUT).read_bytes(), type=Layout)
+
+
+def _stage(spec: VolumeSpec) -> Path:
+    target = Path(spec.path)
+    identity = (target.name, spec.format, spec.shape, spec.pixel_size, spec.parameters)
+    digest = xxhash.xxh3_64_hexdigest(msgspec.json.encode(identity, order="sorted"))
+    return target.with_name(f".{target.name[:40]}.{digest}.partial")
+
+
+@contextmanager
+def explained(spec: VolumeSpec) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise NearhitError(f"cannot write {spec.path}: {error.strerror or error}") from None
+
+
+def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
+    """Refuse now whatever would stop the volume from being written. `inputs` are never replaced."""
+    target = Path(spec.path)
+    with explained(spec):
+        if not target.name or not target.parent.is_dir():
+            raise NearhitError(f"cannot write {target}: the folder {target.parent} does not exist")
+        for name in inputs:
+            if Path(name).resolve().is_relative_to(target.resolve()):
+                raise NearhitError(f"the output {target} would replace the input {name}")
+        _check_replaceable(spec)
+        with tempfile.TemporaryFile(dir=target.parent) as probe:
+            probe.write(b"probe")
+        levels = pyramid.shapes(spec.shape) if spec.format == "zarr" else [spec.shape]
+        needed = 4 * sum(map(math.prod, levels)) + _SPARE_BYTES
+        held = sum(file.stat().st_blocks * 512 for file in _stage(spec).rglob("*"))
+        free = shutil.disk_usage(target.parent).free
+    if needed - held > free:
+        raise NearhitError(
+            f"{target} needs {needed / 1e9:.3g} GB, but its disk has {free / 1e9:.3g} GB free"
+        )
+
+
+def _check_replaceable(spec: VolumeSpec) -> None:
+    target = Path(spec.path)
+    nfs.refresh_way_to(target)
+    try:
+        target.lstat()
+    except FileNotFoundError:
+        return
+    if target.is_dir():
+        names = {entry.name for entry in target.iterdir()}
+        if not names and spec.format != "h5":
+            return
+        others = {name for name in names if not _REPLACEABLE.fullmatch(name)}
+        marker, own = PARAMETERS_FILE, {PARAMETERS_FILE}
+        if spec.format == "zarr":
+            marker, own = ".zattrs", {str(level) for level in range(max(len(others), 1))}
+        ours = others == own and outputs.is_a(target / marker, "volume description")
+        if spec.format == "h5" or not ours:
+            raise NearhitError(
+                f"{target} is a folder that holds something other than a {spec.format} volume; "
+                "choose another --out"
+            )
+    elif not target.is_file():
+        raise NearhitError(f"{target} is not a plain file; choose another --out")
+    else:
+        outputs.refuse_another_kind(target, "h5 volume", "--out")
+    if not spec.overwrite:
+        raise NearhitError(f"{target} already exists; pass --overwrite to replace it")
+
+
+def prepare(spec: VolumeSpec, run: str) -> None:
+    """Let this run's epochs make drafts, and delete those of any other run."""
+    with explained(spec):
+        make_folder(_stage(spec) / run)
+        for other in _stage(spec).iterdir():
+            if other.name != run:
+                _delete(other)
+
+
+def is_prepared(spec: VolumeSpec, run: str) -> bool:
+    """Whether this process sees the folder that the command made, and so can write there."""
+    nfs.refresh_way_to(folder := _stage(spec) / run)
+    return folder.exists()
+
+
+def is_published(spec: VolumeSpec, run: str) -> bool:
+    """Whether this run has given the volume its name already. It may have failed just after."""
+    nfs.refresh_way_to(Path(spec.path))
+    if os.path.isfile(spec.path) or os.path.isdir(spec.path):
+        with suppress(NearhitError), open_volume(spec.path) as found:
+            return found.run == run
+    return False
+
+
+def begin(draft: Draft, wanted: VolumeSpec) -> bool:
+    """Make the empty volume `wanted`, in place of earlier epochs' drafts. Harmless if repeated.
+
+    False if there is nothing to write, since an earlier epoch has published its own.
+    """
+    with explained(draft.spec):
+        with suppress(FileNotFoundError):
+            draft.folder.mkdir(exist_ok=True)
+            for name, epoch in _epochs(draft).items():
+                if epoch < draft.epoch:
+                    _delete(draft.folder.with_name(name))
+        if is_published(draft.spec, draft.run):
+            return False
+        _check_current(draft)
+        if not (draft.folder / _LAYOUT).exists():
+            _create(draft, wanted)
+    return True
+
+
+def _create(draft: Draft, wanted: VolumeSpec) -> None:
+    """Made apart and renamed, since a command that pauses here may wake after another has begun."""
+    (made := draft.folder.with_name(f"{draft.epoch}.{os.urandom(4).hex()}")).mkdir()
+    offset = create_empty(wanted, made / _VOLUME, draft.run)
+    (made / _LAYOUT).write_bytes(msgspec.json.encode(Layout(wanted, offset)))
+    (made / draft.written.name).mkdir()
+    in_threads(_sync, [made, *made.rglob("*")])
+    made.rename(draft.folder)  # fails unless that is empty
+    sync_folder(made.parent)
+
+
+def publish(draft: Draft) -> None:
+    """Give a whole volume its name."""
+    target = Path(draft.spec.path)
+    _check_current(draft)
+    try:
+        _check_replaceable(draft.spec)
+    except NearhitError as error:
+        raise NearhitError(f"{error} (the new volume is kept at {draft.volume})") from None
+    if draft.volume.is_dir() and os.path.lexists(target):
+        target.rename(draft.folder / "replaced")
+    draft.volume.rename(target)
+    sync_folder(target.parent)
+
+
+def abandon(spec: VolumeSpec, run: str | None = None) -> None:
+    """Delete the drafts of one run, or of all. A finished volume is not touched."""
+    _abandon(_stage(spec), run)
+
+
+def abandon_all(folder: Path, run: str) -> None:
+    """The same for every volume in a folder."""
+    for stage in folder.glob(".*.partial"):
+        _abandon(stage, run)
+
+
+def _abandon(stage: Path, run: str | None) -> None:
+    _delete(stage / run if run else stage)
+    with suppress(OSError):
+        stage.rmdir()
+    nfs.announce(stage.parent)
+
+
+def _epochs(draft: Draft) -> dict[str, int]:
+    """The epoch of each name in the run's folder."""
+    nfs.refresh(draft.folder.parent)
+    found = {name: name.partition(".")[0] for name in os.listdir(draft.folder.parent)}
+    return {name: int(number) for name, number in found.items() if number.isdigit()}
+
+
+def _check_current(draft: Draft) -> None:
+    if not draft.folder.exists():
+        raise NearhitError(f"the unfinished volume {_stage(draft.spec)} has been removed")
+    if max(_epochs(draft).values()) > draft.epoch:
+        raise NearhitError(f"a later epoch is writing {draft.spec.path}")
+
+
+def _delete(path: Path) -> None:
+    """Volumes are moved first, so that none is published half deleted."""
+    for folder, inner, files in os.walk(path):
+        if _VOLUME in inner + files:
+            inner.clear()
+            with suppress(OSError):
+                moved = Path(folder, _VOLUME).rename(Path(folder, "deleted"))
+                os.truncate(moved, 0)  # a writer that hangs would keep its room on the disk
+    shutil.rmtree(path, ignore_errors=True)
+    with suppress(OSError):
+        path.unlink()
+
+
+def _sync(path: Path) -> None:
+    file = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(file)
+        # NFS sends a cached page back whole, over what other machines have since written to it.
+        os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+    finally:
+        os.close(file)

@@ -1,0 +1,172 @@
+"""Faults at a job's very end: a node that wakes, a command that leaves, a registry that is down."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+from contextlib import ExitStack, contextmanager
+
+import numpy as np
+
+import nearhit
+from nearhit.cluster.handle import SECRET_VARIABLE, Cluster
+from nearhit.cluster.launch import local
+from nearhit.recon.job.parts import Parts
+from nearhit.recon.job.records import JobRecords
+from nearhit.state.ledger import Ledger, list_jobs
+from tests.cluster.etcd import running_etcd
+from tests.recon.jobs import TILT, command, read, start_recon, wait_for
+from tests.recon.test_interruptions import first_save
+
+# Every process runs this first. The first to get to the event stops, and a worker its agent too.
+HANG = """
+import os, signal, sys
+
+def hook(event, arguments):
+    if event == {event!r} and {where!r} in str(arguments[0]) and {name!r} in str(arguments[0]):
+        try:
+            with open({note!r}, "x") as note:
+                note.write(f"{{os.getpid()}} {{os.getppid()}}")
+        except FileExistsError:
+            return
+        os.kill(os.getppid(), signal.SIGSTOP)
+        os.kill(os.getpid(), signal.SIGSTOP)
+
+sys.addaudithook(hook)
+"""
+# Workers see neither the scan nor the volume.
+BLIND = """
+from nearhit.recon.job import relay
+relay.Files._sees = lambda *_: False
+"""
+
+
+def at_start(tmp_path, monkeypatch, code):
+    (site := tmp_path / "site").mkdir()
+    (site / "sitecustomize.py").write_text(code)
+    monkeypatch.setenv("PYTHONPATH", str(site), prepend=os.pathsep)
+
+
+def finish(process):
+    said = process.communicate(timeout=200)[0]
+    assert process.returncode == 0, said
+    return said
+
+
+def test_the_parts_of_an_ended_epoch_go_from_every_node(scan, tmp_path, monkeypatch):
+    note, folder = tmp_path / "hung", tmp_path / "cluster"
+    hang = HANG.format(event="os.rename", where="node1", name="/1/volume", note=str(note))
+    at_start(tmp_path, monkeypatch, hang)
+    with local.private(folder, 3) as cluster:
+        options = {"slices": 16, "iterations": 8, "cluster": cluster.spec, "out_on_nodes": True}
+        try:
+            run = nearhit.reconstruct(scan, lamino_angle=TILT, out=tmp_path / "v.h5", **options)
+        finally:
+            for pid in note.read_text().split():
+                os.kill(int(pid), signal.SIGCONT)
+
+        def left():
+            return sorted(map(str, folder.glob("nodes/*/volumes/*/*")))
+
+        listed = sorted(part.partition(":")[2] for part in run.volumes)
+        assert len(listed) == 2
+        wait_for(lambda: left() == listed, "the old parts to go", 30)
+        run = nearhit.reconstruct(
+            scan, lamino_angle=TILT, out=tmp_path / "v.h5", nodes=1, **options
+        )
+        wait_for(lambda: left() == [run.volumes[0].partition(":")[2]], "the first run's to go", 30)
+
+
+def test_finished_parts_outlast_their_jobs_record(tmp_path):
+    registry, parts = Cluster.open(tmp_path, create=True).registry, Parts(str(tmp_path))
+    run = (ledger := Ledger(registry, "job")).create(b"").run
+    parts.declare(run, 0, ["part"])
+    parts.folder("job").mkdir(parents=True)
+    (part := parts.folder("job") / "part").touch()
+    for change in (
+        lambda: None,
+        lambda: ledger.set_status(0, "done"),
+        lambda: ledger.create(b""),
+        ledger.mark_discarded,
+        ledger.delete,
+    ):
+        change()
+        parts.sweep(registry, again=True)
+        assert part.exists()
+
+
+def test_a_command_that_came_and_went_leaves_the_first_one_serving(scan, tmp_path, monkeypatch):
+    at_start(tmp_path, monkeypatch, BLIND)
+    with local.private(tmp_path / "cluster", 2) as cluster:
+        words = scan, tmp_path / "v.h5", "--iterations", 400, "--cluster", cluster.spec
+        first = start_recon(*words)
+        first_save(tmp_path / "cluster")
+        first.send_signal(signal.SIGSTOP)  # so that the job can't end yet
+        try:
+            [job] = list_jobs(cluster.registry)
+            orders = JobRecords(cluster.registry, job).orders
+            dead = [("127.0.0.1", port) for port in range(1, 9)]
+            orders.post(type(given := orders.peek())(given.settings, tuple(dead)))
+        finally:
+            first.send_signal(signal.SIGCONT)
+        finish(first)
+    assert read(tmp_path / "v.h5").any()
+
+
+@contextmanager
+def nodes_on(url, tmp_path):
+    with ExitStack() as stack:
+        for name in "ab":
+            words = "--name", name, "--data-dir", tmp_path / name, "--cores", 1
+            node = stack.enter_context(subprocess.Popen(command("node", "--cluster", url, *words)))
+            stack.callback(node.kill)
+        cluster = Cluster.open(url)
+        wait_for(lambda: len(cluster.members()) == 2, "the nodes")
+        yield cluster
+
+
+def restart(etcd, before=lambda: None):
+    (old := etcd.processes[0]).kill()
+    old.wait()
+    before()
+    etcd.processes[0] = subprocess.Popen(old.args, stderr=subprocess.DEVNULL)
+
+
+def test_a_job_finishes_while_etcd_is_down(scan, tmp_path, monkeypatch):
+    monkeypatch.setenv(SECRET_VARIABLE, "s" * 32)
+    impatient = "from nearhit.cluster.registry import etcd\n"
+    impatient += "etcd.EtcdRegistry.__init__.__defaults__ = (2.0,)\n"
+    at_start(tmp_path, monkeypatch, BLIND + impatient)
+    with running_etcd(tmp_path, 1) as etcd, nodes_on(etcd.url, tmp_path) as cluster:
+        words = "--iterations", 600, "--cluster", etcd.url, "--report", tmp_path / "run.json"
+        recon = start_recon(scan, tmp_path / "v.h5", *words)
+        wait_for(lambda: any(r.saved for r in list_jobs(cluster.registry).values()), "a save")
+        restart(etcd, lambda: finish(recon))
+        run = json.loads((tmp_path / "run.json").read_text())
+        assert not run["recoveries"] and read(tmp_path / "v.h5").any()
+        ledger = Ledger(cluster.registry, run["job"])
+        assert wait_for(lambda: (r := ledger.read()).status == "done" and r, "its end").epoch == 1
+
+
+def test_nodes_follow_an_etcd_that_is_restored_from_a_backup(scan, tmp_path, monkeypatch):
+    monkeypatch.setenv(SECRET_VARIABLE, "s" * 32)
+    data, backup = tmp_path / "m0", tmp_path / "backup"
+    with running_etcd(tmp_path, 1) as etcd:
+        restart(etcd, lambda: shutil.copytree(data, backup))
+        with nodes_on(etcd.url, tmp_path):
+            options = {"lamino_angle": TILT, "slices": 16, "iterations": 2, "cluster": etcd.url}
+            nearhit.reconstruct(scan, out=tmp_path / "before.h5", **options)
+            restart(etcd, lambda: (shutil.rmtree(data), backup.rename(data)))
+            wait_for(lambda: len(Cluster.open(etcd.url).members()) == 2, "the nodes to join again")
+            nearhit.reconstruct(scan, out=tmp_path / "after.h5", **options)
+    np.testing.assert_allclose(read(tmp_path / "after.h5"), read(tmp_path / "before.h5"), atol=1e-6)
+
+
+def test_sigusr1_saves_a_job_of_one_rank(scan, tmp_path):
+    recon = start_recon(scan, tmp_path / "v.h5", "--iterations", 10_000, "--nodes", 2)
+    first_save(tmp_path / "v.h5.work")
+    for node in Cluster.open(tmp_path / "v.h5.work").members():
+        os.kill(node.pids.agent, signal.SIGUSR1)  # Slurm signals every process
+    recon.send_signal(signal.SIGUSR1)
+    assert "stopped with iteration" in recon.communicate(timeout=100)[0]
