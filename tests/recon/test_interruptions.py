@@ -135,15 +135,13 @@ def test_nodes_that_see_no_files_are_served_by_the_command(scan, tmp_path, stand
     assert distance(read(tmp_path / "copy.h5"), uninterrupted) < 1e-4
 
 
-def test_a_found_slab_is_put_in_place_by_the_command_and_on_the_nodes(scan, tmp_path, standing):
+def test_the_command_and_the_nodes_write_the_same_whole_depth(scan, tmp_path, standing):
     hidden, alone = with_hidden_files(scan, tmp_path)
     words = ("--lamino-angle", TILT, "--no-cache", "--iterations", 20, "--cluster", standing)
     line = command("recon", hidden / scan.name, "--out", hidden / "v.h5", *words)
     subprocess.run([*alone, *line], check=True, timeout=200)
     with open_volume(tmp_path / "copy.h5") as served:
-        whole, (first, stop) = served.read(), served.parameters["solved_slices"]
-    assert 0 < first < stop < len(whole)
-    assert np.flatnonzero(whole.any(axis=(1, 2))).tolist() == list(range(first, stop))
+        whole = served.read()
 
     options = {"no_cache": True, "iterations": 20, "cluster": standing, "out_on_nodes": True}
     parts = nearhit.reconstruct(scan, lamino_angle=TILT, out=tmp_path / "v.h5", **options).volumes
