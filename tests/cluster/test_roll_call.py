@@ -8,6 +8,7 @@ import subprocess
 import sys
 from contextlib import suppress
 from functools import partial
+from unittest import mock
 
 import pytest
 
@@ -181,16 +182,42 @@ def test_trials_run_once(srun, folder):
     assert run(folder, *srun, "sh", "-c", line).count("Contact sheet") == 1
 
 
-def test_a_command_typed_in_a_slurm_shell_waits_for_nobody(srun, folder, start):
+@pytest.mark.parametrize("plug_in", ["none", "pmi2"])
+def test_a_command_typed_in_a_slurm_shell_waits_for_nobody(srun, folder, start, plug_in):
     terminal, shell_side = pty.openpty()
     streams = dict.fromkeys(("stdin", "stdout", "stderr"), shell_side)
-    shell = start([*srun, "--pty", "sh"], cwd=folder, start_new_session=True, **streams)
+    line = [*srun, f"--mpi={plug_in}", "--pty", "sh"]
+    shell = start(line, cwd=folder, start_new_session=True, **streams)
     os.write(terminal, f"{recon('--out', 'v.h5')} >said 2>&1; exit\n".encode())
     assert shell.wait(110) == 0
     os.close(terminal)
     os.close(shell_side)
     assert "tasks" not in (folder / "said").read_text()
     assert read(folder / "v.h5").any()
+
+
+def test_a_launcher_typed_in_a_slurm_shell_starts_tasks_of_its_own(start, monkeypatch):
+    given = slurm_task(0, 2) | {"PMI_RANK": "0", "PMI_SIZE": "2", "PMI_FD": "9"}
+    terminal, shell_side = pty.openpty()
+    shell = start(["setsid", "--ctty", "sh"], env=os.environ | given, stdin=shell_side)
+    for name, value in (given | {"SLURM_TASK_PID": str(shell.pid)}).items():
+        monkeypatch.setenv(name, value)
+    eventually(tasks.typed_in_shell)
+    open_mpi = {"OMPI_COMM_WORLD_RANK": "0", "OMPI_COMM_WORLD_SIZE": "2"}
+    for launched in (open_mpi, {"PMI_RANK": "1"}, {"MPI_LOCALRANKID": "0"}):
+        with mock.patch.dict(os.environ, launched):
+            assert not tasks.typed_in_shell()
+    os.close(terminal)
+    os.close(shell_side)
+
+
+@pytest.mark.parametrize(
+    "program, ours", [("nearhit", True), ("/opt/env/bin/nearhit", True), ("/nearhit/run", False)]
+)
+def test_open_mpi_says_when_it_started_nearhit_itself(program, ours):
+    given = {"OMPI_COMM_WORLD_RANK": "0", "OMPI_COMM_WORLD_SIZE": "2", "OMPI_NUM_APP_CTX": "1"}
+    with mock.patch.dict(os.environ, given, OMPI_COMMAND=program):
+        assert tasks.all_run_nearhit() == ours
 
 
 def test_slurm_says_when_it_started_nearhit_itself(srun, tmp_path):

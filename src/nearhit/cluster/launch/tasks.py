@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 UNKNOWN = 0
 _PROGRAM = "nearhit"
+_OF_MPIEXEC = ("PMI_FD", "PMI_PORT", "MPI_LOCALRANKID")  # its rank and size may equal the shell's
 _SHELLS = ("sh", "bash", "dash", "zsh", "ksh", "csh", "tcsh", "fish", "tmux", "screen")
 
 
@@ -56,17 +57,25 @@ def launch_identity() -> list[str | None]:
 
 
 def typed_in_shell() -> bool:
-    """Whether this task is an interactive shell, as with `srun --pty bash`."""
-    if _launcher() is not _SLURM:  # such as an mpirun typed in that shell
+    """Whether this task is an interactive shell, as with `srun --pty bash`.
+
+    Slurm's MPI plug-ins give that shell the variables of other launchers too. A launcher that is
+    typed in the shell changes some of them.
+    """
+    if "SLURM_TASK_PID" not in os.environ:
         return False
     import psutil  # it would slow every start
 
-    with suppress(KeyError, ValueError, psutil.Error):
+    with suppress(ValueError, psutil.Error):
         task = psutil.Process(int(os.environ["SLURM_TASK_PID"]))
         program, *arguments = task.cmdline()
         no_script = all(argument.startswith("-") for argument in arguments)
         is_shell = os.path.basename(program).lstrip("-") in _SHELLS
-        return bool(is_shell and no_script and task.terminal())
+        if not (is_shell and no_script and task.terminal()):
+            return False
+        launcher, given = _launcher(), task.environ()
+        names = (launcher.rank, launcher.size or launcher.rank, *launcher.launch, *_OF_MPIEXEC)
+        return all(os.environ.get(name) == given.get(name) for name in names)
     return False
 
 
@@ -74,7 +83,8 @@ def all_run_nearhit() -> bool:
     """Whether the launcher says that it started nearhit itself, with one command for all tasks."""
     variable = os.environ.get
     if _launcher() is _OPEN_MPI:
-        return variable("OMPI_COMMAND") == _PROGRAM and variable("OMPI_NUM_APP_CTX") == "1"
+        program = os.path.basename(variable("OMPI_COMMAND", ""))  # a path since Open MPI 5
+        return program == _PROGRAM and variable("OMPI_NUM_APP_CTX") == "1"
     if variable("SLURM_TASK_PID") != str(os.getpid()):
         return False
     # A step is named after its program, or after the file given to --multi-prog.
