@@ -23,7 +23,21 @@ _REFUSED = (400, 403)  # the request is wrong or forbidden, so no other member w
 _WANTS_LOGIN = re.compile(rb"user name is empty|invalid auth token|revision of auth store is old")
 _CLOSED = (ConnectionResetError, BrokenPipeError, ssl.SSLError, http.client.BadStatusLine)
 
+_NO_GATEWAY = (
+    "it has no JSON gateway (status 404). Check that this is the client port of etcd 3.4 or later, "
+    "and if etcd has a --config-file, add `enable-grpc-gateway: true` there and restart it"
+)
+_FULL = (
+    "its database is full. Run `etcdctl compact` with the revision that `etcdctl endpoint status "
+    "-w json` shows, then `etcdctl defrag --cluster` and `etcdctl alarm disarm`, and from then on "
+    "start etcd with --auto-compaction-retention 1"
+)
+
 Json = dict[str, Any]
+
+
+class _Unusable(http.client.HTTPException):
+    """A member answered, but won't serve the request until someone has seen to it."""
 
 
 class EtcdRegistry:
@@ -37,6 +51,7 @@ class EtcdRegistry:
         self._url, tls, self._members, name, self._login = etcd_url.parse(url)
         self._tls = etcd_tls.context() if tls else None
         self._token = ""
+        self._has_served = False
         random.shuffle(self._members)  # spreads the nodes over the members
         self._current = 0
         self._secret = secret
@@ -130,6 +145,7 @@ class EtcdRegistry:
         in_doubt = False
         attempts = 0
         refusing: set[int] = set()
+        unusable: dict[int, str] = {}
         while True:
             member, connection = self._connection()
             # An overloaded etcd needs more time and fewer requests, not the same ones again.
@@ -141,6 +157,7 @@ class EtcdRegistry:
                 was_in_doubt, in_doubt = in_doubt, True
                 answer = self._request(connection, body)
                 self._idle.append((member, connection))
+                self._has_served = True
                 return answer, was_in_doubt
             except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
                 connection.close()
@@ -149,7 +166,17 @@ class EtcdRegistry:
                     refusing.add(member)
                     if len(refusing) == len(self._members):
                         raise NearhitError(f"cannot use etcd at {self._url}: {cause}") from None
+                if isinstance(error, _Unusable):
+                    unusable[member] = str(error)
+                    # One that has served before may be mended, and running jobs wait for that.
+                    never = list(unusable.values()) == [_NO_GATEWAY] * len(self._members)
+                    if never and not self._has_served:
+                        raise NearhitError(f"cannot use etcd at {self._url}: {error}") from None
                 if time.monotonic() > deadline:
+                    if unusable:
+                        raise RegistryUnavailable(
+                            f"cannot use etcd at {self._url}: {unusable.popitem()[1]}"
+                        ) from None
                     if not cause and isinstance(error, _CLOSED):
                         cause = f"{error}; {etcd_tls.advice(bool(self._tls))}"
                     raise RegistryUnavailable(
@@ -169,6 +196,10 @@ class EtcdRegistry:
                 status, content = _post(connection, "kv/txn", body, self._token)
         if status == HTTPStatus.OK:
             return msgspec.json.decode(content, type=Json)
+        if status == HTTPStatus.NOT_FOUND:
+            raise _Unusable(_NO_GATEWAY)
+        if b"database space exceeded" in content:
+            raise _Unusable(_FULL)
         reason = content[:200].decode(errors="replace").strip()
         if not self._login and _WANTS_LOGIN.search(content):
             reason = f"it needs a login; set {USER_VARIABLE} and {PASSWORD_VARIABLE}"
