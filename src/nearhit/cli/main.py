@@ -1,6 +1,7 @@
 """The `nearhit` command."""
 
 import gc
+import io
 import os
 import sys
 from typing import Annotated
@@ -17,8 +18,9 @@ from nearhit.cli.plan import plan
 from nearhit.cli.recon import recon
 from nearhit.cli.report import report
 from nearhit.cli.simulate import simulate
+from nearhit.cluster import limits
 from nearhit.cluster.registry.etcd_url import move_login_to_environment
-from nearhit.errors import NearhitError
+from nearhit.errors import NearhitError, refusing_other_encodings
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 
@@ -56,8 +58,11 @@ def main() -> None:
     # Commands run their own threads. Starting one for each core would also slow NumPy's import.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     sys.argv[1:] = map(move_login_to_environment, sys.argv[1:])  # so that no message can show it
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="surrogateescape")  # a file's name is printed as it is
     try:
-        app()
+        with limits.heeding(), refusing_other_encodings():
+            app()
     except NearhitError as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(1)

@@ -10,6 +10,7 @@ from contextlib import suppress
 from itertools import product
 from pathlib import Path
 
+from nearhit.cluster import limits
 from nearhit.errors import NearhitError
 
 MACHINE_VARIABLE = "NEARHIT_MACHINE"
@@ -78,11 +79,15 @@ def share_cores(cores: int, nodes: int) -> list[int]:
 
 
 def choose_cache_memory(cache_memory: int | None, memory: int | None, nodes_here: int) -> int:
-    """By default a quarter of the node's limit, or of its share of the machine."""
+    """By default a quarter of the node's limit, or of its share of the machine.
+
+    The default is less if `ulimit` would not let the node have that much shared memory.
+    """
     if memory is not None and memory <= 0:
         raise NearhitError("--memory must be more than zero")
     if cache_memory is None:
-        return int(_CACHE_SHARE * (memory or machine_memory() / nodes_here))
+        share = int(_CACHE_SHARE * (memory or machine_memory() / nodes_here))
+        return min(share, limits.most_shared_memory())
     if cache_memory < 0:
         raise NearhitError("--cache-memory cannot be negative")
     if memory is not None and cache_memory >= memory:

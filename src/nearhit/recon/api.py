@@ -7,14 +7,16 @@ from typing import Any
 
 import msgspec
 
+from nearhit.cluster import limits
+from nearhit.cluster.registry.etcd_url import is_url
 from nearhit.cluster.resources import parse_size
-from nearhit.errors import NearhitError
+from nearhit.errors import NearhitError, check_recordable
 from nearhit.recon.command.choose_cluster import cluster_for
 from nearhit.recon.command.task_group import task_group
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import Progress
 from nearhit.recon.job.run_report import RunReport
-from nearhit.scans.source import ScanSource
+from nearhit.scans.source import FILE_FIELDS, ScanSource, as_path
 
 
 def reconstruct(
@@ -33,10 +35,13 @@ def reconstruct(
     the others get None.
     """
     began = time.monotonic()
+    if progress is not None and not callable(progress):
+        raise NearhitError(f"progress must be a function, not {type(progress).__name__}")
     options |= {"path": scan, "lamino_angle": lamino_angle, "out": out}
     names = options.keys() & ScanSource.__struct_fields__
     source = ScanSource(**{name: _plain(name, options.pop(name)) for name in names})
-    return run(source.checked(), parse_options(options), progress or (lambda _: None), began)
+    with limits.heeding():
+        return run(source.checked(), parse_options(options), progress or (lambda _: None), began)
 
 
 def run(
@@ -44,6 +49,8 @@ def run(
 ) -> RunReport | None:
     """Tasks that come late are taken in by stopping at a save, and resuming with them."""
     together = not options.cluster
+    places = filter(None, (options.out, options.work_dir, options.cluster))
+    check_recordable(*source.files, *(os.path.realpath(at) for at in places if not is_url(at)))
     with task_group(source, options, options.out, options.work_dir, together=together) as group:
         while group.place:
             with cluster_for(options, group.place) as ready:
@@ -68,6 +75,8 @@ def parse_options(given: dict[str, Any]) -> Options:
 
 
 def _plain(name: str, value: Any) -> Any:
+    if name in FILE_FIELDS and value is not None:
+        return as_path(name, value)
     if isinstance(value, os.PathLike):
         value = os.fspath(value)
     if name in ("report", "cluster") and isinstance(value, str):

@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from nearhit.errors import NearhitError
+from nearhit.errors import NearhitError, check_recordable
 from nearhit.scans.mends import Mends
 
 AngleUnits = Literal["degrees", "radians"]
@@ -13,7 +13,7 @@ Normalised = Literal["transmission", "attenuation"]
 Flip = Literal["none", "left-right", "up-down", "both"]
 StripeMethod = Literal["none", "fw", "ti", "vo-all"]
 
-_FILE_FIELDS = ("path", "flat_file_name", "dark_file_name", "angles_file")
+FILE_FIELDS = ("path", "flat_file_name", "dark_file_name", "angles_file")
 
 
 class ScanSource(msgspec.Struct, frozen=True):
@@ -52,14 +52,21 @@ class ScanSource(msgspec.Struct, frozen=True):
     @property
     def files(self) -> list[str]:
         """The files and folders that the user named."""
-        return [path for field in _FILE_FIELDS if (path := getattr(self, field))]
+        return [path for field in FILE_FIELDS if (path := getattr(self, field))]
 
     def checked(self) -> "ScanSource":
         """The same source with absolute paths, once its options are known to make sense."""
         fields = msgspec.structs.asdict(self) | {"mends": msgspec.to_builtins(self.mends)}
-        for field in _FILE_FIELDS:
-            if fields[field] is not None:
-                fields[field] = os.path.abspath(os.path.expanduser(fields[field]))
+        for field in FILE_FIELDS:
+            if (path := fields[field]) is not None:
+                fields[field] = os.path.abspath(os.path.expanduser(as_path(field, path)))
+        check_recordable(
+            *(
+                text
+                for name, text in fields.items()
+                if name.endswith("_path") and isinstance(text, str)
+            )
+        )
         try:
             source = msgspec.convert(fields, ScanSource)
         except msgspec.ValidationError as error:
@@ -76,6 +83,17 @@ class ScanSource(msgspec.Struct, frozen=True):
         if sum(origin is not None for origin in origins) > 1:
             raise NearhitError("pass only one of --angles-file, --angles-path and --angle-step")
         return source
+
+
+def as_path(field: str, value: object) -> str:
+    """A program's argument that must name a file."""
+    if isinstance(value, str | bytes | os.PathLike):
+        return os.fsdecode(value)
+    name = "scan" if field == "path" else field
+    raise NearhitError(
+        f"{name} must be a file's path, not {type(value).__name__}. Save arrays first, such as in "
+        "an HDF5 file's /exchange/data, data_white, data_dark and theta"
+    )
 
 
 def selected_range(start: int, end: int, count: int, option: str, things: str) -> range:

@@ -23,7 +23,7 @@ from nearhit.cluster.launch import local, networks
 from nearhit.cluster.launch.tasks import Ranks
 from nearhit.cluster.options import LOOPBACK, NodeOptions, Programs
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.errors import NearhitError
+from nearhit.errors import NearhitError, check_recordable
 from nearhit.wire.server import Server
 
 DATA_VARIABLE = "NEARHIT_DATA_DIR"
@@ -249,6 +249,7 @@ def _node(
     if scratch := os.environ.get(DATA_VARIABLE):  # found again whichever rank the machine gets
         place = f"{socket.gethostname()}-{here.index(me)}"
         data_dir = Path(scratch).resolve() / cluster.identity / place
+        check_recordable(str(data_dir))
     return NodeOptions(
         name=_name(rank),
         data_dir=str(data_dir),
