@@ -76,7 +76,8 @@ class Machines(Network):
         where = line[line.index("--cluster") + 1]
         status = [*self.on(0), *line[: line.index("node")], "cluster", "status", where, "--json"]
         deadline = time.monotonic() + 120
-        while subprocess.run(status, capture_output=True).stdout.count(b'"metrics"') < self._count:
+        count = len(self._nodes)
+        while subprocess.run(status, capture_output=True).stdout.count(b'"metrics"') < count:
             assert time.monotonic() < deadline, Path(log.name).read_text()
 
     def cores(self, machine):
@@ -95,10 +96,14 @@ class Machines(Network):
             if port["ifname"].startswith("port")
         )
 
+    def rate(self, machine):
+        """Of its link, in Mbit/s."""
+        slow = machine >= self._count - self._arguments.slow_links
+        return round(self._arguments.gbit * 1000 / (4 if slow else 1))
+
     def shape(self):
         for machine in range(self._count):
-            slow = machine >= self._count - self._arguments.slow_links
-            rate = round(self._arguments.gbit * 1000 / (4 if slow else 1))
+            rate = self.rate(machine)
             for place, device in ((machine, "eth0"), (None, f"port{machine}")):
                 self.run(
                     place,

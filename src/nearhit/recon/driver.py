@@ -51,6 +51,8 @@ def drive(
     has_latecomers: Callable[[], bool],
 ) -> RunReport | None:
     """None if the job has been stopped at a save, so that it can take in late tasks."""
+    laps = _Laps(began)
+    laps.end("imports")
     if options.report:
         _check_report(Path(options.report), [*source.files, *map(str, options.outputs)])
     with ExitStack() as stack:
@@ -59,10 +61,13 @@ def drive(
         stamp = ScanStamp(scan)
         with stamp.unchanged():
             scan = screen(scan, checks=not options.no_checks)
+            laps.end("screen")
             job, spec = make_job(scan.source, scan, options)
+            laps.end("survey")
         if options.slices:
             check_thickness(spec.problem.geometry)
         cluster = ready()
+        laps.end("nodes")
         with stamp.unchanged():
             job, spec = job_for_content(cluster, scan, job, spec)
             released = released_job(cluster.registry, scan, options, spec)
@@ -92,6 +97,7 @@ def drive(
             watch = Watch(cluster, job, run.ticket(), orders, served, watcher)
             stalls.follow(watch)
             run.submit(watch)
+            laps.end("submit")
             for notice in [*mends.describe(), *notices]:
                 watcher(Progress(job, options.iterations, notice=notice))
             if not (report := watch.until_done(stopping, has_latecomers)):
@@ -99,6 +105,8 @@ def drive(
             if served.report:
                 run.record_done(report)
             report.notices += notices
+            laps.end("team", watch.started_at)
+            report.phases = laps.seconds | report.phases
         report.left_out = list(mends.left_out)
         report.notices += mends.describe()
         report.seconds = time.monotonic() - began
@@ -106,6 +114,18 @@ def drive(
             _write_report(Path(options.report), report)
         run.clean_up()
     return report
+
+
+class _Laps:
+    """The command's own phases, which follow one another."""
+
+    def __init__(self, began: float) -> None:
+        self.seconds: dict[str, float] = {}
+        self._since = began
+
+    def end(self, phase: str, at: float | None = None) -> None:
+        now = at or time.monotonic()
+        self.seconds[phase], self._since = now - self._since, now
 
 
 class _Run:

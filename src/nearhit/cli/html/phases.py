@@ -1,6 +1,12 @@
 """What each phase of `RUN.json` is, in plain words."""
 
 PHASES = {
+    "imports": "The command: starting",
+    "screen": "The command: opening the scan, and looking for faulty frames",
+    "survey": "The command: averaging the flats, and measuring the sample's width and noise",
+    "nodes": "The command: waiting for its private cluster to start",
+    "submit": "The command: checking the room for the job, and storing it",
+    "team": "The command: waiting in the queue, and for the workers to form a team",
     "examine": "Checking the scan, and finding the axis and the slab",
     "read": "Reading and correcting the projections",
     "stripes": "Removing stripes",

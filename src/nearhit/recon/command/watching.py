@@ -66,6 +66,8 @@ class Watch:
         self._posted: Progress | None = None
         self._relayed: Progress | None = None
         self._heard_at = self._checked_at = awake()
+        self.started_at: float | None = None
+        """When a leader was first heard from, on the monotonic clock."""
         self._queued = False
         self._trouble = ""
         """Why the registry takes no writes."""
@@ -152,6 +154,8 @@ class Watch:
             self._posted, self._trouble = progress, ""
             self._relayed = self._relay.progress = None
             self._heard_at = self._checked_at = awake()
+            if progress.beat:
+                self.started_at = self.started_at or time.monotonic()
             self._watcher(progress)
             if progress.notice == WAITING:
                 self._stay_listed()
