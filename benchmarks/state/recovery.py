@@ -1,79 +1,92 @@
-"""Seconds from the loss of a node to the end of the next iteration. Target: 10 s after a kill.
+"""What the loss of a machine costs: `python -m benchmarks.state.recovery [--silently]`.
 
-A killed node loses all its processes and its data folder. A paused one keeps its connections open,
-so only its silence gives it away. The time is read from the job's progress, posted every 0.2 s.
+The machine loses its processes and its disk at each share of the undisturbed job's time. Targets:
+1.3 times that time at worst, with one recovery that names it; a silent one costs 6 s more at most.
+"Iterating after" runs to the end of the next iteration, as the progress shows it every 0.2 s.
+
+With `--workers N`, a worker is killed N times instead, to show a survivor's memory. Half of the
+nodes are then spares.
 """
 
-import os
-import shutil
-import signal
-import time
+import re
+import sys
 
-from runs import ROUNDING, bench, options
+import psutil
 
-from nearhit.cluster import jobs
-from nearhit.cluster.status import live_members
-from nearhit.recon.job.records import JobRecords
-from nearhit.scans.volumes.drift import DRIFT_LIMIT
+from benchmarks.state.on_machines import job_on_machines, options
+from nearhit.recon.worker.team import Team
+from nearhit.state.ledger import Ledger
 
 
-class Fault:
-    """Strikes half way through the job, and notes when the job is iterating again."""
+class Loss:
+    def __init__(self, job, machine, at):
+        self._job, self._machine, self._at = job, machine, at
+        self._struck = self._epoch = None
+        self.reached, self.elected, self.iterating = 0, float("nan"), float("nan")
 
-    def __init__(self, cluster, victim, signal_number):
-        self._cluster, self._victim, self._signal = cluster, victim, signal_number
-        self.pids, self.seconds = [], None
+    def __call__(self, seconds, progress):
+        if self._struck is None and seconds >= self._at and progress:
+            self._struck, self._epoch, self.reached = seconds, progress.epoch, progress.iteration
+            self._job.machines.destroy(self._machine)
+        elif self._struck and progress and progress.epoch > self._epoch:
+            self.elected = min(seconds - self._struck, self.elected)
+            if progress.iteration > (progress.saved_iteration or 0):
+                self.iterating = min(seconds - self._struck, self.iterating)
 
-    def __call__(self):
-        job = next(iter(jobs.active(self._cluster)), None)
-        progress = job and JobRecords(self._cluster.registry, job).progress.peek()
-        if not progress or self.seconds:
+
+def lose_machines(job, arguments):
+    job.run("whole", "--iterations", 2)  # a machine's first job pays for its first touches
+    whole, worst, machine = job.run("whole"), 0, arguments.victim
+    print(f"undisturbed: {whole['seconds']:.1f} s, saved {whole['saved']}")
+    for share in arguments.at:
+        loss = Loss(job, machine, share * whole["seconds"])
+        report = job.run("disturbed", watch=loss)
+        job.machines.replace(machine)
+        job.machines.wait_for_nodes()
+        named = [re.findall(r"n\d{3}", each["reason"]) for each in report["recoveries"]]
+        worst = max(worst, ratio := report["seconds"] / whole["seconds"])
+        print(
+            f"at {share:.0%}: {ratio:.2f}x, from {loss.reached} to {report['resumed_from']}, "
+            f"elected after {loss.elected:.1f} s, iterating after {loss.iterating:.1f} s, "
+            f"load {report['phases'].get('load', 0):.1f} s, named {named}, "
+            f"off by {job.check('disturbed', 'whole'):.2%}",
+            flush=True,
+        )
+    print(f"worst {worst:.2f}")
+
+
+def kill_workers(job, arguments):
+    sizes, epochs, saves = [], set(), set()
+
+    def worker(progress, rank):
+        team = Team.of(Ledger(job.cluster.registry, progress.id).read())
+        agent = psutil.Process(team.members[rank].pids.agent)
+        return next(child for child in agent.children() if child.name() == "nearhit-worker")
+
+    def strike(_, progress):
+        if not progress or progress.epoch in epochs or len(sizes) > arguments.workers:
             return
-        if not self.pids:
-            if progress.saved_iteration and 2 * progress.iteration >= progress.iterations:
-                self._strike(progress)
-        elif progress.epoch > self._epoch and progress.iteration > progress.saved_iteration:
-            self.seconds = time.monotonic() - self._struck
+        if progress.state == "solving" and progress.saved_iteration not in [None, *saves]:
+            saves.add(progress.saved_iteration)
+            epochs.add(progress.epoch)
+            sizes.append(worker(progress, 0).memory_info().rss >> 20)
+            if len(sizes) <= arguments.workers:
+                worker(progress, -1).kill()
 
-    def _strike(self, progress):
-        node = live_members(self._cluster)[self._victim]
-        self.saved, self._epoch = progress.saved_iteration, progress.epoch
-        self.pids = [node.pids.agent, node.pids.cache, *node.pids.workers]
-        self._struck = time.monotonic()
-        self.send(self._signal)
-        shutil.rmtree(node.data_dir, ignore_errors=True)
-
-    def send(self, signal_number):
-        for pid in self.pids:
-            try:
-                os.kill(pid, signal_number)
-            except ProcessLookupError:
-                continue  # it went with its agent
+    job.run("disturbed", "--save-every", 3, "--nodes", arguments.nodes // 2, watch=strike)
+    if len(sizes) <= arguments.workers:
+        sys.exit(f"the job ended after {len(sizes)} kills: give it more --iterations")
+    print("a survivor's MiB in each epoch:", *sizes)
 
 
 def main():
-    with bench(options(__doc__, size=512, nodes=8, iterations=80).parse_args()) as run:
-        with run.cluster() as cluster:
-            whole = run.recon(cluster, "exact", "--no-cache")
-        print(f"{'undisturbed, --no-cache':34} job {whole.seconds:5.1f} s")
-        for name, victim, signal_number, flags in [
-            ("kill a follower, --no-cache", 3, signal.SIGKILL, ["--no-cache"]),
-            ("kill the leader, --no-cache", 0, signal.SIGKILL, ["--no-cache"]),
-            ("kill the leader, cached", 0, signal.SIGKILL, []),
-            ("pause the leader, --no-cache", 0, signal.SIGSTOP, ["--no-cache"]),
-        ]:
-            with run.cluster() as cluster:
-                fault = Fault(cluster, victim % run.arguments.nodes, signal_number)
-                report = run.recon(cluster, "resumed", *flags, watch=fault)
-                if signal_number == signal.SIGSTOP:
-                    fault.send(signal.SIGKILL)
-            assert fault.seconds, "the job was over before the fault"
-            assert min(report.resumed_from) >= fault.saved, "it went back past a save"
-            distance = run.distance("resumed", "exact", ROUNDING if flags else DRIFT_LIMIT)
-            print(
-                f"{name:34} job {report.seconds:5.1f} s, iterating after {fault.seconds:4.1f} s, "
-                f"resumed from {report.resumed_from}, volume off by {distance:.1e}"
-            )
+    parser = options(__doc__)
+    parser.add_argument("--at", type=float, nargs="+", default=[0.25, 0.5, 0.8, 0.97])
+    parser.add_argument("--victim", type=int, default=2, help="machine 0 also runs the command")
+    parser.add_argument("--workers", type=int)
+    arguments = parser.parse_args()
+    with job_on_machines(arguments) as job:
+        (kill_workers if arguments.workers else lose_machines)(job, arguments)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,80 @@
+"""What the benchmarks of saving and recovery share: runs of one job on imitation machines."""
+
+import argparse
+import json
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+from benchmarks import imitation
+from nearhit.cluster import jobs
+from nearhit.cluster.handle import Cluster
+from nearhit.recon.job.records import JobRecords
+from nearhit.scans.volumes import drift
+from nearhit.scans.volumes.reading import open_volume
+
+
+def options(description):
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--size", type=int, default=768, help="the volume is size² by size/4")
+    parser.add_argument("--nodes", type=int, default=8)
+    parser.add_argument("--iterations", type=int, default=80)
+    parser.add_argument("--memory", help="each node's limit")
+    parser.add_argument("--scan", type=Path, help="keep the simulated scan here, for other runs")
+    parser.add_argument("--python", default=sys.executable, help="with the nearhit to time")
+    imitation.add_arguments(parser)
+    parser.set_defaults(gbit=1.0)
+    return parser
+
+
+class Job:
+    def __init__(self, arguments, folder, machines):
+        self.machines, self.cluster = machines, Cluster.open(folder / "cluster")
+        self._folder, scan = folder, arguments.scan or folder / "scan.h5"
+        geometry = ["--lamino-angle", 20, "--slices", arguments.size // 4]
+        if not scan.exists():
+            line = [sys.executable, "-m", "nearhit", "simulate", scan, "--size", arguments.size]
+            subprocess.run(list(map(str, line + geometry)), check=True, capture_output=True)
+        self._line = [*machines.on(0), arguments.python, "-m", "nearhit", "recon", scan, *geometry]
+        self._line += ["--cluster", self.cluster.spec, "--iterations", arguments.iterations]
+
+    def run(self, name, *flags, watch=lambda seconds, progress: None):
+        """The report, with the command's seconds. `watch` is called every 20 ms."""
+        report, volume = self._folder / "run.json", self._folder / f"{name}.h5"
+        volume.unlink(missing_ok=True)
+        line = list(map(str, [*self._line, "--out", volume, "--report", report, *flags]))
+        began = time.monotonic()
+        with tempfile.TemporaryFile("w+") as output:
+            with subprocess.Popen(line, stdout=output, stderr=output) as command:
+                while command.poll() is None:
+                    job = next(iter(jobs.active(self.cluster)), None)
+                    progress = job and JobRecords(self.cluster.registry, job).progress.peek()
+                    watch(time.monotonic() - began, progress)
+                    time.sleep(0.02)
+            if command.returncode:
+                output.seek(0)
+                sys.exit(f"recon failed:\n{output.read()}")
+        return json.loads(report.read_text()) | {"seconds": time.monotonic() - began}
+
+    def check(self, name, reference):
+        """The distance between two volumes, which must be within the limits on drift."""
+        paths = (self._folder / f"{each}.h5" for each in (name, reference))
+        with open_volume(next(paths)) as volume, open_volume(next(paths)) as expected:
+            found = drift.measure_drift(volume, expected)
+        if not (found.whole <= drift.DRIFT_LIMIT and found.sample <= drift.SAMPLE_DRIFT_LIMIT):
+            sys.exit(f"WRONG: the volume {name} is {found} away from {reference}")
+        return found.whole
+
+
+@contextmanager
+def job_on_machines(arguments):
+    limit = ["--memory", arguments.memory] if arguments.memory else []
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        with imitation.cluster(arguments.nodes, arguments, folder, arguments.python, limit) as made:
+            yield Job(arguments, folder, made)
