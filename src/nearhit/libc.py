@@ -11,6 +11,7 @@ _MFD_CLOEXEC = 1
 _MAP_FIXED = 0x10
 _MADV_POPULATE_WRITE, _MADV_COLLAPSE = 23, 25
 _M_MMAP_THRESHOLD = -3
+_M_ARENA_MAX = -8
 _MAP_FAILED = c_void_p(-1).value
 _MEMFD_SYSCALLS = {"x86_64": 319, "aarch64": 279, "ppc64le": 360}
 
@@ -77,6 +78,14 @@ def is_resident(mapping: memoryview, offset: int) -> bool:
 def return_freed_arrays() -> None:
     """Or each thread's heap keeps tens of megabytes of the arrays that it has freed."""
     _libc.mallopt(_M_MMAP_THRESHOLD, 1 << 20)
+
+
+def limit_heaps(count: int) -> None:
+    """Call it before starting threads. New ones would take ever new heaps, up to eight a core.
+
+    Each keeps some megabytes at its end even when it is empty, which `trim_heaps` can't free.
+    """
+    _libc.mallopt(_M_ARENA_MAX, count)
 
 
 def trim_heaps() -> None:

@@ -25,6 +25,7 @@ from nearhit.cluster.membership import control
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
+from nearhit.libc import limit_heaps, trim_heaps
 from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import read_spec
@@ -52,6 +53,8 @@ _AFTER_THE_LEADER = 0.5, 2.0
 
 def serve(assignment: jobs.Assignment) -> None:
     cluster, job, node = Cluster.open(assignment.cluster), assignment.job, assignment.node
+    limit_heaps(node.cores + 1)
+    gc.freeze()  # so that collecting an epoch's remains is quick
     cluster.roster.adopt(assignment.roster)
     ledger = Ledger(cluster.registry, job)
     if not ((found := ledger.read()) and found.status == "running"):
@@ -76,7 +79,7 @@ def serve(assignment: jobs.Assignment) -> None:
             with watch.paused(), replaced_if_stuck(mesh.ended, step_out, lost_errors.look):
                 listener.open_mesh(record.epoch, mesh, team.endpoints)
                 if team.recoveries:
-                    gc.collect()  # or cycles would keep the last epoch's planes and threads
+                    _free_last_epoch()  # again, as some of its threads may have ended only now
                 Epoch(cluster, job, spec, record, team, mesh).run()
         except (*RECOVERABLE, NearhitError) as error:
             if isinstance(error, StateLost) and lost == record.saved:
@@ -91,10 +94,16 @@ def serve(assignment: jobs.Assignment) -> None:
             mesh.end(f"node {node.name} left the epoch", node.name)
             lost_errors.mesh = None
             listener.serving = False
+        _free_last_epoch()
     if not led:  # only in case the leader doesn't, so that the registry isn't rushed
         time.sleep(random.uniform(*_AFTER_THE_LEADER))
     Queue(cluster).advance()  # first, since deactivating ends this process
     jobs.deactivate(cluster, job)
+
+
+def _free_last_epoch() -> None:
+    gc.collect()  # or cycles would keep its planes and threads
+    trim_heaps()
 
 
 def _mesh_of(cluster: Cluster, job: str, epoch: int, team: Team, listener: Listener) -> Mesh:
