@@ -29,6 +29,7 @@ from functools import partial
 from http.client import HTTPConnection
 from pathlib import Path
 
+import numpy as np
 import psutil
 
 from nearhit.cluster.agent import children
@@ -36,6 +37,8 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local, node, running
 from nearhit.cluster.membership import control
 from nearhit.cluster.options import NodeOptions, Programs
+from nearhit.state.ledger import list_jobs
+from nearhit.state.records import JobRecord
 
 MEMORY_TARGET = 60e6
 COUNTERS = {
@@ -161,39 +164,58 @@ def cpu_seconds(processes: list[psutil.Process]) -> float:
 
 
 def measure_job(cluster: Cluster, folder: Path) -> None:
-    """A short and a longer job that save every iteration; they differ by the cost of the saves."""
+    """A job over sockets that saves every fifth iteration, and again with a worker killed."""
     nearhit = [sys.executable, "-m", "nearhit"]
     scan, volume, figures = (str(folder / name) for name in ("scan.h5", "volume.h5", "run.json"))
-    subprocess.run([*nearhit, "simulate", scan, "--size=256", "--slices=16"], **QUIET)
-    for iterations in (10, 30):
-        command = [*nearhit, "recon", scan, f"--out={volume}", "--overwrite", f"--report={figures}"]
-        command += [
-            f"--cluster={cluster.spec}",
-            "--lamino-angle=20",
-            "--slices=16",
-            "--save-every=1",
-        ]
-        before, calls = read_counts(cluster), etcd_calls(cluster)
-        subprocess.run([*command, f"--iterations={iterations}"], **QUIET)
-        calls, run = etcd_calls(cluster) - calls, json.loads(Path(figures).read_text())
-        assert not run["resumed_from"], "the job took a healthy node for dead"
-        title = f"job with {len(run['saved'])} saves in {run['seconds']:.1f} s"
-        if calls:
-            title += f", {calls / len(before):.1f} etcd calls a node from all processes"
+    subprocess.run([*nearhit, "simulate", scan, "--size=255", "--slices=16"], **QUIET)
+    command = [*nearhit, "recon", scan, f"--out={volume}", "--overwrite", f"--report={figures}"]
+    command += [f"--cluster={cluster.spec}", "--lamino-angle=20", "--slices=16"]
+    agents = [psutil.Process(m.pids.agent) for m in cluster.members() if not m.cache_only]
+    for kills in (0, 1):
+        before, load, threads, victim = read_counts(cluster), etcd_load(cluster), 0, kills
+        line = [*command, "--iterations=15", "--save-every=5"]
+        with subprocess.Popen(line, stdout=subprocess.DEVNULL) as process:
+            while process.poll() is None:
+                with suppress(psutil.Error):
+                    sample = [worker for a in agents[:: len(agents) // 4] for worker in workers(a)]
+                    threads = max([threads, *(worker.num_threads() for worker in sample)])
+                    if victim and any(r.saved and r.needs_state for r in job_records(cluster)):
+                        workers(agents[victim])[0].kill()
+                        victim = 0
+                time.sleep(0.2)
+        assert process.returncode == 0, "the job failed"
+        run = json.loads(Path(figures).read_text())
+        assert len(run["recoveries"]) == kills, f"the job recovered from {run['recoveries']}"
+        title = f"job on {run['nodes']} with {kills} recoveries in {run['seconds']:.1f} s"
+        title += f", at most {threads} threads in a worker"
+        if not cluster.folder:
+            calls, sent = (etcd_load(cluster) - load) / len(before) / run["seconds"]
+            title += f", {calls:.1f} etcd calls and {sent / 1e3:.1f} KB a node and second"
         report(title, before, read_counts(cluster))
 
 
-def etcd_calls(cluster: Cluster) -> int:
-    """The transactions that etcd's members have handled, by their own metrics."""
-    if cluster.folder:
-        return 0
-    total = 0
-    for member in cluster.spec.removeprefix("etcd://").partition("/")[0].split(","):
+def workers(agent: psutil.Process) -> list[psutil.Process]:
+    children = Path(f"/proc/{agent.pid}/task/{agent.pid}/children").read_text().split()
+    return [p for p in map(psutil.Process, map(int, children)) if p.name() == "nearhit-worker"]
+
+
+def job_records(cluster: Cluster) -> list[JobRecord]:
+    return list(list_jobs(cluster.registry).values())
+
+
+def etcd_load(cluster: Cluster) -> np.ndarray:
+    """The transactions that etcd's members have handled and the bytes they sent, as they count."""
+    total = np.zeros(2)
+    patterns = (
+        r'^grpc_server_handled_total\{.*grpc_method="Txn".*\} (\S+)$',
+        r"^etcd_network_client_grpc_sent_bytes_total (\S+)$",
+    )
+    members = cluster.spec.removeprefix("etcd://").partition("/")[0].split(",")
+    for member in () if cluster.folder else members:
         with closing(HTTPConnection(member, timeout=30)) as connection:
             connection.request("GET", "/metrics")
             text = connection.getresponse().read().decode()
-        pattern = r'^grpc_server_handled_total\{.*grpc_method="Txn".*\} (\S+)$'
-        total += sum(int(float(count)) for count in re.findall(pattern, text, re.MULTILINE))
+        total += [sum(map(float, re.findall(each, text, re.MULTILINE))) for each in patterns]
     return total
 
 
@@ -257,6 +279,7 @@ def main() -> None:
     )
     parser.add_argument("--idle", type=float, default=20, help="seconds of idling")
     arguments = parser.parse_args()
+    os.environ["NEARHIT_SOCKETS_ONLY"] = "1"
     cache_only = arguments.cache_nodes or ([] if arguments.nodes else [16, 64, 256])
     for size in [*((n, 0) for n in arguments.nodes), *((0, n) for n in cache_only)]:
         # A process for each size, or forked nodes would inherit the memory of earlier runs.
