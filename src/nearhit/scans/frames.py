@@ -1,6 +1,7 @@
 """Stacks of frames, whatever holds them, and selections from them."""
 
 import os
+import threading
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
@@ -20,6 +21,7 @@ _MOST_THREADS = 16
 _SPARSE = 24  # rows from one that is wanted to the next
 
 T = TypeVar("T")
+_from_page_cache = threading.Lock()
 
 
 class Stack(ABC):
@@ -115,9 +117,12 @@ class Frames:
                 self.stack.read_into(out[begin:end], int(indices[begin]), self.rows.start)
         return out
 
+    def reads_sparsely(self, step: int) -> bool:
+        return step >= _SPARSE and not (self.stack.decoded_together or self.stack.has_stored_digest)
+
     def read_every(self, step: int, start: int, stop: int) -> np.ndarray:
         """`read(start, stop)[:, ::step]`, without reading the other rows where that is quicker."""
-        if step < _SPARSE or self.stack.decoded_together or self.stack.has_stored_digest:
+        if not self.reads_sparsely(step):
             return self.read(start, stop)[:, ::step]
         indices, rows = self.indices[start:stop].tolist(), self.rows[::step]
         out = np.empty((len(indices), len(rows), self.stack.shape[2]), self.stack.dtype)
@@ -169,3 +174,22 @@ def read_at(descriptor: int, out: np.ndarray, offset: int, name: str) -> None:
         if count == 0:
             raise NearhitError(f"{name} is cut short: it ends at byte {offset}")
         view, offset = view[count:], offset + count
+
+
+def read_lines(descriptor: int, out: np.ndarray, offsets: Sequence[int], name: str) -> None:
+    """Fill each short line of `out` from its offset.
+
+    Threads that make many quick calls hand Python's lock to and fro, and eight are eight times
+    slower than one. So they take turns to read what is in memory, and wait together for the rest.
+    """
+    missing = []
+    with _from_page_cache:
+        for line, offset in zip(out, offsets, strict=True):
+            try:
+                count = os.preadv(descriptor, [line], offset, os.RWF_NOWAIT)
+            except (OSError, AttributeError):  # it is on the disk, or this system can't tell
+                count = 0
+            if count < line.nbytes:
+                missing.append((line, offset))
+    for line, offset in missing:
+        read_at(descriptor, line, offset, name)

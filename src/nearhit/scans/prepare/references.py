@@ -40,36 +40,41 @@ def measure_references(
     dark = under_flats = np.zeros(flats.frame_shape, "<f4")
     if darks is not None:
         own, others = darks_for(projections, darks), darks_for(flats, darks)
-        dark = _mean(darks.only(own))
-        under_flats = dark if (own == others).all() else _mean(darks.only(others))
+        dark = _mean(darks.only(own))[0]
+        under_flats = dark if (own == others).all() else _mean(darks.only(others))[0]
+    flat, first_flats = _mean(flats)
     with np.errstate(invalid="ignore"):
-        response = _mean(flats) - under_flats
+        response = flat - under_flats
     if np.count_nonzero(response > 0) * 4 < response.size * 3:
         raise NearhitError(
             f"the flats in {flats.stack.name} are no brighter than the darks over much of the "
             "frame; check that they are not swapped, or choose the lit rows with --start-row "
             "and --end-row"
         )
-    noise = _noise(flats, response)
+    noise = _noise(first_flats, response)
     return References(dark[view].tobytes(), response[view].tobytes(), dark.shape, noise)
 
 
-def _mean(frames: Frames) -> np.ndarray:
-    """Summed in one order on any number of cores, so that the bits are always the same."""
-    total = np.zeros(frames.frame_shape, np.float64)
+def _mean(frames: Frames) -> tuple[np.ndarray, list[np.ndarray]]:
+    """The mean, and the first two frames.
+
+    Summed in one order on any number of cores, so that the bits are always the same.
+    """
+    total, first = np.zeros(frames.frame_shape, np.float64), list[np.ndarray]()
     batches, step = frames.batches(), thread_count()
     with np.errstate(invalid="ignore"):
         for start in range(0, len(batches), step):
             for batch in in_threads(lambda edges: frames.read(*edges), batches[start:][:step]):
                 for frame in batch:
                     total += frame
-    return (total / len(frames)).astype("<f4")
+                first = [*first, *batch[:2]][:2]
+    return (total / len(frames)).astype("<f4"), first
 
 
-def _noise(flats: Frames, response: np.ndarray) -> float:
+def _noise(flats: list[np.ndarray], response: np.ndarray) -> float:
     """From the difference of two flats or, if there is only one, of neighbouring columns."""
     sample = np.s_[:: max(1, len(response) // 64)]
-    frames = flats.read(0, 2)[:, sample].astype(np.float32)
+    frames = np.array([flat[sample] for flat in flats], np.float32)
     other = frames[1] if len(frames) > 1 else np.roll(frames[0], 1, axis=1)
     with np.errstate(all="ignore"):
         ratio = np.abs(frames[0] - other) / response[sample]

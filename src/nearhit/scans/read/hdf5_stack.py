@@ -12,7 +12,7 @@ import numpy as np
 import xxhash
 
 from nearhit.errors import NearhitError
-from nearhit.scans.frames import BATCH_BYTES, Stack, check_shape, in_threads, read_at
+from nearhit.scans.frames import BATCH_BYTES, Stack, check_shape, in_threads, read_at, read_lines
 from nearhit.scans.read import hdf5
 from nearhit.scans.read.hdf5_virtual import mapped_along
 
@@ -139,8 +139,7 @@ class Hdf5Stack(Stack):
             self._read_through_library(out[None], index, slice(rows.start, rows.stop, rows.step))
             return
         start = int(self._frame_offsets[index])
-        for line, row in zip(out, rows, strict=True):
-            read_at(self._descriptor, line, start + row * line.nbytes, self.name)
+        read_lines(self._descriptor, out, [start + row * out[0].nbytes for row in rows], self.name)
 
     def _read_through_library(self, out: np.ndarray, first: int, rows: slice) -> None:
         try:
