@@ -90,10 +90,10 @@ def test_levels_give_way_to_frames(tmp_path, made):
 
 
 def test_a_flat_that_is_only_a_level(tmp_path, made):
-    made.frames = np.rint(100 + 40_000 * np.exp(-made.attenuation)).astype("u2")
-    made.attenuation = -np.log((made.frames - 100) / 40_000)
+    made.frames = np.rint(100 + 3995 * np.exp(-made.attenuation)).astype("u2")
+    made.attenuation = -np.log((made.frames - 100) / 3995)
     made.flats = made.darks = np.zeros_like(made.frames[:1])
-    path = declaring(tmp_path / "s.h5", made, {DARK_VALUE: 100, FLATS + "flat_field_value": 40_100})
+    path = declaring(tmp_path / "s.h5", made, {DARK_VALUE: 100, FLATS + "flat_field_value": 4095})
     assert_reads_as(made, path)
     assert len(mends_of(path).notes) == 2
 

@@ -134,7 +134,8 @@ def check_saturation(
     path: str, projections: np.ndarray, flats: np.ndarray, darks: np.ndarray, usable: np.ndarray
 ) -> None:
     """Stop if counts are clipped. `usable` is False in gaps."""
-    ceiling = _ceiling(flats, usable, _differ(flats))
+    only_a_level = len(flats) == 1 and flats.dtype.kind == "f" and not np.ptp(flats)
+    ceiling = None if only_a_level else _ceiling(flats, usable, _differ(flats))
     ceiling = ceiling or _ceiling(projections, usable, _differ(flats) or _differ(darks))
     if ceiling is not None:
         clipped, where = [flats == ceiling, projections == ceiling], f"at {ceiling:.0f}"
