@@ -80,8 +80,8 @@ class Stream:
         fit, reuse = decision.fit, decision.reuse
         # Without an entry, the difference is from zero.
         distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * ~reuse
-        allowed = decision.allowed_rounding
-        width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped, False)
+        allowed, ordinary = decision.allowed_rounding, rounding.is_ordinary(1.0, self.contrast)
+        width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped, ordinary)
         shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
         missing, shrunk, widths = any_node(
             self.group, ~reuse, shrunk, np.equal(rounding.WIDTHS, width)
