@@ -18,6 +18,7 @@ import numpy as np
 from nearhit.cache.context import Context
 from nearhit.cache.keys.contrast import contrast_of_array, contrast_of_rows, share_of_cap
 from nearhit.cache.keys.key import RESOLUTION, accepted_distance
+from nearhit.cache.local.codes import PIECE
 from nearhit.cache.policy import rounding
 from nearhit.cache.policy.costs import CostModel
 from nearhit.cache.policy.counts import Counts
@@ -203,7 +204,8 @@ class SplitOperator:
         if self._travelling is None:
             size = self._group.size
             seconds = self._group.allreduce(time_link(self._layout, size, stages)) / size
-            pays = not self._context.cost_rule or rounding.differences_pay(*seconds)
+            is_long = 2 * self._layout.width >= PIECE  # or most of a row's codes are padding
+            pays = not self._context.cost_rule or (is_long and rounding.differences_pay(*seconds))
             self._travelling = float(seconds[0]) if pays else 0.0
         if self._travelling:
             solve.near = NearMisses(self._layout, solve.results)
