@@ -340,7 +340,7 @@ class MemoryNeeds:
         streams = int(STREAMED_COPIES * self.usual_misses)
         streams = streams if self.cached and streams <= min(_STREAM_SHARE * room, left) else 0
         stack = streams if self.cached else min(left, self.planes)
-        left -= stack
+        left = min(left - stack, room - self._setup_on_disk)  # one thread measures the misfit
         arrays = min(left, self._changing)
         data = min(left - arrays, self.volume * (not self.cached))
         kernels = min(left - arrays - data, self.kernels)
