@@ -21,12 +21,18 @@ from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
 from nearhit.lamino.solver import tv
+from nearhit.lamino.solver.state import State
+from nearhit.state.offload.pager import in_memory
 
 
 def filled(name, *shape):
     array = scratch(name, shape)
     array[...] = np.random.default_rng(0).random(shape[-2:], np.float32)
     return array
+
+
+def allocate(_, shape, dtype):
+    return in_memory(shape, dtype)
 
 
 def check(name, found, expected, tolerance):
@@ -53,8 +59,9 @@ def node(rank, options, geometry, barrier):
         return np.median(times)
 
     planes, z, every = Planes(geometry), ZTransform(geometry), np.arange(geometry.planes)
-    v, x, data_term = (filled(name, rows, nz, n) for name in ("v", "x", "data"))
-    dual = np.zeros(tv.dual_shape(rows, nz, n), tv.DUAL_DTYPE)
+    state, data_term = State((rows, nz, n), False, allocate), filled("data", rows, nz, n)
+    v, x, _ = state.arrays.values()
+    v[...] = x[...] = data_term
     spread, owned = filled("spread", len(every), rows, 2, n), filled("owned", len(mine), n, 2, n)
     kernels = filled("kernels", len(mine), *planes.kernel_shape)
     frame = filled("frame", 1, geometry.padded_height, geometry.padded_width)
@@ -83,7 +90,8 @@ def node(rank, options, geometry, barrier):
     expected = v[0] - 7e-3 * (np.tensordot(z.matrix, spread[:, 0], ((0, 1), (0, 1))) - data_term[0])
     timed("descend", lambda ys: z.descend(spread[:, ys], data_term[ys], v[ys], 1e-3), tiles)
     check("descend", v[0], expected, 1e-5)
-    timed("tv", lambda _: tv.prox_step(v, x, dual, None, None, 0.01, 0.5, True, pool))
+    prox = tv.Prox(state, 0.01, 0.5, True, pool=pool)
+    timed("tv", lambda _: prox.step(slice(0, rows), None, {}))
     assert x.std() < data_term.std(), "TV did not smooth"
     seconds = timed("add two volumes", lambda ys: np.add(x[ys], data_term[ys], out=x[ys]), tiles)
     if rank == 0:

@@ -25,6 +25,7 @@ from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.lipschitz import lipschitz
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.solver import fista, serial, survey, tv
+from nearhit.lamino.solver.state import State, in_memory
 
 CENTRE_SLACK = 1.05
 
@@ -39,13 +40,14 @@ def reference(case: Case, iterations: int) -> np.ndarray:
     measured = spectra.pad(geometry, case.scan)
     mask = spectra.pad(geometry, np.ones_like(case.scan[:1]))
     threshold = survey.tv_threshold(geometry, case.survey, norm, survey.DEFAULT_TV_WEIGHT)
-    v = np.ones((geometry.n, geometry.nz, geometry.n), np.float32)
-    v *= measured.sum() / (mask * operator.project(v)).sum()
-    x, dual = v.copy(), np.zeros(tv.dual_shape(*v.shape), tv.DUAL_DTYPE)
+    state = State((geometry.n, geometry.nz, geometry.n), False, in_memory)
+    v, x, _ = state.arrays.values()
+    v[...] = x[...] = measured.sum() / (mask * operator.project(np.ones_like(v))).sum()
     for iteration in range(iterations):
         misfit = mask * operator.project(v) - measured
         v -= operator.backproject(mask * np.fft.irfft(np.fft.rfft(misfit) * weights, width)) / norm
-        tv.prox_step(v, x, dual, None, None, threshold, fista.momentum(iteration), True, case.pool)
+        prox = tv.Prox(state, threshold, fista.momentum(iteration), True, pool=case.pool)
+        prox.step(operator.rows, None, {})
     return x
 
 

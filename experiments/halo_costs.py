@@ -10,12 +10,12 @@ import time
 from functools import partial
 
 import numpy as np
+from nearhit.recon.solve.seam import Seam
 from numcodecs import LZ4, Zstd
 
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.lamino.solver import tv
 from nearhit.lamino.solver.fista import AFTER, momentum
-from nearhit.recon.solve.seam import Seam
 
 SIDE, SLICES = 2048, 256
 

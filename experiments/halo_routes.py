@@ -21,10 +21,10 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from nearhit.recon.comm.detours import Detours
 
 from benchmarks import imitation
 from nearhit.cache.local.rows import code_bytes
-from nearhit.recon.comm.detours import Detours
 from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.worker.listener import Listener

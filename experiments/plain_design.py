@@ -12,11 +12,11 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from nearhit.recon.solve.normal import Normal
 
 import nearhit
 from nearhit.cluster.launch import local
 from nearhit.cluster.options import Programs
-from nearhit.recon.solve.normal import Normal
 from nearhit.recon.worker import epoch
 from nearhit.recon.worker import main as worker
 from nearhit.scans.volumes.drift import measure_drift

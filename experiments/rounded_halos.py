@@ -14,6 +14,8 @@ from functools import partial
 from queue import SimpleQueue
 
 import numpy as np
+from nearhit.recon.solve.normal import DAMPING_TV_WEIGHT
+from nearhit.recon.solve.seam import Seam, halo_bits
 
 from benchmarks.reuse.drift import CASES, HARD_CASES
 from benchmarks.reuse.trials import Case, Trial, on_each_core
@@ -21,8 +23,6 @@ from nearhit.cache.policy.rounding import WHOLE
 from nearhit.lamino.solver.fista import AFTER, BEFORE, Fista, Sums
 from nearhit.lamino.solver.serial import Operator
 from nearhit.recon.partition import split
-from nearhit.recon.solve.normal import DAMPING_TV_WEIGHT
-from nearhit.recon.solve.seam import Seam, halo_bits
 
 SHORT = [
     Case("chip", iterations=2),

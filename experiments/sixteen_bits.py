@@ -7,10 +7,10 @@ python -m experiments.sixteen_bits
 """
 
 import numpy as np
+from nearhit.cache.local.packed import Packing
 
 from benchmarks.reuse.trials import Case, Trial, on_each_core
 from nearhit.cache.keys.contrast import contrast_of_rows, share_of_cap
-from nearhit.cache.local.packed import Packing
 from nearhit.lamino.operators import rounded
 
 FAINT = {"width": 3, "plate": 1.25}

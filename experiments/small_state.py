@@ -8,15 +8,8 @@ from dataclasses import replace
 from unittest import mock
 
 from benchmarks.reuse.drift import CASES, HARD_CASES
-from benchmarks.reuse.trials import Case, Trial, on_each_core
+from benchmarks.reuse.trials import Trial, on_each_core
 from nearhit.recon.job import widths
-
-STRONG_TV = [Case(phantom, tv=tv) for phantom in ("chip", "tissue") for tv in (3, 10, 30)]
-NOISY = [
-    Case("tissue", width=3, contrast=c, plate=1.25, dose=d)
-    for c in (0.03, 0.1, 0.3)
-    for d in (100, 1e3)
-]
 
 
 def measure(case):
@@ -34,11 +27,7 @@ def measure(case):
 
 if __name__ == "__main__":
     size, seed = map(int, [*sys.argv[1:], *("128", "11")[len(sys.argv) - 1 :]])
-    cases = [
-        case
-        for case in CASES + STRONG_TV + NOISY + HARD_CASES
-        if case.tv >= widths.DAMPING_TV_WEIGHT
-    ]
+    cases = [case for case in CASES + HARD_CASES if case.tv >= widths.DAMPING_TV_WEIGHT]
     scaled = [replace(case, size=size, seed=seed + i) for i, case in enumerate(cases)]
     for case, line in zip(cases, on_each_core(measure, scaled), strict=True):
         print(f"{case!s:56} {line}", flush=True)

@@ -6,6 +6,8 @@ from pathlib import Path
 import pytest
 from hypothesis import settings
 
+from nearhit.lamino.native import builds
+
 # A shell starts a background job with Ctrl-C ignored, which the tested commands would inherit.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
@@ -28,14 +30,10 @@ def outside_data():
     return Path(folder)
 
 
-@pytest.fixture
-def reuse_at_any_cost(tmp_path_factory, monkeypatch):
-    """Keeps the cache on in the jobs that a test starts. On a busy machine it would step aside."""
-    folder = tmp_path_factory.mktemp("site")
-    (folder / "sitecustomize.py").write_text(
-        "from nearhit.cache.split import operator\noperator._GRACE = float('inf')\n"
-    )
-    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
+@pytest.fixture(params=builds.widths())
+def each_width(request, monkeypatch):
+    """Runs a test with every build of the native operators that this processor can run."""
+    monkeypatch.setattr(builds, "operators", lambda: builds.build(request.param))
 
 
 def pytest_xdist_auto_num_workers():

@@ -2,22 +2,23 @@
 
     python -m benchmarks.reuse.drift [--scale 2] [--seed 11] [--hard]
 
-Each scan is solved exactly, with hits alone, and with hits and near misses, for which the plane
-exchange's bytes are counted as a share of the exact solve's. The hard scans also go through
-`nearhit recon` on one machine, between machines and offloaded. Fails if any of the three drift
-limits is broken. Flags plain least squares under 60% hits on a tilted scan.
+Each scan is solved exactly, and by `recon`'s own solver in three ways: with its misses stacked, as
+on one machine; streamed, as between machines; and with the latest answers that the gates allow. The
+hard scans also go through `nearhit recon` on one machine, between machines and offloaded. Each line
+says whether the state stayed narrow. Fails if any of the three drift limits is broken. Flags plain
+least squares under 60% hits on a tilted scan.
 The head scans need NEARHIT_TEST_DATA.
 """
 
 import argparse
 import sys
+from collections.abc import Iterable
+from contextlib import nullcontext
 from dataclasses import replace
 
-import numpy as np
-
-
-from benchmarks.reuse.trials import Case, Outcome, Trial, head_file, on_each_core
-from nearhit.cache.policy.rounding import both_ways
+from benchmarks.reuse.jobs import WAYS, through_recon
+from benchmarks.reuse.one_node import latest_answers
+from benchmarks.reuse.trials import Case, Outcome, Trial, head_file, note_on, on_each_core
 
 CASES = [
     Case("chip"),
@@ -37,8 +38,8 @@ CASES = [
     Case("tissue", width=2.5),
     Case("tissue", width=1.5, dose=300, tilt=30),
     Case("particles", width=2.5, tilt=45),
-    Case("chip", tv=10),
-    Case("tissue", tv=10),
+    Case("chip", tv=5),
+    Case("tissue", tv=5),
     Case("chip", tv=0.1),
     Case("tissue", tv=0, dose=1000),
     Case("chip", angles=32),
@@ -78,26 +79,33 @@ HARD_CASES = [
     Case("tissue", width=3, contrast=0.03, plate=1.25, dose=1e3),
     Case("tissue", width=3, contrast=0.05, plate=1.25, tv=0.3, weighting=0),
     Case("tissue", width=3, contrast=0.5, plate=1.25, dose=1e5),
+    # Noise as strong as the structure, and TV under which a faint feature hardly moves the dual.
+    *(
+        Case("tissue", width=3, contrast=contrast, plate=1.25, dose=dose)
+        for contrast, dose in ((0.03, 100), (0.1, 100), (0.1, 1e3), (0.3, 100), (0.3, 1e3))
+    ),
+    *(Case(phantom, tv=tv) for phantom in ("chip", "tissue") for tv in (10, 30)),
 ]
+ROUTES = ("stacked", "streamed", "latest answers")
 PLAIN_HITS = 0.6
 
 
-def measure(case: Case) -> tuple[list[Outcome], float]:
-    trial = Trial(case)
-    near, stats = trial.cached(near=True)
-    hits, bits = (stats["streams"][0][name] for name in ("hits", "bits"))
-    bits = bits or [32] * len(hits)  # without TV, misses travel whole
-    missed = 1 - np.mean(hits, axis=1)[len(hits) - len(bits) :]
-    mean = np.mean([both_ways(each) for each in bits], axis=1)
-    share = missed @ np.minimum(mean + 0.5, 32) / 32 / len(hits)
-    return [trial.cached()[0], near], float(share)
+def measure(case: Case) -> list[tuple[str, Outcome]]:
+    trial, found = Trial(case), []
+    for route in ROUTES:
+        with latest_answers() if route == "latest answers" else nullcontext():
+            outcome, tally, narrow = trial.in_recon(streamed=route != "stacked")
+        found.append((note_on(case, narrow, tally.late_answers / max(tally.lookups, 1)), outcome))
+    return found
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--scale", type=float, default=1, help="of the 128-pixel detector")
     parser.add_argument("--seed", type=int, default=11)
-    parser.add_argument("--hard", action="store_true", help="only weak structure and few angles")
+    parser.add_argument(
+        "--hard", action="store_true", help="only weak structure, few angles, strong TV"
+    )
     options = parser.parse_args()
     cases = [case for case in CASES if case.phantom != "head" or head_file()]
     cases = [] if options.hard else cases
@@ -110,19 +118,16 @@ def main() -> None:
     cases += HARD_CASES
     found: dict[str, list[Outcome]] = {}
 
-    def show(case: Case, way: str, note: str, outcome: Outcome) -> None:
-        few = case.weighting == 0 and case.tilt != 0 and outcome.hits < PLAIN_HITS
-        verdict = "OFF COURSE" if not outcome.on_course else "FEW HITS" if few else ""
-        print(f"{case!s:70} {way:16} {note:13} {outcome}  {verdict}", flush=True)
-        found.setdefault(way, []).append(outcome)
+    def show(cases: list[Case], ways: tuple[str, ...], results: Iterable) -> None:
+        for case, each in zip(cases, results, strict=True):
+            for way, (note, outcome) in zip(ways, each, strict=True):
+                few = case.weighting == 0 and case.tilt != 0 and outcome.hits < PLAIN_HITS
+                verdict = "OFF COURSE" if not outcome.on_course else "FEW HITS" if few else ""
+                print(f"{case!s:70} {way:16} {note} {outcome}  {verdict}", flush=True)
+                found.setdefault(way, []).append(outcome)
 
-    for case, ((alone, near), share) in zip(cases, on_each_core(measure, scaled), strict=True):
-        show(case, "hits alone", "", alone)
-        show(case, "near misses", f"{share:.1%} sent", near)
-    jobs = on_each_core(through_recon, scaled[-len(HARD_CASES) :])
-    for case, results in zip(HARD_CASES, jobs, strict=True):
-        for way, (note, outcome) in zip(WAYS, results, strict=True):
-            show(case, way, note, outcome)
+    show(cases, ROUTES, on_each_core(measure, scaled))
+    show(HARD_CASES, WAYS, on_each_core(through_recon, scaled[-len(HARD_CASES) :]))
     for way, outcomes in found.items():
         _, drift, sample, contrast, _ = map(max, zip(*outcomes, strict=True))
         print(

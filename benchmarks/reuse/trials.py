@@ -21,6 +21,7 @@ from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.solver import serial, survey
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.job.spec import Problem
+from nearhit.recon.job.widths import starts_narrow
 from nearhit.scans.volumes.drift import (
     CONTRAST_LIMIT,
     DRIFT_LIMIT,
@@ -199,6 +200,10 @@ class Trial:
             seconds = time.perf_counter() - started
             return self.judge(volume, tally.hit_rate, seconds), tally, solver.narrow
 
+    def on_both_routes(self) -> list[Outcome]:
+        """Through `recon`'s solver, with misses stacked and streamed."""
+        return [self.in_recon(streamed=each)[0] for each in (False, True)]
+
     def judge(
         self, volume: np.ndarray, hits: float, seconds: float, exact: np.ndarray | None = None
     ) -> Outcome:
@@ -217,6 +222,12 @@ def drifts(
     yardstick = np.maximum(np.abs(wanted), 0.25 * np.abs(true_contrasts))
     change = np.abs(phantom.contrasts(volume) - wanted) / yardstick
     return drift.whole, drift.sample, float(change.max(initial=0))
+
+
+def note_on(case: Case, ended_narrow: bool, late: float) -> str:
+    """The width of a solve's state, and the share of its lookups that were answered late."""
+    wide = "widened" if starts_narrow(DEFAULT_TOLERANCE, [case.tv]) else "wide"
+    return f"{'narrow' if ended_narrow else wide:7} {late:3.0%} late"
 
 
 def on_each_core(work: Callable[[Any], Result], items: Iterable[Any]) -> Iterator[Result]:

@@ -12,12 +12,12 @@ import os
 import time
 
 import numpy as np
-
-from nearhit.cache.local.entry import DEADLINE, PIECE
-from nearhit.cache.remote.deposits import Deposits
 from nearhit.recon.solve.entries.borrowed_memory import ShareTrials
 from nearhit.recon.solve.entries.disk_entries import DiskEntries
 from nearhit.recon.solve.normal import Normal
+
+from nearhit.cache.local.entry import DEADLINE, PIECE
+from nearhit.cache.remote.deposits import Deposits
 from nearhit.state.offload.banded import Banded
 
 start, verified, through_disk = Banded._start, DiskEntries._verified, Normal._through_disk

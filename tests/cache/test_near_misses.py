@@ -7,12 +7,10 @@ import numpy as np
 import pytest
 
 import nearhit
-from nearhit.cache.local.rows import SealedRows, code_bytes, unpack
 from nearhit.cache.split.near_misses import Stages
-from nearhit.cache.split.owners import evened_hits
 from tests.cache.test_split import Threads
 
-PLANES, NY, NX = 9, 20, 70
+PLANES, NY, NX = 9, 20, 126
 CUTS = (0, 7, 7, 8, NY)
 RNG = np.random.default_rng(0)
 MATRIX = np.linalg.qr(RNG.standard_normal((PLANES, PLANES)))[0].astype("f4")
@@ -137,32 +135,6 @@ def patient(monkeypatch):
     monkeypatch.setattr("nearhit.cache.split.results.DEADLINE", 10.0)
 
 
-@pytest.mark.parametrize("bits", [2, 3, 4, 5, 6, 8, 16])
-@pytest.mark.parametrize("width", [1, 32, 70])
-@pytest.mark.parametrize("scale", [0, 1e-20, 1, 1e20])
-def test_what_is_held_is_what_was_sent_and_closes_in_on_the_input(bits, width, scale):
-    x = (scale * np.random.default_rng(1).standard_normal((2, 3, width))).astype(np.float32)
-    held, received, part = np.zeros_like(x), np.zeros_like(x[1]), np.empty_like(x[1])
-    codes, place = np.zeros((2, 3, code_bytes(width, bits)), np.uint8), np.array([1])
-    sums = SealedRows(2, 3, width)
-    sums.seal(held, place)
-    for turn in (1, 2):
-        assert not sums.send(held, x, codes, bits, place, slice(None)).damaged.any()
-        unpack(codes[1], bits, part)
-        received += part
-        assert np.abs(held[1] - x[1]).max() <= max((1.02 / 2**bits) ** turn, 2e-7) * np.abs(x).max()
-        np.testing.assert_allclose(received, held[1], atol=1e-6 * scale)
-    assert not held[0].any()
-
-
-def test_arrays_that_do_not_match_are_refused():
-    x, sums = np.zeros((2, 3, 40), np.float32), SealedRows(2, 3, 40)
-    with pytest.raises(ValueError, match="do not match"):
-        sums.take(x, np.zeros((2, 3, code_bytes(40, 4)), np.uint8), 8, np.array([0]))
-    with pytest.raises(ValueError, match="do not match"):
-        sums.check(x, np.array([2]))
-
-
 def test_fista_stays_on_course_with_a_fraction_of_the_bytes():
     x, stats, share = solve()
     assert distance(x, fista(exact, DATA, None)) < 0.01
@@ -175,16 +147,6 @@ def test_a_damped_solver_gets_fewer_bits_for_inputs_than_for_answers():
     x, stats, _ = solve(damped=True)
     assert distance(x, fista(exact, DATA, None)) < 0.01
     assert min(stats["streams"][0]["bits"]) == 2
-
-
-def test_only_misses_that_are_nearly_or_just_due_move_to_even_out_the_owners():
-    busy, idle, lost = [5, 1.2, 1.1, 1.4], [0.9, 0.1, 0.6, 0.2], [np.inf, np.nan, np.inf]
-    load = np.r_[np.array([busy[:3], idle[:3], lost]).T.ravel(), busy[3], idle[3]]
-    missed = ~evened_hits(load, 3)
-    assert missed[0::3].tolist() == [True, True, False, True]
-    assert missed[1::3].tolist() == [True, False, False, False]
-    assert missed[2::3].all()
-    assert np.array_equal(evened_hits(load, 1), load <= 1)
 
 
 def test_by_default_a_solver_whose_steps_bend_gets_no_rounding():
@@ -204,7 +166,7 @@ def test_an_unknown_solver_converges():
 def test_a_location_with_a_damaged_piece_travels_whole(what):
     def meddle(rank, call, near, out):
         if (rank, call) == (3, 30):
-            stored = {"held": near._held[3], "owed": near._owed[3]._codes, "result": out[3]}[what]
+            stored = {"held": near._held_rows[3], "owed": near._owed[3][0], "result": out[3]}[what]
             stored.view(np.uint32)[0, 0] ^= 1 << 30
 
     x, stats, _ = solve(meddle=meddle)
@@ -233,6 +195,13 @@ def test_on_a_link_as_fast_as_memory_misses_travel_whole(monkeypatch):
     x, stats, _ = solve(cost_rule=True)
     assert stats["near_misses"] == 0
     assert distance(x, fista(exact, DATA, None)) < 0.01
+
+
+@pytest.mark.parametrize(("piece", "rounded"), [(2 * NX, True), (2 * NX + 2, False)])
+def test_rows_that_would_be_mostly_padding_travel_whole(monkeypatch, piece, rounded):
+    monkeypatch.setattr("nearhit.cache.policy.rounding._READS", 0)
+    monkeypatch.setattr("nearhit.cache.split.operator.PIECE", piece)
+    assert bool(solve(cost_rule=True)[1]["near_misses"]) == rounded
 
 
 def test_a_tolerance_of_zero_is_exact():

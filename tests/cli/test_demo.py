@@ -10,7 +10,7 @@ from nearhit.recon.job.memory import size_text
 from tests.recon.jobs import command, distance, read
 
 
-def test_the_demo_prints_the_figures_of_its_own_volumes(tmp_path, reuse_at_any_cost):
+def test_the_demo_prints_the_figures_of_its_own_volumes(tmp_path):
     line = command("demo", "--size", 192, "--nodes", 2)
     text = subprocess.check_output(line, cwd=tmp_path, text=True, timeout=240)
     folder = tmp_path / "nearhit-demo"

@@ -2,7 +2,7 @@
 
 import os
 import threading
-from concurrent.futures import FIRST_EXCEPTION, wait
+import time
 
 from tests.faults.recorder import around, on_import
 
@@ -34,17 +34,15 @@ def early_acknowledgement(module):
         threading.Timer(60, os.fsync, [os.dup(self._descriptor())]).start()
 
 
-@plant("nearhit.parallel")
-def deaf_to_cancelling(module):
-    """The map raises at the first failure, and never hears of calls that a shutdown cancels."""
+@plant("nearhit.recon.comm.trip")
+def deaf_to_the_end(module):
+    """A wait for planes never hears that its epoch has ended."""
 
-    def run(call, items, pool, here):
-        futures = [pool.submit(call, item) for item in items]
-        for future in wait(futures, return_when=FIRST_EXCEPTION).done:
-            future.result()
-        return [future.result() for future in futures]
+    def wait_until(self, condition):
+        while not condition():
+            time.sleep(0.001)
 
-    module._run = run
+    around(module.Trip, "_wait_until")(lambda _, *arguments: wait_until(*arguments))
 
 
 @plant("nearhit.state.packs")
@@ -80,9 +78,9 @@ def older_save_resumed(module):
         return advance(self, seen, team)
 
 
-@plant("nearhit.cache.split.results")
+@plant("nearhit.cache.local.codes")
 def skipped_plane_checksum(module):
-    module.InPlace.fetch = lambda self, places, *_: places >= 0
+    module.Update.check = lambda self, what: None
 
 
 @plant("nearhit.state.packs")

@@ -12,7 +12,6 @@ import os
 import sys
 import time
 import zlib
-from collections import deque
 from importlib.machinery import PathFinder
 from importlib.util import find_spec
 from pathlib import Path
@@ -228,58 +227,21 @@ def _(module):
         start(self, recorded)
 
 
-@on_import("nearhit.cache.split.operator")
+@on_import("nearhit.recon.solve.solves")
 def _(module):
-    @around(module.SplitOperator, "apply")
-    def _(apply, self, keys, out, compute, pool=None, stream=0, stages=None):
-        """A hit must be an earlier result of its plane, bit for bit."""
-        # The copies suit only small jobs, and packed results never pass through `out`.
-        if RIG not in os.environ or not out.size:
-            return apply(self, keys, out, compute, pool, stream, stages)
-        results = vars(self).setdefault("recorded", [deque(maxlen=6) for _ in out])
-        missed = set()
-
-        def computing(planes):
-            compute(planes)
-            missed.update(planes.tolist())
-
-        def making(planes, take):
-            stages.make(planes, take)
-            missed.update(planes.tolist())
-
-        reach("reuse", out)
-        apply(self, keys, out, computing, pool, stream, stages and stages._replace(make=making))
-        for plane in missed:
-            results[plane].append(out[plane].astype(float).ravel())
-        hits = [plane for plane in range(len(out)) if plane not in missed]
-        note("reuse", misfits=[_misfit(out[plane].ravel(), results[plane]) for plane in hits])
-
-
-@on_import("nearhit.cache.local.packed")
-def _(module):
-    @around(module.PackedEntries, "seal")
-    def _(seal, self, place, result, pieces):
-        seal(self, place, result, pieces)
-        if RIG in os.environ:
-            vars(self).setdefault("recorded", {})[place] = list(map(zlib.crc32, pieces)), set()
-
-    @around(module.PackedEntries, "damaged")
-    def _(check, self, number, pieces):
-        """A piece that is accepted again is a hit, and must be as it was made."""
-        damaged, misfits = check(self, number, pieces), []
-        for place, (sums, used) in vars(self).get("recorded", {}).items():
-            if number in used and not damaged[place]:
-                misfits.append(int(zlib.crc32(pieces[place]) != sums[number]))
-            used.add(number)
-        if misfits:
-            note("reuse", misfits=misfits)
-        return damaged
-
-
-def _misfit(answer, results):
-    import numpy as np
-
-    return int(not any(np.array_equal(answer, result) for result in results))
+    @around(module.CachedSolve, "step")
+    def _(step, self, *arguments, **options):
+        """Hits add nothing to the total of the results, so it must be as the last step left it."""
+        if RIG not in os.environ:  # the checksums suit only small jobs
+            return step(self, *arguments, **options)
+        total, recorded = self.entries.gradient_rows, vars(self).get("recorded")
+        reach("reuse", total)
+        changed = int(zlib.crc32(total) != recorded)
+        sums = step(self, *arguments, **options)
+        self.recorded = zlib.crc32(total)
+        if recorded is not None:
+            note("reuse", misfits=[changed] * int(self.planner.hits[-1].sum()))
+        return sums
 
 
 if __name__ == "__main__":

@@ -35,7 +35,7 @@ class Scenario:
     etcd: bool = False
     sockets: bool = False
     groups: bool = False
-    """The socket exchange has several groups of planes, each larger than a node's threads."""
+    """Planes are stacked, and pass through the socket exchange in several groups."""
     memory: str | None = None
     offload: str | None = None
     """With `memory`, what goes to disk though it would fit: `volumes`, or `planes` as well."""
@@ -44,7 +44,7 @@ class Scenario:
     queued: bool = False
     """Each job claims a whole node's memory, so the others wait until the first has ended."""
     wide_planes: bool = False
-    """Planes may be rounded to 16 bits, halos take detours, and the last node seems slow."""
+    """Rows are worked on in bands, convolutions may be rough, and one node answers slowly."""
     one_core: bool = False
     """For all processes together."""
     scan: str = "chip"
@@ -168,7 +168,6 @@ def _quiet(seed):
 
 
 def _wide(seed):
-    """Detours need four nodes, and uneven rows two hosts."""
     chance, kind = random.Random(seed), _WIDE[(seed - WIDE_FROM) % len(_WIDE)]
     first = ("flip_arenas",) if "cached" in kind else chance.choice(_FOR_ANY_JOB)
     return Scenario(

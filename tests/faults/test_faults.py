@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 
-from nearhit.lamino.operators import rounded
 from tests.faults.check import summary
 from tests.faults.scenarios import CATALOGUE, HARDER, OF_TEAMS, RUNS, Scenario, scenario
 
@@ -66,6 +65,9 @@ SHORT = {
     "crash in the exchange": Scenario(
         (("kill_in_exchange",),), sockets=True, groups=True, one_core=True, clients=0
     ),
+    "crash with planes streaming": Scenario(
+        (("kill_in_exchange",),), sockets=True, cached=True, clients=0
+    ),
     "stuck worker": Scenario((("stick_in_epoch",),), clients=0),
     "quiet failures": Scenario(
         (("lose_error", "thread", "member"), ("lose_scratch_disk", "leader")), clients=0
@@ -95,20 +97,16 @@ def test_no_promise_is_broken(play, name):
 @pytest.mark.parametrize(
     ("path", "setting"),
     [
-        ("16-bit planes", {"cached": True}),
-        ("rounded halos", {"cached": True, "sockets": True}),
-        ("detours", {"sockets": True, "nodes": 4}),
-        ("uneven speeds", {"sockets": True, "nodes": 4, "paired": True}),
+        ("narrow bands", {"cached": True}),
+        ("late answers", {"cached": True, "sockets": True}),
     ],
 )
 def test_no_promise_is_broken_with_wide_planes(play, path, setting):
-    if path == "16-bit planes" and not rounded.pays(1024):
-        pytest.skip("this processor doesn't round planes")
     faults = ("flip_arenas",), ("kill", "worker", "member")
     outcome = play(Scenario(faults, wide_planes=True, clients=0, **setting))
     assert not outcome.violations, summary(outcome.violations)
     assert outcome.figures[f"runs with {path}"]
-    assert outcome.figures["solver hits"] > 0 or "cached" not in setting
+    assert outcome.figures["solver hits"] > 0
 
 
 def test_a_campaign_covers_the_catalogue_and_its_seeds_repeat():

@@ -11,7 +11,7 @@ _LOAD = {"faults": (("lookups",),)}
 _PLANES = {"faults": (("flip_arenas",),), "cached": True}
 _EXCHANGE = {"faults": (("kill_in_exchange",),), "sockets": True, "groups": True, "clients": 0}
 CASES = [
-    ("deaf_to_cancelling", "no hang", _EXCHANGE),
+    ("deaf_to_the_end", "no hang", _EXCHANGE),
     ("early_acknowledgement", "two disks", _SAVING),
     ("unsynced_folder", "two disks", _SAVING),
     ("early_collection", "safe collection", _SAVING),

@@ -107,7 +107,7 @@ def _act(action, trap, subject, chance):
             subject[0] ^= 64
         case "flip planes":
             for plane in subject:
-                plane.view("u4").flat[chance.randrange(plane.size)] ^= _EXPONENT
+                plane.view("u4").flat[chance.randrange(plane.nbytes // 4)] ^= _EXPONENT
 
 
 def _keep_other_threads_from_running(seconds):
@@ -156,13 +156,13 @@ def _add_steps(rig, reach, note):
 
     @on_import("nearhit.recon.comm.socket_exchange")
     def _(module):
-        @around(module.SocketExchange, "run")
-        def _(run, self, planes, source, work, target):
+        @around(module.SocketExchange, "start")
+        def _(start, self, owners, source, work, *more, **options):
             def announced(*arguments):
                 reach("exchange.plane")
                 work(*arguments)
 
-            run(self, planes, source, announced, target)
+            return start(self, owners, source, announced, *more, **options)
 
     @on_import("nearhit.recon.solve.solver")
     def _(module):
@@ -217,7 +217,12 @@ def _act_large(groups, offload, queued):
     @on_import("nearhit.recon.comm.socket_exchange")
     def _(module):
         if groups:
-            module.group_size = lambda plane_bytes, threads, nodes: 2 * threads
+            assert module._GROUP_BYTES
+            module._GROUP_BYTES = 1
+
+    @on_import("nearhit.recon.solve.misses")
+    def _(module):
+        around(module.Misses, "can_stream")(lambda can, *arguments: can(*arguments) and not groups)
 
     @on_import("nearhit.recon.job.memory")
     def _(module):
@@ -228,39 +233,38 @@ def _act_large(groups, offload, queued):
         def _(budget, self, *arguments):
             if not offload:
                 return budget(self, *arguments)
-            kept = self.planes if offload == "volumes" else 0
-            return module.Budget(module.Threads(*[self.cores] * 4), kept, self.least_window)
+            room = self.memory if offload == "volumes" else 0
+            threads, sizes = module.Threads(*[self.cores] * 4), {"stack": room, "streams": room}
+            wide = self.wide and self.wide.budget(*arguments)
+            return module.Budget(threads, 0, self.plane, 3, kernels=0, data=0, wide=wide, **sizes)
 
 
 def _act_wide(note):
-    """Take the paths of wide planes on uneven nodes with slow links, and note each one taken."""
+    """Take the paths of wide planes, with one slow node, and note each one taken."""
     took = functools.cache(lambda path: note("path", name=path))
 
-    def watch(owner, name, path):
-        around(owner, name)(lambda call, *arguments: took(path) or call(*arguments))
+    def set_to(value, module, name):
+        on_import(module)(lambda found: getattr(found, name) and setattr(found, name, value))
 
-    @on_import("nearhit.lamino.operators.rounded")
-    def _(module):
-        module._LEAST_WIDTH = 16
-        watch(module, "view", "16-bit planes")
+    set_to(16, "nearhit.lamino.operators.planes", "_LEAST_ROUGH")
+    set_to(1, "nearhit.recon.solve.node_rows", "_LEAST_BAND")
 
-    @on_import("nearhit.recon.comm.detours")
+    @on_import("nearhit.recon.solve.misses")
     def _(module):
-        module._LEAST_BYTES, module.slow_pairs = 1, lambda straight, _: set(range(len(straight)))
-        watch(module.Detours, "_relay", "detours")
+        @around(module.NearMisses, "_operate")
+        def _(operate, *arguments):
+            time.sleep(0.02 * (history.node() == "node1"))
+            operate(*arguments)
 
-    @on_import("nearhit.recon.solve.seam")
+    @on_import("nearhit.recon.solve.solves")
     def _(module):
-        watch(module.Seam, "__init__", "rounded halos")
-
-    @on_import("nearhit.recon.solve.node_speeds")
-    def _(module):
-        @around(module, "node_speeds")
-        def _(measure, *arguments):
-            speeds = measure(*arguments)
-            speeds[-1] /= 2
-            took("uneven speeds")
-            return speeds
+        @around(module.CachedSolve, "step")
+        def _(step, self, *arguments, **options):
+            if self.state.narrow and len(self.fista.domain.cuts) > 1:
+                took("narrow bands")
+            if self.counts.late_answers:
+                took("late answers")
+            return step(self, *arguments, **options)
 
 
 def _spread_saves():

@@ -1,15 +1,18 @@
 """Every vector width that this processor runs, against the defining sums."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 
-from nearhit.cache.keys.key import Sketch
+from nearhit.cache.local.codes import WHOLE, Codes, Table, code_bytes, pass_rows, slots_of
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.native import builds
-from nearhit.lamino.operators import rounded, spectra
-from nearhit.lamino.operators.planes import Planes
+from nearhit.lamino.operators import spectra
+from nearhit.lamino.operators.planes import Planes, from_pieces, piece_width, to_pieces
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch
+from tests.lamino.test_tv import narrow_state
 
 pytestmark = pytest.mark.usefixtures("each_width")
 
@@ -127,13 +130,28 @@ def test_z_transform(tilt, nz, n):
     assert_close(rows, expected, 2e-6)
 
 
-def rounded_case(n):
-    if builds.operators().lanes() < 8:
-        pytest.skip("this width of vector has no room for a unit")
-    geometry = make_geometry(np.arange(7.0), 20, 20, n, slices=6)
-    volume = np.random.default_rng(n).standard_normal((n, 6, n), np.float32)
-    planes = np.zeros((geometry.planes, n, 2, n), np.float32)
-    return geometry, volume, planes, rounded.view(planes.copy())
+def rounded_case(n, slices=6):
+    geometry = make_geometry(np.arange(7.0), 20, 20, n, slices=slices)
+    volume = np.random.default_rng(n).standard_normal((n, slices, n), np.float32)
+    return geometry, volume, np.zeros((geometry.planes, n, 2, n), np.float32)
+
+
+def new_codes(geometry, bits, chosen=None):
+    chosen = np.arange(geometry.planes) if chosen is None else chosen
+    width = piece_width(geometry.n)
+    array = np.zeros((len(chosen), geometry.n, code_bytes(width, bits)), np.uint8)
+    return Codes(array, width, bits, slots_of(chosen, geometry.planes))
+
+
+def one_of(codes, slot):
+    return Codes(codes.array[slot][None], codes.width, codes.bits)
+
+
+def decoded(codes):
+    """As planes, with zeros for those that the codes lack."""
+    pieces = np.zeros((len(codes.slots), codes.array.shape[1], codes.width), np.float32)
+    pass_rows(pieces, codes.reader(), write=True)
+    return np.array([from_pieces(each) for each in pieces])
 
 
 @pytest.mark.parametrize("n", [260, 400])
@@ -146,45 +164,101 @@ def test_a_rough_convolution_follows_the_exact_one(n):
     operator.apply(kernel, exact)
     operator.apply(kernel, rough, rough=True)
     assert_close(rough, exact, 1e-4)
-    assert not np.array_equal(rough, exact)
+    assert np.array_equal(rough, exact) == (builds.operators().lanes() < 8)  # no room for a unit
 
 
 @pytest.mark.parametrize("scale", [1e-20, 1, 1e20])
-@pytest.mark.parametrize("n", [16, 22, 64, 150])
-def test_rounded_planes_follow_whole_ones(n, scale):
-    geometry, volume, planes, words = rounded_case(n)
-    z, operator = ZTransform(geometry), Planes(geometry)
-    kernel, results = np.empty(operator.kernel_shape, np.float32), []
-    for stack in (planes, words):
-        z.forward(volume * np.float32(scale), np.arange(geometry.planes), stack)
-        for p, plane in enumerate(stack):
-            operator.kernel(p, kernel)
-            operator.apply(kernel, plane)
-        results.append(np.zeros_like(volume))
-        z.descend(stack, np.zeros_like(volume), results[-1], 1 / scale)
-    assert_close(results[1], results[0], 1e-4)
-    assert_close(rounded.values(words[1], n) / scale, planes[1] / scale, 1e-4)
+@pytest.mark.parametrize("bits", [16, WHOLE])
+@pytest.mark.parametrize("n", [2, 16, 22, 64, 66, 150])
+def test_planes_that_pass_through_ports_follow_plain_ones(n, bits, scale):
+    geometry, volume, planes = rounded_case(n)
+    z, operator, every = ZTransform(geometry), Planes(geometry), np.arange(geometry.planes)
+    inputs, answers = new_codes(geometry, bits), new_codes(geometry, bits)
+    kernel, close = np.empty(operator.kernel_shape, np.float32), 2e-4 if bits == 16 else 2e-6
+    for stack in (planes, inputs.writer()):
+        z.forward(volume * np.float32(scale), every, stack)
+    assert_close(decoded(inputs) / scale, planes / scale, close)
+    spectrum = operator.project(1, one_of(inputs, 1).reader())
+    assert_close(spectrum / scale, operator.project(1, planes[1]) / scale, close)
+    for p in every:
+        operator.kernel(p, kernel)
+        operator.apply(kernel, planes[p])
+        operator.convolve(kernel, (one_of(inputs, p).reader(), one_of(answers, p).writer()), False)
+    assert_close(decoded(answers) / scale, planes / scale, close)
+    results = np.zeros((2, *volume.shape), np.float32)
+    for stack, result in zip((planes, answers.reader()), results, strict=True):
+        z.descend(stack, np.zeros_like(volume), result, 1 / scale)
+    assert_close(results[1], results[0], close)
 
 
-def test_a_reader_is_shown_the_values_of_rounded_planes():
-    geometry, volume, planes, words = rounded_case(150)
-    for stack in (planes, words):
-        ZTransform(geometry).forward(volume, np.arange(geometry.planes), stack)
-    sketch, chosen = Sketch(1), np.array([4, 1])
-    keys = np.zeros((2, sketch.size), np.float32)
-    rounded.show(words, chosen, sketch.reader(0, keys), 150)
-    assert_close(keys, sketch.of_rows(planes[chosen].reshape(2, 150, -1).swapaxes(0, 1), 0), 1e-4)
+@pytest.mark.parametrize("n", [260, 400])
+def test_a_rough_convolution_between_ports_follows_the_exact_one(n):
+    geometry, volume, _ = rounded_case(n, slices=2)
+    operator, codes = Planes(geometry), one_of(new_codes(geometry, WHOLE, np.array([0])), 0)
+    operator.kernel(1, kernel := np.empty(operator.kernel_shape, np.float32))
+    to_pieces(volume, codes.array[0].view(np.float32))
+    operator.convolve(kernel, (codes.reader(), codes.writer()), rough=True)
+    operator.apply(kernel, volume)
+    assert_close(decoded(codes)[0], volume, 1e-4)
+
+
+@pytest.mark.parametrize("kept_bits", [16, WHOLE])
+@pytest.mark.parametrize("n", [22, 130, 260])
+def test_a_total_adds_up_the_answers_of_some_planes_and_of_two_trips(n, kept_bits):
+    geometry, volume, _ = rounded_case(n)
+    z, table, expected = ZTransform(geometry), Table(n, n, kept_bits), -volume
+    kept = np.zeros((n, geometry.nz, table.row_bytes), np.uint8)
+    with ThreadPoolExecutor(3) as pool:
+        for data_term, trips in (volume, ([3, 0], [0, 1])), (None, ([2],)), (None, ([],)):
+            reader, rows, change = None, np.zeros_like(volume), np.empty_like(volume)
+            for bits, chosen in zip((3, 8), map(np.int32, trips), strict=False):
+                codes = new_codes(geometry, bits, chosen)
+                z.forward(volume, chosen, codes.writer(), pool)
+                z.adjoint(decoded(codes), change)
+                reader, expected = codes.reader(reader), expected + change
+            update = table.update()
+            z.descend(reader, data_term, rows, 0.5, update.adder(kept), pool)
+            update.check("the total")
+            assert_close(rows, -0.5 * expected, 1e-4 if kept_bits == 16 else 2e-6)
+
+
+@pytest.mark.parametrize("n", [22, 130])
+def test_a_narrow_state_is_transformed_as_its_values_are(n):
+    geometry, volume, planes = rounded_case(n)
+    z, every, state = ZTransform(geometry), np.arange(geometry.planes), narrow_state(volume.shape)
+    z.forward(state.ahead(slice(None)), every, expected := planes.copy())
+    z.forward(state.lines(slice(None)), every, planes)
+    assert_close(planes, expected, 2e-6)
 
 
 @pytest.mark.parametrize("value", [0, np.nan, np.inf, -np.inf])
 def test_rounding_keeps_zeros_and_hides_nothing_that_is_not_finite(value):
-    geometry, volume, _, words = rounded_case(32)
-    volume[3] = 0
+    geometry, volume, _ = rounded_case(32)
+    volume[3], codes = 0, new_codes(geometry, 16)
     volume[3, 2, 5] = value
-    ZTransform(geometry).forward(volume, np.arange(geometry.planes), words)
-    found = rounded.values(words[1], 32)
+    ZTransform(geometry).forward(volume, np.arange(geometry.planes), codes.writer())
+    found = decoded(codes)[1]
     assert not found[3].any() if value == 0 else not np.isfinite(found[3, :, 5]).any()
     assert np.isfinite(np.delete(found, 3, 0)).all()
+
+
+def test_ports_of_another_shape_are_refused():
+    geometry, volume, _ = rounded_case(16)
+    z, operator, codes = ZTransform(geometry), Planes(geometry), new_codes(geometry, 4)
+    short = one_of(codes._replace(array=codes.array[:, 1:]), 0)
+    kernel, table = np.zeros(operator.kernel_shape, "f"), Table(15, 16, 16)
+    total = table.update().adder(np.zeros((15, geometry.nz, table.row_bytes), np.uint8))
+    for call in (
+        lambda: z.forward(volume[1:], np.array([0]), codes.writer()),
+        lambda: z.forward(volume, np.array([0]), one_of(codes, 0).writer()),
+        lambda: z.adjoint(codes.reader(), volume[1:]),
+        lambda: z.descend(codes.reader(), None, volume, 1.0, total),
+        lambda: operator.convolve(kernel, (short.reader(), one_of(codes, 0).writer()), False),
+        lambda: operator.convolve(kernel, (one_of(codes, 0).reader(), short.writer()), False),
+        lambda: operator.project(0, short.reader()),
+    ):
+        with pytest.raises(ValueError, match="wrong shape"):
+            call()
 
 
 def test_wrong_arrays_are_refused():

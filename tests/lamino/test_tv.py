@@ -4,7 +4,9 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
+from nearhit.cache.local.codes import Table, narrow_values, pass_rows
 from nearhit.lamino.solver import fista, tv
+from nearhit.lamino.solver.state import State, in_memory
 
 pytestmark = pytest.mark.usefixtures("each_width")
 
@@ -21,73 +23,145 @@ def plain_prox(v, anchor, p, weight, floor):
     return primal(p), p
 
 
-def new_state(shape, seed=0):
-    v, x = np.random.default_rng(seed).normal(0.5, 1, (2, *shape)).astype(np.float32)
-    return v, x, np.zeros(tv.dual_shape(*shape), tv.DUAL_DTYPE)
+def wide_state(shape):
+    state = State(shape, False, in_memory)
+    v, x, _ = state.arrays.values()
+    v[...], x[...] = np.random.default_rng(0).normal(0.5, 1, (2, *shape))
+    return state
 
 
-@pytest.mark.parametrize("shape", [(9, 7, 34), (1, 1, 2), (5, 1, 16), (2, 70, 5), (40, 37, 1)])
+def narrow_gradient(values, size=1.0):
+    """As `Prox` takes it."""
+    table = Table(len(values), values.shape[2], 16)
+    kept = np.zeros((*values.shape[:2], table.row_bytes), np.uint8)
+    pass_rows(values.astype(np.float32), table.update().adder(kept), write=False)
+    return *narrow_values(kept), size
+
+
+def narrow_state(shape):
+    """After one step from zero, so that no part of it is."""
+    state, target = State(shape, True, in_memory), np.random.default_rng(0).normal(0.5, 1, shape)
+    step(state, 0.2, 0.7, False, narrow_gradient(-target))
+    return state
+
+
+def step(state, *settings):
+    return tv.Prox(state, *settings).step(slice(0, state.shape[0]), None, {})
+
+
+def narrow_dual(state):
+    words = state.dual[..., : state.shape[2]]
+    return np.array([words << 22 - 10 * axis >> 22 for axis in range(3)]) / 511
+
+
+def contents(state):
+    """Its dual, volume and `ahead`, without the padding of narrow lines."""
+    every = slice(None)
+    return state.dual[..., : state.shape[2]], state.volume.floats(every), state.ahead(every)
+
+
+SHAPES = [(9, 7, 34), (1, 1, 2), (5, 1, 16), (2, 70, 5), (40, 37, 1), (3, 4, 261)]
+
+
+@pytest.mark.parametrize("shape", SHAPES)
 @pytest.mark.parametrize("nonnegative", [True, False])
 def test_matches_the_formulas(shape, nonnegative):
-    v, x, dual = new_state(shape)
-    p = np.zeros((3, *shape))
+    state, p = wide_state(shape), np.zeros((3, *shape))
+    v, x, _ = state.arrays.values()
     for _ in range(3):
         x_old = x.copy()
         expected, p = plain_prox(v, 0.7 * x, p, 0.2, 0 if nonnegative else -np.inf)
-        sums = tv.prox_step(v, x, dual, None, None, 0.2, 0.7, nonnegative)
+        sums = step(state, 0.2, 0.7, nonnegative)
         np.testing.assert_allclose(x, expected, atol=5e-5)
         np.testing.assert_allclose(v, x + 0.7 * (x - x_old), atol=1e-5)
         np.testing.assert_allclose(sums, [((x - x_old) ** 2).sum(), (x**2).sum()], rtol=1e-4)
 
 
-def trial(state, row):
-    before = state[2][row - 1 : row] if row else None
-    return tv.trial_row(*(part[row:] for part in state), before, 0.2, 0.7, True)
+@pytest.mark.parametrize("shape", SHAPES)
+@pytest.mark.parametrize("nonnegative", [True, False])
+@pytest.mark.parametrize("dither", [0, -0.499, 0.499])
+def test_a_narrow_step_is_the_formulas_rounded_once(shape, nonnegative, dither):
+    state, random, every = narrow_state(shape), np.random.default_rng(1), slice(None)
+    for _ in range(3):
+        counts, units, size = gradient = narrow_gradient(random.normal(size=shape), 0.6)
+        slope = (counts * units[..., None]).reshape(*shape[:2], -1)[..., : shape[2]]
+        v, x_old = state.ahead(every) - size * slope, state.volume.floats(every)
+        x, p = plain_prox(v, 0.7 * x_old, narrow_dual(state), 0.2, 0 if nonnegative else -np.inf)
+        sums = step(state, 0.2, 0.7, nonnegative, gradient, None, dither)
+        for found, expected, levels in (
+            (state.volume.floats(every), x, 32767),
+            (state.momentum(every), 0.7 * (x - x_old), 127),
+        ):
+            unit = abs(expected).max(2, keepdims=True) / levels
+            assert (abs(found - expected) <= 0.51 * unit + 2e-5).all()
+        assert abs(511 * (narrow_dual(state) - p) - dither).max() <= 0.52
+        np.testing.assert_allclose(sums, [((x - x_old) ** 2).sum(), (x**2).sum()], rtol=1e-4)
 
 
-@pytest.mark.parametrize("cuts", [(0, 70), (0, 35, 70), (0, 1, 2, 4, 4, 7, 40, 68, 69, 70)])
+@pytest.mark.parametrize("shape", SHAPES)
+def test_widening_keeps_every_value(shape):
+    narrow, wide, every = narrow_state(shape), State(shape, False, in_memory), slice(None)
+    for row in range(shape[0]):
+        wide.widen(narrow, row)
+    np.testing.assert_array_equal(wide.volume.values, narrow.volume.floats(every))
+    np.testing.assert_array_equal(wide.ahead(every), narrow.ahead(every))
+    np.testing.assert_allclose(np.moveaxis(wide.dual, 2, 0) / 32767, narrow_dual(narrow), rtol=2e-3)
+
+
+@pytest.mark.parametrize("cuts", [(0, 70), (0, 35, 70), (0, 1, 2, 4, 7, 40, 68, 69, 70)])
 @pytest.mark.parametrize("threads", [1, 3, 16])
-def test_result_does_not_depend_on_blocks_or_threads(cuts, threads):
-    whole, split = new_state((70, 67, 22)), new_state((70, 67, 22))
+@pytest.mark.parametrize("new_state", [wide_state, narrow_state])
+def test_result_does_not_depend_on_blocks_or_threads(cuts, threads, new_state, monkeypatch):
+    monkeypatch.setattr(tv, "_LEAST_VOXELS", 1)
+    shape = 70, 67, 22
+    whole, split, slope = new_state(shape), new_state(shape), np.random.default_rng(1).random(shape)
+    settings = 0.2, 0.7, True, narrow_gradient(slope - 0.5) if whole.narrow else None
     with ThreadPoolExecutor(threads) as pool:
         for _ in range(3):
-            tv.prox_step(*whole, None, None, 0.2, 0.7, True)
-            old = [part.copy() for part in split]
+            step(whole, *settings, None, 0.3)
+            prox, first = tv.Prox(split, *settings, pool, 0.3), None
             for y0, y1 in pairwise(cuts):
-                before = tv.Before(trial(old, y0 - 1), old[2][y0 - 1 : y0]) if y0 else None
-                halos = before, trial(old, y1) if y1 < 70 else None
-                tv.prox_step(*(part[y0:y1] for part in split), *halos, 0.2, 0.7, True, pool)
-    for expected, found in zip(whole, split, strict=True):
+                end = tv.Front(*np.empty((2, 1, *shape[1:]), np.float32)) if y1 < 70 else None
+                prox.step(slice(y0, y1), first, {}, end)
+                first = end
+    for found, expected in zip(contents(split), contents(whole), strict=True):
         np.testing.assert_array_equal(found, expected)
 
 
 @pytest.mark.parametrize("weight", [0, 1e-20, 1e-40])
 def test_a_vanishing_weight_only_clips(weight):
-    v, x, dual = new_state((4, 5, 6))
-    expected = np.maximum(v, 0)
-    tv.prox_step(v, x, dual, None, None, weight, 0.0, True)
-    np.testing.assert_allclose(x, expected, rtol=0, atol=10 * weight)
+    state = wide_state((4, 5, 6))
+    expected = np.maximum(state.ahead(slice(None)), 0)
+    step(state, weight, 0.0, True)
+    np.testing.assert_allclose(state.volume.values, expected, rtol=0, atol=10 * weight)
 
 
 def test_a_nan_shows_in_the_sums():
-    v, x, dual = new_state((4, 5, 6))
-    v[2, 2, 2] = np.nan
-    assert np.isnan(tv.prox_step(v, x, dual, None, None, 0.1, 0.5, True)).all()
+    wide, slope = wide_state((4, 5, 6)), np.ones((4, 5, 6))
+    wide.ahead(2)[2, 2] = slope[2, 2, 2] = np.nan
+    assert np.isnan(step(wide, 0.1, 0.5, True)).all()
+    assert np.isnan(step(narrow_state(slope.shape), 0.1, 0.5, True, narrow_gradient(slope))).all()
 
 
 def test_mismatched_arrays_are_refused():
-    v, x, dual = new_state((4, 5, 6))
+    def short_dual(name, shape, dtype):
+        return np.zeros((shape[0] - (name == "dual"), *shape[1:]), dtype)
+
     with pytest.raises(ValueError, match="dual"):
-        tv.prox_step(v, x, dual[:3], None, None, 0.1, 0.5, True)
+        step(State((4, 5, 6), False, short_dual), 0.1, 0.5, True)
+    for shape in (3, 5, 6), (4, 4, 6), (4, 5, 130):
+        with pytest.raises(ValueError, match="gradient"):
+            step(narrow_state((4, 5, 6)), 0.1, 0.5, True, narrow_gradient(np.ones(shape)))
 
 
 @pytest.mark.parametrize("weight", [0.001, 0.03, 1.0])
 def test_momentum_does_not_set_flat_regions_oscillating(weight):
     # The data holds the volume only weakly, as in the frequencies that laminography misses.
-    target, _, dual = new_state((24, 12, 24))
+    shape = 24, 12, 24
+    target, state = wide_state(shape).ahead(slice(None)), State(shape, False, in_memory)
     target[:12] += 2
-    v, x = np.zeros((2, *target.shape), np.float32)
+    v = state.ahead(slice(None))
     for iteration in range(600):
         v -= 0.01 * (v - target)
-        change, size = tv.prox_step(v, x, dual, None, None, weight, fista.momentum(iteration), True)
+        change, size = step(state, weight, fista.momentum(iteration), True)
     assert np.sqrt(change / size) < 2e-4

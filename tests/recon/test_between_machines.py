@@ -1,5 +1,6 @@
-"""The set-up and the misfit over sockets, which take other ways than on shared memory."""
+"""Jobs over sockets, which take other ways than on shared memory."""
 
+import json
 import os
 import time
 
@@ -7,11 +8,13 @@ import numpy as np
 import pytest
 
 import nearhit
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.state.offload.first_touch import touching
 from nearhit.state.offload.pager import in_memory
-from tests.recon.jobs import read
+from tests.recon.jobs import distance, read, simulate, start_recon, wait_for
+from tests.recon.test_interruptions import finish, first_save
 
 
 @pytest.mark.parametrize(
@@ -32,6 +35,26 @@ def test_sockets_give_the_same_volume_and_misfit(tmp_path, monkeypatch, recipe, 
     assert apart.bytes_sent > 5 * shared.bytes_sent
     assert np.array_equal(read(apart.volumes[0]), read(shared.volumes[0]))
     assert apart.misfit == pytest.approx(shared.misfit, rel=2e-3)
+
+
+def test_a_sweep_that_resumes_on_other_nodes_stays_on_course(tmp_path, monkeypatch):
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
+    scan, report = tmp_path / "scan.h5", tmp_path / "run.json"
+    simulate(scan, size=128, slices=16)
+    words = ("--tv-weight", "1,3", "--iterations", 120, "--save-every", 20, "--report", report)
+    finish(start_recon(scan, tmp_path / "e.h5", *words, "--no-cache", "--nodes", 1))
+    process = start_recon(scan, tmp_path / "v.h5", *words, "--nodes", 4)
+    work = tmp_path / "v.h5.work"
+    wait_for(lambda: first_save(work), "a save of the state")
+    process.terminate()
+    process.communicate(timeout=100)
+    finish(start_recon(scan, tmp_path / "v.h5", *words, "--nodes", 3))
+    run = json.loads(report.read_text())
+    assert min(run["resumed_from"]) > 0
+    assert run["near_misses"] > 0
+    for weight in "1.0", "3.0":
+        exact, cached = (read(tmp_path / f"{name}_tv{weight}.h5") for name in "ev")
+        assert distance(cached, exact) < 0.003
 
 
 @pytest.mark.skipif(

@@ -1,86 +1,161 @@
-"""The step on several domains, in bands, with punctual and late neighbours."""
+"""The step on several domains, in bands, with halos that travel whole or as differences."""
 
 from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
-from queue import SimpleQueue
 
 import numpy as np
 import pytest
 
 from nearhit.cache.keys.key import Sketch
-from nearhit.cache.keys.row_sketch import RowSketch
+from nearhit.cache.local.codes import WHOLE, Damaged, Table, code_bytes, narrow_values
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.solver.fista import AFTER, BEFORE, Fista
+from nearhit.lamino.solver.fista import AFTER, BEFORE, Fista, Gradient
 from nearhit.lamino.solver.serial import Operator
+from nearhit.lamino.solver.state import State, in_memory
+from nearhit.recon.comm.mesh import MeshBroken
+from nearhit.recon.solve.halos import Halos
+from tests.lamino.test_tv import contents
+from tests.recon.test_mesh import on_each_rank
 
-GEOMETRY = make_geometry(np.linspace(0, 2 * np.pi, 8, endpoint=False), 20, 40, 40, slices=36)
-STEPS = 4
+N, NZ, STEPS = 40, 36, 12
+GEOMETRY = make_geometry(np.linspace(0, 2 * np.pi, 8, endpoint=False), 20, N, N, slices=NZ)
+DATA = np.random.default_rng(0).normal(size=(N, NZ, N)).astype(np.float32)
+PLANES = np.random.default_rng(1).normal(0, 0.01, (GEOMETRY.planes, N, 2, N)).astype(np.float32)
 SKETCH = Sketch(5)
+CUTS = (2, 4, 20)
+
+both_widths = pytest.mark.parametrize("narrow", [False, True], ids=["wide", "narrow"])
 
 
-class Rows(Operator):
-    def __init__(self, rows, band, pool):
+class Node(Operator):
+    """Some rows of a solve that draws near to `DATA`. It follows its own steps, to make keys."""
+
+    def __init__(self, mesh, rows, band, narrow, pool):
         super().__init__(GEOMETRY, pool)
-        self.rows, self.band = rows, band
+        count = rows.stop - rows.start
+        edges = {1 if rows.start else 0, count - (rows.stop < N), *range(0, count, band), count}
+        self.rows, self.cuts = rows, [slice(*ends) for ends in pairwise(sorted(edges))]
+        self.cuts = self.cuts if band < count and count > 2 else [slice(0, count)]
+        self.state = State((count, NZ, N), narrow, in_memory)
+        self.fista, self.couriers = Fista(self, self.state, 1, 0.3, True), ThreadPoolExecutor(2)
+        self.halos = Halos(mesh, self.couriers, self.fista)
 
-    def each_band(self, planes, arrays):
-        for start in range(0, len(arrays[0]), self.band):
-            rows = slice(start, min(start + self.band, len(arrays[0])))
-            yield rows, planes[:, rows]
+    def step(self, number, bits):
+        table = Table(self.state.shape[0], N, 16 if self.state.narrow else WHOLE)
+        kept, update = np.zeros((self.state.shape[0], NZ, table.row_bytes), "u1"), table.update()
 
+        def bands(order):
+            for rows in (self.cuts[band] for band in order):
+                yield PLANES[:, self.rows][:, rows], update.adder(kept[rows], (rows.start, 0))
 
-class Queues:
-    def __init__(self, queues, rank, late):
-        self.queues, self.rank, self.late = queues, rank, late
-        self.sides = [side for side in (BEFORE, AFTER) if (rank, rank + side) in queues]
+        towards = (DATA[self.rows] - self.state.ahead(slice(None))) / 2
+        narrow = narrow_values(kept) if self.state.narrow else None
+        self.halos.begin(bits)
+        sums = self.fista.step(number, Gradient(bands, towards, kept, narrow), 1, self.halos, self)
+        self.halos.end()
+        assert self.unfinished == []
+        return sums
 
-    def send(self, side, row):
-        self.queues[self.rank, self.rank + side].put(row)
-        return row
+    def start(self, order):
+        assert sorted(order) == list(range(len(self.cuts)))
+        self.unfinished, self.keys = order, np.zeros((NZ, SKETCH.size), np.float32)
 
-    def is_late(self, side):
-        return side in self.sides and (side in self.late or self.inbox(side).empty())
+    def reader(self, start):
+        return SKETCH.reader(self.rows.start + start, self.keys)
 
-    def receive(self, side):
-        return self.inbox(side).get(timeout=60)
-
-    def inbox(self, side):
-        return self.queues[self.rank + side, self.rank]
-
-
-def solved(cuts, band, late=()):
-    n, rng = GEOMETRY.n, np.random.default_rng(0)
-    planes = rng.normal(size=(STEPS, GEOMETRY.planes, n, 2, n)).astype(np.float32)
-    data_term = rng.normal(size=(n, GEOMETRY.nz, n)).astype(np.float32)
-    spans = [slice(*ends) for ends in pairwise((0, *cuts, n))]
-    pairs = list(pairwise(range(len(spans))))
-    queues = {pair: SimpleQueue() for pair in pairs + [pair[::-1] for pair in pairs]}
-
-    def node(rank):
-        rows, halos = spans[rank], Queues(queues, rank, late)
-        with ThreadPoolExecutor(3 - rank % 3) as pool:
-            solve = Fista(Rows(rows, band, pool), 0.5, 0.1, True)
-            solve.dual_before = np.zeros_like(solve.dual[:1]) if rank else None
-            for step in range(STEPS):
-                watcher = RowSketch(SKETCH, rows.start, GEOMETRY.nz)
-                sums = solve.step(step, planes[step][:, rows], data_term[rows], 1, halos, watcher)
-        again = RowSketch(SKETCH, rows.start, GEOMETRY.nz)
-        again.add(solve.ahead, 0)
-        np.testing.assert_allclose(watcher.keys, again.keys, atol=1e-5 * abs(again.keys).max())
-        np.testing.assert_allclose(watcher.contrast, again.contrast)
-        return *solve.arrays().values(), [sums]
-
-    with ThreadPoolExecutor(len(spans)) as nodes:
-        *state, sums = map(np.concatenate, zip(*nodes.map(node, range(len(spans))), strict=True))
-    return state, sums.sum(0)
+    def finished(self, band):
+        assert band == self.unfinished.pop(0)
 
 
-@pytest.mark.parametrize("cuts", [(), (20,), (1, 2, 4, 7, 39)])
+def solved(bits, narrow, cuts=CUTS, band=1000, upset=lambda *_: None):
+    """The state's arrays, its volume, the last sums, and the bytes sent. `bits` is by step."""
+    spans = [slice(*ends) for ends in pairwise((0, *cuts, N))]
+
+    def task(mesh):
+        with ThreadPoolExecutor(3 - (mesh.rank + band) % 3) as pool:
+            node = Node(mesh, spans[mesh.rank], band, narrow, pool)
+            try:
+                for step, width in enumerate(bits):
+                    upset(step, mesh.rank, node)
+                    sums = node.step(step, width)
+            except (Damaged, MeshBroken) as error:
+                mesh.end(str(error))
+                return error
+        again = SKETCH.of_rows(node.state.ahead(slice(None)), node.rows.start)
+        np.testing.assert_allclose(node.keys, again, atol=1e-5 * abs(again).max())
+        return node, sums, mesh.bytes_sent
+
+    results = on_each_rank(len(spans), task)
+    for error in (each for each in results if isinstance(each, Damaged)):
+        raise error
+    nodes, sums, sent = zip(*results, strict=True)
+    for earlier, later in pairwise(nodes):
+        np.testing.assert_array_equal(
+            contents(later.fista.before)[0], contents(earlier.state)[0][-1:]
+        )
+    arrays = list(map(np.concatenate, zip(*(contents(n.state) for n in nodes), strict=True)))
+    return arrays, arrays[1], np.sum(sums, 0), sum(sent)
+
+
+def worst_row(volume, exact):
+    return np.sqrt(np.square(volume - exact).mean((1, 2)) / np.square(exact).mean((1, 2))).max()
+
+
+@both_widths
+@pytest.mark.parametrize("cuts", [(), (20,), (1, 2, 4, 7, 11, 39)])
 @pytest.mark.parametrize("band", [1, 2, 7, 1000])
-@pytest.mark.parametrize("late", [(), (BEFORE,), (AFTER,), (BEFORE, AFTER)])
-def test_the_state_and_its_keys_are_the_same_however_the_rows_are_split(cuts, band, late):
-    (expected, sums), (found, split_sums) = solved((), 1000), solved(cuts, band, late)
+def test_the_state_and_its_keys_are_the_same_however_the_rows_are_split(
+    cuts, band, narrow, each_width
+):
+    expected, _, sums, _ = solved([WHOLE] * 4, narrow, ())
+    found, _, split_sums, _ = solved([WHOLE] * 4, narrow, cuts, band)
     assert all(part.any() for part in expected)
     for whole, joined in zip(expected, found, strict=True):
         np.testing.assert_array_equal(joined, whole)
     np.testing.assert_allclose(split_sums, sums, rtol=1e-9)
+
+
+@both_widths
+@pytest.mark.parametrize("bits", [8, 16])
+def test_each_width_saves_its_bytes_and_keeps_every_row_close(bits, narrow):
+    _, exact, _, whole = solved([WHOLE] * STEPS, narrow)
+    _, volume, _, sent = solved([bits] * STEPS, narrow)
+    # The dual's own rounding, to 16 bits or 10, makes any difference as large as its unit.
+    assert 0 < worst_row(volume, exact) <= (2**-8 if bits == 8 or narrow else 1e-4)
+    assert sent <= whole * (1.001 * code_bytes(N, bits) / (4 * N) + 0.001)
+
+
+@both_widths
+def test_rounding_does_not_depend_on_bands_or_threads(narrow, each_width):
+    expected = solved([8] * STEPS, narrow)[0]
+    for band in 1, 5:
+        for whole, found in zip(expected, solved([8] * STEPS, narrow, band=band)[0], strict=True):
+            np.testing.assert_array_equal(found, whole)
+
+
+@both_widths
+def test_the_width_may_change_and_rounding_may_stop(narrow):
+    volume = solved([32, 16, 8, 32, 8, 32, 32, 16, 8, 8, 16, 8], narrow)[1]
+    assert 0 < worst_row(volume, solved([WHOLE] * STEPS, narrow)[1]) < 2**-8
+
+
+@both_widths
+def test_new_halos_take_up_a_solve_in_its_middle(narrow):
+    def again(step, rank, node):
+        if step == 3:
+            node.halos = Halos(node.halos._mesh, node.couriers, node.fista)
+
+    found, expected = (solved([WHOLE] * 6, narrow, upset=u)[1] for u in (again, lambda *_: None))
+    np.testing.assert_array_equal(found, expected)
+
+
+@both_widths
+@pytest.mark.parametrize("side", [BEFORE, AFTER])
+@pytest.mark.parametrize("which", ["_own", "_other"])
+def test_a_damaged_row_is_never_used(side, which, narrow):
+    def damage(step, rank, node):
+        if step == 3 and rank == 2:
+            getattr(node.halos, which)[side].kept[0, 3, 0] ^= 1
+
+    with pytest.raises(Damaged, match="boundary row"):
+        solved([8] * 4, narrow, upset=damage)

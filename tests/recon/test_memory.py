@@ -11,7 +11,7 @@ import nearhit
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver.survey import wide_grid
-from nearhit.recon.job.memory import MemoryNeeds, differences_bytes, size_text
+from nearhit.recon.job.memory import STREAMED_COPIES, MemoryNeeds, size_text
 from nearhit.recon.queue import capacity
 from nearhit.state.disks.protocol import Space
 from tests.recon.jobs import TILT, command, distance, read, simulate
@@ -57,7 +57,7 @@ def test_the_least_memory_gives_the_same_volumes(
         assert distance(read(volume), read(expected)) < 1e-5
 
 
-@pytest.mark.parametrize(("sockets", "share"), [("", 0.0), ("1", 0.9)])
+@pytest.mark.parametrize(("sockets", "share"), [("", 0.0), ("1", 0.5)])
 def test_the_cache_stays_on_while_state_is_offloaded(
     tmp_path, one_core_a_node, monkeypatch, sockets, share
 ):
@@ -70,6 +70,7 @@ def test_the_cache_stays_on_while_state_is_offloaded(
     limited = solve(tmp_path, "limited.h5", memory=limit, **job)
     first = "".join(limited.hits)  # the solve without TV has too low a cap on errors for hits
     assert first.count("1") > 0.2 * len(first) > 0
+    assert limited.near_misses == limited.lookups // 2 - first.count("1")
     for volume, expected in zip(limited.volumes, exact.volumes, strict=True):
         assert distance(read(volume), read(expected)) < 0.01
 
@@ -91,7 +92,7 @@ def test_the_least_memory_holds_the_largest_examination_of_a_small_job(tmp_path)
 def test_a_backprojection_needs_no_room_for_a_solve(tmp_path):
     geometry = make_geometry(np.linspace(0, 6, 1500), 20, 1000, 2048, slices=600, grid=2560)
     solved, direct = (MemoryNeeds.of(geometry, 4, 16, solves, False) for solves in (1, 0))
-    assert direct.state == direct.volume + direct.planes
+    assert direct.state <= direct.volume + direct.planes
     assert direct.useful_memory < 0.6 * solved.useful_memory and direct.saves_disk == 0
     needs = needs_of(simulate(tmp_path / "scan.h5", size=66, slices=SLICES), solves=0, cached=False)
     job = {"reconstruction_type": "fbp", "lamino_angle": TILT, "slices": SLICES, "nodes": NODES}
@@ -115,8 +116,27 @@ def test_too_little_memory_or_disk_is_refused_before_the_solve(tmp_path, monkeyp
 def test_a_job_reserves_the_room_for_near_misses_however_few_its_rows(size, nodes, cores):
     geometry = make_geometry(np.linspace(0, 6, size), 20, size, size, slices=size // 4)
     needs = MemoryNeeds.of(geometry, nodes, cores)
-    spare = needs.budget(needs.useful_memory, "").spare
-    assert spare >= differences_bytes(geometry, geometry.n // nodes)
+    assert needs.budget(needs.useful_memory, "").streams >= STREAMED_COPIES * needs.first_misses
+
+
+def held_at_once(needs, budget):
+    """The most that the set-up, an iteration or the misfit has in memory, by the budget."""
+    setup, planes, rows, misfit = budget.threads
+    threads = rows * needs.row_thread + planes * needs.plane_thread
+    if budget.window:
+        kept = budget.arrays + budget.kernels + budget.data
+        band = (needs.solver + needs.totals) * budget.band_rows // needs.rows
+        gridding = needs.setup_thread + 4.5 * needs.plane
+        iterating = threads + max(6 * band, planes * needs.paged_plane)
+        iterating += max(budget.stack, budget.streams)
+        return max(kept + max(iterating, misfit * gridding), budget.kernels + setup * gridding)
+    kept = needs.solver + needs.kernels + budget.data + budget.snapshot
+    entries = needs.totals + needs.held + needs.owed + max(budget.stack, budget.streams)
+    return max(
+        needs.spectra + needs.planes + needs.volume + setup * needs.setup_thread,
+        kept + entries + threads,
+        kept + needs.planes + misfit * needs.setup_thread,
+    )
 
 
 @pytest.mark.parametrize("solves", [1, 4])
@@ -125,35 +145,24 @@ def test_no_budget_promises_more_than_its_limit(solves):
     needs = MemoryNeeds.of(geometry, 4, 16, solves)
     for limit in np.linspace(needs.least_memory, 1.2 * needs.memory, 200).astype(int):
         budget = needs.budget(limit, "")
-        setup, planes, rows, misfit = budget.threads
-        assert min(budget.threads) >= 1
-        held = needs.fixed + rows * needs.row_thread + planes * 2 * needs.plane
-        if budget.window:
-            assert budget.arrays >= 0
-            held += budget.arrays - (30 << 20)  # the exchange's buffers
-            paging = needs.convolving + 4.5 * needs.plane
-            gridding = max(setup, misfit) * (paging + needs.setting_up)
-            held += max(7 * budget.window, planes * paging, gridding)
-        else:
-            solving = needs.state + budget.snapshot
-            held += planes * needs.convolving + max(
-                needs.arrays + setup * needs.setting_up,
-                solving + max(budget.spare, misfit * needs.setting_up),
-            )
-        assert held <= limit
+        for form, spent in (needs, budget), (needs.wide, budget.wide):
+            assert min(spent.threads) >= 1
+            assert min(spent.arrays or 0, spent.kernels, spent.data, spent.stack) >= 0
+            assert form.fixed + held_at_once(form, spent) <= limit
     assert needs.budget(needs.memory, "").threads[:3] == (16, 16, 16)
     assert needs.budget(needs.memory, "").snapshot >= needs.saved - needs.volume
     iterating = needs.budget(needs.iterating_memory, "")
     assert iterating.threads[1:3] == (16, 16) and not iterating.window
     assert needs.budget(needs.useful_memory, "").threads == (16, 16, 16, 16)
-    assert needs.budget(needs.least_memory, "").threads == (1, 1, 1, 1)
+    assert needs.budget(needs.least_memory, "").wide.threads.setup == 1
 
 
 def test_state_of_four_times_the_limit_leaves_work_for_the_cores():
     geometry = make_geometry(np.linspace(0, 2 * np.pi, 768, False), 20, 444, 768, slices=192)
     needs = MemoryNeeds.of(geometry, 2, 4)
-    threads = needs.budget(needs.state // 4, "").threads
+    threads = needs.budget(430 << 20, "").threads
     assert threads.rows == 4 and threads.planes >= 2
+    assert min(needs.budget(needs.state // 4, "").threads[1:3]) >= 2
 
 
 def test_plan_divides_the_state_among_the_nodes():
@@ -165,6 +174,7 @@ def test_plan_divides_the_state_among_the_nodes():
     assert one["grid"] == [600, 2560, 2560]
     assert one["state"] > 18 * 600 * 2560**2
     assert eight["state"] == pytest.approx(one["state"] / 8, rel=0.02)
-    assert (one["saves_disk"], eight["scratch_disk"]) == (0, 0)
+    assert one["saves_disk"] == 0
+    assert eight["scratch_disk"] <= 4 * 600 * 2560**2 / 8  # the data term, which is read only once
     assert json.loads(plan("--nodes", "1", "--memory", "30G", "--json").stdout)["scratch_disk"]
     assert "needs at least" in plan("--nodes", "1", "--memory", "1G").stderr

@@ -31,7 +31,7 @@ from nearhit.state.saves.placement import Placement, live_disks
 from nearhit.state.saves.saver import available
 from tests.recon.jobs import TILT, command, distance, read, simulate, start_recon, wait_for
 
-ONE_JOB = 400 << 20
+ONE_JOB = 320 << 20
 """A `--memory` that holds one small job at a time."""
 ENDLESS = ("--iterations", 10_000, "--no-cache")
 IMPATIENT = """

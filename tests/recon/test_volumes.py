@@ -35,7 +35,7 @@ def test_the_exact_volume_is_the_same_on_1_3_and_8_nodes(tmp_path, fields):
     assert distance(eight, one) < 1e-4
 
 
-def test_the_volume_is_the_sample_and_the_cache_keeps_it(tmp_path, reuse_at_any_cost):
+def test_the_volume_is_the_sample_and_the_cache_keeps_it(tmp_path):
     truth = simulate(tmp_path / "scan.h5", size=192, slices=16).truth()
     exact, exact_run = solve(tmp_path / "scan.h5", tmp_path / "exact.h5", no_cache=True, nodes=2)
     cached, run = solve(tmp_path / "scan.h5", tmp_path / "cached.h5", nodes=3)
@@ -50,7 +50,7 @@ def test_the_volume_is_the_sample_and_the_cache_keeps_it(tmp_path, reuse_at_any_
     assert sorted(path.name for path in tmp_path.iterdir()) == ["cached.h5", "exact.h5", "scan.h5"]
 
 
-def test_a_sweep_gives_each_weight_its_own_volume(tmp_path, reuse_at_any_cost):
+def test_a_sweep_gives_each_weight_its_own_volume(tmp_path):
     simulate(scan := tmp_path / "scan.h5", size=192, slices=16)
     _, sweep = solve(scan, tmp_path / "sweep.h5", tv_weight=[0.3, 1, 3], nodes=2)
     assert sweep.hit_rate > 0.45

@@ -114,7 +114,8 @@ def test_freeing_an_array_never_waits_for_the_pager(folder):
     arrays = [pager.array("a", (8 * MB,), np.uint8)]
     with ThreadPoolExecutor(1) as other, pager._lock:
         other.submit(arrays.clear).result(5)
-    assert (pager._left, pager._mappings) == (4 * MB, {})
+    assert not pager._mappings
+    assert not pager.is_offloaded(pager.array("b", (4 * MB,), np.uint8))
 
 
 @pytest.mark.parametrize("closed", [False, True])

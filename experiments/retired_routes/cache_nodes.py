@@ -7,6 +7,7 @@ nodes, and a third of the hits from them. The volume must be the same to the bit
 of `--faults`, which kill or pause every cache-only node half way.
 
 Each node's reads, and its writes, are capped by a control group, so this needs root.
+It runs at a86eac3, as `benchmarks/state/cache_nodes.py`.
 """
 
 import argparse
