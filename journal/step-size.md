@@ -71,3 +71,25 @@ the two candidates close there.
 
 **Wrong guess:** that every estimate under 3/4 diverges. Non-negativity pins the air, and with it 0.68
 was stable on a chip and 0.6 on particles with 12 angles. Those solves are rightly left alone.
+
+## Rounding can hide the sign
+
+Once every miss was a difference of 2 or 3 bits, cached solves of the repeated angles (a norm of 1.66
+times the estimate) started again in only 6 of 16 runs, against 16 of 16 before. The others ended 1.7%
+from the exact volume. With 8 bits the sign showed as in the exact solve, and with 4 only near the end.
+In some runs each step continued 0.9 of the last, so no other trigger would do. We think that the noise
+pins more of the air, as non-negativity does by itself.
+
+So the norm is now measured after the first step if the angles come in bunches, and counting a whole
+bunch wherever beams cross would raise the estimate by 30%. Of 1,200 random geometries with 2 to 20
+exposures at each of 2 to 90 angles, 47 had an estimate under 0.78 of the norm:
+
+| Rise that counts | Measured | Least estimate over the norm, among the rest |
+|---|---|---|
+| 15% | 722 | 0.77 |
+| **30%** | 583 | 0.77 |
+| 50% | 436 | 0.67 |
+| 100% | 206 | 0.57 |
+
+Raising the estimate itself would have slowed the 500 or so that were sound. No even or random turn
+that we tried, of up to 20,000 angles, is measured. The sign remains for kinds that we have not met.

@@ -7,6 +7,7 @@ import pytest
 import nearhit
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators import spectra
+from nearhit.lamino.operators.lipschitz import is_doubtful
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.solver import serial, step_size
 from tests.recon.jobs import TILT, distance, read, simulate
@@ -58,6 +59,14 @@ def test_any_estimate_that_is_too_low_gives_the_same_volume(share, nonnegative):
     assert distance(volume, right) < 2e-3
 
 
+@pytest.mark.parametrize("tilt", [0, 20, 45])
+@pytest.mark.parametrize(("size", "count"), [(64, 5), (128, 3000), (1024, 1500), (2048, 7200)])
+def test_ordinary_angles_cost_no_measurement(size, count, tilt):
+    even, uneven = np.arange(count) / count, np.random.default_rng(0).random(count)
+    for turns in even, even / 2, uneven:
+        assert not is_doubtful(make_geometry(2 * np.pi * turns, tilt, size, size, slices=size // 8))
+
+
 def test_repeated_angles_give_the_sample_with_and_without_the_cache(tmp_path):
     scan = tmp_path / "scan.h5"
     truth = simulate(scan, size=96, angles=10, slices=8).truth()
@@ -73,11 +82,8 @@ def test_repeated_angles_give_the_sample_with_and_without_the_cache(tmp_path):
         for n, way in enumerate(ways)
     ]
     one, three, cached = (read(run.volumes[0]) for run in runs)
-    assert runs[0].shortening == runs[1].shortening < 0.9
-    assert all(len(run.change) == 80 + run.discarded for run in runs)
+    assert runs[0].shortening == runs[1].shortening == runs[2].shortening < 0.9
+    assert all(len(run.change) == 80 + run.discarded == 81 for run in runs)
     assert distance(one, truth) < 0.6
     assert distance(three, one) < 1e-4
-    if runs[2].shortening is None:
-        pytest.xfail("coarse rounding can keep a step that is too long from showing")
-    assert runs[2].shortening == runs[0].shortening
     assert distance(cached, one) < 0.01

@@ -20,10 +20,14 @@ _CYCLES = 5  # its highest frequency, in cycles across it
 _PLANES = 12
 _ANGLES = 48
 _POWER_STEPS = 12
+_DOUBTFUL = 1.3
 
 
-def lipschitz(geometry: Geometry) -> float:
-    """An estimate, rounded so that different processors agree on it."""
+def lipschitz(geometry: Geometry, bunch: float = 1.0) -> float:
+    """An estimate, rounded so that different processors agree on it.
+
+    Wherever the beams of two angles cross, it counts a `bunch` of them.
+    """
     sin, cos = abs(math.sin(geometry.tilt)), math.cos(geometry.tilt)
     path = geometry.nz / max(sin, 1e-9)
     smooth = _smooth_norm(geometry)
@@ -32,13 +36,22 @@ def lipschitz(geometry: Geometry) -> float:
         period = window * sin + geometry.nz * cos
         part = msgspec.structs.replace(geometry, n=window, period=period, padded_width=window + 1)
         smooth = max(smooth, _smooth_norm(part))
-    ripple = _ripple_norm(geometry, min(path, geometry.n * math.sqrt(2) / cos))
+    ripple = _ripple_norm(geometry, min(path, geometry.n * math.sqrt(2) / cos), bunch)
     # The two kinds of volume overlap a little, so they add up when their norms are close.
     estimate = (smooth**3 + ripple**3) ** (1 / 3)
     safety = 1.03 + 0.5 * sin**6  # at steep tilts much of a line's length is aliased
     if geometry.tilt:  # steep weightings and the thinnest slabs lift what no coarse grid holds
         safety += max(0, geometry.weighting - 0.5) + 0.3 / geometry.nz**2
     return float(f"{safety * estimate:.3g}")
+
+
+def is_doubtful(geometry: Geometry) -> bool:
+    """Whether the angles come in such bunches that the estimate may be too low."""
+    turn = np.sort(np.mod(geometry.angles, 2 * np.pi))
+    twice, reach = np.concatenate([turn, turn + 2 * np.pi]), 1 / geometry.n
+    later = np.searchsorted(twice, turn + reach) - np.arange(1, len(turn) + 1)
+    bunch = 1 + 2 * float(later.mean())
+    return bunch > 1 and lipschitz(geometry, bunch) > _DOUBTFUL * lipschitz(geometry)
 
 
 def _smooth_norm(geometry: Geometry) -> float:
@@ -75,7 +88,7 @@ def _smooth_norm(geometry: Geometry) -> float:
     return norm
 
 
-def _ripple_norm(geometry: Geometry, path: float) -> float:
+def _ripple_norm(geometry: Geometry, path: float, bunch: float) -> float:
     # A ripple of m cycles along the longest path is seen by the beams within 1 / m radians of it.
     half_turn = np.sort(np.mod(geometry.angles, np.pi))
     twice = np.concatenate([half_turn, half_turn + np.pi])
@@ -88,6 +101,6 @@ def _ripple_norm(geometry: Geometry, path: float) -> float:
     for cycles in np.geomspace(min(_CYCLES, reach / 2), reach / 2, 12):
         ends = np.searchsorted(twice, half_turn + min(1 / cycles, np.pi))
         near = int((ends - np.arange(len(half_turn))).max())
-        beams = min(near + crossing, 2 * len(half_turn))  # a folded pixel holds two beams
+        beams = min(near + bunch * crossing, 2 * len(half_turn))  # a folded pixel holds two beams
         norm = max(norm, beams * (2 * cycles / reach) ** geometry.weighting)
     return norm * path

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.operators.lipschitz import is_doubtful
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.spectra import from_spectra, to_spectra
 from nearhit.lamino.operators.ztransform import ZTransform
@@ -143,7 +144,8 @@ class Solver:
         gradient = Gradient(lambda _: iter([(operator.work, None)]), self.data_term)
         sums = self._fista.step(self.iteration, gradient, self.shortening or 1.0)
         self.iteration += 1
-        if self.shortening is None and step_size.turned_back(sums):
+        doubtful = self.iteration == 1 and is_doubtful(operator.geometry)
+        if self.shortening is None and (doubtful or step_size.turned_back(sums)):
             norm = step_size.measure_norm(operator, self.data_term, self.exact_planes)
             self.shortening = step_size.shortening(operator.planes.lipschitz, norm)
             for array in (self.v, self.x, self.dual):

@@ -4,6 +4,9 @@ A solve starts from an estimate of the norm. If that is under 3/4 of the true on
 amplified pattern overshoots further in every iteration, so each step turns back on the last. The
 first sign of that ends the attempt. The norm is then measured on the exact operator, and the solve
 starts again. The new step depends on the scan alone: not on the cache, nor on when the sign showed.
+
+Just past the edge of stability, the cache's errors can keep the sign from showing at all. So where
+the estimate is doubtful, the norm is measured after the first step, sign or no sign.
 """
 
 import math

@@ -6,6 +6,7 @@ from functools import partial
 import msgspec
 import numpy as np
 
+from nearhit.lamino.operators.lipschitz import is_doubtful
 from nearhit.lamino.solver import step_size
 from nearhit.lamino.solver.fista import Sums
 from nearhit.lamino.solver.state import State, Volume
@@ -87,9 +88,10 @@ class Solver:
         return sums, total[mine.size :]
 
     def check_step(self, iteration: int, sums: list[Sums], tally: Tally) -> None:
-        """Start again with a measured step, if the summed `sums` call for it."""
+        """Start again with a measured step, if the angles or the summed `sums` call for it."""
         w = self._workspace
-        if tally.shortening is not None or not any(map(step_size.turned_back, sums)):
+        doubtful = iteration == 1 and is_doubtful(w.geometry)
+        if tally.shortening is not None or not (doubtful or any(map(step_size.turned_back, sums))):
             return
         with w.timer.timed("step size"):
             self.stop()
