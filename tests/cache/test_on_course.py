@@ -42,8 +42,6 @@ def test_near_misses_keep_the_course_and_the_hits(trial, streamed, tolerance, mo
     monkeypatch.setattr(Planner, "judge", noting)
     outcome, tally, narrow = trial.in_recon(tolerance, streamed=streamed)
     assert outcome.on_course and narrow, outcome
-    if streamed and not trial.case.weighting and outcome.hits <= 0.45:
-        pytest.xfail("early plans set this solve oscillating, which shuts the gates for good")
     assert outcome.hits > (0.45 if streamed else 0.5)  # evening out two planes an owner costs some
     assert len(tally.audits) >= 5
     bits = np.median(widths)

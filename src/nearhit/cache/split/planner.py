@@ -148,12 +148,12 @@ class Planner:
 
     def _decide(self, iteration: int, travel: np.ndarray, fit: Fit) -> tuple[Decision, Plan]:
         size = fit.norm * self.contrast * self._cap
+        self._path.has_reused = False  # or a short step could pass for a restart, and end all reuse
         decision = self._policy.decide(self._path, iteration, travel, size, fit)
         reuse = decision.reuse
         if self.owners is not None and self._is_ordinary(decision):
             reuse = evened_hits(decision.load, self.owners) & ~decision.audited
             self._path.reused = reuse.copy()
-            self._path.has_reused |= bool(reuse.any())
         stale = not self._damped and self._since_fresh >= _LONGEST_UNDAMPED
         if self._stored is None or stale:
             self._path.reused[:] = False
