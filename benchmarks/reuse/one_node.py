@@ -2,7 +2,7 @@
 
 import tempfile
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
@@ -11,7 +11,7 @@ import numpy as np
 
 from nearhit.cluster.membership.member import Member
 from nearhit.recon.comm.mesh import Mesh
-from nearhit.recon.job.memory import MemoryNeeds
+from nearhit.recon.job.memory import Budget, MemoryNeeds
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.job.spec import Problem
 from nearhit.recon.job.widths import starts_narrow
@@ -25,6 +25,31 @@ OWNERS = 8  # among which streamed misses are evened out
 
 
 @contextmanager
+def on_mesh(
+    mesh: Mesh, team: list[Member], problem: Problem, survey, data_term: np.ndarray, budget: Budget
+) -> Iterator[Solver]:
+    """Collective. This node's solver, given the whole data term."""
+    spec = SimpleNamespace(problem=problem, survey=survey, tiles=tile_count(problem.geometry))
+    with tempfile.TemporaryDirectory() as folder:
+        workspace = Workspace(
+            spec, budget, mesh, team, Path(folder) / "job", lambda e: mesh.end(repr(e))
+        )
+        with closing(workspace):
+            solver = Solver(workspace)
+            solver.data_term[...] = data_term[workspace.rows]
+            yield solver
+
+
+def budget_of(
+    problem: Problem, nodes: int, cores: int, memory: int | None = None, narrow: bool | None = None
+) -> Budget:
+    weights, cached = problem.tv_weights, problem.tolerance is not None
+    narrow = starts_narrow(problem.tolerance, weights) if narrow is None else narrow
+    needs = MemoryNeeds.of(problem.geometry, nodes, cores, len(weights), cached, narrow=narrow)
+    return needs.budget(memory or 4 * needs.useful_memory, "memory")
+
+
+@contextmanager
 def one_node(
     problem: Problem,
     survey,
@@ -35,26 +60,15 @@ def one_node(
     cores: int = 1,
 ) -> Iterator[Solver]:
     """With `streamed`, misses are decided early and sent from within the step."""
-    g, weights = problem.geometry, problem.tv_weights
-    narrow = starts_narrow(problem.tolerance, weights) if narrow is None else narrow
-    needs = MemoryNeeds.of(g, 1, cores, len(weights), problem.tolerance is not None, narrow=narrow)
-    budget = needs.budget(memory or 4 * needs.useful_memory, "memory")
-    spec = SimpleNamespace(problem=problem, survey=survey, tiles=tile_count(g))
     node = Member(name="one", cores=cores, memory=1 if streamed else memory)
+    mesh, budget = Mesh(0, [node.name]), budget_of(problem, 1, cores, memory, narrow)
     with ExitStack() as stack:
-        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        mesh = Mesh(0, [node.name])
         stack.callback(mesh.end, "done")
-        workspace = Workspace(
-            spec, budget, mesh, [node], folder / "job", lambda e: mesh.end(repr(e))
-        )
-        stack.callback(workspace.close)
-        workspace.is_streaming = streamed
-        solver = Solver(workspace)
-        solver.data_term[...] = data_term
+        solver = stack.enter_context(on_mesh(mesh, [node], problem, survey, data_term, budget))
+        solver._workspace.is_streaming = streamed
         solver.entries()
         for solve in solver.solves if streamed and problem.tolerance is not None else ():
-            solve.planner.owners = np.arange(g.planes) % OWNERS
+            solve.planner.owners = np.arange(problem.geometry.planes) % OWNERS
         yield solver
 
 

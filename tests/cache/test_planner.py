@@ -1,0 +1,150 @@
+"""The plans of two nodes for made-up inputs, which serve as their own keys."""
+
+from typing import NamedTuple
+
+import numpy as np
+import pytest
+
+from nearhit.cache.local.codes import WHOLE, Damaged
+from nearhit.cache.split.owners import evened_hits
+from nearhit.cache.split.planner import Planner
+
+PLANES, SIZE, ITERATIONS = 48, 256, 60
+RNG = np.random.default_rng(0)
+START, DIRECTION = RNG.standard_normal((2, PLANES, SIZE))
+SPEEDS = np.geomspace(0.004, 0.0002, PLANES)[:, None]
+OWNERS = np.arange(PLANES) // 12  # so that the first has most of the misses
+
+both_routes = pytest.mark.parametrize("early", [False, True], ids=["in time", "early"])
+
+
+def steady(iteration):
+    return START + iteration * SPEEDS * DIRECTION
+
+
+def jumping(iteration):
+    """From iteration 20 on, one slow plane after another jumps, as no earlier key foretells."""
+    jumped = PLANES - np.arange(PLANES)[:, None] <= (iteration - 17) // 3
+    return steady(iteration) + 0.006 * jumped * START[::-1]
+
+
+class Round(NamedTuple):
+    apart: np.ndarray  # each input from its entry, as a share of the usual input's norm
+    missed: np.ndarray
+    caught_up: np.ndarray
+    may_be_late: np.ndarray
+    plans: list
+
+
+def planned(inputs, tolerance, early, owners=OWNERS, spoilt=None, damped=True, meddle=None):
+    """The rounds, and one node's report. `spoilt` is an iteration and plane with a large error."""
+    planners = [Planner(PLANES, ITERATIONS, tolerance, 1.0, 1.0, damped, owners) for _ in "ab"]
+    entries, answers, rounds = np.zeros((PLANES, SIZE)), np.zeros((3, PLANES)), []
+    for iteration in range(1, ITERATIONS):
+        x, planned_early = inputs(iteration).astype(np.float32), planners[0].early
+        shares = zip(planners, np.split(x, 2, 1), (answers, 0 * answers), strict=True)
+        total = sum(planner.measure(keys, np.zeros(4), own) for planner, keys, own in shares)
+        totals = total, meddle(iteration, total.copy()) if meddle else total
+        verdict, _ = (p.judge(t, iteration, early) for p, t in zip(planners, totals, strict=True))
+        plans = [plan for plan in (planned_early, verdict.more) if plan]
+        places = np.concatenate([[], *(plan.missed for plan in plans)]).astype(int)
+        assert len(set(places)) == len(places), "a plane is computed twice"
+        missed, apart = np.isin(range(PLANES), places), np.linalg.norm(x - entries, axis=1)
+        assert np.array_equal(planners[0].hits[-1], ~missed)
+        caught_up = np.setdiff1d(places, planned_early.missed if planned_early else places)
+        scale = np.linalg.norm(x) / np.sqrt(PLANES)
+        rounds.append(Round(apart / scale, missed, caught_up, verdict.may_be_late, plans))
+        entries[missed] = x[missed]
+        answers = np.array([0.1 * apart, 0.1 * np.linalg.norm(x, axis=1), 0 * apart]) ** 2 * missed
+        if spoilt and spoilt[0] == iteration:
+            answers[0, spoilt[1]] = answers[1, spoilt[1]]
+    return rounds, planners[0].report()
+
+
+def hit_rate(rounds):
+    return 1 - np.mean([each.missed for each in rounds])
+
+
+@both_routes
+@pytest.mark.parametrize("owners", [None, OWNERS], ids=["shared", "owned"])
+@pytest.mark.parametrize("inputs", [steady, jumping])
+@pytest.mark.parametrize("tolerance", [0.002, 0.004])
+def test_no_plane_is_reused_or_left_late_outside_the_tolerance(tolerance, inputs, owners, early):
+    rounds, _ = planned(inputs, tolerance, early, owners)
+    used = np.concatenate([each.apart[~each.missed | each.may_be_late] for each in rounds])
+    assert 0.5 * tolerance < used.max() <= tolerance
+    assert hit_rate(rounds) > 0.3
+    loose, _ = planned(inputs, 1000, early, owners)
+    assert max(each.apart[~each.missed].max(initial=0) for each in loose) > tolerance
+
+
+def test_a_wrong_early_plan_is_made_good_and_a_right_one_needs_nothing():
+    assert not any(len(each.caught_up) for each in planned(steady, 0.005, True)[0])
+    assert sum(len(each.caught_up) for each in planned(jumping, 0.005, True)[0]) >= 5
+
+
+def test_answers_may_be_late_only_once_the_solve_has_settled_and_never_an_audit():
+    rounds, report = planned(steady, 0.1, True)
+    late = np.array([each.may_be_late & each.missed for each in rounds])
+    assert not late[:9].any() and late[9:].any()
+    assert not any(late[iteration - 1, plane] for iteration, plane, _ in report["audits"])
+    assert not any(each.may_be_late.any() for each in planned(steady, 0.1, False)[0])
+
+
+@both_routes
+@pytest.mark.parametrize("owners", [None, OWNERS], ids=["shared", "owned"])
+def test_hits_are_audited_and_a_large_error_closes_the_gates(owners, early):
+    rounds, report = planned(steady, 0.1, early, owners)
+    assert report["audit_count"] >= 0.008 * hit_rate(rounds) * PLANES * ITERATIONS > 10
+    assert all(rounds[iteration - 1].missed[plane] for iteration, plane, _ in report["audits"])
+    assert not report["audit_alarms"]
+    iteration, plane, _ = report["audits"][3]
+    spoilt, report = planned(steady, 0.1, early, owners, (iteration, plane))
+    after = slice(iteration + 1, iteration + 6)
+    assert report["audit_alarms"] == 1
+    assert hit_rate(spoilt[after]) < 0.1 < 0.6 < hit_rate(rounds[after])
+
+
+@both_routes
+def test_nodes_whose_plans_differ_find_out_with_the_next_sum(early):
+    seen = []
+
+    def meddle(iteration, total):
+        seen.append(iteration)
+        total[PLANES : 2 * PLANES] *= 1e6 if iteration == 30 else 1
+        return total
+
+    with pytest.raises(Damaged, match="plans did not match"):
+        planned(steady, 0.1, early, meddle=meddle)
+    assert seen[-1] == 31
+
+
+@both_routes
+@pytest.mark.parametrize("value", [0, 1e-20, 1e25, np.nan])
+def test_inputs_beyond_the_range_of_keys_are_never_reused(value, early):
+    with np.errstate(all="ignore"):
+        assert hit_rate(planned(lambda i: value * steady(i), 0.1, early)[0]) == 0
+
+
+@both_routes
+def test_an_undamped_solve_sends_whole_differences_and_often_starts_afresh(early):
+    rounds, _ = planned(steady, 0.1, early, damped=False)
+    assert {plan.bits for each in rounds for plan in each.plans} == {(WHOLE, WHOLE)}
+    fresh = [n for n, each in enumerate(rounds) if any(plan.fresh for plan in each.plans)]
+    assert fresh == [0, 16, 32, 48] and all(rounds[n].missed.all() for n in fresh)
+
+
+def test_only_misses_that_are_nearly_or_just_due_move_to_even_out_the_owners():
+    busy, idle, lost = [5, 1.2, 1.1, 1.4], [0.9, 0.1, 0.6, 0.2], [np.inf, np.nan, np.inf]
+    load = np.r_[np.array([busy[:3], idle[:3], lost]).T.ravel(), busy[3], idle[3]]
+    missed = ~evened_hits(load, np.arange(len(load)) % 3)
+    assert missed[0::3].tolist() == [True, True, False, True]
+    assert missed[1::3].tolist() == [True, False, False, False]
+    assert missed[2::3].all()
+    assert np.array_equal(evened_hits(load, np.zeros(len(load), int)), load <= 1)
+
+
+@pytest.mark.parametrize("value", [np.inf, np.nan])
+def test_however_busy_its_owner_a_plane_outside_the_tolerance_is_missed(value):
+    load = np.r_[np.full(12, value), np.zeros(36)]
+    assert np.array_equal(evened_hits(load, OWNERS), load == 0)

@@ -1,0 +1,251 @@
+"""The iteration on each of its routes, with threads as the nodes."""
+
+import random
+import threading
+import time
+from collections import Counter
+from functools import cache
+
+import numpy as np
+import pytest
+from threadpoolctl import threadpool_limits
+
+from benchmarks.reuse.one_node import latest_answers
+from benchmarks.reuse.trials import Case, Trial
+from nearhit.cache.local.codes import Damaged, Table, pass_rows
+from nearhit.cache.split import planner
+from nearhit.lamino.operators.planes import Planes, from_pieces
+from nearhit.recon.comm.mesh import MeshBroken
+from nearhit.recon.comm.trip import ANSWER
+from nearhit.recon.solve import node_rows, solves
+from nearhit.recon.solve.misses import NearMisses
+from tests.recon.jobs import distance
+from tests.recon.team import WAYS, on_team
+
+USUAL = Case("particles", 64, iterations=30)
+FAINT = Case("tissue", 48, width=3, contrast=0.01, plate=1.25, dose=1e7, iterations=20)
+trial_of = cache(Trial)
+
+every_way = pytest.mark.parametrize("way", WAYS)
+between_machines = pytest.mark.parametrize("way", ["streamed", "offloaded and streamed"])
+
+
+@pytest.fixture(autouse=True)
+def as_in_a_large_job(monkeypatch):
+    monkeypatch.setattr(node_rows, "_LEAST_BAND", 1)
+    with threadpool_limits(1):
+        yield
+
+
+def exact(trial, weight=1.0):
+    solver = trial.solver(None, weight)
+    return solver.run(trial.case.iterations)
+
+
+def outcome_of(trial, volume):
+    crop = trial.geometry.crop
+    return trial.judge(volume[crop, :, crop].swapaxes(0, 1), 0, 0)
+
+
+def values_of(table, kept, origin=(0, 0)):
+    """What some rows of a table hold. Neither is changed."""
+    update = Table(len(table.versions), table.width, table.bits, table.versions.copy()).update()
+    values = np.zeros((*kept.shape[:2], table.width), np.float32)
+    pass_rows(values, update.adder(kept.copy(), origin), write=True)
+    update.check("a table")
+    return values
+
+
+@every_way
+def test_an_exact_sweep_gives_the_bits_of_one_process(way):
+    trial = trial_of(Case("chip", 50, iterations=8))
+    found = on_team(trial, way, tolerance=None, tv_weights=(1.0, 0.0)).volumes
+    np.testing.assert_array_equal(found, [exact(trial), exact(trial, 0.0)])
+
+
+@every_way
+@pytest.mark.parametrize("weights", [(1.0, 3.0), (1.0, 0.0)], ids=["narrow", "wide"])
+def test_a_cached_sweep_keeps_each_weight_on_its_course(way, weights):
+    trial = trial_of(USUAL)
+    volumes, tally, narrow = on_team(trial, way, tv_weights=weights)
+    assert narrow == all(weights)
+    assert "".join(tally.hits).count("1") > 0.15 * len("".join(tally.hits))
+    assert tally.lookups + tally.bypassed == 2 * len("".join(tally.hits))
+    for volume, weight in zip(volumes, weights, strict=True):
+        assert distance(volume, exact(trial, weight)) < 0.005
+
+
+@pytest.mark.parametrize("way", ["shared", "streamed", "offloaded"])
+@pytest.mark.parametrize(
+    ("case", "nodes"),
+    [
+        (Case("chip", 16, slices=4, iterations=14), 8),  # two rows each, and more nodes than planes
+        (Case("tissue", 34, slices=1, iterations=14), 3),
+        (Case("tissue", 34, slices=1, tilt=0, iterations=14), 3),
+        (Case("tissue", 130, slices=3, angles=40, iterations=4), 2),
+        *((Case("chip", 24, iterations=count), 2) for count in (1, 2, 3)),
+    ],
+    ids=str,
+)
+def test_odd_sizes(case, nodes, way):
+    trial = trial_of(case)
+    np.testing.assert_array_equal(
+        on_team(trial, way, nodes, tolerance=None).volumes[0], exact(trial)
+    )
+    volumes, tally, _ = on_team(trial, way, nodes)
+    assert distance(volumes[0], exact(trial)) < 0.01
+    assert len(tally.hits) == case.iterations
+    assert tally.near_misses == tally.lookups - tally.hits_local
+
+
+@every_way
+def test_a_faint_sample_widens_in_the_middle_of_its_solve(way):
+    trial, widths = trial_of(FAINT), {}
+    volumes, tally, _ = on_team(trial, way, each=lambda s, n: widths.update({n: s.narrow}))
+    assert list(widths.values()) == [True] * 10 + [False] * 11
+    assert outcome_of(trial, volumes[0]).on_course
+    assert len(tally.hits) == 20 and tally.hits_local == "".join(tally.hits).count("1")
+
+
+@every_way
+def test_a_step_that_is_too_long_is_shortened_as_in_the_exact_solve(way, monkeypatch):
+    trial = Trial(Case("chip", 24, iterations=15, nonnegative=False))
+    trial.operator.planes.lipschitz *= 0.5
+    monkeypatch.setattr(Planes, "lipschitz", trial.operator.planes.lipschitz)
+    whole, cached = on_team(trial, way, tolerance=None), on_team(trial, way)
+    assert cached.tally.shortening == whole.tally.shortening < 0.8
+    assert len(cached.tally.hits) == 15 + cached.tally.discarded > 15
+    assert distance(cached.volumes, whole.volumes) < 0.01
+
+
+@pytest.mark.parametrize("way", ["shared", "streamed"])
+@pytest.mark.parametrize("wrongly", [False, True], ids=["", "planned wrongly"])
+def test_by_the_true_planes_no_hit_or_late_answer_is_outside_the_tolerance(
+    way, wrongly, monkeypatch
+):
+    """So fine a tolerance is the tightest gate. The volume shows that catch-ups are added."""
+    trial, tolerance = trial_of(USUAL), 0.004
+    monkeypatch.setattr(planner, "_MARGIN", 10.0 if wrongly else planner._MARGIN)
+    g, late = trial.geometry, np.zeros((31, trial.geometry.planes), bool)
+    inputs, results = np.zeros((31, g.n, g.nz, g.n), np.float32), NearMisses.results
+
+    def note(solver, iteration):
+        inputs[iteration, solver._workspace.rows] = solver.states[0].ahead(slice(None))
+        for misses in solver.solves[0]._overdue if iteration else ():
+            late[iteration - 1, misses.late] = True
+
+    with latest_answers():
+        volumes, tally, _ = on_team(trial, way, each=note, tolerance=tolerance)
+    entries, worst = 0, 0
+    for volume, hits, were_late in zip(inputs[1:], tally.hits[1:], late[1:], strict=False):
+        planes = np.einsum("pcz,yzx->pcyx", trial.operator.z.matrix, volume).reshape(g.planes, -1)
+        hit, usual = np.array(list(hits)) == "1", np.linalg.norm(planes) / np.sqrt(g.planes)
+        apart = np.linalg.norm(planes - entries, axis=1) / usual
+        worst = max(worst, apart[hit | were_late].max(initial=0))
+        entries = np.where(hit[:, None], entries, planes)
+    assert 0.5 * tolerance < worst <= tolerance
+    assert late.sum() == tally.late_answers
+    assert distance(volumes[0], exact(trial)) < 0.005
+
+
+def slow_node(workspace, chance):
+    convolve = workspace.operator.convolve
+    workspace.operator.convolve = lambda *a, **k: time.sleep(0.01) or convolve(*a, **k)
+
+
+def slow_link(workspace, chance):
+    """It delays and reorders the answers, so that some come between two bands of a step."""
+    post, timers = workspace.mesh.post, []
+
+    def delaying(peer, tag, *arrays):
+        if tag[0] != ANSWER:
+            return post(peer, tag, *arrays)
+        timers.append(threading.Timer(chance.uniform(0, 0.06), post, (peer, tag, *arrays)))
+        timers[-1].start()
+
+    workspace.mesh.post = delaying
+
+
+@between_machines
+@pytest.mark.parametrize("slow", [slow_node, slow_link])
+def test_late_answers_are_added_to_every_band_once(way, slow, monkeypatch):
+    """With fine rounding, the total must be the gradient at the inputs that the nodes hold."""
+    trial, g = trial_of(USUAL), trial_of(USUAL).geometry
+    total = np.zeros_like(trial.data_term)
+    held = np.zeros((g.planes, g.n, 2 * g.n), np.float32)
+    monkeypatch.setattr("nearhit.cache.policy.rounding.bits_for", lambda *_: 16)
+    monkeypatch.setattr("nearhit.cache.split.planner.MOST_LOAD", np.inf)
+    monkeypatch.setattr(solves, "MOST_LATE", 0.5)
+
+    def each(solver, iteration):
+        w = solver._workspace
+        if (iteration, w.mesh.rank) == (8, 1):
+            slow(w, random.Random(0))
+        if iteration == 29:  # no step follows the last, to take in its late answers
+            solves.MOST_LATE = 0
+        if iteration == 30:
+            entries = solver.solves[0].entries
+            total[w.rows] = values_of(entries.gradient, entries.gradient_rows)
+            bands = entries.held_rows.bands(read=True, write=False)
+            for rows, band in zip(w.local.cuts, bands, strict=True):
+                held[:, w.rows][:, rows] = values_of(entries.held, band, (0, rows.start))
+
+    tally = on_team(trial, way, each=each, narrow=False).tally
+    assert tally.late_answers >= 5
+    planes, gradient = np.array([from_pieces(plane) for plane in held]), np.empty_like(total)
+    for kernel, plane in zip(trial.operator.kernels, planes, strict=True):
+        trial.operator.planes.apply(kernel, plane)
+    trial.operator.z.adjoint(planes, gradient)
+    assert abs(total + trial.data_term - gradient).max() < 1e-5 * abs(gradient).max()
+
+
+def test_an_offloaded_solve_sends_as_little_and_waits_for_all_no_more_often():
+    def figures(way):
+        """From iteration 10 to 29, on the middle node."""
+        calls, halos, sent = Counter(), set(), []
+
+        def counting(name, call):
+            def counted(*arguments):
+                if 10 <= len(sent) < 30:
+                    calls[name] += name != "post"
+                    halos.update([arguments[2].dtype] if "halo" in str(arguments[1:2]) else [])
+                return call(*arguments)
+
+            return counted
+
+        def each(solver, iteration):
+            if (mesh := solver._workspace.mesh).rank == 1:
+                sent.append(mesh.bytes_sent)
+                for name in (
+                    () if iteration else ("allreduce", "barrier", "share", "gather", "post")
+                ):
+                    setattr(mesh, name, counting(name, getattr(mesh, name)))
+
+        tally = on_team(trial_of(USUAL), way, each=each).tally
+        assert tally.near_misses == tally.lookups - tally.hits_local
+        assert +calls == {"allreduce": 20}
+        assert halos == {np.dtype(np.uint8)}
+        return sent[29] - sent[9]
+
+    in_memory = figures("streamed")
+    assert max(figures("offloaded"), figures("offloaded and streamed")) < 1.25 * in_memory
+
+
+@pytest.mark.parametrize("way", ["shared", "streamed", "offloaded"])
+@pytest.mark.parametrize("narrow", [True, False], ids=["narrow", "wide"])
+@pytest.mark.parametrize("what", ["total", "input", "owner"])
+def test_a_damaged_entry_is_never_built_on(what, narrow, way):
+    def damage(solver, iteration):
+        if (iteration, solver._workspace.mesh.rank) != (3, 1):
+            return
+        solve = solver.solves[0]
+        solve.drain()
+        if what == "total":
+            solve.entries.gradient_rows[5, 2, 7] ^= 1
+        for band in solve.entries.held_rows.bands(read=True, write=True) if what == "input" else ():
+            band[:, 0, 7] ^= 1
+        for owed in solve.entries.owed.values() if what == "owner" else ():
+            owed[5, 7] ^= 1
+
+    with pytest.raises((Damaged, MeshBroken), match=f"{what}.* did not match its checksum"):
+        on_team(trial_of(USUAL), way, each=damage, narrow=narrow, iterations=8)
