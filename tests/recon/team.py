@@ -1,6 +1,5 @@
 """`recon`'s own solver on several nodes, which are threads of this process."""
 
-from dataclasses import replace
 from typing import NamedTuple
 
 import msgspec
@@ -10,6 +9,7 @@ from benchmarks.reuse.one_node import budget_of, iterate, on_mesh
 from nearhit.cluster.membership.member import Member
 from nearhit.recon.comm.mesh import MeshBroken
 from nearhit.recon.job.run_report import Tally
+from tests.recon.hooks import spent
 from tests.recon.test_mesh import on_each_rank
 
 CORES = 2
@@ -21,16 +21,6 @@ class Solved(NamedTuple):
     """`[weight, y, z, x]`"""
     tally: Tally
     narrow: bool
-
-
-def spent(budget, way):
-    """A job this small would never have to stack its planes between machines, or use its disk."""
-    wide = budget.wide and spent(budget.wide, way)
-    if "streamed" not in way:
-        budget = replace(budget, streams=0)
-    if "offloaded" in way:
-        budget = replace(budget, arrays=0, window=1, band_rows=7, kernels=0, data=0, stack=0)
-    return replace(budget, wide=wide)
 
 
 def on_team(trial, way, nodes=3, each=None, narrow=None, **changes):

@@ -1,0 +1,67 @@
+"""Changes to the workers of a real job. `use` makes them for the jobs that a test then starts."""
+
+import json
+import os
+import time
+from dataclasses import replace
+from pathlib import Path
+
+from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.recon.job.memory import MemoryNeeds
+from nearhit.recon.solve.solver import Solver
+from nearhit.recon.worker.saving import Saving
+from tests.faults.recorder import around
+
+
+def use(monkeypatch, folder, way, **settings):
+    """The `settings` are those of `install`."""
+    call = f"install({str(folder)!r}, {way!r}, **{settings!r})"
+    (folder / "sitecustomize.py").write_text(f"from tests.recon.hooks import install\n{call}\n")
+    paths = os.pathsep.join([str(folder), str(Path(__file__).parents[2])])
+    monkeypatch.setenv("PYTHONPATH", paths, prepend=os.pathsep)
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "" if way == "shared" else "1")
+
+
+def steps(folder):
+    """What the leader noted before each of its steps."""
+    return [json.loads(line) for line in (folder / "steps").read_text().splitlines()]
+
+
+def spent(budget, way):
+    """A job this small would never have to stack its planes between machines, or use its disk."""
+    wide = budget.wide and spent(budget.wide, way)
+    if "streamed" not in way:
+        budget = replace(budget, streams=0)
+    if "offloaded" in way:
+        on_disk = dict.fromkeys(["arrays", "kernels", "data", "stack", "snapshot"], 0)
+        budget = replace(budget, window=1 << 20, band_rows=7, roomy=False, **on_disk)
+    return replace(budget, wide=wide)
+
+
+def install(folder, way, damage=(), again=False, slow=0.0):
+    """The leader's entries are damaged after each of the steps in `damage`, once the last save is
+    committed, and only once unless `again`. Its planes each take `slow` seconds more."""
+    saving = []
+    around(MemoryNeeds, "budget")(lambda budget, *arguments: spent(budget(*arguments), way))
+
+    @around(Saving, "decide")
+    def _(decide, self, *arguments):
+        saving[:] = [self]
+        return decide(self, *arguments)
+
+    @around(Solver, "step")
+    def _(step, self, done, *arguments, **options):
+        workspace, struck = self._workspace, Path(folder, f"struck-{done}")
+        if workspace.mesh.rank == 0:
+            with open(Path(folder, "steps"), "a") as file:
+                facts = {"narrow": self.narrow, "convolves": workspace.operator.convolves}
+                print(json.dumps({"done": done, **facts}), file=file)
+            if done in damage and (again or not struck.exists()):
+                struck.touch()
+                saving[0].wait()
+                self.solves[0].entries.gradient_rows[0, 0, 0] ^= 1
+            if slow and not done:
+                around(workspace.operator, "convolve")(
+                    lambda convolve, *a, **k: time.sleep(slow) or convolve(*a, **k)
+                )
+        return step(self, done, *arguments, **options)

@@ -1,0 +1,84 @@
+"""Whole jobs through the cache: on shared memory, over sockets, and offloaded."""
+
+import json
+
+import pytest
+
+import nearhit
+from benchmarks.reuse.trials import Case, simulator_of
+from nearhit.errors import NearhitError
+from nearhit.lamino.simulation.scan_file import write_scan
+from nearhit.scans.volumes.drift import DRIFT_LIMIT, SAMPLE_DRIFT_LIMIT, measure_drift
+from tests.recon import hooks
+from tests.recon.jobs import TILT, read, simulate
+
+every_way = pytest.mark.parametrize("way", ["shared", "streamed", "offloaded"])
+
+
+def solve(folder, name, **options):
+    common = {"lamino_angle": TILT, "slices": 16, "iterations": 24, "nodes": 2, "no_checks": True}
+    return nearhit.reconstruct(folder / "scan.h5", out=folder / name, **common | options)
+
+
+def assert_on_course(run, exact):
+    for volume, expected in zip(run.volumes, exact.volumes, strict=True):
+        drift = measure_drift(read(volume), read(expected))
+        assert drift.whole < DRIFT_LIMIT / 2 and drift.sample < SAMPLE_DRIFT_LIMIT / 2, drift
+
+
+@every_way
+def test_damage_sends_a_job_back_to_its_save_on_either_side_of_widening(way, tmp_path, monkeypatch):
+    case = Case("tissue", 48, width=3, contrast=0.01, plate=1.25, dose=1e7)
+    write_scan(simulator := simulator_of(case), tmp_path / "scan.h5")
+    job = {"slices": simulator.slices, "rotation_axis": simulator.axis, "save_every": 5}
+    exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
+    hooks.use(monkeypatch, tmp_path, way, damage=(7, 13, 17))
+    run = solve(tmp_path, "cached.h5", **job)
+    assert run.resumed_from == [5, 10, 15]
+    assert all("did not match its checksum" in each.reason for each in run.recoveries)
+    assert all(step["narrow"] == (step["done"] < 10) for step in hooks.steps(tmp_path))
+    assert len(run.hits) == len(run.change) == 24
+    assert run.hits_local == "".join(run.hits).count("1")
+    assert_on_course(run, exact)
+
+
+def test_entries_that_are_always_damaged_stop_the_job(tmp_path, monkeypatch):
+    simulate(tmp_path / "scan.h5", size=32, slices=8)
+    hooks.use(monkeypatch, tmp_path, "shared", damage=(7,), again=True)
+    with pytest.raises(NearhitError, match="did not match its checksum"):
+        solve(tmp_path, "cached.h5", slices=8, save_every=5)
+
+
+@pytest.fixture(scope="module", params=["offset", "refilled"])
+def sweep(request, tmp_path_factory):
+    folder, axis = (
+        tmp_path_factory.mktemp("sweep"),
+        {"offset": 20.5, "refilled": 35.5}[request.param],
+    )
+    simulate(folder / "scan.h5", slices=16, axis=axis, sample_width=2.5)
+    job = {"rotation_axis": axis, "tv_weight": [1, 3]}
+    return request.param, folder, job, solve(folder, "exact.h5", no_cache=True, **job)
+
+
+@every_way
+def test_a_sweep_of_a_wide_sample_stays_on_course(sweep, way, tmp_path, monkeypatch):
+    kind, folder, job, exact = sweep
+    hooks.use(monkeypatch, tmp_path, way)
+    run = solve(folder, f"{way}.h5", **job)
+    assert_on_course(run, exact)
+    assert {step["convolves"] for step in hooks.steps(tmp_path)} == {kind != "offset"}
+    assert (len(hooks.steps(tmp_path)) > 24) == (kind == "refilled")
+    assert run.misfit == pytest.approx(exact.misfit, rel=0.02)
+    assert run.lookups + run.bypassed == 2 * len("".join(run.hits))  # without the rough solve's
+    assert run.near_misses == run.lookups - run.hits_local > 0
+
+
+def test_a_slow_node_shows_in_the_report_as_late_answers_and_idle_time(tmp_path, monkeypatch):
+    simulate(tmp_path / "scan.h5", size=64, slices=16)
+    exact = solve(tmp_path, "exact.h5", no_cache=True, iterations=50)
+    hooks.use(monkeypatch, tmp_path, "streamed", slow=0.03)
+    run = solve(tmp_path, "cached.h5", iterations=50, nodes=3, report=tmp_path / "run.json")
+    report = json.loads((tmp_path / "run.json").read_text())
+    assert exact.late_answers == 0 < report["late_answers"] < report["near_misses"]
+    assert 0.5 < report["idle"] < 1
+    assert_on_course(run, exact)
