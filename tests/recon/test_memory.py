@@ -3,11 +3,15 @@
 import json
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, suppress
 
 import numpy as np
+import psutil
 import pytest
 
 import nearhit
+from nearhit.cluster.launch import local
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.solver.survey import wide_grid
@@ -87,6 +91,35 @@ def test_the_least_memory_holds_the_largest_examination_of_a_small_job(tmp_path)
     needs = needs_of(simulate(tmp_path / "scan.h5", size=160, slices=SLICES, angles=256))
     report = solve(tmp_path, "volume.h5", memory=needs.least_memory, iterations=2)
     assert report.peak_memory + (53 << 20) < needs.least_memory  # the agent and the cache process
+
+
+@pytest.fixture(scope="module")
+def large(tmp_path_factory):
+    """So large that one more copy of a node's rows would show."""
+    path = tmp_path_factory.mktemp("large") / "scan.h5"
+    simulator = simulate(path, size=512, slices=128, angles=48)
+    geometry = make_geometry(simulator.angles, TILT, simulator.height, 512, slices=128)
+    return path, MemoryNeeds.of(geometry, 2, 1)
+
+
+@pytest.mark.parametrize("limit", ["least_memory", "iterating_memory", "memory"])
+def test_all_of_a_nodes_processes_stay_within_its_memory(large, limit, tmp_path):
+    scan, needs = large
+    job = {"lamino_angle": TILT, "slices": 128, "rotation_axis": 256, "no_checks": True}
+    job |= {"iterations": 4, "save_every": 2, "out": tmp_path / "volume.h5"}
+    cores, limit = os.sched_getaffinity(0), getattr(needs, limit)
+    with ExitStack() as stack, ThreadPoolExecutor(1) as pool:
+        os.sched_setaffinity(0, np.roll(sorted(cores), os.getpid())[:2].tolist())
+        stack.callback(os.sched_setaffinity, 0, cores)
+        cluster = stack.enter_context(local.private(tmp_path / "cluster", 2, limit))
+        run = pool.submit(nearhit.reconstruct, scan, cluster=cluster.spec, **job)
+        agents, others = [psutil.Process(node.pids.agent) for node in cluster.members()], 0
+        while not wait([run], 0.2).done:
+            for agent in agents:
+                with suppress(psutil.Error):
+                    sizes = [each.memory_info().rss for each in (agent, *agent.children(True))]
+                    others = max(others, sum(sizes) - max(sizes))
+    assert 0.5 * limit < run.result().peak_memory + others <= limit
 
 
 def test_a_backprojection_needs_no_room_for_a_solve(tmp_path):
