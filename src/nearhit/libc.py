@@ -10,6 +10,7 @@ HUGE_PAGE = 2 << 20
 _MFD_CLOEXEC = 1
 _MAP_FIXED = 0x10
 _MADV_POPULATE_WRITE, _MADV_COLLAPSE = 23, 25
+_M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
 _M_ARENA_MAX = -8
 _MAP_FAILED = c_void_p(-1).value
@@ -86,6 +87,12 @@ def limit_heaps(count: int) -> None:
     Each keeps some megabytes at its end even when it is empty, which `trim_heaps` can't free.
     """
     _libc.mallopt(_M_ARENA_MAX, count)
+
+
+def keep_freed_arrays() -> None:
+    """Or every iteration's messages land in fresh pages, which the kernel must first clear."""
+    _libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+    _libc.mallopt(_M_TRIM_THRESHOLD, 256 << 20)
 
 
 def trim_heaps() -> None:

@@ -155,7 +155,6 @@ class Planner:
         self._path.has_reused = False  # or a short step could pass for a restart, and end all reuse
         decision = self._policy.decide(self._path, iteration, travel, size, fit)
         reuse = decision.reuse
-        self._path.cautious = False  # this solver never restarts, whatever one step may look like
         if self.owners is not None and self._is_ordinary(decision):
             reuse = evened_hits(decision.load, self.owners) & ~decision.audited
             self._path.reused = reuse.copy()

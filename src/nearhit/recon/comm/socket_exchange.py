@@ -13,7 +13,7 @@ from numpy.typing import DTypeLike
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.exchange import Allocate, Spread, Work, in_groups
 from nearhit.recon.comm.mesh import Mesh, Tag
-from nearhit.recon.comm.trip import ANSWER, ROWS, Fail, Layout, Trip
+from nearhit.recon.comm.trip import ANSWER, ROWS, Layout, Trip
 from nearhit.recon.partition import length
 from nearhit.state.offload.pager import in_memory
 
@@ -26,12 +26,14 @@ _MESSAGE_BYTES = 128 << 10
 class SocketExchange:
     """The `Exchange` for workers that share no memory."""
 
-    def __init__(self, mesh: Mesh, pool: Executor, allocate: Allocate, fail: Fail) -> None:
-        self._mesh, self._pool, self._allocate, self._fail = mesh, pool, allocate, fail
+    def __init__(self, mesh: Mesh, pool: Executor, allocate: Allocate) -> None:
+        self._mesh, self._pool, self._allocate = mesh, pool, allocate
+        self.lateness = np.zeros(mesh.size)
+        """See `Trip`. It adds up until the caller clears it."""
         self.threads, self.spare = 1, 0
         """An owner's threads, and its bytes for more lanes. Set them alike on every node."""
         self._trips: dict[int, Trip] = {}
-        self._early: dict[int, list[tuple[str, int, np.ndarray]]] = {}
+        self._early: dict[int, list[tuple[int, str, int, np.ndarray]]] = {}
         self._lock = threading.Lock()
         mesh.on_message(ROWS, self._take)
         mesh.on_message(ANSWER, self._take)
@@ -62,7 +64,7 @@ class SocketExchange:
     ) -> Trip:
         """Collective, but it doesn't wait. The caller sends the trip's rows."""
         trip = Trip(
-            self._mesh, self._pool, self._fail, owners, source, work, target, answers, paced
+            self._mesh, self._pool, self.lateness, owners, source, work, target, answers, paced
         )
         with self._lock:
             self._trips = {call: each for call, each in self._trips.items() if not each.is_over}
@@ -104,13 +106,13 @@ class SocketExchange:
     def _own(self, owners: np.ndarray) -> list[int]:
         return list(np.flatnonzero(owners == self._mesh.rank).tolist())
 
-    def _take(self, _: int, tag: Tag, message: np.ndarray) -> None:
+    def _take(self, peer: int, tag: Tag, message: np.ndarray) -> None:
         kind, call, number = tag
         with self._lock:
             if not (trip := self._trips.get(call)):
-                self._early.setdefault(call, []).append((kind, number, message))
+                self._early.setdefault(call, []).append((peer, kind, number, message))
                 return
-        trip.take(kind, number, message)
+        trip.take(peer, kind, number, message)
 
 
 def at(numbers: np.ndarray, work: Work, layer: int, source: np.ndarray, target: np.ndarray) -> None:

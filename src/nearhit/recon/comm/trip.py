@@ -5,6 +5,7 @@ answers each layer as soon as it is done. Nothing is asked for, and nothing wait
 """
 
 import threading
+import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor, Future
 from typing import Any, NamedTuple
@@ -16,7 +17,6 @@ from nearhit.recon.comm.exchange import Work
 from nearhit.recon.comm.mesh import Mesh
 
 ROWS, ANSWER = "rows", "answer"
-Fail = Callable[[BaseException], None]
 _LOOK = 0.05
 _answering = threading.local()
 
@@ -37,14 +37,15 @@ class Trip:
     """Layer `i` goes to `owners[i]`, which works on its layers in order.
 
     This node's piece of its result lands in `answers[i]`. Without a `target` layout, results take
-    the place of their sources. If `paced`, a thread sends one result at a time.
+    the place of their sources. If `paced`, a thread sends one result at a time. An owner adds
+    to `lateness` how long after most nodes' rows each node's came.
     """
 
     def __init__(
         self,
         mesh: Mesh,
         pool: Executor,
-        fail: Fail,
+        lateness: np.ndarray,
         owners: np.ndarray,
         source: Layout,
         work: Work,
@@ -52,7 +53,7 @@ class Trip:
         answers: Sequence[np.ndarray],
         paced: bool = False,
     ) -> None:
-        self.call, self._fail = mesh.next_call(), fail
+        self.call = mesh.next_call()
         self.arrived = np.zeros(len(owners), bool)
         self._mesh, self._pool, self._work, self._paced = mesh, pool, work, paced
         self._source, self._target, self._answers = source, target, answers
@@ -65,6 +66,7 @@ class Trip:
         # Each node starts with its own neighbour, so that they don't all send to one node first.
         self._order = sorted(mesh.peers, key=lambda peer: (peer - mesh.rank) % mesh.size)
         self._awaited_rows, self._unworked = source.shape[0], len(self.own)
+        self._lateness, self._came = lateness, np.full(mesh.size, np.nan)
         self._changed = threading.Condition()
         self._error: BaseException | None = None
 
@@ -85,10 +87,10 @@ class Trip:
         for rows, block in blocks:
             for whole, layer in zip(self.sources, self.own, strict=True):
                 whole[first + rows.start : first + rows.stop] = block[layer]
-            self._count_rows(rows.stop - rows.start)
+            self._count_rows(self._mesh.rank, rows.stop - rows.start)
         return sent
 
-    def take(self, kind: str, number: int, message: np.ndarray) -> None:
+    def take(self, peer: int, kind: str, number: int, message: np.ndarray) -> None:
         """Takes in a peer's message. It doesn't block."""
         if kind == ANSWER:
             self._take_answer(number, message)
@@ -98,7 +100,7 @@ class Trip:
             rows = self.sources[:, start:stop]
             rows[...] = message[: rows.nbytes].view(rows.dtype).reshape(rows.shape)
             message = message[rows.nbytes :]
-            self._count_rows(stop - start)
+            self._count_rows(peer, stop - start)
 
     def wait(self, enough: Callable[[np.ndarray], Any] = np.all) -> None:
         """Until `enough` have `arrived`."""
@@ -115,11 +117,13 @@ class Trip:
         if self._error:
             raise self._error
 
-    def _count_rows(self, count: int) -> None:
+    def _count_rows(self, rank: int, count: int) -> None:
         with self._changed:
             self._awaited_rows -= count
-            if self._awaited_rows or not count:
+            self._came[rank] = time.monotonic()
+            if self._awaited_rows or not count or not self.own:
                 return
+        self._lateness += np.fmax(self._came - np.nanmedian(self._came), 0)
         for whole, layer in zip(self.sources, self.own, strict=True):
             self._pool.submit(self._answer, layer, whole)
 
@@ -136,7 +140,7 @@ class Trip:
             _answering.sent = sent if self._paced else ()
         except BaseException as error:
             self._error = error
-            self._fail(error)
+            mesh.fail(error)
             return
         with self._changed:
             self._unworked -= 1

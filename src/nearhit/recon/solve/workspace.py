@@ -16,7 +16,6 @@ from nearhit.recon.comm.exchange import Exchange
 from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.comm.shared_exchange import SharedExchange
 from nearhit.recon.comm.socket_exchange import SocketExchange
-from nearhit.recon.comm.trip import Fail
 from nearhit.recon.job.memory import Budget
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.partition import Partition, even_shares
@@ -37,9 +36,7 @@ class Workspace:
         mesh: Mesh,
         team: list[Member],
         scratch: Path,
-        fail: Fail,
     ) -> None:
-        """`fail` must end the mesh. It hears of errors that the calling thread may never see."""
         self.spec, self.budget, self.mesh, self.node = spec, budget, mesh, team[mesh.rank]
         self.geometry = geometry = spec.problem.geometry
         self.seed = xxhash.xxh3_64_intdigest(scratch.name.encode())
@@ -59,7 +56,7 @@ class Workspace:
         """They wait for the neighbours' rows."""
         self.pager = Pager(scratch, budget.arrays)
         self.timer = PhaseTimer()
-        self.exchange = self._choose_exchange(together, fail)
+        self.exchange = self._choose_exchange(together)
         self.is_streaming = isinstance(self.exchange, SocketExchange) and mesh.size > 1
         """Whether planes cross links, so that they are best sent as soon as they are made."""
         self.operator = Planes(geometry)
@@ -139,7 +136,7 @@ class Workspace:
         if isinstance(self.exchange, SocketExchange):
             self.exchange.spare = budget.streams
 
-    def _choose_exchange(self, together: bool, fail: Fail) -> Exchange:
+    def _choose_exchange(self, together: bool) -> Exchange:
         """Shared pages belong to no one node, so nodes that have a limit share none."""
         mesh = self.mesh
         willing = (
@@ -148,7 +145,7 @@ class Workspace:
         shared = SharedExchange(mesh, self.pool)
         if mesh.allreduce(np.array([int(willing)]))[0] == mesh.size and shared.start():
             return shared
-        return SocketExchange(mesh, self.pool, self._table, fail)
+        return SocketExchange(mesh, self.pool, self._table)
 
     def _table(self, name: str, shape: tuple[int, ...], dtype: DTypeLike) -> np.ndarray:
         own = {"kernels": self.budget.kernels, "notes": 1 << 62}.get(name)

@@ -18,7 +18,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.lamino.solver.state import NARROW
-from nearhit.libc import return_freed_arrays
+from nearhit.libc import keep_freed_arrays, return_freed_arrays
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
 from nearhit.recon.job.findings import Findings
@@ -36,6 +36,7 @@ from nearhit.recon.start.refill import Refill
 from nearhit.recon.worker.examination import Examination
 from nearhit.recon.worker.file_stalls import FileStalls
 from nearhit.recon.worker.finishing import Finishing
+from nearhit.recon.worker.pace import Pace
 from nearhit.recon.worker.previews import Previews
 from nearhit.recon.worker.saving import CONSTANT, Order, Saving
 from nearhit.recon.worker.standstill import Standstill
@@ -84,9 +85,11 @@ class Epoch:
 
     def run(self) -> None:
         """Returns once the job is done or suspended. Raises if the epoch ends first."""
-        began = time.perf_counter()
+        began, self._mesh.on_failure = time.perf_counter(), self._fail
         if self._node.memory:
             return_freed_arrays()
+        else:
+            keep_freed_arrays()
         for task in (self._watch, self._beat) if self._leads else (self._watch,):
             threading.Thread(target=task, name=task.__name__.lstrip("_"), daemon=True).start()
         with ExitStack() as stack:
@@ -101,7 +104,7 @@ class Epoch:
             scratch = Path(self._node.data_dir) / "scratch" / self._job
             budget = agree_on_budget(self._cluster, self._job, self._spec, self._team.members, mesh)
             self._workspace = workspace = Workspace(
-                self._spec, budget, mesh, self._team.members, scratch, self._fail
+                self._spec, budget, mesh, self._team.members, scratch
             )
             stack.callback(workspace.close)
             workspace.timer.seconds["examine"] = examining
@@ -122,6 +125,7 @@ class Epoch:
                 problem.iterations,
                 self._orders.settings.save_every,
                 sum(tile.nbytes for tile in self._tiles(Order.STATE).values()),
+                bool(self._spec.gathered),
             )
             stack.enter_context(touch_state(workspace, self._solver))
             self._started = True
@@ -180,6 +184,8 @@ class Epoch:
             steps: list[Callable[[], Any]] = [workspace.make_kernels, load]
             with workspace.timer.timed("load"):
                 _, manifest = parallel_map(call, steps, 2 if workspace.budget.roomy else None)
+            if self._leads:
+                self._findings.samples.get()  # it is kept, so that the end needs no registry
             self._tally = msgspec.msgpack.decode(manifest.meta, type=Tally)
             self._progress.iteration = manifest.iteration
         else:
@@ -196,6 +202,7 @@ class Epoch:
         self._progress.state = "solving"
         at_start, solver = msgspec.msgpack.encode(tally), self._solver
         idleness = Idleness(workspace.node.cores)
+        pace = Pace(workspace, self._team, self._saving)
         while iteration < (last := self._spec.problem.iterations + tally.discarded):
             iteration, began = iteration + 1, time.perf_counter()
             self._progress.iterations = self._saving.iterations = last
@@ -204,12 +211,13 @@ class Epoch:
             stop = self._leads and self._orders.suspend and iteration < last
             with workspace.timer.timed("agree"):
                 order = self._saving.decide(iteration, stop) if self._leads else Order.NONE
-            sums, agreed = solver.agree(mine, [order, stop])
+            sums, agreed = solver.agree(mine, [order, stop, *pace.measure()])
             if not np.isfinite(sums).all():
                 raise NearhitError(f"the volume stopped being finite in iteration {iteration}")
             tally.change.append(math.sqrt(sums[0].change / sums[0].size) if sums[0].size else 0.0)
             solver.check_step(iteration, sums, tally)
             tally.iteration_seconds.append(time.perf_counter() - began)
+            pace.judge(agreed[2:], tally.iteration_seconds[-1], last - iteration)
             self._progress.iteration, self._progress.hit_rate = iteration, solver.hit_rate
             if (order := Order(int(agreed[0]))) == Order.DATA:
                 self._save(0, order, at_start)

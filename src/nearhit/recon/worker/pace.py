@@ -1,0 +1,50 @@
+"""Measuring who holds each iteration up, and having the team go on without a lasting straggler."""
+
+import numpy as np
+
+from nearhit.recon.comm.socket_exchange import SocketExchange
+from nearhit.recon.solve.workspace import Workspace
+from nearhit.recon.worker.saving import Saving
+from nearhit.recon.worker.stragglers import Stragglers
+from nearhit.recon.worker.team import Team
+
+_STEP = ("descend", "tv", "forward")
+"""The phases in which a node waits for no other."""
+
+
+class Pace:
+    """Only between machines, since nodes that share one are slow together."""
+
+    def __init__(self, workspace: Workspace, team: Team, saving: Saving) -> None:
+        self._workspace, self._saving = workspace, saving
+        self._is_apart = len({member.host for member in team.members}) > 1
+        self._stragglers = Stragglers(len(team.left_out))
+        self._stepping, self._sent = self._seconds_stepping(), workspace.mesh.bytes_sent
+
+    def measure(self) -> np.ndarray:
+        """This node's share of the iteration's sum."""
+        mesh, exchange = self._workspace.mesh, self._workspace.exchange
+        if not (self._is_apart and isinstance(exchange, SocketExchange)):
+            return np.zeros(0)
+        figures = np.zeros((3, mesh.size))
+        figures[0], exchange.lateness[:] = exchange.lateness / mesh.size, 0
+        now = self._seconds_stepping(), mesh.bytes_sent
+        figures[1:, mesh.rank] = now[0] - self._stepping, now[1] - self._sent
+        self._stepping, self._sent = now
+        return figures.ravel()
+
+    def judge(self, total: np.ndarray, seconds: float, left: int) -> None:
+        """Take in that sum, for an iteration of these `seconds` after which `left` are to come."""
+        mesh = self._workspace.mesh
+        if mesh.rank or not len(total):
+            return
+        lateness, stepping, sent = total.reshape(3, -1)
+        if found := self._stragglers.judge(seconds, lateness, stepping, left):
+            name, cause = mesh.names[found.rank], "link" if found.has_slow_link else "work"
+            delay = f"{found.delay:.1f} s"
+            reason = f"node {name} was left behind: its {cause} delayed each iteration by {delay}"
+            rate = sent[found.rank] / seconds if found.has_slow_link else np.inf
+            self._saving.regroup(name, reason, rate)
+
+    def _seconds_stepping(self) -> float:
+        return sum(self._workspace.timer.seconds.get(phase, 0.0) for phase in _STEP)

@@ -1,0 +1,69 @@
+"""Deciding when to leave a slow node behind. It reads no clock. See journal/slow-machines.md.
+
+Every iteration waits for the last node's rows, and going on without a node costs a save and a cold
+start. So a node is dropped only once it has cost a good part of that, and is set to cost more.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+_LEAST_NODES = 3
+_LEAST_ITERATIONS = 3
+_LEAST_SHARE = 0.2
+"""Of an iteration: a shorter delay is not held against a node."""
+_REGROUPING, _REGROUPING_SECONDS = 20, 2.0
+"""What going on without a node costs: this many usual iterations, and these seconds."""
+_PATIENCE = 0.25
+"""The share of that cost which a node must have caused. It doubles with each node left out."""
+_MARGIN = 1.2
+_USUAL = 1.4
+"""Times the quickest iteration."""
+_SLOW_CORES = 1.5
+"""A node whose step takes this many times the median's is short of cores, not of a link."""
+
+
+class Straggler(NamedTuple):
+    rank: int
+    delay: float
+    """The seconds that it adds to an iteration."""
+    has_slow_link: bool
+
+
+class Stragglers:
+    """The leader's view of one epoch, before which `left_out` nodes had been dropped."""
+
+    def __init__(self, left_out: int) -> None:
+        self._patience = _PATIENCE * 2**left_out
+        self._suspect, self._delays = -1, list[float]()
+        self._quickest = np.inf
+
+    def judge(
+        self, seconds: float, lateness: np.ndarray, stepping: np.ndarray, left: int
+    ) -> Straggler | None:
+        """Take in an iteration of these `seconds`, after which `left` are still to do.
+
+        For each node, `lateness` is how long after the others' its rows reached their owners, and
+        `stepping` is how long its own step took.
+        """
+        self._quickest = min(self._quickest, seconds)
+        nodes, last = len(lateness), int(lateness.argmax())
+        if nodes < _LEAST_NODES:
+            return None
+        # Its two neighbours wait for its halos, so they are no measure of the others.
+        others = np.delete(lateness, [n for n in range(last - 1, last + 2) if 0 <= n < nodes])
+        delay = float(lateness[last] - (others.max() if len(others) else lateness.min()))
+        if last != self._suspect or delay < _LEAST_SHARE * seconds:
+            self._suspect, self._delays = last, []
+        if delay < _LEAST_SHARE * seconds:
+            return None
+        # A slow node's answers are late too, which shows only beside the quicker iterations.
+        usual = min(max(seconds - delay, 0.1 * seconds), _USUAL * self._quickest)
+        self._delays.append(seconds - usual)
+        lasting = min(self._delays[-_LEAST_ITERATIONS:])
+        cost = _REGROUPING * usual + _REGROUPING_SECONDS
+        if len(self._delays) < _LEAST_ITERATIONS or sum(self._delays) < self._patience * cost:
+            return None
+        if left * (lasting - usual / (nodes - 1)) < _MARGIN * cost:
+            return None
+        return Straggler(last, lasting, stepping[last] < _SLOW_CORES * np.median(stepping))

@@ -1,0 +1,57 @@
+"""When a slow node is left behind."""
+
+import numpy as np
+import pytest
+
+from nearhit.recon.worker.stragglers import Stragglers
+
+NODES, USUAL, ITERATIONS = 16, 0.7, 80
+
+
+def first_dropped(delay_of, left_out=0, slow_cores=True, nodes=NODES):
+    """The iteration and the straggler, where `delay_of(iteration)` gives a rank and its delay."""
+    judge, random = Stragglers(left_out), np.random.default_rng(0)
+    for iteration in range(ITERATIONS):
+        rank, delay = delay_of(iteration)
+        lateness, stepping = random.uniform(0, 0.1, nodes), np.full(nodes, 0.4)
+        lateness[rank] += delay
+        lateness[[n for n in (rank - 1, rank + 1) if 0 <= n < nodes]] += delay / 2
+        stepping[rank] += delay * slow_cores
+        seconds = USUAL + lateness.max()
+        if found := judge.judge(seconds, lateness, stepping, ITERATIONS - iteration - 1):
+            return iteration, found
+    return None
+
+
+@pytest.mark.parametrize("slow_cores", [True, False])
+@pytest.mark.parametrize("rank", [0, 7, 15])
+def test_a_lasting_straggler_is_named_within_a_few_iterations(rank, slow_cores):
+    iteration, found = first_dropped(lambda n: (rank, 1.5 * (n >= 20)), slow_cores=slow_cores)
+    assert 22 <= iteration <= 24
+    assert (found.rank, found.has_slow_link) == (rank, not slow_cores)
+    assert found.delay == pytest.approx(1.5, abs=0.2)
+
+
+@pytest.mark.parametrize(
+    "delay_of",
+    [
+        lambda n: (3, 0),
+        lambda n: (3, 20 * (n == 20)),
+        lambda n: (3, 1.5 * (n % 10 < 2)),
+        lambda n: (n // 2 * 5 % NODES, 1.5),
+        lambda n: (3, 0.2),
+        lambda n: (3, 1.5 * (n >= 70)),
+    ],
+    ids=["none", "one pause", "passes", "moves", "slight", "near the end"],
+)
+def test_slowness_that_would_not_repay_it_drops_nobody(delay_of):
+    assert first_dropped(delay_of) is None
+
+
+def test_each_further_node_needs_more_evidence():
+    when = [first_dropped(lambda n: (3, 1.5), left_out)[0] for left_out in range(3)]
+    assert when[0] < when[1] < when[2]
+
+
+def test_one_of_two_nodes_is_never_dropped():
+    assert first_dropped(lambda n: (1, 5), nodes=2) is None
