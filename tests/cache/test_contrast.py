@@ -52,3 +52,9 @@ def test_a_noisy_plate_keeps_its_faint_features_with_room_to_spare():
     case = Case("chip", width=3, contrast=0.05, plate=1.25, seed=914)
     for outcome in every_way(case):
         assert outcome.contrast < 0.02 and outcome.sample_drift < 0.002, outcome
+
+
+def test_the_strong_tv_of_a_very_noisy_scan_gets_a_wide_state():
+    case = Case("tissue", width=3, contrast=0.1, plate=1.25, dose=100, seed=69)
+    outcome, _, narrow = Trial(case).in_recon()
+    assert outcome.on_course and not narrow, outcome

@@ -29,11 +29,13 @@ class Solver:
     """
 
     def __init__(self, workspace: Workspace, narrow: bool | None = None) -> None:
-        """By default the state has the width that the workspace's budget is for."""
+        """By default the state has the width that the budget is for, if the scan bears it."""
         w, problem = workspace, workspace.spec.problem
         self._workspace, self._shape = w, (length(w.rows), w.geometry.nz, w.geometry.n)
         self._weights: Sequence[float] = () if problem.direct else problem.tv_weights
-        self.narrow = w.budget.wide is not None if narrow is None else narrow
+        if narrow is None:
+            narrow = bool(w.budget.wide) and not widths.is_too_noisy(w.spec.survey, self._weights)
+        self.narrow = narrow
         if not self.narrow:
             w.widen()
         self.data_term = w.pager.array("data", self._shape, np.float32, w.budget.data)
