@@ -77,7 +77,7 @@ def plan(
     print(f"On each of {nodes} nodes with {cores} cores:")
     for _, size, label in rows:
         print(f"  {label:26}{size_text(size):>10}")
-    if min(threads := budget.threads[:3]) < cores:
+    if min(threads := (budget.threads.setup, budget.threads.planes, budget.threads.rows)) < cores:
         print(
             "Within this limit, the set-up uses {} cores, planes {} and rows {}.".format(*threads)
         )
