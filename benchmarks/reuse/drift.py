@@ -95,7 +95,8 @@ def measure(case: Case) -> list[tuple[str, Outcome]]:
     for route in ROUTES:
         with latest_answers() if route == "latest answers" else nullcontext():
             outcome, tally, narrow = trial.in_recon(streamed=route != "stacked")
-        found.append((note_on(case, narrow, tally.late_answers / max(tally.lookups, 1)), outcome))
+        late = tally.late_answers / max(tally.lookups, 1)
+        found.append((note_on(case, trial.survey, not narrow, late), outcome))
     return found
 
 

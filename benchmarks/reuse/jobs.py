@@ -15,6 +15,7 @@ import h5py
 import numpy as np
 
 from benchmarks.reuse.trials import Case, Outcome, drifts, note_on, simulator_of
+from benchmarks.truth import Case as PreparedScan
 from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation.scan import Simulator
@@ -30,7 +31,7 @@ _NODES = {"between machines": 4}  # for several boundaries, and owners to even o
 def through_recon(case: Case, ways: tuple[str, ...] = WAYS) -> list[tuple[str, Outcome]]:
     """For each way, a `note_on` the run, and the outcome."""
     simulator = simulator_of(case)
-    phantom, found = simulator.phantom, []
+    phantom, survey, found = simulator.phantom, PreparedScan(simulator, None).survey, []
     true_contrasts = phantom.contrasts(simulator.truth())
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
@@ -38,10 +39,8 @@ def through_recon(case: Case, ways: tuple[str, ...] = WAYS) -> list[tuple[str, O
         exact, _ = _recon(case, simulator, folder, "exact")
         for way in ways:
             volume, report = _recon(case, simulator, folder, way)
-            is_narrow = (
-                starts_narrow(DEFAULT_TOLERANCE, [case.tv]) and "widen" not in report["phases"]
-            )
-            note = note_on(case, is_narrow, report["late_answers"] / max(report["lookups"], 1))
+            late = report["late_answers"] / max(report["lookups"], 1)
+            note = note_on(case, survey, "widen" in report["phases"], late)
             hits = "".join(report["hits"])
             measures = drifts(volume, exact, phantom, true_contrasts)
             seconds = sum(report["iteration_seconds"])
@@ -65,7 +64,10 @@ def _recon(case: Case, simulator: Simulator, folder: Path, way: str) -> tuple[np
     if way == "offloaded":
         shape = simulator.angles, case.tilt, simulator.height, case.size
         grid = wide_grid(case.size, case.tilt) if case.width else None
-        needs = MemoryNeeds.of(make_geometry(*shape, slices=simulator.slices, grid=grid), nodes, 1)
+        geometry = make_geometry(*shape, slices=simulator.slices, grid=grid)
+        needs = MemoryNeeds.of(
+            geometry, nodes, 1, narrow=starts_narrow(DEFAULT_TOLERANCE, [case.tv])
+        )
         limits = range(needs.least_memory + needs.state // 2, needs.least_memory - 1, -(1 << 16))
         options["memory"] = next(limit for limit in limits if needs.budget(limit, "").window)
     words = [f"--{name}={value}" for name, value in options.items()]

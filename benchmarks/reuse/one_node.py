@@ -3,6 +3,7 @@
 import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
+from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
@@ -30,7 +31,7 @@ def on_mesh(
     """Collective. This node's solver, given the whole data term."""
     spec = SimpleNamespace(problem=problem, survey=survey, tiles=tile_count(problem.geometry))
     with tempfile.TemporaryDirectory() as folder:
-        workspace = Workspace(spec, budget, mesh, [node], folder / "job")
+        workspace = Workspace(spec, budget, mesh, team, Path(folder) / "job")
         with closing(workspace):
             solver = Solver(workspace)
             solver.data_term[...] = data_term[workspace.rows]

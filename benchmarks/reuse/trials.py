@@ -21,7 +21,7 @@ from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.solver import serial, survey
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.job.spec import Problem
-from nearhit.recon.job.widths import starts_narrow
+from nearhit.recon.job.widths import is_too_noisy, starts_narrow
 from nearhit.scans.volumes.drift import (
     CONTRAST_LIMIT,
     DRIFT_LIMIT,
@@ -224,10 +224,10 @@ def drifts(
     return drift.whole, drift.sample, float(change.max(initial=0))
 
 
-def note_on(case: Case, ended_narrow: bool, late: float) -> str:
+def note_on(case: Case, found: survey.Survey, widened: bool, late: float) -> str:
     """The width of a solve's state, and the share of its lookups that were answered late."""
-    wide = "widened" if starts_narrow(DEFAULT_TOLERANCE, [case.tv]) else "wide"
-    return f"{'narrow' if ended_narrow else wide:7} {late:3.0%} late"
+    narrow = starts_narrow(DEFAULT_TOLERANCE, [case.tv]) and not is_too_noisy(found, [case.tv])
+    return f"{'wide' if not narrow else 'widened' if widened else 'narrow':7} {late:3.0%} late"
 
 
 def on_each_core(work: Callable[[Any], Result], items: Iterable[Any]) -> Iterator[Result]:

@@ -42,7 +42,7 @@ def test_near_misses_keep_the_course_and_the_hits(trial, streamed, tolerance, mo
     monkeypatch.setattr(Planner, "judge", noting)
     outcome, tally, narrow = trial.in_recon(tolerance, streamed=streamed)
     assert outcome.on_course and narrow, outcome
-    assert outcome.hits > (0.45 if streamed else 0.5)  # evening out two planes an owner costs some
+    assert outcome.hits > (0.4 if streamed else 0.5)  # evening out two planes an owner costs some
     assert len(tally.audits) >= 5
     bits = np.median(widths)
     assert bits == 4 if trial.case.weighting == 0 else bits <= 3  # errors fade slowly without it

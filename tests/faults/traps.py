@@ -237,7 +237,8 @@ def _act_large(groups, offload, queued):
             if not offload:
                 return budget(self, *arguments)
             room = self.memory if offload == "volumes" else 0
-            threads, sizes = module.Threads(*[self.cores] * 4), {"stack": room, "streams": room}
+            threads = module.Threads(*[self.cores] * len(module.Threads._fields))
+            sizes = {"stack": room, "streams": room}
             wide = self.wide and self.wide.budget(*arguments)
             return module.Budget(threads, 0, self.plane, 3, kernels=0, data=0, wide=wide, **sizes)
 

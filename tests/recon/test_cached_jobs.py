@@ -1,6 +1,7 @@
 """Whole jobs through the cache: on shared memory, over sockets, and offloaded."""
 
 import json
+from types import SimpleNamespace
 
 import pytest
 
@@ -8,6 +9,7 @@ import nearhit
 from benchmarks.reuse.trials import Case, simulator_of
 from nearhit.errors import NearhitError
 from nearhit.lamino.simulation.scan_file import write_scan
+from nearhit.recon.solve import idleness
 from nearhit.scans.volumes.drift import DRIFT_LIMIT, SAMPLE_DRIFT_LIMIT, measure_drift
 from tests.recon import hooks
 from tests.recon.jobs import TILT, read, simulate
@@ -80,5 +82,16 @@ def test_a_slow_node_shows_in_the_report_as_late_answers_and_idle_time(tmp_path,
     run = solve(tmp_path, "cached.h5", iterations=50, nodes=3, report=tmp_path / "run.json")
     report = json.loads((tmp_path / "run.json").read_text())
     assert exact.late_answers == 0 < report["late_answers"] < report["near_misses"]
-    assert 0.5 < report["idle"] < 1
+    assert 0 <= report["idle"] < 1  # none, if other programs took what the job left
     assert_on_course(run, exact)
+
+
+@pytest.mark.parametrize(("own", "idle", "unused"), [(10, 300, 30), (10, 5, 5), (41, 300, 0)])
+def test_idle_time_is_what_nobody_used_of_a_nodes_cores(own, idle, unused, monkeypatch):
+    now = SimpleNamespace(wall=7, own=7, idle=7, iowait=7)
+    clock = SimpleNamespace(monotonic=lambda: now.wall, process_time=lambda: now.own)
+    monkeypatch.setattr(idleness, "time", clock)
+    monkeypatch.setattr(idleness.psutil, "cpu_times", lambda: now)
+    counter = idleness.Idleness(4)
+    now = SimpleNamespace(wall=17, own=7 + own, idle=6 + idle, iowait=8)
+    assert counter.seconds() == (unused, 40)

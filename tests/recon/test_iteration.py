@@ -18,7 +18,6 @@ from nearhit.lamino.operators.planes import Planes, from_pieces
 from nearhit.recon.comm.mesh import MeshBroken
 from nearhit.recon.comm.trip import ANSWER
 from nearhit.recon.solve import node_rows, solves
-from nearhit.recon.solve.misses import NearMisses
 from tests.recon.jobs import distance
 from tests.recon.team import WAYS, on_team
 
@@ -127,7 +126,7 @@ def test_by_the_true_planes_no_hit_or_late_answer_is_outside_the_tolerance(
     trial, tolerance = trial_of(USUAL), 0.004
     monkeypatch.setattr(planner, "_MARGIN", 10.0 if wrongly else planner._MARGIN)
     g, late = trial.geometry, np.zeros((31, trial.geometry.planes), bool)
-    inputs, results = np.zeros((31, g.n, g.nz, g.n), np.float32), NearMisses.results
+    inputs = np.zeros((31, g.n, g.nz, g.n), np.float32)
 
     def note(solver, iteration):
         inputs[iteration, solver._workspace.rows] = solver.states[0].ahead(slice(None))
