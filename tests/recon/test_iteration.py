@@ -122,7 +122,7 @@ def test_a_step_that_is_too_long_is_shortened_as_in_the_exact_solve(way, monkeyp
 def test_by_the_true_planes_no_hit_or_late_answer_is_outside_the_tolerance(
     way, wrongly, monkeypatch
 ):
-    """So fine a tolerance is the tightest gate. The volume shows that catch-ups are added."""
+    """So fine a tolerance is the tightest gate."""
     trial, tolerance = trial_of(USUAL), 0.004
     monkeypatch.setattr(planner, "_MARGIN", 10.0 if wrongly else planner._MARGIN)
     g, late = trial.geometry, np.zeros((31, trial.geometry.planes), bool)
@@ -144,6 +144,7 @@ def test_by_the_true_planes_no_hit_or_late_answer_is_outside_the_tolerance(
         entries = np.where(hit[:, None], entries, planes)
     assert 0.5 * tolerance < worst <= tolerance
     assert late.sum() == tally.late_answers
+    assert tally.near_misses == tally.lookups - tally.hits_local  # every catch-up was computed
     assert distance(volumes[0], exact(trial)) < 0.005
 
 
