@@ -18,7 +18,6 @@ from nearhit.lamino.operators.planes import Planes, from_pieces
 from nearhit.recon.comm.mesh import MeshBroken
 from nearhit.recon.comm.trip import ANSWER
 from nearhit.recon.solve import node_rows, solves
-from nearhit.recon.solve.misses import NearMisses
 from tests.recon.jobs import distance
 from tests.recon.team import WAYS, on_team
 
@@ -123,11 +122,11 @@ def test_a_step_that_is_too_long_is_shortened_as_in_the_exact_solve(way, monkeyp
 def test_by_the_true_planes_no_hit_or_late_answer_is_outside_the_tolerance(
     way, wrongly, monkeypatch
 ):
-    """So fine a tolerance is the tightest gate. The volume shows that catch-ups are added."""
+    """So fine a tolerance is the tightest gate."""
     trial, tolerance = trial_of(USUAL), 0.004
     monkeypatch.setattr(planner, "_MARGIN", 10.0 if wrongly else planner._MARGIN)
     g, late = trial.geometry, np.zeros((31, trial.geometry.planes), bool)
-    inputs, results = np.zeros((31, g.n, g.nz, g.n), np.float32), NearMisses.results
+    inputs = np.zeros((31, g.n, g.nz, g.n), np.float32)
 
     def note(solver, iteration):
         inputs[iteration, solver._workspace.rows] = solver.states[0].ahead(slice(None))
@@ -145,6 +144,7 @@ def test_by_the_true_planes_no_hit_or_late_answer_is_outside_the_tolerance(
         entries = np.where(hit[:, None], entries, planes)
     assert 0.5 * tolerance < worst <= tolerance
     assert late.sum() == tally.late_answers
+    assert tally.near_misses == tally.lookups - tally.hits_local  # every catch-up was computed
     assert distance(volumes[0], exact(trial)) < 0.005
 
 
