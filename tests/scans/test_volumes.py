@@ -260,3 +260,25 @@ def test_only_the_latest_epoch_publishes_and_only_once(spec):
     staging.publish(new)
     assert not staging.begin(replace(new, epoch=3), spec)
     np.testing.assert_array_equal(read_independently(spec)[0], 2 * VOLUME)
+
+
+@pytest.mark.parametrize("refused", [False, True])
+def test_whole_pages_go_past_the_page_cache_where_they_can(spec, monkeypatch, refused):
+    volume, real, direct = np.random.default_rng(2).random((3, 384, 128), "f4"), os.open, []
+
+    def opening(path, flags, *more, **named):
+        if flags & os.O_DIRECT:
+            direct.append(path)
+            if refused:
+                failing(errno.EINVAL)()
+        return real(path, flags, *more, **named)
+
+    monkeypatch.setattr(writing, "_DIRECT_FROM", 0)
+    monkeypatch.setattr(os, "open", opening)
+    draft = begin(spec := replace(spec, shape=volume.shape))
+    for start, stop in pairwise([0, 128, 131, 384]):
+        write_rows(draft, start, volume[:, start:stop].swapaxes(0, 1))
+    writing.finish(draft)
+    assert 0 < len(direct) <= (1 if refused else 3)
+    with writing.open_volume(spec.path) as written:
+        np.testing.assert_array_equal(written.read(), volume)

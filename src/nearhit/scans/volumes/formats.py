@@ -80,6 +80,7 @@ def _tiff(spec: VolumeSpec, volume: Path, run: str) -> int:
         resolution=(1 / size, 1 / size) if size else None,
         metadata=metadata,
         returnoffset=True,
+        align=4096,
     )
     assert placed is not None
     offset, length = placed

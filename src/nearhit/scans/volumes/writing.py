@@ -1,8 +1,11 @@
 """Writing the voxels of a draft, from any number of processes and in any order."""
 
+import errno
+import math
 import os
+import threading
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
@@ -20,6 +23,12 @@ from nearhit.scans.volumes.spec import VolumeSpec, format_for
 from nearhit.scans.volumes.staging import Draft, explained
 
 __all__ = ["Block", "Volume", "VolumeSpec", "Writer", "finish", "format_for", "open_volume"]
+
+_PAGE = 4096
+_LONG_WRITE = 64 << 10
+"""Shorter ones are left to the page cache, which joins them."""
+_DIRECT_FROM = 256 << 20
+"""Bytes of a volume. A smaller one is as quickly written through the page cache."""
 
 
 class Block(NamedTuple):
@@ -52,6 +61,11 @@ class Writer:
             layout = draft.layout()
         self._spec, self._offset, self._levels = layout.spec, layout.offset, _levels(layout.spec)
         self._slab = range(*layout.spec.slab or layout.spec.shape[:1])
+        # Writes of both kinds wait for each other, so nearly all must be able to go direct.
+        lines_fit = 4 * layout.spec.shape[2] % 512 == 0 and layout.offset % _PAGE == 0
+        self._direct = lines_fit and 4 * math.prod(layout.spec.shape) >= _DIRECT_FROM
+        self._one_file = threading.Lock() if layout.spec.format == "h5" else nullcontext()
+        """Threads that write one file through the page cache would only spin on its lock."""
 
     def write(self, block: Block) -> None:
         y0, z0, values, scales = block
@@ -59,7 +73,7 @@ class Writer:
         inside = 0 <= y0 <= height - rows and self._slab.start <= z0 <= self._slab.stop - count
         if not inside or values.shape[2] != width:
             raise ValueError(f"{values.shape} at y = {y0}, z = {z0} don't fit {self._spec.shape}")
-        voxels = np.empty((count, rows, width), "<f4").swapaxes(0, 1)
+        voxels = _aligned((count, rows, width)).swapaxes(0, 1)
         if scales is None:
             voxels[...] = values
         else:
@@ -92,11 +106,33 @@ class Writer:
         return slice_file(self._volume, self._spec.format, z, level), self._offset
 
     def _write_level(self, level: int, rows: pyramid.Rows) -> None:
-        _, count, width = rows.values.shape
-        for z in range(count):
-            path, offset = self._place(level, rows.z0 + z)
-            with _opened(path) as file:
-                _write_at(file, rows.values[:, z], offset + 4 * rows.y0 * width)
+        strips, height = rows.values.swapaxes(0, 1), self._levels[level][1]
+        is_one_run = self._spec.format == "h5" and len(rows.values) == height
+        for z, strip in enumerate([strips] if is_one_run else strips, rows.z0):
+            path, offset = self._place(level, z)
+            offset += 4 * rows.y0 * strip.shape[-1]
+            if not (level == 0 and self._write_direct(path, strip, offset)):
+                self._write_through_cache(path, strip, offset)
+
+    def _write_direct(self, path: Path, strip: np.ndarray, offset: int) -> bool:
+        """False if it can't be. It takes a fifth of the processor time, and no fresh memory."""
+        if not self._direct or strip.nbytes < _LONG_WRITE or (offset | strip.nbytes) % _PAGE:
+            return False
+        try:
+            with _opened(path, os.O_DIRECT) as file:
+                _write_at(file, strip, offset)
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+            self._direct = False
+        return self._direct
+
+    def _write_through_cache(self, path: Path, strip: np.ndarray, offset: int) -> None:
+        with _opened(path) as file:
+            with self._one_file:
+                _write_at(file, strip, offset)
+            if strip.nbytes >= _LONG_WRITE:  # starts the write-back, so that the disk works too
+                os.posix_fadvise(file, offset, strip.nbytes, os.POSIX_FADV_DONTNEED)
 
     def complete(self) -> None:
         """Raise unless all rows are committed, and make those of a pyramid that no writer could."""
@@ -139,10 +175,15 @@ def finish(draft: Draft) -> None:
     staging.abandon(draft.spec, draft.run)
 
 
+def _aligned(shape: tuple[int, ...]) -> np.ndarray:
+    memory = np.empty(4 * math.prod(shape) + _PAGE, np.uint8)
+    return memory[-memory.ctypes.data % _PAGE :][: 4 * math.prod(shape)].view("<f4").reshape(shape)
+
+
 @contextmanager
-def _opened(path: Path) -> Iterator[int]:
+def _opened(path: Path, flags: int = 0) -> Iterator[int]:
     """Write-only, because a network file system may send back whole pages that it has read."""
-    file = os.open(path, os.O_WRONLY)
+    file = os.open(path, os.O_WRONLY | flags)
     try:
         yield file
     finally:
