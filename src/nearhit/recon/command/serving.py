@@ -15,6 +15,7 @@ from nearhit.recon.job.spec import JobSpec
 from nearhit.scans.scan import Scan
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.staging import Draft
+from nearhit.wire import WireError
 from nearhit.wire.connection import Connection
 
 
@@ -39,6 +40,10 @@ class Relay:
                 content = self._serve(request, link.receive_bytes())
             except NearhitError as error:
                 link.send(asked.Answer(str(error)))
+            except WireError:
+                raise
+            except Exception as error:  # or the node would ask again for an hour
+                link.send(asked.Answer(f"the command failed to serve a node: {error!r}"))
             else:
                 link.send(asked.Answer(), content)
 
