@@ -1,12 +1,18 @@
 """What travels between a command and the nodes that can't see its files."""
 
+import numpy as np
+import pytest
 from hypothesis import given
 from hypothesis.extra import numpy as arrays
 from hypothesis.strategies import sampled_from
 
+from nearhit import NearhitError
+from nearhit.recon.job.commands import Reply
+from nearhit.recon.job.fetched_frames import FetchedFrames
 from nearhit.recon.job.packing import pack, unpack
 from nearhit.scans import open_scan
 from nearhit.scans.source import ScanSource
+from tests.recon.jobs import wait_for
 
 DTYPES = sampled_from(["u1", "i1", "u2", "i2", "u4", "i4", "i8", "f2", "f4", "f8"])
 
@@ -26,3 +32,37 @@ def test_frames_travel_in_fewer_bytes(scan):
     with open_scan(ScanSource(str(scan))) as opened:
         frames = opened.read_raw(0, 64)
     assert len(pack([frames])) < 0.85 * frames.nbytes
+
+
+class Serving:
+    """Stands in for the commands of a job, and notes each frame that it sends."""
+
+    def __init__(self, frames, broken=()):
+        self.frames, self.broken, self.sent = frames, broken, []
+
+    def ask(self, request):
+        self.sent += (wanted := range(request.start, request.stop))
+        if set(wanted) & set(self.broken):
+            raise NearhitError("cut short")
+        return Reply(pack([self.frames[wanted]]), ("", 0))
+
+
+FRAMES = np.arange(40 * 6, dtype="u2").reshape(40, 2, 3)
+BATCHES = [range(10, 14), range(14, 18), range(18, 21)]
+
+
+@pytest.mark.parametrize("room", [0, 50, 1000])
+def test_any_frames_can_be_read_and_kept_ones_are_sent_once(room):
+    fetched = FetchedFrames(command := Serving(FRAMES), "", BATCHES, room, 2)
+    for start, stop in [(12, 13), (10, 21), (13, 19), (20, 21)]:
+        np.testing.assert_array_equal(fetched.read_raw(start, stop), FRAMES[start:stop])
+    assert room < 1000 or sorted(command.sent) == list(range(10, 21))
+    for start, stop in [(0, 1), (8, 12), (19, 25)]:
+        np.testing.assert_array_equal(fetched.read_raw(start, stop), FRAMES[start:stop])
+
+
+def test_a_frame_that_failed_ahead_of_time_fails_when_it_is_read():
+    fetched = FetchedFrames(command := Serving(FRAMES, broken=[15]), "", BATCHES, 1000, 1)
+    wait_for(lambda: 15 in command.sent, "the frame")
+    with pytest.raises(NearhitError, match="cut short"):
+        fetched.read_raw(15, 16)

@@ -3,6 +3,7 @@
 A node that shares no file system with the command gets raw frames from it, and sends it rows.
 """
 
+import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from typing import Protocol
@@ -10,40 +11,50 @@ from typing import Protocol
 import msgspec
 import numpy as np
 
+from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.cluster.resources import machine_cores, machine_memory
 from nearhit.errors import NearhitError
 from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.comm.scatter import share_long
 from nearhit.recon.job import relay_messages as asked
 from nearhit.recon.job.commands import Commands
-from nearhit.recon.job.packing import pack, unpack
+from nearhit.recon.job.fetched_frames import FetchedFrames
+from nearhit.recon.job.packing import pack
 from nearhit.recon.job.records import JobRecords, Orders, Progress
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec, read_spec
 from nearhit.recon.job.synthetic import open_any
+from nearhit.recon.partition import batches, split
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.references import References
+from nearhit.scans.scan import Scan
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft
 from nearhit.wire import Address
 
 _PROMPT_SECONDS = 1.0
+_CONNECTIONS = 16
+"""To the command, from all nodes together, unless there are more nodes."""
+_FETCHED_PIXELS = 1 << 20
+"""In one request."""
+_FETCHED_SHARE = 1 / 16
+"""Of its memory, what a node may fill with frames. Jobs reserve only nine tenths of a machine's."""
 
 
 class FrameSource(Protocol):
     """What a worker reads of a scan."""
 
-    def references(self) -> References: ...
     def read_raw(self, start: int, stop: int, /) -> np.ndarray: ...
 
 
 class RelayedWriter:
     """A `Writer` on the command's machine."""
 
-    def __init__(self, commands: Commands, draft: Draft) -> None:
-        self._commands, self._draft = commands, draft
+    def __init__(self, commands: Commands, draft: Draft, connections: int) -> None:
+        self._commands, self._draft, self.connections = commands, draft, connections
         self.served_by: set[Address] = set()
 
     def write(self, block: writing.Block) -> None:
@@ -61,7 +72,17 @@ VolumeSink = writing.Writer | RelayedWriter
 class Files:
     """A worker's side. A request waits for the command to be run again if it has gone."""
 
-    def __init__(self, spec: JobSpec, job_records: JobRecords, secret: bytes, mesh: Mesh) -> None:
+    def __init__(
+        self,
+        spec: JobSpec,
+        job_records: JobRecords,
+        secret: bytes,
+        mesh: Mesh,
+        node: Member | None = None,
+    ) -> None:
+        self._cores = node.cores if node else machine_cores()
+        self._has_room = bool(node and not node.memory)
+        self._fetched: FetchedFrames | None = None
         self._spec, self._job_records, self._mesh = spec, job_records, mesh
         self._commands = Commands(job_records, secret, mesh)
         self._preparer: Preparer | None = None
@@ -104,16 +125,39 @@ class Files:
         """The command has measured them. On 64 nodes, reading them everywhere doubles the I/O."""
         stored = b""
         if self._mesh.rank == 0:
-            if reply := self._commands.try_asking(asked.GetReferences(), b"", _PROMPT_SECONDS):
+            request = asked.GetReferences()
+            if reply := self._commands.try_asking(request, b"", _PROMPT_SECONDS):
                 stored = bytes(reply.content)
             else:
-                with self.frames() as frames:
-                    stored = msgspec.msgpack.encode(frames.references())
+                with self._own_copy() as (scan, _):
+                    stored = msgspec.msgpack.encode(scan.references()) if scan else b""
+                stored = stored or bytes(self._commands.ask(request).content)
         return msgspec.msgpack.decode(share_long(self._mesh, stored).data, type=References)
 
     @contextmanager
     def frames(self) -> Iterator[FrameSource]:
         """The scan that was submitted. Leaving the block raises if it changed meanwhile."""
+        with self._own_copy() as (scan, valid):
+            if scan:
+                yield scan
+                return
+        if not self._fetched or self._fetched.stamp != valid:
+            self._drop_frames()
+            self._fetched = self._start_fetching(valid)
+        try:
+            yield self._fetched
+        except NearhitError:
+            if not self.notice and not self._mesh.ended.is_set():
+                self._commands.ask(asked.CheckScan(valid))  # a change would explain the error
+            raise
+        finally:
+            if not self._preparer:  # which has had its last use
+                self._drop_frames()
+        self._commands.ask(asked.CheckScan(valid))
+
+    @contextmanager
+    def _own_copy(self) -> Iterator[tuple[Scan | None, str]]:
+        """The scan if this node sees it as it was submitted, and the stamp that is valid."""
         with ExitStack() as stack:
             stamp = None
             with suppress(NearhitError):
@@ -123,16 +167,30 @@ class Files:
             if not stamp or stamp.text != valid:
                 valid = self._commands.ask(asked.RenewStamp()).content.decode()
             if stamp and stamp.text == valid:
-                with stamp.unchanged():
-                    yield scan
-                return
-        try:
-            yield self
-        except NearhitError:
-            if not self.notice and not self._mesh.ended.is_set():
-                self._commands.ask(asked.CheckScan(valid))  # a change would explain the error
-            raise
-        self._commands.ask(asked.CheckScan(valid))
+                stack.enter_context(stamp.unchanged())
+                yield scan, valid
+            else:
+                yield None, valid
+
+    def _start_fetching(self, stamp: str) -> FetchedFrames:
+        """This node's own projections, if no limit on its memory needs every byte."""
+        g, mesh = self._spec.problem.geometry, self._mesh
+        mine = range(len(g.angles))[split(len(g.angles), mesh.size)[mesh.rank]]
+        pixels = g.height * g.width * self._spec.source.bin_factor**2
+        cuts = [mine[each] for each in batches(len(mine), _FETCHED_PIXELS // pixels)]
+        share = _FETCHED_SHARE * min(self._cores / machine_cores(), 1)
+        room = int(share * machine_memory()) if self._has_room else 0
+        return FetchedFrames(self._commands, stamp, cuts, room, self._connections)
+
+    def _drop_frames(self) -> None:
+        if self._fetched:
+            self._fetched.close()
+        self._fetched = None
+
+    @property
+    def _connections(self) -> int:
+        """How many this node should keep busy with the command."""
+        return min(math.ceil(_CONNECTIONS / self._mesh.size), self._cores)
 
     def announce(self, progress: Progress) -> None:
         """Post it, or tell the commands themselves if the registry takes no writes."""
@@ -149,13 +207,6 @@ class Files:
         request = asked.Announce(final=isinstance(news, RunReport))
         return self._commands.tell_all(request, msgspec.json.encode(news))
 
-    def references(self) -> References:
-        reply = self._commands.ask(asked.GetReferences())
-        return msgspec.msgpack.decode(reply.content, type=References)
-
-    def read_raw(self, start: int, stop: int) -> np.ndarray:
-        return unpack(self._commands.ask(asked.Read(start, stop)).content)[0]
-
     def begin(self, draft: Draft, wanted: VolumeSpec) -> bool:
         if self._sees(draft):
             return staging.begin(draft, wanted)
@@ -166,7 +217,7 @@ class Files:
         if self._sees(draft):
             return write_and_commit(writing.Writer(draft))
         while True:
-            write_and_commit(relayed := RelayedWriter(self._commands, draft))
+            write_and_commit(relayed := RelayedWriter(self._commands, draft, self._connections))
             if len(relayed.served_by) == 1:
                 return None
 

@@ -1,6 +1,5 @@
 """Writing this node's rows of the finished volumes, while their misfit is measured."""
 
-import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -31,8 +30,6 @@ _BAND_BYTES = 512 << 20
 _BLOCK_BYTES = 4 << 20
 """Likewise, a band's slices that one thread converts and writes at once."""
 _BLOCK_COPIES = 4
-_CONNECTIONS = 16
-"""To the command, from all nodes together, unless there are more nodes."""
 
 _Stored = tuple[np.ndarray, np.ndarray | None]
 """The `values` and `scales` of a `Block`."""
@@ -91,7 +88,7 @@ class _Rows:
         slab, together = range(*volume.slab or volume.shape[:1]), writing.slices_together(volume)
         threads = min(w.node.cores, w.budget.threads.misfit)
         if isinstance(sink, RelayedWriter):
-            threads = min(threads, math.ceil(_CONNECTIONS / w.mesh.size))
+            threads = min(threads, sink.connections)
         band_bytes = min(w.budget.window or _BAND_BYTES, _BAND_BYTES)
         block_bytes = min(band_bytes // (_BLOCK_COPIES * threads), _BLOCK_BYTES)
         most = max(min(band_bytes // len(slab), block_bytes // together) // (4 * width), 1)

@@ -1,0 +1,72 @@
+"""The frames that a node gets from the command, each once and before it needs them."""
+
+import threading
+from bisect import bisect_left, bisect_right
+from concurrent.futures import Future
+
+import numpy as np
+
+from nearhit.recon.job import relay_messages as asked
+from nearhit.recon.job.commands import Commands
+from nearhit.recon.job.packing import unpack
+
+
+class FetchedFrames:
+    """Keeps `batches` of frames, and fetches them on `threads` of its own. Thread-safe.
+
+    The link then stays busy while the nodes examine the scan and set up. Once `room` bytes are
+    taken, other frames are fetched whenever they are read.
+    `stamp` is the scan's, at which the command is to vouch for them all.
+    """
+
+    def __init__(
+        self, commands: Commands, stamp: str, batches: list[range], room: int, threads: int
+    ) -> None:
+        self._commands, self.stamp, self._batches, self._room = commands, stamp, batches, room
+        self._kept: dict[range, Future[np.ndarray]] = {}
+        self._lock = threading.Lock()
+        for _ in range(threads if room else 0):
+            threading.Thread(target=self._read_ahead, name="fetch", daemon=True).start()
+
+    def read_raw(self, start: int, stop: int) -> np.ndarray:
+        first = bisect_right(self._batches, start, key=lambda each: each.stop)
+        needed = self._batches[
+            first : bisect_left(self._batches, stop, key=lambda each: each.start)
+        ]
+        if needed and needed[0].start <= start and stop <= needed[-1].stop:
+            found = [kept for each in needed if (kept := self._keep(each))]
+            if len(found) == len(needed):
+                parts = [
+                    kept.result()[max(start - each.start, 0) : stop - each.start]
+                    for each, kept in zip(needed, found, strict=True)
+                ]
+                return parts[0] if len(parts) == 1 else np.concatenate(parts)
+        return self._fetch(start, stop)
+
+    def close(self) -> None:
+        with self._lock:
+            self._room, self._kept = 0, {}
+
+    def _read_ahead(self) -> None:
+        for batch in self._batches:
+            self._keep(batch)
+
+    def _keep(self, batch: range) -> Future[np.ndarray] | None:
+        """Fetches the batch, unless another thread has begun to. None if there is no room."""
+        with self._lock:
+            if batch in self._kept or self._room <= 0:
+                return self._kept.get(batch)
+            kept = self._kept[batch] = Future()
+        try:
+            kept.set_result(frames := self._fetch(batch.start, batch.stop))
+        except Exception as error:  # whoever reads the batch raises it
+            kept.set_exception(error)
+            with self._lock:
+                self._room = 0
+        else:
+            with self._lock:
+                self._room -= frames.nbytes
+        return kept
+
+    def _fetch(self, start: int, stop: int) -> np.ndarray:
+        return unpack(self._commands.ask(asked.Read(start, stop)).content)[0]
