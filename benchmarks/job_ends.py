@@ -3,8 +3,8 @@
     python -m benchmarks.job_ends --size 1024 --slices 256 --angles 750 --nodes 6
 
 The command and etcd have a machine of their own, with a quarter of the cores and a link of
-`--command-gbit`. The job is cut to a few iterations, and runs once for each route. The exit status
-is 1 if the routes' volumes differ.
+`--command-gbit`. The nodes' disks are in memory, so that saves don't slow the command's. The job is
+cut to a few iterations, and runs once for each route. The exit status is 1 if the volumes differ.
 """
 
 import argparse
@@ -56,10 +56,11 @@ def start_cluster(arguments, folder, stack):
     etcd = subprocess.Popen([*at_home, "etcd", f"--data-dir={folder}/etcd", *urls], stderr=log)
     stack.enter_context(etcd)
     stack.callback(etcd.kill)
+    disks = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
     for machine in range(nodes):
         line = [arguments.python, "-m", "nearhit", "node", "--cluster", f"etcd://{host}:2379"]
         line += ["--name", f"n{machine:03d}", "--listen", "0.0.0.0"]
-        machines.start(machine, line, folder / f"disk{machine}", log)
+        machines.start(machine, line, disks / str(machine), log)
     machines.wait_for_nodes()
     return machines, at_home, f"etcd://{host}:2379"
 
@@ -73,7 +74,7 @@ def parse_arguments():
     parser.add_argument("--scan", type=Path, help="a simulated scan to use, or to keep this one as")
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--command-gbit", type=float, default=2.2)
-    parser.add_argument("--iterations", type=int, default=8)
+    parser.add_argument("--iterations", type=int, default=4)
     parser.add_argument("--routes", default=",".join(HIDDEN))
     parser.add_argument("--format", default="h5")
     parser.add_argument("--repeats", type=int, default=3)
@@ -101,7 +102,7 @@ def time_routes(arguments, folder):
             line += ["--iterations", arguments.iterations, "--report", report, *arguments.more]
             for machine, path in ((m, p) for m in range(arguments.nodes) for p in hidden):
                 machines.run(machine, f"mount -t tmpfs none {path}")
-            time.sleep(2)  # for the nodes' next workers to stand by
+            time.sleep(1)  # for the nodes' next workers to stand by
             began = time.perf_counter()
             run(*line, *["--out-on-nodes"] * (route == "recipe"))
             found = json.loads(report.read_text()) | {"seconds": time.perf_counter() - began}

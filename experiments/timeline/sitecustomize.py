@@ -17,15 +17,17 @@ STEPS = {
     "cluster.launch.process": "_Launcher.start",
     "recon.driver": "drive screen make_job _Run.check_room _Run.submit _Run.clean_up",
     "recon.command.watching": "Watch.until_done",
-    "recon.queue.endings": "discard forget_old_jobs",
+    "recon.queue.endings": "discard release forget_old_jobs",
     "recon.worker.elector": "Elector.next_epoch",
     "recon.worker.listener": "Listener.open_mesh",
-    "recon.worker.examination": "Examination.begin Examination._examine",
-    "recon.worker.epoch": "connect Workspace Saver Solver Normal write_and_measure Epoch.run "
+    "recon.worker.examination": "Examination.run",
+    "recon.worker.epoch": "connect agree_on_budget Workspace Saver Solver Normal Epoch.run "
     "Epoch._start Epoch._solve Epoch._save Epoch._finish",
+    "recon.worker.main": "serve",
+    "recon.worker.finishing": "write_and_measure Finishing._record_done",
     "recon.start.data_term": "_spectra",
-    "recon.solve.output": "measure_misfit _write_volumes",
-    "recon.job.relay": "Files.finish",
+    "recon.solve.output": "measure_misfit _Rows.write",
+    "recon.job.relay": "Files.preparer Files.latest_spec Files.begin Files.finish",
 }
 ROLE = {"rank": ""}
 
@@ -61,7 +63,8 @@ def run_module(self, module, run=importlib.machinery.SourceFileLoader.exec_modul
     for step in STEPS.get(name.removeprefix("nearhit."), "").split():
         *path, last = step.split(".")
         owner = functools.reduce(getattr, path, module)
-        setattr(owner, last, timed(getattr(owner, last), step))
+        if hasattr(owner, last):
+            setattr(owner, last, timed(getattr(owner, last), step))
 
 
 if "TIMELINE" in os.environ:

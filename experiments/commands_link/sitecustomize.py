@@ -1,0 +1,82 @@
+"""Switches parts of the relay and of the writer off or on, in every process of a job.
+
+    experiments/commands_link/run.sh today plain-bytes 16-bit,page-cache -- --routes relayed
+
+Each word is one variant of `benchmarks.job_ends`, and they take turns.
+"""
+
+import importlib.machinery
+import os
+from contextlib import contextmanager
+
+SWITCHES = os.environ.get("VARIANT", "").split(",")
+
+
+def plain_bytes(packing):
+    """Nothing is compressed."""
+    import numpy as np
+
+    def pack(values):
+        return packing._Packed(values.dtype.str, values.shape, [memoryview(values.tobytes())])
+
+    packing._pack = pack
+    packing._unpack = lambda p: np.frombuffer(p.planes[0], p.dtype).reshape(p.shape)
+
+
+def page_cache(writing):
+    writing._DIRECT_FROM = float("inf")
+
+
+def allocated(staging):
+    """An HDF5 volume's blocks are allocated before any is written."""
+    create = staging.create_empty
+
+    def create_empty(spec, volume, run):
+        offset = create(spec, volume, run)
+        with open(volume, "r+b") as file:
+            os.posix_fallocate(file.fileno(), 0, volume.stat().st_size)
+        return offset
+
+    staging.create_empty = create_empty
+
+
+def no_read_ahead(relay):
+    relay._FETCHED_SHARE = 0
+
+
+def sixteen_bit(output):
+    """Rounds a float32 state as a 16-bit one would be held. That work counts as writing here."""
+    import numpy as np
+
+    stored = output._Rows._stored
+
+    @contextmanager
+    def rounded(self, band):
+        with stored(self, band) as (values, scales):
+            if scales is None:
+                scales = np.maximum(values.max(axis=2), 1e-30) / 32767
+                values = np.divide(
+                    values, scales[..., None], out=np.empty(values.shape, "i2"), casting="unsafe"
+                )
+            yield values, scales
+
+    output._Rows._stored = rounded
+
+
+CHANGES = {
+    "plain-bytes": ("nearhit.recon.job.packing", plain_bytes),
+    "page-cache": ("nearhit.scans.volumes.writing", page_cache),
+    "allocated": ("nearhit.scans.volumes.staging", allocated),
+    "no-read-ahead": ("nearhit.recon.job.relay", no_read_ahead),
+    "16-bit": ("nearhit.recon.solve.output", sixteen_bit),
+}
+
+
+def run_module(self, module, run=importlib.machinery.SourceFileLoader.exec_module):
+    run(self, module)
+    for switch, (name, change) in CHANGES.items():
+        if switch in SWITCHES and name == module.__name__:
+            change(module)
+
+
+importlib.machinery.SourceFileLoader.exec_module = run_module
