@@ -27,17 +27,8 @@ def page_cache(writing):
     writing._DIRECT_FROM = float("inf")
 
 
-def allocated(staging):
-    """An HDF5 volume's blocks are allocated before any is written."""
-    create = staging.create_empty
-
-    def create_empty(spec, volume, run):
-        offset = create(spec, volume, run)
-        with open(volume, "r+b") as file:
-            os.posix_fallocate(file.fileno(), 0, volume.stat().st_size)
-        return offset
-
-    staging.create_empty = create_empty
+def unallocated(libc):
+    libc.allocate = lambda *_: None
 
 
 def no_read_ahead(relay):
@@ -66,7 +57,7 @@ def sixteen_bit(output):
 CHANGES = {
     "plain-bytes": ("nearhit.recon.job.packing", plain_bytes),
     "page-cache": ("nearhit.scans.volumes.writing", page_cache),
-    "allocated": ("nearhit.scans.volumes.staging", allocated),
+    "unallocated": ("nearhit.libc", unallocated),
     "no-read-ahead": ("nearhit.recon.job.relay", no_read_ahead),
     "16-bit": ("nearhit.recon.solve.output", sixteen_bit),
 }

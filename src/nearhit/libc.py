@@ -75,6 +75,11 @@ def is_resident(mapping: memoryview, offset: int) -> bool:
     return not _libc.mincore(page, 1, ctypes.byref(state)) and bool(state.value & 1)
 
 
+def allocate(file: int, size: int) -> None:
+    """Give a file its blocks, if its file system can. `os.posix_fallocate` would write to each."""
+    _libc.fallocate(file, 0, c_long(0), c_long(size))
+
+
 def return_freed_arrays() -> None:
     """Or each thread's heap keeps tens of megabytes of the arrays that it has freed."""
     _libc.mallopt(_M_MMAP_THRESHOLD, 1 << 20)

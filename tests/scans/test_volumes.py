@@ -184,7 +184,8 @@ def test_a_disk_that_fills_is_reported_and_the_rows_can_be_written_later(spec, m
     np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
 
 
-def test_rows_past_two_to_the_31_voxels(tmp_path):
+def test_rows_past_two_to_the_31_voxels(tmp_path, monkeypatch):
+    monkeypatch.setattr("nearhit.libc.allocate", lambda *_: None)
     spec = VolumeSpec(str(tmp_path / "huge.h5"), "h5", (9, 16384, 16384))
     draft = begin(spec)
     row = np.arange(9 * 16384, dtype="f4").reshape(1, 9, 16384)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from nearhit import libc
 from nearhit.outputs import VOXEL_VALUES
 from nearhit.scans.volumes import pyramid
 from nearhit.scans.volumes.spec import SaveFormat, VolumeSpec
@@ -60,7 +61,10 @@ def _hdf5(spec: VolumeSpec, volume: Path, run: str) -> int:
         data.attrs.update(axes="z:y:x", description=VOXEL_VALUES)
         if spec.pixel_size:
             data.attrs["element_size_um"] = [spec.pixel_size] * 3  # the name that Fiji reads
-        return int(data.id.get_offset())
+        offset = int(data.id.get_offset())
+    with volume.open("r+b") as made:  # or writers that pass the page cache take turns to allocate
+        libc.allocate(made.fileno(), volume.stat().st_size)
+    return offset
 
 
 def _tiff(spec: VolumeSpec, volume: Path, run: str) -> int:

@@ -3,6 +3,7 @@
 import errno
 import math
 import os
+import sys
 import threading
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, nullcontext
@@ -106,33 +107,40 @@ class Writer:
         return slice_file(self._volume, self._spec.format, z, level), self._offset
 
     def _write_level(self, level: int, rows: pyramid.Rows) -> None:
-        strips, height = rows.values.swapaxes(0, 1), self._levels[level][1]
-        is_one_run = self._spec.format == "h5" and len(rows.values) == height
-        for z, strip in enumerate([strips] if is_one_run else strips, rows.z0):
-            path, offset = self._place(level, z)
-            offset += 4 * rows.y0 * strip.shape[-1]
-            if not (level == 0 and self._write_direct(path, strip, offset)):
-                self._write_through_cache(path, strip, offset)
+        strips, (_, height, width) = rows.values.swapaxes(0, 1), self._levels[level]
+        if self._spec.format != "h5":
+            files = [strips[z : z + 1] for z in range(len(strips))]
+        else:
+            files = [strips[None] if len(rows.values) == height else strips]
+        for z, runs in enumerate(files, rows.z0):
+            path, first = self._place(level, z)
+            offsets = range(first + 4 * rows.y0 * width, sys.maxsize, 4 * height * width)
+            if level or not self._write_direct(path, runs, offsets):
+                self._write_through_cache(path, runs, offsets)
 
-    def _write_direct(self, path: Path, strip: np.ndarray, offset: int) -> bool:
-        """False if it can't be. It takes a fifth of the processor time, and no fresh memory."""
-        if not self._direct or strip.nbytes < _LONG_WRITE or (offset | strip.nbytes) % _PAGE:
+    def _write_direct(self, path: Path, runs: np.ndarray, offsets: range) -> bool:
+        """False if it can't be. It takes a fraction of the processor time, and no fresh memory."""
+        size = runs[0].nbytes
+        if not self._direct or size < _LONG_WRITE or (offsets.start | offsets.step | size) % _PAGE:
             return False
         try:
             with _opened(path, os.O_DIRECT) as file:
-                _write_at(file, strip, offset)
+                for run, offset in zip(runs, offsets, strict=False):
+                    _write_at(file, run, offset)
         except OSError as error:
             if error.errno != errno.EINVAL:
                 raise
             self._direct = False
         return self._direct
 
-    def _write_through_cache(self, path: Path, strip: np.ndarray, offset: int) -> None:
+    def _write_through_cache(self, path: Path, runs: np.ndarray, offsets: range) -> None:
         with _opened(path) as file:
             with self._one_file:
-                _write_at(file, strip, offset)
-            if strip.nbytes >= _LONG_WRITE:  # starts the write-back, so that the disk works too
-                os.posix_fadvise(file, offset, strip.nbytes, os.POSIX_FADV_DONTNEED)
+                for run, offset in zip(runs, offsets, strict=False):
+                    _write_at(file, run, offset)
+            if (size := runs[0].nbytes) >= _LONG_WRITE:
+                for offset in offsets[: len(runs)]:  # starts the write-back, so the disk works too
+                    os.posix_fadvise(file, offset, size, os.POSIX_FADV_DONTNEED)
 
     def complete(self) -> None:
         """Raise unless all rows are committed, and make those of a pyramid that no writer could."""
