@@ -81,5 +81,5 @@ class Relay:
 
     def _writer(self, draft: Draft) -> writing.Writer:
         if (key := (draft.spec.path, draft.run, draft.epoch)) not in self._writers:
-            self._writers[key] = writing.Writer(self._own(draft))
+            self._writers.setdefault(key, writing.Writer(self._own(draft)))
         return self._writers[key]

@@ -62,6 +62,9 @@ class Writer:
             layout = draft.layout()
         self._spec, self._offset, self._levels = layout.spec, layout.offset, _levels(layout.spec)
         self._slab = range(*layout.spec.slab or layout.spec.shape[:1])
+        self._unsynced: set[Path] = set()
+        self._committing = threading.Lock()
+        self._failure: OSError | None = None
         # Writes of both kinds wait for each other, so nearly all must be able to go direct.
         lines_fit = 4 * layout.spec.shape[2] % 512 == 0 and layout.offset % _PAGE == 0
         self._direct = lines_fit and 4 * math.prod(layout.spec.shape) >= _DIRECT_FROM
@@ -88,14 +91,20 @@ class Writer:
                 self._write_level(level, part)
 
     def commit(self, cuts: Sequence[int]) -> None:
-        """Put on disk the rows that this machine has written, in blocks that end at `cuts`."""
-        paths = {
-            self._place(level, z)[0]
-            for level in range(len(self._levels))
-            for z in range(self._slab.start >> level, ((self._slab.stop - 1) >> level) + 1)
-        }
-        with explained(self._spec):
-            in_threads(_sync, list(paths))
+        """Put on disk the rows that this writer has written, in blocks that end at `cuts`.
+
+        A file is synced only if it has changed since, because a command commits for every node.
+        """
+        with explained(self._spec), self._committing:
+            if self._failure:  # the system reports a lost write once, and it may be any node's
+                raise self._failure
+            paths = list(self._unsynced.copy())
+            self._unsynced.difference_update(paths)
+            try:
+                in_threads(_sync, paths)
+            except OSError as error:
+                self._failure = error
+                raise
             for start, stop in pairwise(cuts):
                 (self._draft.written / f"{start}-{stop}").touch()
 
@@ -117,6 +126,7 @@ class Writer:
             offsets = range(first + 4 * rows.y0 * width, sys.maxsize, 4 * height * width)
             if level or not self._write_direct(path, runs, offsets):
                 self._write_through_cache(path, runs, offsets)
+            self._unsynced.add(path)
 
     def _write_direct(self, path: Path, runs: np.ndarray, offsets: range) -> bool:
         """False if it can't be. It takes a fraction of the processor time, and no fresh memory."""
