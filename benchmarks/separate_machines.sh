@@ -6,12 +6,34 @@
 #   separate_machines.sh node URL FOLDER                on every machine; URL is etcd://HOST:2379/NAME
 #   separate_machines.sh recipe SIZE RESULTS            on every machine, or HOST makes all frames
 #   separate_machines.sh job URL NODES SIZE RESULTS NAME [OPTION...]      on HOST
+#   separate_machines.sh scan SIZE FILE                 on HOST, or on any machine that is to see it
+#   separate_machines.sh slab URL NODES SIZE FILE OUT [OPTION...]         on HOST
 #   separate_machines.sh sketch FOLDER RESULTS NAME     on every machine, for drift_in_place.py
 #
-# The job is a SIZE³ chip with default settings. Each node generates its frames and keeps its rows.
+# `job` is a SIZE³ chip with default settings. Each node generates its frames and keeps its rows.
+# `slab` is a chip a quarter as thick, from FILE to the one volume OUT, with OUT.json as its report.
+# The command serves whichever of the two paths the nodes don't see. To time the route through a
+# shared file system, put both in a folder that every machine has mounted under the same name.
 # Give each commit its own NAME in the URL. To measure a recovery, destroy a machine other than HOST
 # at three quarters of an undisturbed job's time.
 set -euo pipefail
+
+timed() { # URL NODES REPORT SCAN [OPTION...]
+  until [ "$(python -m nearhit cluster status "$1" --json | grep -o '"metrics"' | wc -l)" -ge "$2" ]
+  do
+    [ $SECONDS -lt 120 ] || { echo "fewer than $2 nodes are up" >&2 && exit 1; }
+    sleep 1
+  done
+  time python -m nearhit recon --lamino-angle 20 --cluster "$1" --nodes "$2" --report "$3" "${@:4}"
+  python - "$3" <<'PYTHON'
+import json, sys
+run = json.load(open(sys.argv[1]))
+print({name: run.get(name) for name in ("seconds", "bytes_sent", "saved", "save_seconds", "resumed_from")})
+print({name: round(seconds, 1) for name, seconds in run["phases"].items()})
+print([round(seconds, 1) for seconds in run["iteration_seconds"]])
+PYTHON
+}
+
 case $1 in
 etcd)
   exec etcd --data-dir "$3" --auto-compaction-retention 1 \
@@ -23,23 +45,14 @@ node)
 recipe)
   echo "{\"phantom\": \"chip\", \"size\": $2, \"slices\": $2, \"tilt\": 20, \"seed\": 7}" >"$3/scan$2.json"
   ;;
+scan)
+  python -m nearhit simulate "$3" --size "$2" --slices $(($2 / 4)) --angles $(($2 * 1500 / 2048))
+  ;;
 job)
-  url=$2 nodes=$3 size=$4 results=$5 name=$6
-  until [ "$(python -m nearhit cluster status "$url" --json | grep -o '"metrics"' | wc -l)" -ge "$nodes" ]
-  do
-    [ $SECONDS -lt 120 ] || { echo "fewer than $nodes nodes are up" >&2 && exit 1; }
-    sleep 1
-  done
-  time python -m nearhit recon "$results/scan$size.json" --lamino-angle 20 --slices "$size" \
-    --cluster "$url" --nodes "$nodes" --out-on-nodes --out "$results/$name.h5" \
-    --report "$results/$name.json" "${@:7}"
-  python - "$results/$name.json" <<'PYTHON'
-import json, sys
-run = json.load(open(sys.argv[1]))
-print({name: run.get(name) for name in ("seconds", "bytes_sent", "saved", "save_seconds", "resumed_from")})
-print({name: round(seconds, 1) for name, seconds in run["phases"].items()})
-print([round(seconds, 1) for seconds in run["iteration_seconds"]])
-PYTHON
+  timed "$2" "$3" "$5/$6.json" "$5/scan$4.json" --slices "$4" --out-on-nodes --out "$5/$6.h5" "${@:7}"
+  ;;
+slab)
+  timed "$2" "$3" "$6.json" "$5" --slices $(($4 / 4)) --out "$6" "${@:7}"
   ;;
 sketch)
   mapfile -t parts < <(find "$2/volumes" -name "$4_y*.h5")
