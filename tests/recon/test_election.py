@@ -1,6 +1,7 @@
 """The election's decisions, under thousands of seeded schedules."""
 
 import random
+from collections import Counter
 
 import pytest
 
@@ -264,3 +265,16 @@ def test_a_node_that_nobody_reaches_goes_alone():
 
 def test_a_link_to_a_dead_node_costs_nothing():
     assert fully_connected({"a": {"dead"}, "b": {"dead"}}) == {"a", "b"}
+
+
+def test_a_long_election_among_many_loads_each_worker_with_few_probes():
+    world, probes = World(0, 120, wanted=60), Counter()
+    probe = world._probe
+    world._probe = lambda asker, name, seat: probes.update([name]) or probe(asker, name, seat)
+    assert world.run(10, world.works)
+    world.save(world.nodes)
+    world.nodes["node7"].starved_until = world.now + 40
+    world.crash("node0")
+    probes.clear()
+    assert world.run(60, world.works) and len(world.raised_at) == 2
+    assert max(probes.values()) < 15 * 40

@@ -30,13 +30,15 @@ GATHER_AT_START = 15.0
 GATHER_AFTER_FAILURE = 1.5
 """How long to wait for the worker of a node that is up, which its agent is starting."""
 TURN = 0.8
-"""Workers take turns to propose, so that they don't all probe each other at once."""
+"""Workers take turns to propose, so that even in a long election few are probing at once."""
 MINORITY_DELAY = 5.0
 LOST_AFTER = 30.0
 """How long saved tiles may be out of reach before the job refuses to go on."""
 FUTILE = 25
 """This many recoveries in a row from the same save stop the job."""
 _LONGEST_NAP = 0.5
+_FIRST = 2
+"""Workers up to this place in line look often. An invitation wakes the others."""
 
 
 class State(Enum):
@@ -226,7 +228,7 @@ class Election:
         self._team = left.team if left and left.record.epoch == record.epoch else Team.of(record)
         self._veteran = self._endpoint in self._team.endpoints
         self._beat: tuple[int, int] | None = None
-        self._beat_at = self._now
+        self._beat_at = self._probed_at = self._now
         self._over_at: float | None = None
         self._turn_from = -math.inf
         self._missing_at: float | None = None
@@ -248,15 +250,17 @@ class Election:
             return Join(record, replace(team, recoveries=team.recoveries[:-1] + last))
         if self._veteran or not team.endpoints:
             return self._take_turn()
-        beating = bool(self._beat and read.beat and read.beat != self._beat)
         if read.beat and read.beat != self._beat:
             self._beat, self._beat_at = read.beat, self._now
         workers = list(zip(team.members, team.endpoints, strict=True))
-        if self._leader_is_silent() or self._team_is_down():
-            return ProbeTeam(record.epoch, workers)
         counting = self._counted_at != record.saved and self._should_count_spares()
-        # A leader that beats is left alone, or it would have to answer every spare.
-        return ProbeTeam(record.epoch, [] if beating and not counting else workers[:1])
+        # Spares take turns, or a team that is only slow would have to answer them all.
+        quiet = self._now - max(self._beat_at, self._probed_at)
+        if not counting and self._over_at is None and quiet < TURN * (self._place() - _FIRST):
+            return ProbeTeam(record.epoch, [])
+        self._probed_at = self._now
+        doubtful = self._leader_is_silent() or self._team_is_down()
+        return ProbeTeam(record.epoch, workers if doubtful else workers[:1])
 
     def _on_team_probed(self, workers: list[Worker]) -> Instruction:
         """A spare steps in if no worker of the team is left, or the cluster has lost them all."""
@@ -299,22 +303,25 @@ class Election:
     def _take_turn(self) -> Instruction:
         if self._over_at is None:
             self._over_at = self._turn_from = self._now
-        names = [node.name for node in self._team.members] if self._veteran else self._candidates
-        candidates = set(self._candidates if self._name in self._candidates else names)
-        names = [name for name in names if name in candidates]
-        place = names.index(self._name) if self._name in names else len(names)
-        # Later turns are further apart, so that a long election doesn't load a large team more.
-        wait = TURN * (math.sqrt(place) if self._turn_from == self._over_at else place)
-        if (left := self._turn_from + wait - self._now) > 0:
-            # Only the next in line watch the roster closely. An invitation wakes the others.
-            return self._look_again() if place < 3 else ReadRegistry(min(left, _LONGEST_NAP))
+        if self._now - self._turn_from < TURN * self._place():
+            return self._look_again()
         return ProbeAll(self._record.epoch)
+
+    def _place(self) -> int:
+        """In line among the team's nodes that are up, or if it isn't one, among the others."""
+        team, up = [node.name for node in self._team.members], set(self._candidates)
+        if self._name in team:
+            line = [name for name in team if name in up or self._name not in up]
+        else:
+            up.difference_update(team)
+            line = [name for name in self._candidates if name in up]
+        return line.index(self._name) if self._name in line else len(self._candidates)
 
     def _on_all_probed(self, probed: Probed) -> Instruction:
         assert self._over_at is not None
         waited, states = self._now - self._over_at, {worker.state for worker in probed.workers}
+        self._turn_from = self._now  # or everyone's probes would starve the workers further
         if states & {State.SERVING, State.STARVED} and waited < LONGEST_STARVATION:
-            self._turn_from = self._now  # or everyone's probes would starve them further
             return self._look_again()
         patience = GATHER_AFTER_FAILURE if self._veteran else GATHER_AT_START
         if State.GONE in states and waited < patience:
@@ -406,7 +413,8 @@ class Election:
         return self._now - self._beat_at > LEADER_SILENCE
 
     def _look_again(self) -> ReadRegistry:
-        return ReadRegistry(min(0.005 + (self._now - self._began) / 20, _LONGEST_NAP))
+        nap = 0.005 + (self._now - self._began) / 20 if self._place() <= _FIRST else _LONGEST_NAP
+        return ReadRegistry(min(nap, _LONGEST_NAP))
 
 
 def fully_connected(unreached: dict[str, Set[str]]) -> set[str]:
