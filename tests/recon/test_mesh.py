@@ -1,3 +1,4 @@
+import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,7 @@ import pytest
 from nearhit.recon.comm import silence
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
 from nearhit.recon.comm.scatter import share_long
+from nearhit.recon.job.records import Endpoint
 from nearhit.recon.worker.listener import Listener
 
 
@@ -225,3 +227,19 @@ def test_what_is_posted_fails_once_the_mesh_has_ended():
     mesh.end("it is over")
     for future in early, mesh.post(1, ("test", 0, 1)):
         assert isinstance(future.exception(0), MeshBroken)
+
+
+@pytest.mark.parametrize("listening", [True, False])
+def test_a_call_counts_as_unanswered_only_if_the_peers_machine_does_not_take_it(listening):
+    """A starved worker is slow to shake hands, but its kernel isn't."""
+    mesh, port = Mesh(0, ["a", "b"]), socket.create_server(("127.0.0.1", 0), backlog=0)
+    with port, socket.socket() as filler:
+        if not listening:
+            filler.connect(port.getsockname())  # with its queue full, the kernel drops calls
+        mesh.silence.start = lambda: None
+        listener = Listener("127.0.0.1", "127.0.0.1", b"a secret of the mesh tests")
+        listener.open_mesh(1, mesh, [listener.endpoint, Endpoint(port.getsockname(), "b")])
+        mesh.post(1, ("test", 0, 0))
+        seconds = [time.sleep(0.1) or mesh.bulk.outboxes[1].unanswered() for _ in range(8)]
+        mesh.end("the test is over")
+    assert (seconds[-1] > 0.1) != listening

@@ -6,7 +6,7 @@ beyond a frame's end, so the socket can be handed on afterwards.
 
 import asyncio
 import socket
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from nearhit.clock import awake
@@ -30,7 +30,9 @@ async def within(seconds: float, call: Coroutine[Any, Any, Result]) -> Result:
         task.cancel()
 
 
-async def connect(address: Address, secret: bytes) -> socket.socket:
+async def connect(
+    address: Address, secret: bytes, trying: Callable[[socket.socket], None] = lambda _: None
+) -> socket.socket:
     """An authenticated connection to the first of the host's addresses that takes one."""
     loop, (host, port) = asyncio.get_running_loop(), address
     failure: type[WireError] = WireError
@@ -40,6 +42,7 @@ async def connect(address: Address, secret: bytes) -> socket.socket:
         places = await asyncio.to_thread(socket.getaddrinfo, host, port, 0, socket.SOCK_STREAM)
     for family, kind, _, _, place in places:
         sock = socket.socket(family, kind | socket.SOCK_NONBLOCK)
+        trying(sock)
         try:
             await loop.sock_connect(sock, place)
             await authenticate(sock, Handshake(secret, client=True))

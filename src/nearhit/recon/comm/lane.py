@@ -16,7 +16,7 @@ _NOTHING = np.empty(0, np.uint8)
 
 
 class Lane:
-    """Its first message for a peer calls `dial(peer)`, which must in time call `connect`.
+    """Its first message for a peer calls `dial(peer)`, which must in time connect its outbox.
 
     `lost(peer, error)` hears of a connection that has ended, and `failed` of any other error.
     """
@@ -37,9 +37,6 @@ class Lane:
         """Those that have arrived or are awaited."""
         self._expected: dict[tuple[int, Tag], Sequence[np.ndarray]] = {}
         self._handlers: dict[str, Handler] = {}
-
-    def connect(self, peer: int, sock: socket.socket) -> None:
-        self.outboxes[peer].connect(sock)
 
     def accept(self, peer: int, sock: socket.socket) -> None:
         land, lost = partial(self._land, peer), partial(self._lost, peer)

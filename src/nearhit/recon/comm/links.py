@@ -28,7 +28,9 @@ _HEAD = struct.Struct(f"<{_KIND_BYTES}sqqQ")  # the tag, and the size of the res
 _MAX_VECTORS = 1024  # IOV_MAX
 _TURN_BYTES = 1 << 20
 """Once a connection has moved this much, the others that are ready get their turn."""
-_TCP_INFO = struct.Struct("=2xBB20xI28xI")  # retries, probes, unacknowledged, ms since the last ack
+_TCP_INFO = struct.Struct("=BxBB20xI28xI")
+"""The state, retries, probes, unacknowledged segments, and milliseconds since the last answer."""
+_ESTABLISHED = 1
 _WRITABLE = select.EPOLLOUT | select.EPOLLRDHUP
 _SENT: Future[None] = Future()
 _SENT.set_result(None)
@@ -92,14 +94,16 @@ class Outbox:
     def __init__(self, poller: Poller, lost: Callable[[OSError], None]) -> None:
         self.posted = self.sent = 0
         """Bytes, without the heads."""
+        self.calling: socket.socket | None = None
+        """The socket on which the connection is being made."""
         self._poller, self._lost = poller, lost
         self._socket: socket.socket | None = None
         self._queue: deque[tuple[list[memoryview], Future[None]]] = deque()
         self._lock = threading.Lock()
         self._error: Callable[[], Exception] | None = None
         self._head_left = _HEAD.size
-        self._used = False
-        self._unanswered_since: float | None = awake()
+        self._used = True
+        self._unanswered_since: float | None = None
 
     def connect(self, sock: socket.socket) -> None:
         with self._lock:
@@ -141,15 +145,23 @@ class Outbox:
         A worker that is paused or behind doesn't count, since its kernel still answers.
         """
         with self._lock:
-            if self._socket and self._used and not self._error:
-                info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-                retries, probes, in_flight, quiet = _TCP_INFO.unpack(info)
+            sock = self._socket or self.calling
+            if sock and self._used and not self._error:
+                try:
+                    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+                except OSError:  # a call has failed, and will be made again
+                    info = b""
+                state, retries, probes, in_flight, quiet = _TCP_INFO.unpack(
+                    info.ljust(_TCP_INFO.size, b"\0")
+                )
                 self._used = bool(in_flight or probes or self._queue)
-                if not retries and probes < 2:
-                    self._unanswered_since = None
-                else:
-                    since = self._unanswered_since or awake()
+                since = self._unanswered_since or awake()
+                if state != _ESTABLISHED:
+                    self._unanswered_since = since
+                elif retries or probes > 1:
                     self._unanswered_since = max(since, awake() - quiet / 1000)
+                else:
+                    self._unanswered_since = None
             return 0.0 if self._unanswered_since is None else awake() - self._unanswered_since
 
     def close(self, error: Callable[[], Exception]) -> None:

@@ -69,7 +69,7 @@ class Mesh:
         """Is told first of what `fail` is given, and may end the mesh or the job itself."""
         self._lock = threading.Lock()
         self._calls = count()
-        self._cancels: list[Callable[[], None]] = []
+        self._cancels: list[Callable[[], object]] = []
         self.lanes = [
             Lane(name, partial(self._dial, number), self._lost, self.fail)
             for number, name in enumerate(("bulk", "control"))
@@ -114,7 +114,7 @@ class Mesh:
         name = self.names[self.rank]
         self.end(f"node {name} failed: {error!r}", name)
 
-    def on_end(self, cancel: Callable[[], None]) -> None:
+    def on_end(self, cancel: Callable[[], object]) -> None:
         """Call this once the mesh has ended, to wake threads that wait for something else."""
         with self._lock:
             if not self.ending:

@@ -9,14 +9,15 @@ import socket
 import threading
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
 
 from nearhit.recon.comm.ending import Ending, Evidence
 from nearhit.recon.comm.mesh import Mesh
-from nearhit.recon.comm.silence import LONGEST_STARVATION, SILENCE
+from nearhit.recon.comm.silence import LONGEST_STARVATION
 from nearhit.recon.job.records import Endpoint
 from nearhit.wire import NotListening, calls
 from nearhit.wire.handshake import Handshake
@@ -117,15 +118,20 @@ class Listener:
         """Take the mesh's connections from now on, and make those that it asks for."""
 
         async def dial(lane: int, peer: int) -> None:
-            """Keeps trying. It is for the mesh to say when a peer has been silent too long."""
-            join, name = _Join(epoch, mesh.rank, lane), mesh.names[peer]
-            while not mesh.ended.is_set():
+            """It has no time limit: the mesh tells a silent peer from a starved one."""
+            name, outbox = mesh.names[peer], mesh.lanes[lane].outboxes[peer]
+            join = endpoints[peer].incarnation, _Join(epoch, mesh.rank, lane)
+            trying = partial(setattr, outbox, "calling")
+            while True:
                 try:
-                    sock = await calls.within(SILENCE, self._knock(endpoints[peer], join))
-                    return mesh.lanes[lane].connect(peer, sock)
+                    with ExitStack() as stack:
+                        sock = await calls.connect(endpoints[peer].address, self._secret, trying)
+                        await calls.send(stack.enter_context(sock), join)
+                        stack.pop_all()
+                    return outbox.connect(sock)
                 except NotListening as error:
                     mesh.unreached.add(name)
-                    mesh.end(f"cannot reach node {name}: {error}", name, Evidence.CLOSED)
+                    return mesh.end(f"cannot reach node {name}: {error}", name, Evidence.CLOSED)
                 except OSError:
                     await asyncio.sleep(_RETRY_SECONDS)
 
@@ -134,17 +140,8 @@ class Listener:
             self._opened.set()
             self._opened = asyncio.Event()
 
-        mesh.open(lambda lane, peer: self.start(dial(lane, peer)))
+        mesh.open(lambda lane, peer: mesh.on_end(self.start(dial(lane, peer)).cancel))
         self.start(begin()).result()
-
-    async def _knock(self, endpoint: Endpoint, request: Any) -> socket.socket:
-        sock = await calls.connect(endpoint.address, self._secret)
-        try:
-            await calls.send(sock, (endpoint.incarnation, request))
-            return sock
-        except BaseException:
-            sock.close()
-            raise
 
     async def _ask(self, endpoint: Endpoint, request: Any, kind: Any, seconds: float) -> Any:
         asking = calls.ask(endpoint.address, self._secret, (endpoint.incarnation, request), kind)
