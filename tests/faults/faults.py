@@ -1,6 +1,5 @@
 """Faults that end, pause or cut off processes. `data_faults` has the rest."""
 
-import re
 import signal
 import time
 
@@ -8,11 +7,10 @@ import psutil
 
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership import roster
-from nearhit.recon.worker.team import Team
-from nearhit.state.ledger import Ledger
 from tests.faults.disks import Disks
 from tests.faults.pacing import (
     TWO_SAVES,
+    blaming,
     force_recovery,
     goes_on,
     in_flight,
@@ -47,12 +45,12 @@ def kill(rig, chance, what, who):
     name = victim(rig, chance, who)
     targets = rig.family(name, None if what == "node" else what)
     in_flight(rig, chance)
-    rig.signal(targets, signal.SIGKILL)
-    if what == "worker":
-        return goes_on(rig)
-    goes_on(rig, without=[name])
-    rig.kill(name)
-    rig.start_nodes(name)
+    with blaming(rig, name):
+        rig.signal(targets, signal.SIGKILL)
+        goes_on(rig, without=[name] * (what != "worker"))
+    if what != "worker":
+        rig.kill(name)
+        rig.start_nodes(name)
 
 
 def kill_workers(rig, chance):
@@ -67,8 +65,9 @@ def pause(rig, chance, what, who):
     name = victim(rig, chance, who)
     targets = rig.family(name, None if what == "node" else what)
     in_flight(rig, chance)
-    rig.signal(targets, signal.SIGSTOP)
-    rig.advance(6)
+    with blaming(rig, name):
+        rig.signal(targets, signal.SIGSTOP)
+        rig.advance(6)
     if what == "node":
         rig.wait_for_two_copies(without=[name])
     rig.release(4)
@@ -101,37 +100,33 @@ def stick_in_epoch(rig, chance):
     goes_on(rig)
 
 
-def _recovers_naming(rig, name, epoch):
-    rig.wait(lambda: rig.epoch() > epoch, "a new epoch")
-    goes_on(rig)
-    record = Ledger(Cluster.open(rig.cluster).registry, rig.job()).read()
-    reasons = [recovery.reason for recovery in Team.of(record).recoveries[epoch - 1 :]]
-    if [{*re.findall(r"node\d+", reason)} for reason in reasons] != [{name}]:
-        raise Broken("right node named", f"{name} failed once, and the reasons are {reasons}")
+def _recovers_naming(rig, name, iterations=2):
+    epoch = rig.epoch()
+    with blaming(rig, name, once=True):
+        rig.release(iterations)
+        rig.wait(lambda: rig.epoch() > epoch, "a new epoch")
+        goes_on(rig)
 
 
 def lose_error(rig, chance, where, who):
     """Nothing reads an error in a `thread` or a `future`, so its work would never be done."""
-    name, epoch = victim(rig, chance, who), rig.epoch()
+    name = victim(rig, chance, who)
     rig.trap("solver.step", f"fail in a {where}", node=name)
-    rig.release(2)
-    _recovers_naming(rig, name, epoch)
+    _recovers_naming(rig, name)
 
 
 def stand_still(rig, chance, who):
     """A solver thread never comes back, while its worker goes on answering."""
-    name, epoch = victim(rig, chance, who), rig.epoch()
+    name = victim(rig, chance, who)
     rig.trap("solver.step", "stall", node=name)
-    rig.release(2)
-    _recovers_naming(rig, name, epoch)
+    _recovers_naming(rig, name)
 
 
 def lose_scratch_disk(rig, chance, who):
     """A node's disk has no more room for offloaded state. The others must go on without it."""
-    name, epoch = victim(rig, chance, who), rig.epoch()
+    name = victim(rig, chance, who)
     trap = rig.trap("solver.step", "fail on the disk", node=name, times=None)
-    rig.release(2)
-    _recovers_naming(rig, name, epoch)
+    _recovers_naming(rig, name)
     rig.clear(trap)
 
 
@@ -139,10 +134,9 @@ def drop_straggler(rig, chance, who):
     """The node is slow to take copies, so a save is waiting for it when it is dropped."""
     name, epoch = victim(rig, chance, who), rig.epoch()
     stall = rig.trap("pack.writing", "dawdle", node=name, role="agent", times=None)
-    in_flight(rig, chance)
+    rig.advance(4)
     rig.trap("decide", f"drop {name}")
-    rig.release(1)
-    _recovers_naming(rig, name, epoch)
+    _recovers_naming(rig, name)
     rig.clear(stall)
     done = [event.iteration for event in rig.events("iteration") if event.epoch >= epoch]
     if len(done) != len(set(done)):
@@ -225,8 +219,9 @@ def partition(rig, chance, how, who):
         others = [rig.names.index(chance.choice([n for n in rig.team() if n != name]))]
     in_flight(rig, chance)
     ends = (others, side) if how == "deaf" else (side, others)
-    rig.network.partition(*ends, one_way=how in ("deaf", "mute"))
-    goes_on(rig, without=[] if how == "link" else [name])
+    with blaming(rig, name, *(rig.names[other] for other in others if how == "link")):
+        rig.network.partition(*ends, one_way=how in ("deaf", "mute"))
+        goes_on(rig, without=[] if how == "link" else [name])
     rig.release(4)
     rig.network.heal()
     rig.advance(2)

@@ -3,6 +3,7 @@
 A fault starts and ends with the job held at its gate, and takes about `LENGTH` iterations at most.
 """
 
+import re
 import signal
 import time
 from contextlib import contextmanager
@@ -44,6 +45,17 @@ def no_rollback(rig, what):
     yield
     if new := epochs() - before:
         raise Broken("no needless rollback", f"{what} led to the epochs {new}")
+
+
+@contextmanager
+def blaming(rig, *names, once=False):
+    """If there is a recovery, the first must name some of these nodes and no other."""
+    before = rig.epoch()
+    yield
+    reasons = {e.epoch: e.reason for e in rig.events("recovery") if e.epoch > before}
+    named = reasons and {*re.findall(r"node\d+", reasons[min(reasons)])}
+    if (reasons and not (named and named <= {*names})) or (once and len(reasons) != 1):
+        raise Broken("right node named", f"{names} failed, and the reasons are {reasons}")
 
 
 @contextmanager

@@ -208,6 +208,15 @@ def _(module):
         note("load", iteration=manifest.iteration, tiles=_sums(into), **self.recorded_as)
 
 
+@on_import("nearhit.recon.worker.elector")
+def _(module):
+    @around(module.Elector, "next_epoch")
+    def _(elect, self, *more):
+        if (joined := elect(self, *more)) and (recoveries := joined.team.recoveries):
+            note("recovery", job=self._job, epoch=joined.record.epoch, reason=recoveries[-1].reason)
+        return joined
+
+
 @on_import("nearhit.recon.worker.saving")
 def _(module):
     @around(module.Saving, "decide")

@@ -176,9 +176,12 @@ def _add_steps(rig, reach, note):
 
     @on_import("nearhit.scans.volumes.writing")
     def _(module):
-        for name, step in (("write_rows", "volume.rows_written"), ("finish", "volume.finished")):
+        for owner, name, step in (
+            (module.Writer, "write", "volume.rows_written"),
+            (module, "finish", "volume.finished"),
+        ):
 
-            @around(module, name)
+            @around(owner, name)
             def _(call, *arguments, step=step):
                 call(*arguments)
                 reach(step)
