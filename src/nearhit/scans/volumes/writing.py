@@ -1,8 +1,12 @@
 """Writing the voxels of a draft, from any number of processes and in any order."""
 
+import errno
+import math
 import os
+import sys
+import threading
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
@@ -20,6 +24,12 @@ from nearhit.scans.volumes.spec import VolumeSpec, format_for
 from nearhit.scans.volumes.staging import Draft, explained
 
 __all__ = ["Block", "Volume", "VolumeSpec", "Writer", "finish", "format_for", "open_volume"]
+
+_PAGE = 4096
+_LONG_WRITE = 64 << 10
+"""Shorter ones are left to the page cache, which joins them."""
+_DIRECT_FROM = 256 << 20
+"""Bytes of a volume. A smaller one is as quickly written through the page cache."""
 
 
 class Block(NamedTuple):
@@ -52,6 +62,14 @@ class Writer:
             layout = draft.layout()
         self._spec, self._offset, self._levels = layout.spec, layout.offset, _levels(layout.spec)
         self._slab = range(*layout.spec.slab or layout.spec.shape[:1])
+        self._unsynced: set[Path] = set()
+        self._committing = threading.Lock()
+        self._failure: OSError | None = None
+        # Writes of both kinds wait for each other, so nearly all must be able to go direct.
+        lines_fit = 4 * layout.spec.shape[2] % 512 == 0 and layout.offset % _PAGE == 0
+        self._direct = lines_fit and 4 * math.prod(layout.spec.shape) >= _DIRECT_FROM
+        self._one_file = threading.Lock() if layout.spec.format == "h5" else nullcontext()
+        """Threads that write one file through the page cache would only spin on its lock."""
 
     def write(self, block: Block) -> None:
         y0, z0, values, scales = block
@@ -59,7 +77,7 @@ class Writer:
         inside = 0 <= y0 <= height - rows and self._slab.start <= z0 <= self._slab.stop - count
         if not inside or values.shape[2] != width:
             raise ValueError(f"{values.shape} at y = {y0}, z = {z0} don't fit {self._spec.shape}")
-        voxels = np.empty((count, rows, width), "<f4").swapaxes(0, 1)
+        voxels = _aligned((count, rows, width)).swapaxes(0, 1)
         if scales is None:
             voxels[...] = values
         else:
@@ -73,14 +91,20 @@ class Writer:
                 self._write_level(level, part)
 
     def commit(self, cuts: Sequence[int]) -> None:
-        """Put on disk the rows that this machine has written, in blocks that end at `cuts`."""
-        paths = {
-            self._place(level, z)[0]
-            for level in range(len(self._levels))
-            for z in range(self._slab.start >> level, ((self._slab.stop - 1) >> level) + 1)
-        }
-        with explained(self._spec):
-            in_threads(_sync, list(paths))
+        """Put on disk the rows that this writer has written, in blocks that end at `cuts`.
+
+        A file is synced only if it has changed since, because a command commits for every node.
+        """
+        with explained(self._spec), self._committing:
+            if self._failure:  # the system reports a lost write once, and it may be any node's
+                raise self._failure
+            paths = list(self._unsynced.copy())
+            self._unsynced.difference_update(paths)
+            try:
+                in_threads(_sync, paths)
+            except OSError as error:
+                self._failure = error
+                raise
             for start, stop in pairwise(cuts):
                 (self._draft.written / f"{start}-{stop}").touch()
 
@@ -92,11 +116,41 @@ class Writer:
         return slice_file(self._volume, self._spec.format, z, level), self._offset
 
     def _write_level(self, level: int, rows: pyramid.Rows) -> None:
-        _, count, width = rows.values.shape
-        for z in range(count):
-            path, offset = self._place(level, rows.z0 + z)
-            with _opened(path) as file:
-                _write_at(file, rows.values[:, z], offset + 4 * rows.y0 * width)
+        strips, (_, height, width) = rows.values.swapaxes(0, 1), self._levels[level]
+        if self._spec.format != "h5":
+            files = [strips[z : z + 1] for z in range(len(strips))]
+        else:
+            files = [strips[None] if len(rows.values) == height else strips]
+        for z, runs in enumerate(files, rows.z0):
+            path, first = self._place(level, z)
+            offsets = range(first + 4 * rows.y0 * width, sys.maxsize, 4 * height * width)
+            if level or not self._write_direct(path, runs, offsets):
+                self._write_through_cache(path, runs, offsets)
+            self._unsynced.add(path)
+
+    def _write_direct(self, path: Path, runs: np.ndarray, offsets: range) -> bool:
+        """False if it can't be. It takes a fraction of the processor time, and no fresh memory."""
+        size = runs[0].nbytes
+        if not self._direct or size < _LONG_WRITE or (offsets.start | offsets.step | size) % _PAGE:
+            return False
+        try:
+            with _opened(path, os.O_DIRECT) as file:
+                for run, offset in zip(runs, offsets, strict=False):
+                    _write_at(file, run, offset)
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+            self._direct = False
+        return self._direct
+
+    def _write_through_cache(self, path: Path, runs: np.ndarray, offsets: range) -> None:
+        with _opened(path) as file:
+            with self._one_file:
+                for run, offset in zip(runs, offsets, strict=False):
+                    _write_at(file, run, offset)
+            if (size := runs[0].nbytes) >= _LONG_WRITE:
+                for offset in offsets[: len(runs)]:  # starts the write-back, so the disk works too
+                    os.posix_fadvise(file, offset, size, os.POSIX_FADV_DONTNEED)
 
     def complete(self) -> None:
         """Raise unless all rows are committed, and make those of a pyramid that no writer could."""
@@ -139,10 +193,15 @@ def finish(draft: Draft) -> None:
     staging.abandon(draft.spec, draft.run)
 
 
+def _aligned(shape: tuple[int, ...]) -> np.ndarray:
+    memory = np.empty(4 * math.prod(shape) + _PAGE, np.uint8)
+    return memory[-memory.ctypes.data % _PAGE :][: 4 * math.prod(shape)].view("<f4").reshape(shape)
+
+
 @contextmanager
-def _opened(path: Path) -> Iterator[int]:
+def _opened(path: Path, flags: int = 0) -> Iterator[int]:
     """Write-only, because a network file system may send back whole pages that it has read."""
-    file = os.open(path, os.O_WRONLY)
+    file = os.open(path, os.O_WRONLY | flags)
     try:
         yield file
     finally:
