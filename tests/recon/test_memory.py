@@ -102,12 +102,7 @@ def large(tmp_path_factory):
     return path, MemoryNeeds.of(geometry, 2, 1)
 
 
-FIRST_READ = pytest.mark.xfail(reason="the plan omits the bands of a data term that is on disk")
-
-
-@pytest.mark.parametrize(
-    "limit", ["least_memory", pytest.param("iterating_memory", marks=FIRST_READ), "memory"]
-)
+@pytest.mark.parametrize("limit", ["least_memory", "iterating_memory", "memory"])
 def test_all_of_a_nodes_processes_stay_within_its_memory(large, limit, tmp_path):
     scan, needs = large
     job = {"lamino_angle": TILT, "slices": 128, "rotation_axis": 256, "no_checks": True}

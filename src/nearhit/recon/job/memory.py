@@ -45,7 +45,7 @@ _BAND_BUFFERS = 3
 """Bands of an array of planes: one being read, one in use and one being written."""
 _PLANES_PAGED = 2.5
 """Of a thread's kernel and what it owes: in use, being read, and in part being written."""
-_USUAL_MISSES, _USUAL_BITS, _FIRST_BITS = 0.5, 3, 8
+_USUAL_MISSES, _USUAL_BITS = 0.5, 3
 _PHASE_SHARE = 0.4
 """Of an offloaded job's room, for bands and planes in turn. The rest holds state."""
 _THREAD_SHARE, _STREAM_SHARE = 0.3, 0.25
@@ -168,7 +168,7 @@ class MemoryNeeds:
         reading = _FRAMES_PER_THREAD * max(frame, BATCH_BYTES)
         convolving = int((_ROUGHLY if narrow else _CONVOLVING) * plane)
         first, usual = (
-            code_bytes(width, each) if cached else 8 * g.n for each in (_FIRST_BITS, _USUAL_BITS)
+            code_bytes(width, each) if cached else 8 * g.n for each in (bits // 2, _USUAL_BITS)
         )
         libraries = stripes * _STRIPE_LIBRARIES + g.wide * _MARGIN_LIBRARIES
         return cls(
@@ -220,12 +220,12 @@ class MemoryNeeds:
     def memory(self) -> int:
         """With this much, every core also sets up, and saves of the state are staged."""
         setup = self.fixed + self._setup_arrays + self.cores * self.setup_thread
-        return max(setup, self.iterating_memory + self.saves * self.solver)
+        return max(setup, self.iterating_memory + self.saves * self.solver - self._shared)
 
     @property
     def useful_memory(self) -> int:
         """With this much, everything is in memory at once, even if the state has to widen."""
-        streams = int(STREAMED_COPIES * self.first_misses) + self.volume * self.cached
+        streams = int(STREAMED_COPIES * self.first_misses) + self._shared
         most = self.memory + self.saves * self.volume + streams + self.cores * self.setup_thread
         return max(most, self.wide.useful_memory if self.wide else 0)
 
@@ -274,9 +274,14 @@ class MemoryNeeds:
         """A refill's planes are whole."""
         return max(self.first_misses, self.planes * bool(self.fill))
 
+    @property
+    def _shared(self) -> int:
+        """A narrow solve reads its data term before it first saves, so they can share memory."""
+        return self.volume * (self.saves and self.wide is not None)
+
     def _iterating(self, cores: int) -> int:
-        """Without the data term of a cached solve."""
-        arrays = self._changing + self.kernels + self.fill + self.volume * (not self.cached)
+        """With the data term. Even if that is on disk, a step that reads it holds most of it."""
+        arrays = self._changing + self.kernels + self.fill + self.volume
         return self.fixed + arrays + self._stack + cores * (self.row_thread + self.plane_thread)
 
     def _in_memory(self, cores: int) -> int:
@@ -292,10 +297,9 @@ class MemoryNeeds:
             return max(min(free // self.setup_thread, cores), 1)
 
         spare = limit - self._iterating(cores)
-        snapshot = self.saves * self.solver * (self.solver <= spare)
-        spare -= snapshot
-        data = self.volume if not self.cached or self.volume <= spare else 0
-        spare -= data * self.cached
+        snapshot = self.saves * self.solver * (self.solver <= spare + self._shared)
+        data = self.volume * (snapshot <= spare)
+        spare += self.volume - data - snapshot
         if snapshot and self.volume <= spare - STREAMED_COPIES * self.usual_misses:
             snapshot, spare = self.saved, spare - self.volume
         setting_up = limit - self.fixed - self._setup_arrays

@@ -67,7 +67,8 @@ class PlaneStacks:
                 self._last = form, InMemory(self._in_memory(layers, row, tail, dtype), cuts)
             else:
                 self._memory = None
-                self._last = form, self._on_disk("planes", layers, spans, cuts, tail, dtype, room)
+                kept = room if self._local.budget.window else 0  # else its wide bands fill the room
+                self._last = form, self._on_disk("planes", layers, spans, cuts, tail, dtype, kept)
         return self._last[1]
 
     def release(self) -> None:

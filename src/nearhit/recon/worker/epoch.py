@@ -73,7 +73,7 @@ class Epoch:
         self._job_records = JobRecords(cluster.registry, job)
         self._orders = self._job_records.orders.peek() or Orders(Settings())
         self._ledger = Ledger(cluster.registry, job)
-        self._files = Files(spec, self._job_records, cluster.secret, mesh)
+        self._files = Files(spec, self._job_records, cluster.secret, mesh, self._node)
         self._findings = Findings(cluster.registry, record.run)
         self._examination = Examination(cluster, job, spec, self._findings, team.members, mesh)
         self._first = record.saved.iteration + 1 if record.saved else 1
