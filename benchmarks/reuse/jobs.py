@@ -21,8 +21,8 @@ from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation.scan import Simulator
 from nearhit.lamino.simulation.scan_file import write_scan
 from nearhit.lamino.solver.survey import wide_grid
+from nearhit.recon.job.error_limits import starts_narrow
 from nearhit.recon.job.memory import MemoryNeeds
-from nearhit.recon.job.widths import starts_narrow
 
 WAYS = ("one machine", "between machines", "offloaded")
 _NODES = {"between machines": 4}  # for several boundaries, and owners to even out

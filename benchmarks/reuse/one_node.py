@@ -11,10 +11,10 @@ import numpy as np
 
 from nearhit.cluster.membership.member import Member
 from nearhit.recon.comm.mesh import Mesh
+from nearhit.recon.job.error_limits import starts_narrow
 from nearhit.recon.job.memory import Budget, MemoryNeeds
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.job.spec import Problem
-from nearhit.recon.job.widths import starts_narrow
 from nearhit.recon.partition import tile_count
 from nearhit.recon.solve import solves
 from nearhit.recon.solve.misses import NearMisses

@@ -19,9 +19,9 @@ from nearhit.cache.split.group import Alone
 from nearhit.lamino.simulation import phantoms, projector
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.solver import serial, survey
+from nearhit.recon.job.error_limits import is_too_noisy, starts_narrow
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.job.spec import Problem
-from nearhit.recon.job.widths import is_too_noisy, starts_narrow
 from nearhit.scans.volumes.drift import (
     CONTRAST_LIMIT,
     DRIFT_LIMIT,

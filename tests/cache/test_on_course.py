@@ -7,7 +7,7 @@ from benchmarks.reuse.one_node import latest_answers
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.policy.gates import Gates
 from nearhit.cache.split.planner import Planner
-from nearhit.recon.job.widths import DAMPING_TV_WEIGHT
+from nearhit.recon.job.error_limits import DAMPING_TV_WEIGHT
 
 
 @pytest.fixture(scope="module", params=[Case("tissue", 64), Case("chip", 64, weighting=0)], ids=str)

@@ -8,7 +8,7 @@ WHOLE = 32
 WIDTHS = (2, 3, 4, 5, 6, 8, 12, 16, WHOLE)
 """The bits that codes can have."""
 _LEAST_ANSWER = 3  # an answer's error, unlike an input's, reaches what the operator doesn't see
-_LOST = 1.7  # rounding to b bits loses about this over 2**b of a difference's norm
+_LOST = 1.8  # rounding to b bits loses about this over 2**b of a difference's norm
 _UNDAMPED = 0.1  # of the allowance
 _CLEAR = 0.5  # the `share_of_cap` of a sample that is not faint
 _SHRINKING = 16.0

@@ -324,12 +324,17 @@ class MemoryNeeds:
         return int(_WINDOWS * passed + _BAND_BUFFERS * (self.held + self.first_misses)) // self.rows
 
     @property
+    def _least_band(self) -> int:
+        """For bands of one row. A pass also holds the rows beside its bands."""
+        return 3 * self._band // 2 + 1
+
+    @property
     def _setup_on_disk(self) -> int:
         return self.setup_thread + (_BAND_BUFFERS + 1) * self.plane
 
     @property
     def _least_offloaded(self) -> int:
-        iterating = self.row_thread + self.plane_thread + max(2 * self._band, self.paged_plane)
+        iterating = self.row_thread + self.plane_thread + max(self._least_band, self.paged_plane)
         return max(iterating, self._setup_on_disk)
 
     def _offloaded(self, room: int) -> Budget:
@@ -343,10 +348,10 @@ class MemoryNeeds:
             threads(_THREAD_SHARE, self.plane_thread), threads(_PHASE_SHARE, self.paged_plane)
         )
         wanted = min(int(_PHASE_SHARE * room), int(_WINDOWS * _LARGEST_WINDOW))
-        phase = max(wanted, planes * self.paged_plane, 2 * self._band)
+        phase = max(wanted, planes * self.paged_plane, self._least_band)
         left = room - phase - rows * self.row_thread - planes * self.plane_thread
         if left < 0:
-            rows, planes, phase = 1, 1, max(self.paged_plane, 2 * self._band)
+            rows, planes, phase = 1, 1, max(self.paged_plane, self._least_band)
             left = room - phase - self.row_thread - self.plane_thread
         streams = int(STREAMED_COPIES * self.usual_misses)
         streams = streams if self.cached and streams <= min(_STREAM_SHARE * room, left) else 0
@@ -363,7 +368,7 @@ class MemoryNeeds:
             Threads(frames, setup, planes, rows, misfit),
             arrays=arrays,
             window=window,
-            band_rows=max(phase // self._band - 1, 1),
+            band_rows=max(int(phase / self._band - 0.5), 1),
             kernels=kernels,
             data=data,
             stack=stack,

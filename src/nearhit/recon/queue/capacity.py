@@ -13,9 +13,9 @@ from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.resources import machine_identity, machine_memory
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
+from nearhit.recon.job.error_limits import starts_narrow
 from nearhit.recon.job.memory import Budget, MemoryNeeds, size_text
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.job.widths import starts_narrow
 from nearhit.state.saves.saver import free_space
 
 _OF_THE_MACHINE = 0.9

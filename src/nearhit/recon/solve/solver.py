@@ -12,7 +12,7 @@ from nearhit.lamino.solver.fista import Sums
 from nearhit.lamino.solver.state import State, Volume
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.stacks import Stack
-from nearhit.recon.job import widths
+from nearhit.recon.job import error_limits
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.partition import length
 from nearhit.recon.solve.misses import Misses
@@ -34,7 +34,9 @@ class Solver:
         self._workspace, self._shape = w, (length(w.rows), w.geometry.nz, w.geometry.n)
         self._weights: Sequence[float] = () if problem.direct else problem.tv_weights
         if narrow is None:
-            narrow = bool(w.budget.wide) and not widths.is_too_noisy(w.spec.survey, self._weights)
+            narrow = bool(w.budget.wide) and not error_limits.is_too_noisy(
+                w.spec.survey, self._weights
+            )
         self.narrow = narrow
         if not self.narrow:
             w.widen()
@@ -83,7 +85,7 @@ class Solver:
         sums = [Sums(*each) for each in total[: mine.size].reshape(-1, _SUMS).tolist()]
         done, iterations = self._at
         cached = [solve for solve in self._stepping if isinstance(solve, CachedSolve)]
-        faint = any(widths.must_widen(solve.planner.contrast, done) for solve in cached)
+        faint = any(error_limits.must_widen(solve.planner.contrast, done) for solve in cached)
         if self.narrow and faint and done < iterations:
             with self._workspace.timer.timed("widen"):
                 self._widen()

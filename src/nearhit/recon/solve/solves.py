@@ -12,37 +12,22 @@ from nearhit.cache.keys.contrast import contrast_of_rows
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.local.codes import WHOLE, Codes, narrow_values
 from nearhit.cache.split.planner import Planner, Verdict
-from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import piece_width
 from nearhit.lamino.solver.fista import Fista, Gradient, Sums
 from nearhit.lamino.solver.state import State
-from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, tv_threshold
+from nearhit.lamino.solver.survey import tv_threshold
 from nearhit.parallel import in_rounds
 from nearhit.recon.comm.socket_exchange import SocketExchange
+from nearhit.recon.job.error_limits import DAMPING_TV_WEIGHT, cap_share
 from nearhit.recon.job.run_report import Tally
-from nearhit.recon.job.widths import DAMPING_TV_WEIGHT
 from nearhit.recon.partition import length
 from nearhit.recon.solve.entries import Entries
 from nearhit.recon.solve.halos import Halos, halo_bits
 from nearhit.recon.solve.misses import Misses, NearMisses
 from nearhit.recon.solve.workspace import Workspace
 
-_FEW_VIEWS = 16
 MOST_LATE = 0.25
 """The share of an iteration's answers without which a node may begin its step."""
-
-
-def cap_share(tv_weight: float, geometry: Geometry) -> float:
-    """The cap on errors suits ordinary scans and settings. Others get this share of it.
-
-    Weak TV, weak weighting and very few views all remove errors more slowly, and noise that TV
-    leaves passes for contrast in a faint sample.
-    """
-    weighted = geometry.weighting >= DEFAULT_WEIGHTING
-    if tv_weight < DAMPING_TV_WEIGHT:
-        return 0.3 if weighted else 0.2
-    usual = weighted and tv_weight >= DEFAULT_TV_WEIGHT and len(geometry.angles) >= _FEW_VIEWS
-    return 1.0 if usual else 0.75
 
 
 class Solve:
@@ -149,7 +134,7 @@ class CachedSolve(Solve):
         owners = w.partition.owner_of(np.arange(g.planes)) if w.is_streaming else None
         self.planner = Planner(
             g.planes, problem.iterations, problem.tolerance, w.operator.norm,
-            cap_share(weight, g), damped, owners,
+            cap_share(weight, g, w.spec.survey), damped, owners,
         )  # fmt: skip
         self._sketch = Sketch(w.seed)
         self._keys: np.ndarray | None = None  # of the rows of `ahead`, for each z
@@ -196,7 +181,7 @@ class CachedSolve(Solve):
             self.planner.finish(total)
             return
         with self._workspace.timer.timed("cache"):
-            early = self._workspace.is_streaming and done + 1 < iterations
+            early = self._workspace.is_streaming and self._room > 0 and done + 1 < iterations
             self._verdict = self.planner.judge(total, done, early)
 
     def drain(self) -> None:

@@ -1,0 +1,52 @@
+"""How much error a solve can bear: whether its state may be narrow, and its share of the cap.
+
+`journal/small-state.md` has the measurements.
+"""
+
+from collections.abc import Sequence
+
+from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, Survey
+
+DAMPING_TV_WEIGHT = 0.3
+"""The least that keeps the noise of coarse rounding out of the missing cone."""
+_STRONGEST_TV_WEIGHT = 5.0
+"""Under stronger TV, a faint feature moves the dual by less than its ten bits can show."""
+_NOISIEST = 0.06
+"""TV grows with the noise too. This is the same limit on its weight times noise over peak."""
+_NOISY, _USUAL_NOISE, _STEEPNESS = 0.04, 0.025, 1.6
+"""Noise over peak: from where the cap falls, as this power of the usual noise over the scan's."""
+_FEW_VIEWS = 16
+_FINEST_TOLERANCE = 0.01
+_FAINTEST = 0.15
+"""The least `share_of_cap` at which the noise of 16 bits is small beside the sample's structure."""
+_BLURRED_STEPS = 10
+"""Until then, any sample is blurred, and so looks faint."""
+
+
+def starts_narrow(tolerance: float | None, tv_weights: Sequence[float]) -> bool:
+    usual = all(DAMPING_TV_WEIGHT <= weight <= _STRONGEST_TV_WEIGHT for weight in tv_weights)
+    return usual and tolerance is not None and tolerance >= _FINEST_TOLERANCE
+
+
+def is_too_noisy(survey: Survey, tv_weights: Sequence[float]) -> bool:
+    return max(tv_weights, default=0.0) * survey.noise > _NOISIEST * survey.peak
+
+
+def must_widen(contrast: float, steps: int) -> bool:
+    """Given the `share_of_cap` that is measured after so many steps."""
+    return steps >= _BLURRED_STEPS and contrast < _FAINTEST
+
+
+def cap_share(tv_weight: float, geometry: Geometry, survey: Survey) -> float:
+    """The cap on errors suits ordinary scans and settings. Others get this share of it.
+
+    Weak TV, weak weighting and very few views all remove errors more slowly. Strong noise passes
+    for contrast, and so hides how faint the features beneath it are.
+    """
+    weighted = geometry.weighting >= DEFAULT_WEIGHTING
+    usual = weighted and tv_weight >= DEFAULT_TV_WEIGHT and len(geometry.angles) >= _FEW_VIEWS
+    share = 1.0 if usual else 0.75 if tv_weight >= DAMPING_TV_WEIGHT else 0.3 if weighted else 0.2
+    if survey.noise > _NOISY * survey.peak > 0:
+        return min(share, (_USUAL_NOISE * survey.peak / survey.noise) ** _STEEPNESS)
+    return share
