@@ -8,17 +8,18 @@ from nearhit.state.disks import peers
 EVERY, LINK = int(os.environ["PACING_EVERY"]), float(os.environ["PACING_LINK"])
 _MAX_PACING_RATE = 47
 WAYS = {
-    "as fast as TCP goes": None,
-    "send buffers of 128 KB": (socket.SO_SNDBUF, 64 << 10),
-    "paced to half of the link": (_MAX_PACING_RATE, int(LINK / 2 / 4)),
+    "as fast as TCP goes": lambda connection: None,
+    "with a small window": peers.Connection.trickle,
+    "paced to half of the link": lambda connection: connection.socket.setsockopt(
+        socket.SOL_SOCKET, _MAX_PACING_RATE, int(LINK / 2 / 4)
+    ),
 }
 _put = peers.Session.put
 
 
 def put(self, pack, *more):
-    turn = int(pack.split("-")[1]) // EVERY % len(WAYS)
-    if option := list(WAYS.values())[turn]:
-        self._connection.socket.setsockopt(socket.SOL_SOCKET, *option)
+    way = list(WAYS.values())[int(pack.split("-")[1]) // EVERY % len(WAYS)]
+    self._connection.trickle = lambda: way(self._connection)
     _put(self, pack, *more)
 
 

@@ -1,4 +1,5 @@
 import asyncio
+import socket
 import threading
 import time
 
@@ -147,3 +148,13 @@ def test_event_loop_client_talks_to_a_threaded_server(server):
         return await asyncio.wait_for(answer, 30)
 
     assert uvloop.run(main()) == (Note("hello"), b"abc")
+
+
+@pytest.mark.parametrize(("host", "trickles"), [("127.0.0.1", False), ("127.0.0.2", True)])
+def test_only_a_connection_to_another_address_trickles(host, trickles):
+    with Server(host, SECRET, echo) as server, Connection.open(server.address, SECRET) as link:
+        before = link.socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF)
+        link.trickle()
+        link.send(Note("a"), payload := bytes(range(256)) * 8192)
+        assert (link.receive(Note)[0], link.receive_bytes()) == (Note("a"), payload)
+        assert (link.socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) < before) == trickles

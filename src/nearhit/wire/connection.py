@@ -17,6 +17,10 @@ _MAX_VECTORS = 1024  # IOV_MAX
 _MAX_SENDFILE = 1 << 30
 _SLICES = 8
 """A timeout is waited out in this many parts, so that a pause of this process uses up only one."""
+_ROUND_TRIP = struct.Struct("=148xI")  # the shortest so far, in microseconds
+_TRICKLE_RATE = 80e6
+"""Bytes a second that a connection can still carry once it trickles."""
+_LEAST_WINDOW, _MOST_WINDOW = 128 << 10, 416 << 10  # Linux's usual limit on what may be asked for
 _CONNECT_ERRORS = {TimeoutError: WireTimeout, ConnectionRefusedError: NotListening}
 
 
@@ -85,6 +89,18 @@ class Connection:
         with suppress(OSError):  # if it is closed, the next transfer says so
             self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, timeval)
             self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, timeval)
+
+    def trickle(self) -> None:
+        """Keep so little on its way to another machine that others' messages don't queue behind it.
+
+        It still takes whatever the link has to spare. See journal/less-to-redo.md.
+        """
+        with suppress(OSError, struct.error):  # it is closed, or the kernel is older than 4.6
+            info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ROUND_TRIP.size)
+            window = max(round(_ROUND_TRIP.unpack(info)[0] * 1e-6 * _TRICKLE_RATE), _LEAST_WINDOW)
+            here = self.socket.getsockname()[0] == self.socket.getpeername()[0]
+            if window <= _MOST_WINDOW and not here:
+                self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, window // 2)  # doubled
 
     def send(self, header: Any, *buffers: Buffer) -> None:
         """Send one frame whose payload is the C-contiguous buffers, one after another."""

@@ -22,7 +22,10 @@ class Gatherer:
     `sources` is consumed only as far as needed, so its later items may be costly to find.
     """
 
-    def __init__(self, peers: Peers, pack: str, sources: Iterable[Source]) -> None:
+    def __init__(
+        self, peers: Peers, pack: str, sources: Iterable[Source], trickle: bool = False
+    ) -> None:
+        self._trickle = trickle
         self._peers = peers
         self._pack = pack
         self._untried = iter(sources)
@@ -91,4 +94,5 @@ class Gatherer:
     def _open(self, source: Source) -> _Read:
         if isinstance(source, PackStore):
             return self._stack.enter_context(source.reader(self._pack)).read
-        return partial(self._stack.enter_context(self._peers.session(source)).read, self._pack)
+        session = self._stack.enter_context(self._peers.session(source))
+        return partial(session.read, self._pack, trickle=self._trickle)

@@ -45,14 +45,15 @@ class Session:
         self._request(operation, seconds)
         return self._done(working)
 
-    def read(self, pack: str, offset: int, into: memoryview) -> None:
-        self.call(protocol.Read(pack, offset, len(into)), STALL_SECONDS)
+    def read(self, pack: str, offset: int, into: memoryview, trickle: bool = False) -> None:
+        self.call(protocol.Read(pack, offset, len(into), trickle), STALL_SECONDS)
         self._connection.receive_into(into)
 
     def put(self, pack: str, size: int, contents: Iterable[tuple[Block, memoryview]]) -> None:
         """Returns once the pack has been verified and is on that disk."""
         self._request(protocol.Put(pack, size), STALL_SECONDS)
         self._reply()
+        self._connection.trickle()
         for block, data in contents:
             protocol.send(self._connection, protocol.Data(block.extents), data)
         protocol.send(self._connection, protocol.Data([]))

@@ -52,6 +52,8 @@ class Read(_Message, frozen=True):
     pack: PackName
     offset: int
     size: Annotated[int, msgspec.Meta(gt=0, le=BLOCK_SIZE)]
+    trickle: bool = False
+    """For reading that goes on beside a solve."""
 
 
 class Restore(_Message, frozen=True):

@@ -78,7 +78,9 @@ class StateService:
         store = PackStore(self._data_dir, request.run)
         peers = Peers(self._cluster.secret, request.run, request.epoch)
         match request.operation:
-            case protocol.Read(pack, offset, size):
+            case protocol.Read(pack, offset, size, trickle):
+                if trickle:
+                    connection.trickle()
                 with store.reader(pack) as reader:
                     reader.read(offset, buffer[:size])
                 protocol.send(connection, Done(), buffer[:size])
@@ -145,7 +147,7 @@ class StateService:
         parts = list(blocks(restore.extents))
         size = parts[-1].offset + parts[-1].size if parts else PAGE
         with (
-            Gatherer(peers, restore.pack, sources) as gatherer,
+            Gatherer(peers, restore.pack, sources, trickle=not restore.hand_off) as gatherer,
             target.writer(restore.pack, size, _epoch(peers)) as writer,
         ):
             for block in parts:
