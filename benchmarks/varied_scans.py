@@ -65,7 +65,7 @@ def make(seed: int, roll: float = 0.0, scale: int = 1) -> VariedScan:
     tilt = 0.0 if rng.random() < 0.12 else round(rng.uniform(10, 45) * rng.choice([1, 1, -1]), 2)
     sample = str(rng.choice([*PHANTOMS, "cells", "balls"]))
     order = str(rng.choice(["turn", "interlaced", "golden", "half"], p=[0.5, 0.2, 0.1, 0.2]))
-    degrees = _angles(order, int(width * rng.uniform(0.8, 1.6)), rng)
+    degrees = angles(order, int(width * rng.uniform(0.8, 1.6)), rng)
     near_edge = order != "half" and rng.random() < 0.12
     shift = rng.uniform(0.25, 0.38) * rng.choice([-1, 1]) if near_edge else rng.normal(0, 0.05)
     axis = round(width * (0.5 + shift), 2)
@@ -86,7 +86,7 @@ def make(seed: int, roll: float = 0.0, scale: int = 1) -> VariedScan:
     table[:, DENSITY] *= strength
     faults = [name for name, chance in _FAULTS.items() if rng.random() < chance]
     dose = int(rng.choice([25, 300, 3000, 20000]))
-    data, flats, darks = _detect(lines * strength, degrees, faults, dose, rng)
+    data, flats, darks = detect(lines * strength, degrees, faults, dose, rng)
     depth = (table[:, 3] - table[:, HALF][:, 2]).min(), (table[:, 3] + table[:, HALF][:, 2]).max()
     kinds = [sample, order, "wide" if wide else "contained", f"{dose} photons", *faults]
     kinds += ["axis near the edge"] * near_edge + ["untilted"] * (not tilt)
@@ -94,7 +94,7 @@ def make(seed: int, roll: float = 0.0, scale: int = 1) -> VariedScan:
     return VariedScan(data, flats, darks, degrees, tilt, axis, roll, depth, table, tuple(kinds))
 
 
-def _angles(order: str, count: int, rng: np.random.Generator) -> np.ndarray:
+def angles(order: str, count: int, rng: np.random.Generator) -> np.ndarray:
     start, index = rng.choice([0, 0, -90, 17.3]), np.arange(count)
     if order == "golden":
         return start + index * 137.50776 % 360
@@ -145,7 +145,7 @@ def _project(
     return np.array([ndimage.map_coordinates(line, [points.imag, points.real]) for line in lines])
 
 
-def _detect(
+def detect(
     lines: np.ndarray, degrees: np.ndarray, faults: list[str], dose: int, rng: np.random.Generator
 ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     _, height, width = lines.shape

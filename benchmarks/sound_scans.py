@@ -1,0 +1,103 @@
+"""Whether sound scans, given only their tilt, run without losing any part of their sample.
+
+    python -m benchmarks.sound_scans FIRST STOP
+
+Each of `layered_scans` goes through `nearhit.reconstruct` with default settings. The two questions
+are answered as a user would: the axis with the true one, and the thickness both with the true one
+and with `all`. Any other stop is a fault.
+
+A part's share is how much of its true contrast the volume has, by least squares on all parts. It
+counts as erased if that is under half of its share with the true slab and axis and no checks,
+unless noise and TV leave under a fifth of it there too. The exit status is 1 after any fault.
+"""
+
+import os
+import sys
+import tempfile
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing import Queue
+
+import h5py
+import numpy as np
+
+import nearhit
+from benchmarks import layered_scans
+
+QUESTIONS = {"rotation_axis": "doesn't show where its rotation", "slices": "show its thickness"}
+KEPT, VISIBLE = 0.5, 0.2
+
+
+def shares(scan: layered_scans.LayeredScan, path: str) -> np.ndarray:
+    """Of each part but the plain one, in the sample's slices and where all views see it."""
+    with h5py.File(path) as file:
+        volume = file["exchange/data"][...]
+    nz, n = scan.shapes.shape[1], volume.shape[1]
+    volume = volume[len(volume) // 2 - nz // 2 :][:nz]
+    radius = np.hypot(*np.ogrid[-n // 2 : n // 2, -n // 2 : n // 2])
+    seen = radius < 0.3 * min(n, scan.data.shape[2])
+    table = np.array([volume, *scan.parts(n, nz)])[:, :, seen]
+    table = (table - table.mean(axis=2, keepdims=True)).reshape(len(table), -1)
+    return np.linalg.lstsq(table[1:].T, table[0])[0][1:]
+
+
+def run(seed: int) -> tuple[list[str], list[str], list[float]]:
+    """The questions that were asked, the faults, and each visible part's share of its best."""
+    scan = layered_scans.make(seed)
+    truth = {"rotation_axis": scan.axis, "slices": scan.shapes.shape[1]}
+    with tempfile.TemporaryDirectory() as folder:
+        scan.write(path := f"{folder}/scan.h5")
+
+        def solve(**options) -> np.ndarray:
+            out = f"{folder}/volume.h5"
+            nearhit.reconstruct(path, lamino_angle=scan.tilt, out=out, overwrite=True, **options)
+            return shares(scan, out)
+
+        answers, found = {}, []
+        while not found:
+            try:
+                found = [solve(**answers)]
+                found += [solve(**answers | {"slices": "all"})] if "slices" in answers else []
+            except nearhit.NearhitError as error:
+                asked = [name for name, words in QUESTIONS.items() if words in str(error)]
+                if found or not asked or asked[0] in answers:
+                    return list(answers), [f"stopped: {error}"], []
+                answers[asked[0]] = truth[asked[0]]
+        best = solve(**truth, rotation_axis_roll=0, no_checks=True)
+    ratios = np.array(found)[:, best > VISIBLE] / best[best > VISIBLE]
+    faults = [f"erased: {np.round(found, 2).tolist()} of {best.round(2)}"] * bool(
+        (ratios < KEPT).any()
+    )
+    faults += ["asked for the thickness of a sample that fits"] * (
+        "slices" in answers and "wide" not in scan.kinds
+    )
+    return (
+        list(answers),
+        [f"{fault} ({', '.join(scan.kinds)})" for fault in faults],
+        ratios.ravel().tolist(),
+    )
+
+
+def _take_a_core(cores: Queue) -> None:
+    os.sched_setaffinity(0, [cores.get()])
+
+
+def main(seeds: range) -> int:
+    cores, free = os.sched_getaffinity(0), Queue()
+    for core in cores:
+        free.put(core)
+    counts, ratios = Counter(), []
+    with ProcessPoolExecutor(len(cores), initializer=_take_a_core, initargs=(free,)) as pool:
+        for seed, (asked, faults, kept) in zip(seeds, pool.map(run, seeds), strict=True):
+            for fault in faults:
+                print(f"scan {seed} {fault}", flush=True)
+            counts.update([f"asked for {name}" for name in asked] + ["faults"] * bool(faults))
+            ratios += kept
+    print(f"{len(seeds)} scans: {counts['faults']} with a fault; {dict(counts)}")
+    least, median = np.quantile(ratios, [0, 0.5])
+    print(f"{len(ratios)} parts kept a median {median:.2f} of their best, and at least {least:.2f}")
+    return int(counts["faults"] > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main(range(*map(int, sys.argv[1:]))))
