@@ -87,6 +87,8 @@ RECON = "recon scan.h5 --lamino-angle 20 --slices 8 --nodes 1 --overwrite"
         (f"{RECON} --out other --save-format tiff", "other"),
         (f"{RECON} --out v.h5 --tv-weight 1,2", "v_tv2.0.h5"),
         ("jobs preview cluster job --out other.png", "other.png"),
+        ("simulate other.h5 --overwrite", "other.h5"),
+        ("simulate s.h5 --truth other.h5 --overwrite", "other.h5"),
         ("demo --folder .", "demo-scan.h5"),
         ("demo --folder .", "demo-cached.json"),
     ],

@@ -5,6 +5,7 @@ from typing import Annotated
 
 from typer import Argument, Option
 
+from nearhit import outputs
 from nearhit.errors import NearhitError
 
 
@@ -40,6 +41,9 @@ def simulate(
 
     if truth and truth.resolve() == scan.resolve():
         raise NearhitError("--truth must name another file than the scan")
+    outputs.refuse_another_kind(scan, "simulated scan", "name for the scan")
+    if truth:
+        outputs.refuse_another_kind(truth, "true volume", "--truth")
     for path in filter(None, [scan, truth]):
         if path.exists() and not overwrite:
             raise NearhitError(f"{path} exists; pass --overwrite to replace it")

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 import tifffile
 
+from nearhit import outputs
 from nearhit.errors import NearhitError
 from nearhit.trials.options import TrialOptions
 
@@ -18,6 +19,7 @@ SHEET = "contact_sheet.png"
 RECORD = "trials.json"
 
 _OWN_NAME = re.compile(rf"(axis|tilt|roll)_-?[0-9]+\.[0-9]{{2}}\.tiff|{SHEET}|{RECORD}")
+_KINDS: dict[str, outputs.Kind] = {SHEET: "picture", RECORD: "trial record"}
 _COLUMNS, _TILES, _TILE_PIXELS = 6, 24, 256
 
 
@@ -68,7 +70,11 @@ class TrialFolder:
             )
 
     def _earlier(self) -> list[Path]:
-        return [file for file in self.path.iterdir() if _OWN_NAME.fullmatch(file.name)]
+        """An earlier trial's files. Raises if one only has the name of such a file."""
+        files = [file for file in self.path.iterdir() if _OWN_NAME.fullmatch(file.name)]
+        for file in files:
+            outputs.refuse_another_kind(file, _KINDS.get(file.name, "trial slice"), "--out")
+        return files
 
     def clear_once(self) -> None:
         """Remove an earlier trial's files, which would pass for this one's."""

@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 import psutil
 
-from nearhit.errors import NearhitError
+from nearhit.errors import NearhitError, check_recordable
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators.fbp import angle_weights
 from nearhit.parallel import parallel_map
@@ -23,7 +23,7 @@ from nearhit.scans.prepare.stripes import remove_stripes
 from nearhit.scans.scan import Scan
 from nearhit.scans.screening.screen import screen
 from nearhit.scans.slab import choose_slab
-from nearhit.scans.source import ScanSource
+from nearhit.scans.source import ScanSource, as_path
 from nearhit.trials.folder import Trial, TrialFolder, Trials, folder_beside
 from nearhit.trials.options import TrialOptions, TrialType
 from nearhit.trials.sharpness import sharpness
@@ -50,6 +50,7 @@ def find_geometry(
     **options: Any,
 ) -> Trials:
     """What `recon --reconstruction-type try|try_lamino|try_roll` does. Options have underscores."""
+    scan, out = as_path("path", scan), as_path("out", out)
     options |= {"reconstruction_type": reconstruction_type, "lamino_angle": lamino_angle}
     plain = msgspec.to_builtins(
         options | {"path": scan},
@@ -75,6 +76,7 @@ def run_trials(
     `progress` hears the fraction done. Candidates that don't fit in `memory` (by default half of
     what is free) take further passes over the scan.
     """
+    check_recordable(*source.files, os.path.realpath(folder))
     memory = memory or psutil.virtual_memory().available // 2
     with open_any(source) as found, ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         scan = screen(found, checks=False, fingerprint=False)

@@ -16,15 +16,19 @@ class _Finding(Generic[Value]):
 
     def __init__(self, registry: Registry, key: str, kind: type[Value]) -> None:
         self._registry, self._key, self._kind = registry, key, kind
+        self._known: Value | None = (
+            None  # it never changes, so an outage of the registry can't hide it
+        )
 
     def get(self) -> Value | None:
-        stored = self._registry.get(self._key)
-        return msgspec.msgpack.decode(stored.value, type=self._kind) if stored else None
+        if self._known is None and (stored := self._registry.get(self._key)):
+            self._known = msgspec.msgpack.decode(stored.value, type=self._kind)
+        return self._known
 
     def keep(self, value: Value) -> Value:
         """Store `value` unless there is one already. Returns the one that stands."""
         if self._registry.swap(self._key, 0, msgspec.msgpack.encode(value)):
-            return value
+            self._known = value
         return self.get() or value
 
 
