@@ -1,12 +1,12 @@
-"""How often the checks and the tilt trial are right, on the varied scans, and what they cost.
+"""How often the checks and the tilt trial are right, and what they cost.
 
-    python -m benchmarks.geometry_checks checks [FIRST STOP]    right and wrong geometries
-    python -m benchmarks.geometry_checks volumes [FIRST STOP]   wrong volumes that nothing stops
-    python -m benchmarks.geometry_checks lattices [FIRST STOP]  the axis of the chips of cells
-    python -m benchmarks.geometry_checks tilt [FIRST STOP]      the tilt, from 3 degrees away
-    python -m benchmarks.geometry_checks cost                   on the 1024 x 1024 x 256 job
+    python -m benchmarks.geometry_checks sound FIRST STOP      right geometries, in this process
+    python -m benchmarks.geometry_checks mistakes FIRST STOP   wrong ones, and the harm of a miss
+    python -m benchmarks.geometry_checks tilt FIRST STOP       the tilt trial, from 3 degrees away
+    python -m benchmarks.geometry_checks cost [SIZE VIEWS]     on the small copy of a large chip
 
-The limits were chosen on scans 0 to 99. Scans 100 to 199 were kept for measuring.
+Even seeds are `varied_scans`, and odd ones `layered_scans`. The tilt trial takes only the former.
+Limits were chosen on seeds below 20,000. `benchmarks.sound_scans` runs whole jobs.
 """
 
 import os
@@ -23,8 +23,9 @@ import numpy as np
 from threadpoolctl import threadpool_limits
 
 import nearhit
-from benchmarks import varied_scans
+from benchmarks import layered_scans, varied_scans
 from nearhit.lamino.checks.examine import Given, Verdict, examine
+from nearhit.lamino.checks.examiner import Examiner
 from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.checks.sampling import Sampling
 from nearhit.lamino.geometry import make_geometry
@@ -38,9 +39,15 @@ WRONG = 1.3  # times the error with the right geometry
 ITERATIONS = 40
 
 
-def verdict(frames: np.ndarray, degrees: np.ndarray, given: Given) -> Verdict:
+def make(seed: int) -> varied_scans.VariedScan:
+    return (layered_scans if seed % 2 else varied_scans).make(seed)
+
+
+def verdict(frames: np.ndarray, degrees: np.ndarray, given: Given, pool=None) -> Verdict:
     sampling = Sampling(np.radians(degrees), *frames.shape[1:])
-    return examine(sampling, np.array([sampling.shrink(frames[i]) for i in sampling.views]), given)
+    copy = np.array([sampling.shrink(frames[i]) for i in sampling.views])
+    examiner = cache(lambda: Examiner(sampling, copy, pool))
+    return examine(sampling, given, lambda tasks: examiner().do(tasks))
 
 
 def right_geometry(scan: varied_scans.VariedScan) -> Given:
@@ -48,61 +55,28 @@ def right_geometry(scan: varied_scans.VariedScan) -> Given:
     return Given(scan.tilt, scan.axis, scan.roll, (end - first, first + (end - first) // 2))
 
 
-def checks(seed: int) -> dict[str, bool | float]:
-    scan = varied_scans.make(seed)
-    frames, degrees, tilt, axis = scan.attenuation(), scan.degrees, scan.tilt, scan.axis
-    low, high = scan.depth
-    right = right_geometry(scan)
-
-    def cause(frames=frames, degrees=degrees, **wrong) -> str | None:
-        finding = verdict(frames, degrees, right._replace(**wrong)).finding
-        return finding and finding.cause
-
+def sound(seed: int) -> dict[str, bool | float]:
+    scan = make(seed)
+    frames, right = scan.attenuation(), right_geometry(scan)
     start = time.process_time()
-    found = verdict(frames, degrees, Given(tilt))
+    found = verdict(frames, scan.degrees, right._replace(axis=None, roll=None))
     result = {
         "CPU seconds": time.process_time() - start,
-        "right geometry goes on": not cause() and not found.finding,
-        "a tilt 0.3 degrees off goes on": not cause(tilt=tilt + 0.3 * bool(tilt)),
-        "axis error, pixels": abs(found.axis - axis),
-        "axis within 0.25 pixels": abs(found.axis - axis) <= 0.25,
+        "no stop but for the axis": not found.finding or found.finding.cause == "no axis",
+        "the axis is found": found.axis is not None,
         "no roll is invented": found.roll == 0,
-        "stops: axis 1.5 pixels off": cause(axis=axis + 1.5) == "axis",
-        "stops: axis 6 pixels off": cause(axis=axis - 6) == "axis",
-        "stops: radians": cause(degrees=np.radians(degrees)) == "radians",
-        "stops: degrees": cause(degrees=np.degrees(degrees)) == "degrees",
-        "stops: negative": cause(frames=-frames) == "negative",
-        "stops: order": cause(frames=np.random.default_rng(0).permutation(frames)) == "order",
+        "the whole right geometry goes on": not verdict(frames, scan.degrees, right).finding,
     }
-    if tilt:
-        nz, z_offset = found.slab or (10_000, 0)
-        bottom = z_offset - nz // 2 - 0.5
-        leaning = varied_scans.make(seed, roll=3).attenuation()
-        rolled = verdict(leaning, degrees, Given(tilt))
-        whole, half = (
-            verdict(frames, degrees, right._replace(slab=(count, right.slab[1])))
-            for count in (right.slab[0], right.slab[0] // 2)
-        )
-        result |= {
-            "not a faint sheet, which stops": not found.guessed,
-            "slab holds the sample": bottom <= low and high <= bottom + nz,
-            "  to within one slice": bottom <= low + 1 and high - 1 <= bottom + nz,
-            "slab, over the sample's thickness": min(nz, frames.shape[1]) / (high - low),
-            "slab at most twice as thick": nz <= 2 * (high - low),
-            "stops: other sign": cause(tilt=-tilt) == "tilt",
-            "stops: half the slices": bool(half.finding and half.finding.cause == "slab"),
-            "  or solves the whole sample": bool(half.finding or half.slab),
-            "the right slices are solved as given": not whole.slab,
-            "a roll of 3 degrees found to 0.5": abs(rolled.roll - 3) <= 0.5,
-            "  and goes on if it is given": not cause(leaning, roll=3.0),
-        }
+    if found.axis is not None:
+        error = abs(found.axis - scan.axis)
+        result |= {"  its error": error, "  within 0.5": error <= 0.5, "  within 1.5": error <= 1.5}
     return result
 
 
 def volume_error(
     scan: varied_scans.VariedScan, frames: np.ndarray, degrees: np.ndarray, given: Given
 ) -> float:
-    """The relative error of a solve in this process, within the detector's width of the axis."""
+    """The relative error of a solve in this process, in the slices that the sample fills."""
     angles, (_, height, width), (nz, z_offset) = np.radians(degrees), frames.shape, given.slab
     seen = survey.survey(frames[:: max(len(frames) // survey.SURVEY_FRAMES, 1)], given.tilt)
     grid, offset = survey.choose_grid(seen, angles, given.tilt, width, given.axis)
@@ -116,61 +90,56 @@ def volume_error(
     volume = serial.Solver(operator, data_term, threshold).run(ITERATIONS)
     n = width - width % 2
     middle = slice((g.n - n) // 2, (g.n + n) // 2)
-    shapes = scan.shapes.copy()
-    shapes[:, 3] -= z_offset
-    truth = projector.sample_rows(shapes, n, nz)
+    if isinstance(scan, layered_scans.LayeredScan):
+        truth = scan.parts(n, nz).sum(axis=0).swapaxes(0, 1)
+    else:
+        shapes = scan.shapes.copy()
+        shapes[:, 3] -= z_offset
+        truth = projector.sample_rows(shapes, n, nz)
     return float(np.linalg.norm(volume[middle, :, middle] - truth) / np.linalg.norm(truth))
 
 
-def mistakes(seed: int) -> Iterator[tuple[str, np.ndarray, np.ndarray, Given]]:
-    """The name, frames, angles and options of each run. All are given the sample's slices."""
-    scan = varied_scans.make(seed)
+def wrong_runs(
+    scan: varied_scans.VariedScan,
+) -> Iterator[tuple[str, str, np.ndarray, np.ndarray, Given]]:
+    """Each mistake's name, the cause that should be named, and the frames, angles and options."""
     frames, degrees, right = scan.attenuation(), scan.degrees, right_geometry(scan)
-    yield "no axis given", frames, degrees, right._replace(axis=None, roll=None)
-    yield "axis 1.5 pixels off", frames, degrees, right._replace(axis=scan.axis + 1.5)
-    yield "axis 6 pixels off", frames, degrees, right._replace(axis=scan.axis - 6)
-    yield "radians", frames, np.radians(degrees), right
-    yield "degrees", frames, np.degrees(degrees), right
-    yield "negative", -frames, degrees, right
-    yield "order", np.random.default_rng(0).permutation(frames), degrees, right
-    if scan.tilt:
-        yield "other sign", frames, degrees, right._replace(tilt=-scan.tilt)
-    rolled = varied_scans.make(seed, roll=3).attenuation()
-    yield "a roll of 3 degrees", rolled, degrees, right._replace(axis=None, roll=None)
+    tilt, (nz, z_offset) = scan.tilt, right.slab
+    tilts = {"20 degrees for none": 20.0}
+    if tilt:
+        tilts = {"the other sign": -tilt, "no tilt": 0.0, "two thirds of the tilt": tilt * 2 / 3}
+        tilts |= {f"a tilt {off} degrees off": tilt + off for off in (3, -1.5, 0.75)}
+    for name, wrong in tilts.items():
+        yield name, "tilt", frames, degrees, right._replace(tilt=wrong)
+    for off in 1.5, -6:
+        yield f"an axis {off} off", "axis", frames, degrees, right._replace(axis=scan.axis + off)
+    if tilt:
+        yield "half the slices", "slab", frames, degrees, right._replace(slab=(nz // 2, z_offset))
+    yield "radians", "radians", frames, np.radians(degrees), right
+    yield "degrees", "degrees", frames, np.degrees(degrees), right
+    yield "negative", "negative", -frames, degrees, right
+    yield "shuffled", "order", np.random.default_rng(0).permutation(frames), degrees, right
+    if (np.diff(degrees) < 0).any():
+        yield "sorted angles", "order", frames, np.sort(degrees), right
 
 
-def volumes(seed: int) -> dict[str, bool | float]:
+def mistakes(seed: int) -> dict[str, bool | float]:
     """Whether each run stops, or else has at most 1.3 times the error of the right geometry."""
-    scan = varied_scans.make(seed)
-    clean = cache(
+    scan, result = make(seed), {}
+    right = cache(
         lambda: volume_error(scan, scan.attenuation(), scan.degrees, right_geometry(scan))
     )
-    result = {}
-    for name, frames, degrees, given in mistakes(seed):
-        found = verdict(frames, degrees, given)
-        roll = 3 * ("roll" in name)
-        near = abs(found.axis - scan.axis) <= 0.1 and abs(found.roll - roll) <= 0.1
-        solved = given._replace(axis=found.axis, roll=found.roll)
-        result[name] = bool(
-            found.finding
-            or (given.axis is None and near)
-            or volume_error(scan, frames, degrees, solved) <= WRONG * clean()
-        )
-    return result | {"no wrong volume exits 0": all(result.values())}
-
-
-def lattices(seed: int) -> dict[str, bool | float]:
-    scan = varied_scans.make(seed)
-    if "cells" not in scan.kinds:
-        return {}
-    frames, right = scan.attenuation(), Given(scan.tilt, scan.axis)
-    found = verdict(frames, scan.degrees, Given(scan.tilt))
-    return {
-        "the axis is within a pixel, or stops": bool(found.finding)
-        or abs(found.axis - scan.axis) <= 1,
-        "goes on without an axis": not found.finding,
-        "goes on with the right axis": not verdict(frames, scan.degrees, right).finding,
-    }
+    for name, cause, *run in wrong_runs(scan):
+        found = verdict(*run).finding
+        result[f"{name}: named"] = bool(found and found.cause == cause)
+        result[f"{name}: or harmless"] = bool(found or volume_error(scan, *run) <= WRONG * right())
+        if found and found.cause == cause == "tilt":
+            result[f"{name}: error of its value"] = abs(found.value - scan.tilt)
+    if scan.tilt and not isinstance(scan, layered_scans.LayeredScan):
+        rolled = varied_scans.make(seed, roll=3).attenuation()
+        found = verdict(rolled, scan.degrees, Given(scan.tilt))
+        result["a roll of 3 is found to 0.5"] = abs(found.roll - 3) <= 0.5
+    return result
 
 
 def tilt(seed: int) -> dict[str, bool | float]:
@@ -198,20 +167,20 @@ def tilt(seed: int) -> dict[str, bool | float]:
     }
 
 
-def cost() -> None:
-    simulator = Simulator(Simulation(size=1024, slices=256))
+def cost(size: int = 1024, views: int = 0) -> None:
+    simulator = Simulator(Simulation(size=size, angles=views))
     sampling = Sampling(simulator.angles, simulator.height, simulator.width)
-    cores = len(os.sched_getaffinity(0))
+    given, cores = Given(20.0, slab=(simulator.slices, 0)), len(os.sched_getaffinity(0))
     with ThreadPoolExecutor(cores) as pool:
-        frames = list(pool.map(simulator.line_integrals, sampling.views))
-        for _ in range(3):
+        copy = list(
+            pool.map(lambda i: sampling.shrink(simulator.line_integrals(i)), sampling.views)
+        )
+        for tilt in 20, 20, 20, 20.5, 30:
             start, cpu = time.perf_counter(), time.process_time()
-            copy = np.array(list(pool.map(sampling.shrink, frames)))
-            found = examine(sampling, copy, Given(20.0), pool)
+            ask = Examiner(sampling, np.array(copy), pool).do
+            found = examine(sampling, given._replace(tilt=tilt), ask)
             wall, cpu = time.perf_counter() - start, time.process_time() - cpu
-            print(
-                f"{len(frames)} views: {wall:.2f} s on {cores} cores, {cpu:.2f} s of CPU; {found}"
-            )
+            print(f"tilt {tilt}: {wall:.2f} s on {cores} cores, {cpu:.2f} s of CPU; {found}")
 
 
 def tabulate(measure, seeds: range) -> None:
@@ -224,16 +193,15 @@ def tabulate(measure, seeds: range) -> None:
         values = np.array(list(by_seed.values()))
         if values.dtype == bool:
             missed = [seed for seed, value in by_seed.items() if not value]
-            print(f"{name:36} {values.sum()} of {len(values)}; missed {missed}")
+            print(f"{name:44} {values.sum()} of {len(values)}; missed {missed}")
         else:
-            print(f"{name:36} median {np.median(values):.3f}, largest {values.max():.3f}")
+            print(f"{name:44} median {np.median(values):.3f}, largest {values.max():.3f}")
 
 
 if __name__ == "__main__":
     threadpool_limits(1)
     if sys.argv[1] == "cost":
-        cost()
+        cost(*map(int, sys.argv[2:]))
     else:
-        seeds = range(*map(int, sys.argv[2:])) if sys.argv[2:] else range(varied_scans.COUNT)
-        measures = {each.__name__: each for each in (checks, volumes, lattices, tilt)}
-        tabulate(measures[sys.argv[1]], seeds)
+        measures = {each.__name__: each for each in (sound, mistakes, tilt)}
+        tabulate(measures[sys.argv[1]], range(*map(int, sys.argv[2:])))

@@ -1,6 +1,8 @@
 """What it costs to keep the middle column, in a full turn whose structure is lost in the noise.
 
 python -m experiments.hidden_axes
+
+It runs at commit a86eac3, which kept the middle column where no other axis was shown.
 """
 
 from concurrent.futures import ProcessPoolExecutor

@@ -3,6 +3,7 @@
     python -m experiments.tilt_by_solving [SEED ...]
 
 Prints how far the least misfit lies from the true tilt, in a range of -1.1 to 1.3 degrees.
+It runs at commit a86eac3, which found the slab to solve.
 """
 
 import math

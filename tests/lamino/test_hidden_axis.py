@@ -18,7 +18,7 @@ def test_an_untilted_axis_at_the_edge_is_found(axis, views):
 
 
 @pytest.mark.parametrize("tilt", [0, 25])
-def test_specks_under_the_noise_refuse_the_middle_column_only_if_it_is_wrong(tilt):
+def test_specks_under_the_noise_never_get_the_middle_column(tilt):
     specks = shapes(Kind.ELLIPSOID, [[9, 14, 0], [-17, 3, 1], [5, -20, -1]], 1.2, 0.12)
 
     def examined(axis):
@@ -27,4 +27,4 @@ def test_specks_under_the_noise_refuse_the_middle_column_only_if_it_is_wrong(til
         return verdict(frames, TURN, Given(tilt))
 
     assert examined(38.3).finding.cause == "no axis"
-    assert (examined(32).finding, examined(32).axis) == (None, 32)
+    assert examined(32).finding.cause == "no axis"

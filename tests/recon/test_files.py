@@ -160,7 +160,8 @@ def test_tiff_frames_in_any_order_give_the_same_volume_in_any_format(
 
 
 def test_diad_is_read_on_the_nodes(solve, outside_data):
-    volume, _, _ = solve(outside_data / "k11_diad/k11-18014.nxs", lamino_angle=0, iterations=5)
+    scan = outside_data / "k11_diad/k11-18014.nxs"
+    volume, _, _ = solve(scan, lamino_angle=0, rotation_axis=13, iterations=5)
     assert volume.shape == (22, 26, 26)
     assert volume.mean() > 0
 

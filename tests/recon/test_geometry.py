@@ -189,15 +189,16 @@ def test_the_found_axis_is_given_in_unbinned_columns(tmp_path):
 
 def test_what_is_found_is_the_same_on_any_number_of_nodes(tmp_path):
     scan = write(tmp_path / "scan.h5", balls(middle=3), axis=50.3, roll=2)
-    one, five = (solve(scan, name=f"{n}.h5", nodes=n, iterations=20) for n in (1, 5))
-    assert one.parameters | {"job": ""} == five.parameters | {"job": ""}
-    assert distance(read(five.volumes[0]), read(one.volumes[0])) < 1e-4
+    one, ten = (solve(scan, name=f"{n}.h5", nodes=n, iterations=20) for n in (1, 10))
+    assert one.parameters | {"job": ""} == ten.parameters | {"job": ""}
+    assert distance(read(ten.volumes[0]), read(one.volumes[0])) < 1e-4
 
 
 @pytest.mark.parametrize(
     ("options", "remedy"),
     [
-        ({"tilt": -25}, "--lamino-angle 25"),
+        ({"tilt": -25}, r"--lamino-angle (25|24\.9)"),
+        ({"tilt": 22}, r"--lamino-angle (25|24\.9)"),
         ({"rotation_axis": 44}, r"--rotation-axis (48\.0|47\.9)"),
         ({"slices": 6}, "--slices"),
     ],
@@ -208,6 +209,14 @@ def test_a_wrong_geometry_stops_the_job_and_leaves_nothing(tmp_path, options, re
         solve(scan, **options)
     assert list(tmp_path.iterdir()) == [scan]
     assert solve(scan, no_checks=True, iterations=2, **options).volumes
+
+
+def test_an_axis_that_nothing_shows_is_asked_for_or_labelled_as_assumed(tmp_path):
+    sheet = projector.shapes(projector.Kind.BOX, [0, 0, 0], [400, 400, 9], 0.02)
+    scan, options = write(tmp_path / "scan.h5", sheet, axis=53), {"slices": 18, "iterations": 2}
+    with pytest.raises(NearhitError, match=r"doesn't show where .* pass --rotation-axis"):
+        solve(scan, **options)
+    assert "axis 48.00 (the middle column" in summary(solve(scan, no_checks=True, **options))
 
 
 def test_a_resumed_job_keeps_what_it_found(tmp_path):

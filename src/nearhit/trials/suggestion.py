@@ -37,7 +37,7 @@ def rank(scan: Scan, options: TrialOptions, values: list[float], pool: Executor)
         return found
     if options.reconstruction_type == "try_lamino":
         return ranker.tilts(values, axis, options.rotation_axis is not None, roll)
-    return ranker.rolls(values, axis, options.lamino_angle)
+    return ranker.rolls(values, options.lamino_angle)
 
 
 def with_best_angle(values: list[float], misfits: list[float]) -> dict[float, float]:

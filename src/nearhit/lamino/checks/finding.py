@@ -11,8 +11,6 @@ Cause = Literal[
     "no axis",
     "roll",
     "slab",
-    "sheet",
-    "cut sheet",
     "radians",
     "degrees",
     "negative",
@@ -22,7 +20,7 @@ Cause = Literal[
 
 
 class Finding(msgspec.Struct, frozen=True):
-    """An explanation that fits the scan decisively better than the one that the user gave."""
+    """What fits the scan decisively better than the user's values, or what it can't show."""
 
     cause: Cause
     value: float = 0.0
@@ -41,23 +39,18 @@ class Finding(msgspec.Struct, frozen=True):
 
 
 _MESSAGES: dict[Cause, str] = {
-    "tilt": "the scan fits another tilt much better{figures}; pass --lamino-angle {value:g}. "
+    "tilt": "the scan fits another tilt better{figures}; pass --lamino-angle {value:g}. "
     "It is measured from plain tomography, and its sign depends on which way the stage turns",
     "axis": "the scan fits another rotation axis much better{figures}; "
     "pass --rotation-axis {value:.2f}, or leave the option out",
-    "no axis": "the scan doesn't show where its rotation axis is, and the volume depends on that; "
-    "pass --rotation-axis ({value:g} is the middle column; --reconstruction-type try shows slices "
-    "for a range of axes). A wrong --lamino-angle can hide the axis too",
+    "no axis": "the scan doesn't show where its rotation axis is, so pass --rotation-axis "
+    "({value:g} is the middle column; --reconstruction-type try shows slices for a range of axes). "
+    "A wrong --lamino-angle, or frames out of the order of their angles, can hide the axis too",
     "roll": "the scan fits another lean of the axis much better{figures}; "
     "pass --rotation-axis-roll {value:.2f}, or leave the option out",
-    "slab": "the sample is thicker than the slices to be solved, which would give false features; "
-    "pass --slices {value:.0f}, or --slices all",
-    "sheet": "the sample is wider than the detector, and no structure tells where its faces are, "
-    "so its density can't be found; pass --slices with its thickness in pixels of the volume, or "
-    "--lamino-start-row and --lamino-end-row at its faces if it is not centred",
-    "cut sheet": "the sample is a sheet that reaches past the slices to be solved, which would "
-    "give false features; pass more --slices, or --lamino-start-row and --lamino-end-row at its "
-    "faces if it is not centred. Spare slices would lower its density",
+    "slab": "the sample has structure outside the slices to be solved, which would give false "
+    "features; pass its whole thickness (--slices {value:.0f} holds what was seen), "
+    "or --slices all",
     "radians": "the angles were read as degrees, but fit the scan much better as radians{figures}; "
     "pass --angle-units radians",
     "degrees": "the angles were read as radians, but fit the scan much better as degrees{figures}; "

@@ -7,9 +7,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.lamino.checks.agreement import Agreement, Fit, Pairs, lowest
+from nearhit.lamino.checks.agreement import Curve, lowest
+from nearhit.lamino.checks.examiner import Examiner
 from nearhit.lamino.checks.roll import upright
-from nearhit.lamino.checks.sampling import Sampling
+from nearhit.lamino.checks.sampling import Sampling, is_arc
 from nearhit.lamino.checks.tilt.curve import tilt_misfits
 from nearhit.parallel import parallel_map
 
@@ -21,6 +22,9 @@ _LEAST_TILT = 4.0  # degrees; nearer to plain tomography, views share too little
 _FEWEST_PIXELS, _MOST_PIXELS = 16, 192  # across the views from which two volumes are made
 _SURE = 0.03  # degrees; in a larger copy, pairs of views that are this sure are enough
 _SAME, _NEAR = 0.2, 2.0  # columns from a given axis: too near to tell apart, and on its peak
+
+_Candidate = tuple[float, float]
+"""A tilt and a roll."""
 
 
 class Ranking(NamedTuple):
@@ -43,56 +47,53 @@ class Ranker:
     def __init__(self, sampling: Sampling, copy: np.ndarray, pool: Executor | None = None) -> None:
         self._sampling, self._pool = sampling, pool
         self._views = copy.reshape(-1, *sampling.shape)
+        self._examiner = Examiner(sampling, copy, pool, _PAIRS)
         self._factor = math.ceil(max(sampling.shape) / _MOST_PIXELS)
 
     def axes(self, axes: Sequence[float], tilt: float, roll: float) -> Ranking | None:
-        spectra = self._spectra(bool(tilt), float(np.median(axes)), roll)
-        fit = spectra.fit(spectra.pairs(math.radians(tilt), _PAIRS), math.radians(tilt))
-        if not fit.is_clear:
+        curve = self._examiner.curve(tilt, roll, _PAIRS)
+        if not curve.fit.is_clear and (not tilt or not is_arc(self._sampling.angles)):
+            curve = self._examiner.curve(tilt, roll, _PAIRS, mean_view=True)
+        if not (fit := curve.fit).is_clear:
             return None
-        misfits = np.array([fit.at(self._sampling.binned(axis)) for axis in axes])
+        misfits = np.array([1 - curve.at(self._sampling.binned(axis)) for axis in axes])
         error = fit.axis_error * self._sampling.factor
         axis = self._sampling.unbinned(fit.axis)
-        distant = not min(axes) <= axis <= max(axes) and fit.beats(misfits.min())
+        distant = not min(axes) - 1 <= axis <= max(axes) + 1 and fit.beats(1 - misfits.min())
         return Ranking(misfits, axis, error, axis if distant else None)
 
     def tilts(
         self, tilts: Sequence[float], axis: float, known: bool, roll: float
     ) -> Ranking | None:
         """The views' own axis is used where they show one. `known` is whether `axis` was given."""
-        spectra = self._spectra(True, axis, roll)
-        middle = max(tilts[0], tilts[-1], tilts[len(tilts) // 2], key=abs)
-        pairs = spectra.pairs(math.radians(middle), _ROUGH_PAIRS)
-        _, _, fit = self._best(spectra, pairs, [(each, 0.0) for each in tilts])
-        mirrored, _, rival = self._best(spectra, pairs, [(-each, 0.0) for each in tilts[::2]])
-        other_sign = mirrored if rival.beats(fit.misfit) and abs(mirrored) >= _LEAST_TILT else None
+        _, curve = self._best([(each, roll) for each in tilts])
+        (mirrored, _), other = self._best([(-each, roll) for each in tilts[::2]])
+        fit, rival = curve.fit, other.fit
+        other_sign = (
+            mirrored if rival.beats(fit.agreement) and abs(mirrored) >= _LEAST_TILT else None
+        )
         column = fit.axis if other_sign is None else rival.axis
         ranking = None
         if other_sign is not None or (fit.is_clear and self._factor > 1):
-            ranking = self._rank(spectra, [(each, 0.0) for each in tilts], column, tilts)
+            ranking = self._rank([(each, roll) for each in tilts], column, tilts)
             if other_sign is not None:
                 return ranking._replace(elsewhere=other_sign)
         if not ranking or ranking.error > _SURE:
             # A faint or regular sample can show a false axis, which must not replace a known one.
             given = self._sampling.binned(axis)
-            moved = not known or _SAME < abs(column - given) < _NEAR or fit.beats(fit.at(given))
+            moved = not known or _SAME < abs(column - given) < _NEAR or fit.beats(curve.at(given))
             column = column if fit.is_clear and moved else given
             ranking = self._by_halves(tilts, column, roll) or ranking
         if not ranking and fit.is_clear:
-            ranking = self._rank(spectra, [(each, 0.0) for each in tilts], column, tilts)
+            ranking = self._rank([(each, roll) for each in tilts], column, tilts)
         if ranking and abs(tilts[int(ranking.misfits.argmin())]) < _LEAST_TILT:
             return None
         return ranking
 
-    def rolls(self, rolls: Sequence[float], axis: float, tilt: float) -> Ranking | None:
-        spectra = self._spectra(bool(tilt), axis, 0.0)
-        pairs = spectra.pairs(math.radians(tilt), _ROUGH_PAIRS)
-        _, roll, fit = self._best(spectra, pairs, [(tilt, each) for each in rolls])
-        if not fit.is_clear:
-            return None
-        # Views that lean make the estimate fall short, so rank on nearly upright ones.
-        spectra = self._spectra(bool(tilt), self._sampling.unbinned(fit.axis), roll)
-        return self._rank(spectra, [(tilt, each - roll) for each in rolls], fit.axis, rolls)
+    def rolls(self, rolls: Sequence[float], tilt: float) -> Ranking | None:
+        candidates = [(tilt, each) for each in rolls]
+        fit = self._best(candidates)[1].fit
+        return self._rank(candidates, fit.axis, rolls) if fit.is_clear else None
 
     def _by_halves(self, tilts: Sequence[float], column: float, roll: float) -> Ranking | None:
         """Slower than pairs of views, but far less disturbed by noise and the detector's edges."""
@@ -105,46 +106,34 @@ class Ranker:
         found = tilt_misfits(views, s.angles, (column + 0.5) / f - 0.5, tilts, self._pool)
         return found and Ranking(found.misfits, s.unbinned(column), found.error, None, found.signed)
 
-    def _spectra(self, tilted: bool, axis: float, roll: float) -> Agreement:
-        s = self._sampling
-        views = upright(self._views, s.binned(axis), math.radians(roll))
-        return Agreement(views, s.angles, s.binned(s.height // 2), tilted, self._pool)
-
-    def _best(
-        self, spectra: Agreement, pairs: Pairs, candidates: list[tuple[float, float]]
-    ) -> tuple[float, float, Fit]:
-        """The tilt and roll that fit best, each candidate with the axis that suits it."""
+    def _best(self, candidates: list[_Candidate]) -> tuple[_Candidate, Curve]:
+        """The one that fits best, each with the axis that suits it."""
         some = candidates[:: max(len(candidates) // 100, 1)]
-        fits = parallel_map(lambda each: _fit(spectra, pairs, *each), some, self._pool)
-        best = int(np.argmin([fit.misfit for fit in fits]))
-        return *some[best], fits[best]
+        curves = parallel_map(lambda at: self._examiner.curve(*at, _ROUGH_PAIRS), some, self._pool)
+        best = int(np.argmax([curve.fit.agreement for curve in curves]))
+        return some[best], curves[best]
 
     def _rank(
-        self,
-        spectra: Agreement,
-        candidates: list[tuple[float, float]],
-        column: float,
-        values: Sequence[float],
+        self, candidates: list[_Candidate], column: float, values: Sequence[float]
     ) -> Ranking:
         count = min(_PAIRS, _ALL_PAIRS // len(candidates))
         cycles = max(self._sampling.shape) / (2 * np.pi)
 
-        def misfits(candidate: tuple[float, float]) -> list[float]:
+        def misfits(candidate: _Candidate) -> list[float]:
             # Pairs are drawn for each tilt, so that all are judged on the same frequencies.
-            pairs = spectra.pairs(math.radians(candidate[0]), count)
+            agreement, pairs = self._examiner.pairs(candidate[0], count)
             # Groups of different frequencies have independent noise, however alike the views are.
             band = (abs(pairs.frequency) * cycles).astype(int) % _GROUPS
-            fits = (_fit(spectra, pairs.take(band == at), *candidate) for at in range(_GROUPS))
+            tilt, roll = map(math.radians, candidate)
+            curves = (
+                agreement.compare(pairs.take(band == at), tilt, roll) for at in range(_GROUPS)
+            )
             shares = np.bincount(band, minlength=_GROUPS) if len(band) else np.ones(_GROUPS)
             shares = shares / shares.sum()
-            return [share * fit.at(column) for share, fit in zip(shares, fits, strict=True)]
+            return list(shares * [1 - curve.at(column) for curve in curves])
 
         table = np.array(parallel_map(misfits, candidates, self._pool))
         total = table.sum(axis=1)
         without_each = [lowest(np.array(values), total - part) for part in table.T]
         error = math.sqrt((_GROUPS - 1) * np.var(without_each))
         return Ranking(total, self._sampling.unbinned(column), error)
-
-
-def _fit(spectra: Agreement, pairs: Pairs, tilt: float, roll: float) -> Fit:
-    return spectra.fit(pairs, math.radians(tilt), math.radians(roll))

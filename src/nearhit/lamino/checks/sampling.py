@@ -7,7 +7,8 @@ import numpy as np
 _PIXELS = 32_768  # in a view
 _VALUES = 3_000_000  # in the copy
 _FEWEST_VIEWS, _MOST_VIEWS = 8, 256
-_FEWEST_COLUMNS = 16
+_FEWEST_COLUMNS, _FEWEST_ROWS = 16, 8
+_CLOSE, _CLOSE_SHARE = (0.6, 2.0), 1 / 400  # pixels, and of the width
 
 
 class Sampling:
@@ -26,6 +27,10 @@ class Sampling:
         self.views = _choose(angles, min(_MOST_VIEWS * effort, _VALUES * effort // self.size))
         self.angles = angles[self.views]
         self.is_enough = len(self.views) >= _FEWEST_VIEWS and self.shape[1] >= _FEWEST_COLUMNS
+        self.is_tall = self.shape[0] >= _FEWEST_ROWS
+        """Whether the copy has the rows to show a roll, a tilt or a depth."""
+        self.close = float(np.clip(_CLOSE_SHARE * width, *_CLOSE))
+        """The pixels by which a value that the user gave may move things, and still be kept."""
 
     def shrink(self, frame: np.ndarray) -> np.ndarray:
         """One `[row, col]` frame as a row of the copy. Thread-safe."""

@@ -38,6 +38,8 @@ class Settled(msgspec.Struct, frozen=True):
     roll: float
     slab: tuple[int, int]
     """Its `nz` and `z_offset`. An earlier release may have stored ones that it guessed."""
+    axis_assumed: bool = False
+    """Whether the axis is the middle column because the scan shows none, under `--no-checks`."""
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -110,11 +112,6 @@ class JobSpec(msgspec.Struct, frozen=True):
                 "--reconstruction-type fbp shows in which slices the structure lies"
             )
 
-    def least(self) -> "JobSpec":
-        """This job, once it is sure that it can be solved."""
-        self.check_thickness_is_known()
-        return self
-
     @property
     def _first_solved(self) -> int:
         """The volume's slice on which the solved slab starts. It may lie outside a window."""
@@ -144,6 +141,8 @@ class JobSpec(msgspec.Struct, frozen=True):
             "solved_slices": [first, first + g.nz],
             "grid": g.n,
         }
+        if self.settled.axis_assumed:
+            used["rotation_axis_assumed"] = True
         return tuple(
             replace(
                 volume,

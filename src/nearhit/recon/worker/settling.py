@@ -1,8 +1,5 @@
 """From a small copy of the scan to the geometry that a job solves, or to the reason it stops."""
 
-from concurrent.futures import Executor
-
-import numpy as np
 from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster, Member
@@ -10,39 +7,33 @@ from nearhit.errors import NearhitError
 from nearhit.lamino.checks.examine import Given, examine
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.sampling import Sampling
+from nearhit.lamino.checks.search import Ask
 from nearhit.lamino.geometry import default_slices, missing_arc
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.recon.queue.admission import Queue
 from nearhit.recon.queue.capacity import check_nodes
 
 
-def settle(
-    spec: JobSpec,
-    sampling: Sampling,
-    copy: np.ndarray,
-    pool: Executor,
-) -> Settled:
+def settle(spec: JobSpec, sampling: Sampling, ask: Ask) -> Settled:
     """Raises if the job must stop."""
     asked, g = spec.request, spec.problem.geometry
     assert asked
-    whole = g.nz >= default_slices(g.height, asked.tilt)
-    given = Given(
-        tilt=asked.tilt,
-        axis=asked.axis,
-        roll=asked.roll,
-        slab=None if spec.problem.direct or whole else asked.slab,
-        nonnegative=spec.problem.nonnegative,
+    # A backprojection's slices don't depend on one another, so they may cut the sample.
+    may_cut = (
+        asked.checks and not spec.problem.direct and g.nz < default_slices(g.height, asked.tilt)
     )
-    verdict = examine(sampling, copy, given, pool)
+    slab = g.nz, g.z_offset
+    given = Given(
+        asked.tilt, asked.axis, asked.roll, slab if may_cut else None, spec.problem.nonnegative
+    )
+    verdict = examine(sampling, given, ask)
     if verdict.finding and asked.checks:
         raise NearhitError(verdict.finding.message(asked.column))
-    missing = missing_arc(g.angles, asked.tilt, g.width, verdict.axis)
-    if missing and asked.checks and spec.survey.is_cut_near(g.width, verdict.axis):
+    axis = g.axis if verdict.axis is None else verdict.axis
+    missing = missing_arc(g.angles, asked.tilt, g.width, axis)
+    if missing and asked.checks and spec.survey.is_cut_near(g.width, axis):
         raise NearhitError(Finding("short turn", missing).message())
-    if verdict.slab and given.slab and asked.checks:
-        nz, z_offset = verdict.slab
-        raise NearhitError(Finding("slab", nz + 2 * abs(z_offset)).message())
-    return Settled(float(verdict.axis), float(verdict.roll), (g.nz, g.z_offset))
+    return Settled(float(axis), float(verdict.roll), slab, verdict.axis is None)
 
 
 def check_room(

@@ -8,11 +8,11 @@ from concurrent.futures import Executor
 from typing import NamedTuple
 
 import numpy as np
-
 from nearhit.lamino.checks.slab.faces import find_faces
 from nearhit.lamino.checks.slab.focus import Focus
 from nearhit.lamino.checks.symptoms import block_means
 from nearhit.lamino.sheets import is_sheet, stands_out
+
 from nearhit.lamino.solver.survey import SURVEY_FRAMES, survey
 
 _FEWEST_VIEWS, _FEWEST_PIXELS = 16, 16

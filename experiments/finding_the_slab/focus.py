@@ -11,11 +11,11 @@ from concurrent.futures import Executor
 from functools import cached_property
 
 import numpy as np
+from nearhit.lamino.checks.slab.faces import flaws
 from numpy.lib.stride_tricks import sliding_window_view
 
 from nearhit.lamino.checks.agreement import taper
 from nearhit.lamino.checks.sampling import around_the_arc, is_arc, usual_step
-from nearhit.lamino.checks.slab.faces import flaws
 from nearhit.lamino.native.fft import fast_length
 from nearhit.parallel import in_rounds
 

@@ -1,11 +1,13 @@
-"""Specks that the noise hides in every view, and that add up only about the right axis."""
+"""Specks that the noise hides in every view, and that add up only about the right axis.
+
+It runs at commit a86eac3, which kept the middle column where no other axis was shown.
+"""
 
 import math
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
-
 from nearhit.lamino.checks.symptoms import block_means
+from numpy.lib.stride_tricks import sliding_window_view
 
 _COLUMNS = 64, 24  # the views are binned to fewer than twice so many, for small and large specks
 _SPECK, _SHADING = 0.8, 3.0  # binned pixels: the Gaussians whose difference keeps a speck

@@ -11,6 +11,7 @@ import sys
 from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
+from nearhit.lamino.sheets import is_sheet
 from threadpoolctl import threadpool_limits
 
 from benchmarks import varied_scans
@@ -18,7 +19,6 @@ from benchmarks.geometry_checks import verdict
 from nearhit.lamino.checks.examine import Given
 from nearhit.lamino.geometry import default_slices, make_geometry
 from nearhit.lamino.operators.lipschitz import lipschitz
-from nearhit.lamino.sheets import is_sheet
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.solver import margin, serial, survey
 

@@ -1,7 +1,6 @@
 """Recognising a sheet that is wider than the detector, whose faces therefore cast no shadow."""
 
 import numpy as np
-
 from nearhit.lamino.checks.symptoms import block_means, moving_part
 
 _BLOCKS = 8  # across a view

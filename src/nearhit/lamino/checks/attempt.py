@@ -1,0 +1,84 @@
+"""A geometry that was tried, and when it counts as better than another."""
+
+from typing import NamedTuple
+
+from nearhit.lamino.checks.agreement import Fit
+from nearhit.lamino.checks.examiner import Compare
+
+_SOME, _REAL = 4.0, 6.0  # strength: more than noise gives to one geometry, and to any of hundreds
+_CLEAR, _TEXTURED = 6.5, 12.0  # clarity: more than a plain outline gives, and than a few edges do
+_HIGH = 0.25  # agreement: a lattice is never clear, but reaches this
+_UNBEATABLE, _UNBEATABLE_UNTILTED = 0.6, 0.75  # agreement
+_BROAD, _VAGUE = 0.75, 5.5  # the steepness and the clarity that broad shapes stay under
+_BIAS = 1.5  # over the copy's width: the agreement that its edges may add
+_JAGGED = 0.01  # of the misfit: what comparing other frequencies may change
+_SURE = 30.0  # variances by which a nearby geometry must fit better
+_CENTRAL = 0.2  # of the width
+
+
+class Attempt(NamedTuple):
+    """How well the views agree under a geometry: about the best axis, and about the assumed one."""
+
+    task: Compare
+    fit: Fit
+    about_assumed: float
+
+    @property
+    def strength(self) -> float:
+        """The agreement, in standard deviations of noise."""
+        return self.fit.agreement / self.fit.noise
+
+    @property
+    def clarity(self) -> float:
+        """The agreement, in standard deviations of that about wrong axes."""
+        return self.fit.agreement / self.fit.chance
+
+    @property
+    def is_above_noise(self) -> bool:
+        return self.strength > _SOME
+
+    @property
+    def is_real(self) -> bool:
+        """Whether the views agree more than they could by chance, under any of the geometries."""
+        return self.strength > _REAL and (self.clarity > _CLEAR or self.fit.agreement > _HIGH)
+
+    @property
+    def is_textured(self) -> bool:
+        return self.clarity > _TEXTURED
+
+    @property
+    def is_broad(self) -> bool:
+        """Whether only a few broad shapes agree."""
+        return self.fit.steepness < _BROAD and self.clarity < _VAGUE
+
+    @property
+    def is_unbeatable(self) -> bool:
+        """Whether the views agree so well that no distant geometry could do much better."""
+        least = _UNBEATABLE if self.task.tilt else _UNBEATABLE_UNTILTED
+        return self.fit.agreement > max(least, 3 * self.fit.second)
+
+    def outdoes(self, other: "Attempt", caution: float = 1.0) -> bool:
+        """Whether this fits far better than `other` would, with `caution` times its agreement."""
+        rival = other.fit.agreement if other.is_above_noise else 0.0
+        caution *= 1 if self.fit.shows_axis else 1.5  # a lattice's many peaks differ by chance
+        return self.is_real and self.fit.beats(caution * rival)
+
+    def improves_on(self, other: "Attempt", width: int) -> bool:
+        """Whether this surely fits better than a geometry nearby, in a copy of this width."""
+        agreement = self.fit.agreement
+        gain, variance = agreement - other.fit.agreement, self.fit.noise**2 * (1 - agreement**2)
+        least = _BIAS / width + _JAGGED * (1 - agreement)
+        return gain > least and 2 * gain * agreement > _SURE * variance
+
+    def rules_out_its_axis(self, width: int) -> bool:
+        """Views share little about an axis near the edge, so a lattice's false ones may beat it."""
+        beaten = self.fit.beats(2 * max(self.about_assumed, 2 * self.fit.noise))
+        return self.is_real and beaten and is_central(self.task.axis, width)
+
+    def misfits_against(self, worse: "Attempt") -> tuple[float, float]:
+        return 1 - worse.fit.agreement, 1 - self.fit.agreement
+
+
+def is_central(axis: float, width: int) -> bool:
+    """Whether most of each view has its mirror image about this axis on the detector."""
+    return abs(axis / width - 0.5) < _CENTRAL

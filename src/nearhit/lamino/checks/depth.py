@@ -1,0 +1,158 @@
+"""Whether structure comes into focus outside a slab. Nothing here chooses a slab.
+
+Each view measures a lateral frequency `kX + i kY` at another `kZ`, so a sum over the views gives
+that frequency's strength at each depth. Its square, less what each view adds by itself, is the
+energy of the structure there, and noise adds nothing to it on average.
+
+A layer also leaves energy at other depths: beside itself, the more so at low frequencies and over
+a short arc, and as ghosts where the views are too few. The same sums over a layer of unit strength
+say where, and a frequency is not believed at those depths.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+
+from nearhit.lamino.checks.agreement import unit
+from nearhit.lamino.checks.sampling import around_the_arc, is_arc, usual_step
+from nearhit.lamino.checks.spectra import FEWEST_CYCLES, HIGHEST_DOWN, Spectra
+from nearhit.lamino.native.fft import fast_length
+
+_HIGHEST = 1.7  # radians a pixel across the sample
+_FADE = 0.4  # radians at each end of an arc
+_DIRECTIONS = 6  # in which a layer's blur is worked out
+_BLURRED = 0.1  # of a layer's energy: depths that get more are too near it to judge
+_CAUTION = 1.5  # on the blur that is left at the others
+_OUTSIDE = 0.06  # of the energy of the slab's strongest depth. True slabs have stayed under 0.02
+_SURE = 5.0  # standard deviations
+_FEWEST_RINGS = 3
+
+
+class Energy(NamedTuple):
+    """Sums over rings of lateral frequencies, at the depth that each row sees on the axis."""
+
+    outside: np.ndarray
+    """The energy that the slab's own structure can't have left there."""
+    variance: np.ndarray
+    inside: np.ndarray
+    """The energy of the slab's strongest depth, in the rings that count there."""
+    rings: np.ndarray
+
+    def rows_with_structure(self) -> np.ndarray:
+        variance, nearby = (
+            sliding_window_view(np.pad(each, 3), 7).max(axis=1)
+            for each in (self.variance, self.outside)
+        )
+        least = np.maximum(_OUTSIDE * self.inside, _SURE * np.sqrt(variance))
+        found = (self.outside > least) & (self.rings >= _FEWEST_RINGS)
+        return np.flatnonzero(found & (self.outside > nearby / 2) if found.any() else found)
+
+
+class Focus:
+    """`moving` are the views less their mean. Angles are in radians.
+
+    `still` is that mean, if it holds the sample's whole shadow over a full turn.
+    """
+
+    def __init__(
+        self,
+        moving: Spectra,
+        still: Spectra | None,
+        angles: np.ndarray,
+        tilt: float,
+        roll: float,
+        pivot: complex,
+    ) -> None:
+        """`pivot` is the column of the axis, plus i times the row in which that is measured."""
+        self._moving, self._still, self._sin = moving, still, math.sin(tilt)
+        self._turns, self._shares = unit(-angles), _shares(angles)
+        self._lean = np.complex64(np.exp(1j * roll))
+        self._origin = pivot - complex(moving.width // 2, moving.height // 2)
+        self._rows = np.arange(moving.height) - moving.height // 2
+        self._length = fast_length(3 * moving.height)
+
+    def energy(self, low: float, high: float, part: int, parts: int) -> Energy:
+        """One of `parts` shares of the sums, for a slab between these rows from the pivot's."""
+        nearest = np.clip(round((low + high) / 2), self._rows[0], self._rows[-1])
+        held = ((self._rows >= low) & (self._rows <= high)) | (self._rows == nearest)
+        rings = range(math.ceil(FEWEST_CYCLES), int(_HIGHEST * self._moving.width / (2 * np.pi)))
+        sums = np.zeros((len(Energy._fields), len(held)))
+        for ring in rings[part::parts]:
+            sums += self._ring(ring + 0.5, held)
+        return Energy(*sums)
+
+    def _ring(self, cycles: float, held: np.ndarray) -> np.ndarray | float:
+        radius = 2 * np.pi * cycles / self._moving.width
+        few = self._samples(radius, _DIRECTIONS)
+        blur = np.sum(abs(self._by_depth(few, few.weight)) ** 2, axis=0)
+        blur = blur[np.subtract.outer(self._rows, self._rows[held])] / (blur[0] + 1e-30)
+        judged = blur.max(axis=1) < _BLURRED
+        if not judged.any():
+            return 0.0
+        every = self._samples(radius, round(np.pi * cycles))
+        values = self._read(self._moving, every.view, every)
+        alone = np.bincount(every.direction, abs(values) ** 2)
+        energy = np.sum(abs(self._by_depth(every, values)[:, self._rows]) ** 2, axis=0)
+        energy, variance = energy - alone.sum(), 2 * (alone @ alone)
+        power = _mean_power(values, every.weight)
+        if self._still:
+            # A round rim stands still, as the detector's flaws do. But only the rim is the same in
+            # the two halves of a turn that measure each frequency.
+            still = self._read(self._still, 0, few)
+            power += _mean_power(still, few.weight)
+            left = few.frequency.real < 0
+            one, other = (self._by_depth(few, still * half) for half in (left, ~left))
+            both = 4 * len(alone) * np.mean(one * other.conj(), axis=0)[self._rows]
+            energy, variance = energy + both.real, variance + both.imag**2
+        weight = judged * max(1 - self._moving.noise / power, 0.02) / power
+        left_there = _CAUTION * (blur * energy[held]).max(axis=1, initial=0)
+        outside, inside = weight * (energy - left_there), weight * energy[held].max()
+        return np.array([outside, weight**2 * variance, inside, judged])
+
+    def _samples(self, radius: float, directions: int) -> "_Samples":
+        lateral = np.float32(radius) * unit(np.pi * (np.arange(directions) + 0.5) / directions)
+        turned = np.multiply.outer(lateral, self._turns)
+        direction, view = np.nonzero(abs(turned.imag) < HIGHEST_DOWN * abs(self._sin))
+        ku, kv = turned.real[direction, view], turned.imag[direction, view] / np.float32(self._sin)
+        # Weights that fall smoothly towards the missing cone keep a layer's blur short.
+        weight = (ku * np.cos(kv * np.float32(np.pi / 2 / HIGHEST_DOWN)) / np.float32(radius)) ** 2
+        return _Samples(direction, view, ku + 1j * kv, weight * self._shares[view], directions)
+
+    def _read(self, spectra: Spectra, views: np.ndarray | int, at: "_Samples") -> np.ndarray:
+        frequency = at.frequency * self._lean
+        phase = frequency.real * self._origin.real + frequency.imag * self._origin.imag
+        return spectra.read(views, frequency) * unit(phase) * at.weight
+
+    def _by_depth(self, at: "_Samples", values: np.ndarray) -> np.ndarray:
+        """`[direction, row]`, with the pivot's row first and those before it last."""
+        cell = np.rint(at.frequency.imag * (self._length / (2 * np.pi))).astype(np.intp)
+        sums = np.zeros((at.directions, self._length), np.complex64)
+        np.add.at(sums.reshape(-1), at.direction * self._length + cell % self._length, values + 0j)
+        return np.fft.ifft(sums, norm="forward")
+
+
+class _Samples(NamedTuple):
+    """Where the views measure the lateral frequencies of one ring, and how much each counts."""
+
+    direction: np.ndarray
+    view: np.ndarray
+    frequency: np.ndarray
+    weight: np.ndarray
+    directions: int
+
+
+def _mean_power(values: np.ndarray, weights: np.ndarray) -> float:
+    return float(np.vdot(values, values).real / (weights @ weights + 1e-30)) + 1e-30
+
+
+def _shares(angles: np.ndarray) -> np.ndarray:
+    """Each view's share of the arc, fading at its ends."""
+    (order, along), step = around_the_arc(angles), usual_step(angles) or 1.0
+    gaps = np.minimum(np.diff(along, append=2 * np.pi), 2 * step)
+    shares = gaps + np.roll(gaps, 1)
+    if is_arc(angles):
+        from_end = np.minimum(along, along[-1] - along) + step / 2
+        shares *= np.sin(np.pi / 2 * np.minimum(from_end / _FADE, 1)) ** 2
+    return shares[np.argsort(order)].astype(np.float32)

@@ -1,0 +1,171 @@
+"""The measurements that an examination makes of a scan's small copy.
+
+Each is a task that any node with the copy can do, and gives the same numbers on each. Tilts and
+rolls are in degrees, and axes in columns of the copy.
+"""
+
+import math
+from concurrent.futures import Executor
+from functools import cached_property
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from nearhit.lamino.checks import order, outline
+from nearhit.lamino.checks.agreement import (
+    Agreement,
+    Curve,
+    Pairs,
+    ends_of_a_half_turn,
+    opposite_views,
+    stripes,
+)
+from nearhit.lamino.checks.depth import Focus
+from nearhit.lamino.checks.levels import is_negative, shows_only_edges
+from nearhit.lamino.checks.sampling import Sampling, is_arc
+from nearhit.lamino.checks.spectra import Spectra
+from nearhit.lamino.solver.survey import SURVEY_FRAMES, survey
+from nearhit.parallel import parallel_map
+
+PAIRS = 24_000
+
+Sign = Literal["overlap", "balance", "negative", "degrees", "order", "cut", "cut sides", "edges"]
+
+
+class Compare(msgspec.Struct, frozen=True, tag=True):
+    """Gives a `Fit`, and then the agreement about `axis`."""
+
+    tilt: float
+    roll: float
+    axis: float
+    rival: int | None = None
+    """Which of `order.rival_angles` to take for the scan's."""
+    mean_view: bool = False
+    """Whether to compare the mean view with its own mirror image, and not the views."""
+    pairs: int = PAIRS
+
+
+class Depths(msgspec.Struct, frozen=True, tag=True):
+    """Gives one of `parts` shares of a `depth.Energy`, for a slab between these rows."""
+
+    tilt: float
+    roll: float
+    axis: float
+    rows: tuple[float, float]
+    part: int
+    parts: int
+
+
+class Look(msgspec.Struct, frozen=True, tag=True):
+    """Gives an `outline.Estimate` or a 1, if the views show what is looked for."""
+
+    at: Sign
+
+
+Task = Compare | Depths | Look
+
+
+class Examiner:
+    """`copy` holds `sampling.shrink` of each frame in `sampling.views`."""
+
+    def __init__(
+        self, sampling: Sampling, copy: np.ndarray, pool: Executor | None = None, pairs: int = PAIRS
+    ) -> None:
+        self._sampling, self._pool = sampling, pool
+        self._views = np.asarray(copy, np.float32).reshape(-1, *sampling.shape)
+        self._row = sampling.binned(sampling.height // 2)
+        self._pairs = min(pairs, self._views.size // 4)
+        # What stands still on the detector, such as rings, would agree with itself anywhere.
+        self._mean = self._views.mean(axis=0)
+        self._moving = Spectra(self._views, self._mean, pool)
+        self._agreement = Agreement(self._moving, self._row, self._pairs)
+        self._rivals = order.rival_angles(sampling)
+        self._facing: dict[int | None, tuple[Agreement, Pairs]] = {}
+
+    def do(self, tasks: list[Task]) -> list[list[float]]:
+        return parallel_map(self._do, tasks, self._pool)
+
+    def pairs(
+        self, tilt: float, count: int, rival: int | None = None, mean_view: bool = False
+    ) -> tuple[Agreement, Pairs]:
+        """Up to `count` pairs, and what compares them. The other arguments are `Compare`'s."""
+        if tilt and not mean_view:
+            angles = self._angles(rival)
+            return self._agreement, self._agreement.tilted(math.radians(tilt), angles, count)
+        agreement, pairs = self._mirror if mean_view else self._untilted(rival)
+        return agreement, pairs.take(slice(None, None, max(len(pairs.first) // count, 1)))
+
+    def curve(
+        self,
+        tilt: float,
+        roll: float,
+        count: int,
+        rival: int | None = None,
+        mean_view: bool = False,
+    ) -> Curve:
+        agreement, pairs = self.pairs(tilt, count, rival, mean_view)
+        return agreement.compare(pairs, math.radians(tilt), math.radians(roll))
+
+    def _do(self, task: Task) -> list[float]:
+        if isinstance(task, Look):
+            return self._look(task.at)
+        if isinstance(task, Compare):
+            curve = self.curve(task.tilt, task.roll, task.pairs, task.rival, task.mean_view)
+            return [*curve.fit, curve.at(task.axis)]
+        where = math.radians(task.tilt), math.radians(task.roll), complex(task.axis, self._row)
+        still = None if self._cut_at or is_arc(self._sampling.angles) else self._still
+        focus = Focus(self._moving, still, self._sampling.angles, *where)
+        return list(np.ravel(focus.energy(*task.rows, task.part, task.parts)).tolist())
+
+    def _look(self, sign: Sign) -> list[float]:
+        views, sampling = self._views, self._sampling
+        match sign:
+            case "overlap":
+                return list(map(float, outline.overlap_axis(views, sampling.angles) or ()))
+            case "balance":
+                return list(map(float, outline.balance_axis(views, sampling.angles) or ()))
+            case "cut":
+                return [1.0] * bool(self._cut_at)
+            case "cut sides":
+                return [1.0] * bool(self._cut_at & {"left", "right"})
+            case "edges":
+                return [1.0] * shows_only_edges(views)
+            case "degrees":
+                return [1.0] * order.runs_smoother_in_degrees(views, sampling)
+            case "order":
+                return [1.0] * order.is_out_of_order(views, sampling)
+        return [1.0] * is_negative(views)
+
+    def _angles(self, rival: int | None) -> np.ndarray:
+        return self._sampling.angles if rival is None else self._rivals[rival][1]
+
+    def _untilted(self, rival: int | None) -> tuple[Agreement, Pairs]:
+        if rival not in self._facing:
+            angles, agreement = self._angles(rival), self._agreement
+            if (ends := ends_of_a_half_turn(self._views, angles)) is None:
+                self._facing[rival] = agreement, agreement.mirrored(*opposite_views(angles))
+            else:
+                self._facing[rival] = self._one_pair(Spectra(ends, self._mean), 1)
+        return self._facing[rival]
+
+    @cached_property
+    def _cut_at(self) -> set[str]:
+        """The detector's edges that cut the sample's shadow."""
+        some = self._views[:: max(len(self._views) // SURVEY_FRAMES, 1)]
+        return set(survey(some, tilt=1).cut_at)
+
+    @cached_property
+    def _still(self) -> Spectra:
+        return Spectra(self._mean[None], by_rows=True)
+
+    @cached_property
+    def _mirror(self) -> tuple[Agreement, Pairs]:
+        """The mean view of a full turn, or else the two ends of a half turn with all they show."""
+        if (ends := ends_of_a_half_turn(self._views, self._sampling.angles)) is None:
+            return self._one_pair(self._still, 0)
+        return self._one_pair(Spectra(ends, stripes(self._mean), by_rows=True), 1)
+
+    def _one_pair(self, spectra: Spectra, second: int) -> tuple[Agreement, Pairs]:
+        agreement = Agreement(spectra, self._row, min(self._pairs, self._mean.size // 2))
+        return agreement, agreement.mirrored(np.array([[0, second]]))

@@ -1,0 +1,62 @@
+"""What the views look like, under any geometry."""
+
+import math
+
+import numpy as np
+
+_BLOCKS = 16  # across a view; phase fringes cancel within one
+_NEGATIVE_SHARE = 0.25
+_UPRIGHT = 0.08  # of the change across the views: rods change less than this down them
+_REPEATING = 2.0  # the power of the changes between pixels, over that of the pixels
+_PATCHES = 6  # across a view
+_TEXTURED = 0.6  # 0 if each patch changes in one direction only, and 1 if in all alike
+
+
+def block_means(views: np.ndarray, blocks: int) -> tuple[np.ndarray, int]:
+    """The views in about `blocks` columns, and the number of pixels in a block."""
+    count, height, width = views.shape
+    across = max(width // blocks, 1)
+    down = min(across, height)
+    rows, cols = height // down, width // across
+    bands = views[:, : rows * down, : cols * across].reshape(count, rows, down, -1).sum(axis=2)
+    means = bands.reshape(count, rows, cols, across) @ np.full(across, 1 / (down * across), "f4")
+    return means, down * across
+
+
+def is_negative(views: np.ndarray) -> bool:
+    """Whether much of the sample needs negative values to explain it."""
+    means, pixels = block_means(views, _BLOCKS)
+    noise = float(np.median(abs(np.diff(views[:: len(views) // 8, ::2], 2)))) * 0.6
+    doubt = 5 * noise / math.sqrt(pixels)
+
+    def energy(values: np.ndarray) -> float:
+        return float(np.sum(np.maximum(values - doubt, 0) ** 2))
+
+    # Flats that were too dim make the air negative, but leave the sample above it.
+    rim = np.median(means[..., [0, -1]], axis=(1, 2), keepdims=True)
+    if energy(means - rim) > 10 * energy(rim - means) + _NEGATIVE_SHARE * energy(-means):
+        return False
+    return energy(-means) > _NEGATIVE_SHARE * energy(abs(means)) > doubt**2 * len(views)
+
+
+def shows_only_edges(views: np.ndarray) -> bool:
+    """Whether what moves is long edges or rods, and no texture.
+
+    Such a feature looks the same all along. So where the detector cuts it, views agree about where
+    the cut is as well as about where the feature is.
+    """
+    moving = views[:: max(len(views) // 24, 1)] - views.mean(axis=0)
+    moving = block_means(moving, views.shape[2] // 2)[0]
+    if moving.shape[1] < 3:
+        return False
+    across = np.diff(moving[:, 1:] + moving[:, :-1], axis=2)
+    down = np.diff(moving[..., 1:] + moving[..., :-1], axis=1)
+    xx, yy, xy = (
+        block_means(a * b, _PATCHES)[0].astype(float)
+        for a, b in ((across, across), (down, down), (across, down))
+    )
+    if down.var(axis=2).mean() < _UPRIGHT * xx.mean():
+        return True
+    # A lattice that lines up also makes parallel lines, but many, with no broad change across them.
+    is_broad = xx.mean() < _REPEATING * moving.var(axis=2).mean()
+    return bool(is_broad and 4 * np.sum(xx * yy - xy**2) < _TEXTURED * np.sum((xx + yy) ** 2))

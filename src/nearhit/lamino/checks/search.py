@@ -1,0 +1,151 @@
+"""The tilt, roll and angles under which the views agree best, near the given ones and far off."""
+
+import math
+from collections.abc import Callable, Iterable
+
+import numpy as np
+from msgspec.structs import replace
+
+from nearhit.lamino.checks.agreement import Fit, lowest
+from nearhit.lamino.checks.attempt import Attempt
+from nearhit.lamino.checks.examiner import Compare, Task
+from nearhit.lamino.checks.finding import Finding
+from nearhit.lamino.checks.order import rival_angles
+from nearhit.lamino.checks.sampling import Sampling
+
+Ask = Callable[[list[Task]], list[list[float]]]
+"""Has the tasks done, in any order and anywhere, and gives their results in order."""
+
+_LEAST_TILT, _MOST_TILT, _MOST_ROLL = 4.0, 80.0, 12.0  # degrees, of those that are tried far off
+_STRIDE = 2.5  # steps between the candidates that are tried far off
+_ROUGH_PAIRS, _FINALISTS = 3000, 3
+_MOST_STEPS = 16
+
+
+class Search:
+    """Chooses the geometries to try. They are tried through `ask`, many at once."""
+
+    def __init__(self, sampling: Sampling, ask: Ask) -> None:
+        self._sampling, self._ask = sampling, ask
+        self._rivals = rival_angles(sampling)
+        self._known: dict[Compare, Attempt] = {}
+
+    def tried(self, tasks: Iterable[Compare]) -> list[Attempt]:
+        tasks = list(tasks)
+        new = list(dict.fromkeys(task for task in tasks if task not in self._known))
+        results = self._ask([*new]) if new else []
+        for task, (*fit, about_assumed) in zip(new, results, strict=True):
+            self._known[task] = Attempt(task, Fit(*fit), about_assumed)
+        return [self._known[task] for task in tasks]
+
+    def best(self, stated: Compare) -> tuple[Attempt, Finding | None]:
+        """The stated geometry with the roll that suits it, or else a better one and its finding."""
+        [own] = self.tried([stated])
+        if not self._sampling.is_tall:
+            other = _strongest([own, *self.tried(self._other_angles(stated))])
+            return (other, self._finding(other, own)) if other.outdoes(own) else (own, None)
+        width = self._sampling.shape[1]
+        start, other = (own, own) if own.is_unbeatable else self._far_off(own)
+        near = self._climb(start)
+        if other.strength > start.strength:
+            far = self._climb(other)
+            if far.task.tilt * stated.tilt < 0 and not self._shows_its_sign(far):
+                far = self._mirrored(far)  # a perfect lattice is its own mirror image
+            if far.task.rival is None and far.task.tilt * stated.tilt > 0:
+                near = far if far.improves_on(near, width) else near
+            elif self._replaces(far, near):
+                return far, self._finding(far, own)
+        [rolled] = self.tried([replace(near.task, tilt=stated.tilt)])
+        kept = max(own, rolled, key=lambda each: each.fit.agreement)
+        moved = np.ptp(np.sin(np.radians([near.task.tilt, stated.tilt]))) * self._sampling.width / 2
+        is_clear = near.is_real and near.fit.shows_axis
+        is_better = near.improves_on(kept, width) if is_clear else near.outdoes(kept)
+        if moved > self._sampling.close and is_better:
+            return near, self._finding(near, own)
+        return rolled, None
+
+    def _replaces(self, far: Attempt, near: Attempt) -> bool:
+        """Whether other angles, the other sign, no tilt or some tilt is right after all."""
+        if near.task.tilt or far.task.rival is not None or not far.task.tilt:
+            return far.outdoes(near)
+        # Untilted views agree on some lines under any tilt, but equally under both of its signs.
+        if self._shows_its_sign(far):
+            return far.fit.agreement > near.fit.agreement
+        return abs(far.task.tilt) > 2 * _LEAST_TILT and far.outdoes(near)
+
+    def _finding(self, better: Attempt, own: Attempt) -> Finding:
+        misfits, tilt = better.misfits_against(own), round(better.task.tilt, 2)
+        if better.task.rival is not None:
+            return Finding(self._rivals[better.task.rival][0], 0.0, misfits)
+        is_level = abs(tilt) < _LEAST_TILT and not self._shows_its_sign(better)
+        return Finding("tilt", 0.0 if is_level else tilt, misfits)
+
+    def _mirrored(self, attempt: Attempt) -> Attempt:
+        return self.tried([replace(attempt.task, tilt=-attempt.task.tilt)])[0]
+
+    def _shows_its_sign(self, attempt: Attempt) -> bool:
+        return attempt.outdoes(self._mirrored(attempt))
+
+    def _other_angles(self, task: Compare) -> list[Compare]:
+        rivals = range(0 if task.mean_view else len(self._rivals))
+        return [replace(task, rival=rival) for rival in rivals]
+
+    def _far_off(self, own: Attempt) -> tuple[Attempt, Attempt]:
+        """The best roll under the given tilt, and the best of other tilts and other angles."""
+        task, step = own.task, _STRIDE * self._step(own)
+        rough = replace(task, pairs=_ROUGH_PAIRS)
+        least, most = np.sin(np.radians([_LEAST_TILT, _MOST_TILT]))
+        sines = np.arange(least, most, math.radians(step))  # the peak is equally wide in the sine
+        tilts = [] if task.mean_view else np.degrees(np.arcsin(np.r_[sines, -sines])).tolist()
+        rolls = np.arange(-_MOST_ROLL, _MOST_ROLL + step, step).tolist()
+        attempts = self.tried(
+            [replace(rough, roll=each) for each in rolls]
+            + [replace(rough, tilt=each) for each in tilts]
+        )
+        rolled, tilted = attempts[: len(rolls)], attempts[len(rolls) :]
+        best = [_strongest(rolled), *sorted(tilted, key=lambda each: -each.strength)[:_FINALISTS]]
+        finalists = [replace(each.task, pairs=task.pairs) for each in best]
+        steep = 90 - abs(task.tilt)  # other programs measure the tilt from the beam
+        likely = [0.0, -task.tilt, steep, -steep] if task.tilt and not task.mean_view else []
+        finalists += [replace(task, tilt=each) for each in likely]
+        roll, *others = self.tried(finalists + self._other_angles(task))
+        return _strongest([own, roll]), _strongest(others or [own])
+
+    def _climb(self, start: Attempt) -> Attempt:
+        """The peak above `start`, in the roll and, unless it is 0, in the tilt."""
+        if not start.is_above_noise:
+            return start
+        task, stride = start.task, 1
+        steps = {"roll": self._step(start)}
+        if task.tilt and not task.mean_view:
+            cos = math.cos(math.radians(task.tilt))
+            steps["tilt"] = min(steps["roll"] / cos, abs(task.tilt) / 8)
+        least = min(abs(task.tilt), _LEAST_TILT) / 1.3  # nearer to 0, any views agree
+
+        def moved(by: dict[str, float]) -> Compare:
+            return replace(task, **{name: getattr(task, name) + by[name] for name in by})
+
+        for _ in range(_MOST_STEPS):
+            ways = [{name: way * size} for name, size in steps.items() for way in (-stride, stride)]
+            here, *around = self.tried([task, *map(moved, ways)])
+            allowed = (each for each in around if each.task.tilt * np.sign(task.tilt) >= least)
+            best = max(here, *allowed, key=lambda each: each.fit.agreement)
+            if best is here and stride == 1:
+                break
+            task, stride = best.task, stride // 2 if best is here else min(2 * stride, 4)
+        else:
+            return best
+        vertex = {}
+        for name, before, after in zip(steps, around[::2], around[1::2], strict=True):
+            misfits = -np.array([each.fit.agreement for each in (before, here, after)])
+            if misfits.argmin() == 1:
+                vertex[name] = steps[name] * lowest(np.arange(-1, 2), misfits)
+        return self.tried([moved(vertex)])[0]
+
+    def _step(self, attempt: Attempt) -> float:
+        """The degrees that part the compared phases by about half a radian."""
+        return math.degrees(2 / (max(attempt.fit.steepness, 0.5) * max(self._sampling.shape)))
+
+
+def _strongest(attempts: list[Attempt]) -> Attempt:
+    return max(attempts, key=lambda attempt: attempt.strength)

@@ -1,1 +1,0 @@
-"""Finding and checking the range of slices that holds the sample."""

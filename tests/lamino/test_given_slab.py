@@ -1,0 +1,81 @@
+"""A slab that the user gives is kept, unless structure comes into focus outside it."""
+
+import tracemalloc
+
+import numpy as np
+import pytest
+
+from benchmarks import layered_scans, varied_scans
+from benchmarks.geometry_checks import right_geometry, verdict
+from nearhit.lamino.checks.examine import Given
+from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.simulation import projector
+from nearhit.lamino.simulation.projector import Kind, shapes
+from nearhit.recon.job.memory import MemoryNeeds
+from tests.lamino.test_examine import TURN, balls, seen
+from tests.recon.jobs import distance
+
+
+def finding(scan, share=1.0):
+    right = right_geometry(scan)
+    slab = int(right.slab[0] * share), right.slab[1]
+    return verdict(scan.attenuation(), scan.degrees, right._replace(slab=slab)).finding
+
+
+@pytest.mark.parametrize("seed", [2, 41, 106, 298, 326, 349, 405, 695, 1059, 8519, 60765, 62307])
+def test_ghosts_of_a_lattice_and_noise_do_not_overrule_the_true_slices(seed):
+    assert finding(varied_scans.make(seed)) is None
+
+
+@pytest.mark.parametrize("seed", [18, 68, 83, 113, 125, 307, 315, 343])
+def test_the_blur_of_a_strong_layer_at_a_face_is_not_outside(seed):
+    assert finding(layered_scans.make(seed)) is None
+
+
+@pytest.mark.parametrize(
+    "seed", [2, 9, 10, 19, 20, 28], ids=["lattice", "noisy", "arc", "rim", "foil", "edge"]
+)
+def test_half_the_slices_stop_with_a_number_that_holds_the_sample(seed):
+    scan = layered_scans.make(seed)
+    found = finding(scan, 0.5)
+    assert (found.cause, found.value) == ("slab", pytest.approx(np.ptp(scan.depth), abs=5))
+    assert finding(scan, (found.value + 0.5) / np.ptp(scan.depth)) is None
+
+
+@pytest.mark.parametrize("arc", [360, 180])
+def test_a_weak_layer_apart_from_the_main_one_is_noticed(arc):
+    degrees = TURN * arc / 360
+    frames = seen(np.r_[balls(40, -4, 4, 250), balls(40, 18, 24, 150, 0.012, seed=1)], degrees)
+    assert verdict(frames, degrees, Given(25, slab=(10, 0))).finding.cause == "slab"
+    assert verdict(frames, degrees, Given(25, slab=(30, 10))).finding is None
+
+
+def test_no_view_shows_the_thickness_of_a_plain_skin():
+    """So it is asked for: the data can't choose between these two samples."""
+    rng = np.random.default_rng(0)
+    centres = rng.uniform(-1, 1, (200, 3)) * [60, 60, 2]
+    cells = shapes(Kind.ELLIPSOID, centres, 3, 0.01)
+    thin, thick = (
+        np.r_[shapes(Kind.BOX, [0, 0, 0], [400, 400, half], 0.5 / half), cells] for half in (6, 9)
+    )
+    views = [
+        projector.project(each, np.arange(30) * 0.21, 0.5, 48, 64, 32) for each in (thin, thick)
+    ]
+    volumes = [projector.sample_rows(each, 64, 24) for each in (thin, thick)]
+    assert distance(*views) < 1e-5
+    assert distance(*volumes) > 0.6
+
+
+@pytest.mark.parametrize(("size", "count", "tilt"), [(96, 144, 45), (181, 91, 30), (181, 91, 0)])
+def test_a_scan_is_examined_within_the_memory_allowed(size, count, tilt):
+    degrees = np.arange(count) * 360 / count
+    frames = seen(balls(200, -15, 15, 1500), degrees, tilt, size, size, size / 2)
+    frames += np.random.default_rng(0).normal(0, 0.3, frames.shape)
+    geometry = make_geometry(np.radians(degrees), tilt, size, size)
+    tracemalloc.start()
+    try:
+        assert verdict(frames, degrees, Given(tilt, size / 2, slab=(32, 0))).finding is None
+        peak = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak < MemoryNeeds.of(geometry, 1, 1, 1, False).examining
