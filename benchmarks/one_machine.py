@@ -3,7 +3,7 @@
     python benchmarks/one_machine.py FOLDER 256:64:8 1024:256:8:exact 768:192:2:430M
 
 Each job is SIZE:SLICES:NODES, then `exact` for `--no-cache` and a size for `--memory`. The scans
-are simulated once, and kept in FOLDER with their exact volumes, against which every cached volume is
+are simulated once, and kept in FOLDER with their exact volumes, against which every volume is
 checked. The script needs nothing else from this repository, so it can time an older version too.
 """
 
