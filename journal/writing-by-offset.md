@@ -1,5 +1,8 @@
 # Writing one volume from many processes
 
+Large volumes are now allocated first and written with `O_DIRECT`, in blocks of slices: see
+[the command's link](the-commands-link.md). Each epoch has [a volume of its own](fencing-the-output.md).
+
 ## The problem
 
 Every node holds a range of y rows, and the volume is stored `[z, y, x]`, so each node owns a strip

@@ -10,7 +10,7 @@ rows that start anywhere, so a coarse voxel may need rows from two nodes.
 | Nodes exchange border rows | One more collective step, also for nodes that write through the command |
 | **Each writer makes the coarse rows within its own; seams are made at the end** | Chosen |
 
-Batches end on multiples of 16 rows where memory allows, so writers finish four levels. The last
+Blocks end on multiples of 16 rows and slices where memory allows, so writers finish four levels. The last
 step reads two rows of each level for each border between nodes, and level 4, a 4096th of a thick
 volume. Each level is the mean of pairs along y, z and x in that order, whoever computes it. The
 test finds equal bits for four ways of dividing the rows.

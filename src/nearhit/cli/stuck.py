@@ -46,7 +46,7 @@ def ending_if_stuck(cause: Callable[[], str]) -> Iterator[None]:
                     stopped_at = stopped_at or awake()
             seconds = waits.longest(any_file=True)[0]
             if seconds >= file_waits.LONGEST + GRACE:
-                _end(cause() or file_waits.failure("the cluster's folder", "the command"))
+                _end(cause() or file_waits.failure("a file", "the command"))
             if stopped_at and min(seconds, awake() - stopped_at) >= GRACE:
                 _end("stopped while a disk did not answer. Whatever was saved is kept.")
 

@@ -39,7 +39,7 @@ class Commands:
         self._lock = threading.Lock()
         self._idle: dict[Address, list[Connection]] = {}
         self._open: set[Connection] = set()
-        self._closer = threading.Thread(target=self._close_at_the_end, name="links", daemon=True)
+        mesh.on_end(self._close)
 
     def ask(self, request: Request, payload: bytes = b"") -> Reply:
         """Waits for the command to be run again if all have gone."""
@@ -115,13 +115,10 @@ class Commands:
         with self._lock:
             if self._mesh.ended.is_set():
                 link.close()
-            elif not self._closer.ident:
-                self._closer.start()
             self._open.add(link)
         return link
 
-    def _close_at_the_end(self) -> None:
-        self._mesh.ended.wait()
+    def _close(self) -> None:
         with self._lock:
             links = list(self._open)
         for link in links:

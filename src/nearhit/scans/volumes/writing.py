@@ -129,7 +129,7 @@ class Writer:
             self._unsynced.add(path)
 
     def _write_direct(self, path: Path, runs: np.ndarray, offsets: range) -> bool:
-        """False if it can't be. It takes a fraction of the processor time, and no fresh memory."""
+        """False if it can't be. Threads then share no lock, and fill no fresh memory."""
         size = runs[0].nbytes
         if not self._direct or size < _LONG_WRITE or (offsets.start | offsets.step | size) % _PAGE:
             return False
