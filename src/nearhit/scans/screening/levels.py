@@ -3,6 +3,7 @@
 A frame's levels depend on that frame alone, so any process may measure any frames.
 """
 
+from dataclasses import replace
 from functools import partial
 from itertools import pairwise
 
@@ -45,6 +46,8 @@ class Patches:
         """The levels of all these frames. Those that are decoded together are read together."""
         depth = (frames.stack.decoded_together or (1, 1))[0]
         batches = frames.batches()
+        if frames.reads_sparsely(self._rows.step):
+            batches = replace(frames, rows=frames.rows[self._rows]).batches()
         if depth > 1:
             edges = np.flatnonzero(np.diff(frames.indices // depth, prepend=-1, append=-2)).tolist()
             batches = list(pairwise(edges))
