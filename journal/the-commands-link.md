@@ -11,7 +11,8 @@ Unless said otherwise, times are from `benchmarks/job_ends.py` on an idle machin
 imitation machines, a command with 8 cores behind 2.2 Gbit/s, a 0.9 GB scan and a 1.07 GB volume
 (1024²×256), with 4 iterations. They are medians and ranges of three runs in turn.
 `experiments/commands_link/run.sh` switches each part off. The solver still held float32 then, so the
-16-bit rows were made by rounding just before writing, which counts in their time.
+16-bit rows were made by rounding just before writing, which counts in their time (the switch `16-bit`,
+at commit 87bc990).
 
 ## Writing
 
@@ -48,6 +49,7 @@ so it remains the limit if the disk writes 0.8 GB/s. A quarter of the slab took 
 | Steps from the slice or frame before | 11.9 | 12.3 | 13.3 | 23.8 | 12.1 |
 | Lossy: one scale for the whole volume | 9.3 | 10.4 | 10.5 | | |
 
+The solver's own 16-bit state, after 80 iterations, took 11.1 bits for the chip and 11.7 for the tissue.
 Packing takes 3 to 7 ns for a 16-bit value, and unpacking 2 to 3. I expected a third of the bytes,
 since TV volumes look flat. But they are flat only to about a hundredth, and the low byte is noise.
 At most 15% of the voxels were zero, and not one page, so sparse files save nothing. I also expected

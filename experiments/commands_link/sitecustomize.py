@@ -1,13 +1,12 @@
 """Switches parts of the relay and of the writer off or on, in every process of a job.
 
-    experiments/commands_link/run.sh today plain-bytes 16-bit,page-cache -- --routes relayed
+    experiments/commands_link/run.sh today plain-bytes page-cache,no-read-ahead -- --routes relayed
 
 Each word is one variant of `benchmarks.job_ends`, and they take turns.
 """
 
 import importlib.machinery
 import os
-from contextlib import contextmanager
 
 SWITCHES = os.environ.get("VARIANT", "").split(",")
 
@@ -35,31 +34,11 @@ def no_read_ahead(relay):
     relay._FETCHED_SHARE = 0
 
 
-def sixteen_bit(output):
-    """Rounds a float32 state as a 16-bit one would be held. That work counts as writing here."""
-    import numpy as np
-
-    stored = output._Rows._stored
-
-    @contextmanager
-    def rounded(self, band):
-        with stored(self, band) as (values, scales):
-            if scales is None:
-                scales = np.maximum(values.max(axis=2), 1e-30) / 32767
-                values = np.divide(
-                    values, scales[..., None], out=np.empty(values.shape, "i2"), casting="unsafe"
-                )
-            yield values, scales
-
-    output._Rows._stored = rounded
-
-
 CHANGES = {
     "plain-bytes": ("nearhit.recon.job.packing", plain_bytes),
     "page-cache": ("nearhit.scans.volumes.writing", page_cache),
     "unallocated": ("nearhit.libc", unallocated),
     "no-read-ahead": ("nearhit.recon.job.relay", no_read_ahead),
-    "16-bit": ("nearhit.recon.solve.output", sixteen_bit),
 }
 
 

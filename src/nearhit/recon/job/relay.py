@@ -78,10 +78,9 @@ class Files:
         job_records: JobRecords,
         secret: bytes,
         mesh: Mesh,
-        node: Member | None = None,
+        node: Member,
     ) -> None:
-        self._cores = node.cores if node else machine_cores()
-        self._has_room = bool(node and not node.memory)
+        self._cores, self._has_room = node.cores, not node.memory
         self._fetched: FetchedFrames | None = None
         self._spec, self._job_records, self._mesh = spec, job_records, mesh
         self._commands = Commands(job_records, secret, mesh)

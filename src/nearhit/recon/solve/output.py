@@ -26,10 +26,10 @@ from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft
 from nearhit.state.ledger import job_of
 
-_BAND_BYTES = 512 << 20
-"""Of float32 voxels: the most rows that are taken from the solver at once."""
+_BAND_BYTES = 1 << 30
+"""The most of the solver's state whose rows are written together."""
 _BLOCK_BYTES = 4 << 20
-"""Likewise, a band's slices that one thread converts and writes at once."""
+"""Of float32 voxels: a band's slices that one thread converts and writes at once."""
 _BLOCK_COPIES = 4
 
 _Stored = tuple[np.ndarray, np.ndarray | None]
@@ -92,7 +92,8 @@ class _Rows:
             threads = min(threads, sink.connections)
         band_bytes = min(w.budget.window or _BAND_BYTES, _BAND_BYTES)
         block_bytes = min(band_bytes // (_BLOCK_COPIES * threads), _BLOCK_BYTES)
-        most = max(min(band_bytes // len(slab), block_bytes // together) // (4 * width), 1)
+        row_bytes = self._solved.values.strides[0]
+        most = max(min(band_bytes // row_bytes, block_bytes // (4 * width * together)), 1)
         # Bands end on multiples of a power of two, so that they hold whole rows of a Zarr pyramid.
         cuts = _cuts(range(first, first + length(self.place)), 2 ** (most.bit_length() - 1))
 
@@ -115,7 +116,7 @@ class _Rows:
         """Some of the kept rows as the solver holds them."""
         w, z = self._workspace, self._slices
         values, scales = self._solved.stored(shifted(band, self._kept.start - w.rows.start))
-        with w.pager.using([values]):
+        with w.pager.using([values] if scales is None else [values, scales]):
             if not z:
                 yield np.zeros(values[:, :1, w.geometry.crop].shape, np.float32), None
                 return
