@@ -86,6 +86,7 @@ DEAF = """
 import signal, sys, time
 from nearhit.cli import stuck
 stuck.GRACE, stuck.file_waits.LOOK = 0.5, 0.1
+signal.signal(signal.SIGINT, lambda *_: None)  # it may come just before the wait begins
 with stuck.ending_if_stuck(str):
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT})
     print(flush=True)
