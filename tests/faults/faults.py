@@ -227,6 +227,16 @@ def partition(rig, chance, how, who):
     rig.advance(2)
 
 
+def cut_far_link(rig, chance):
+    """Of five nodes, two that exchange planes but no pulses can't reach each other."""
+    ends = rig.team()[2::2]
+    in_flight(rig, chance)
+    with blaming(rig, *ends, once=True):
+        rig.network.partition(*([rig.names.index(name)] for name in ends))
+        goes_on(rig)
+    rig.network.heal()
+
+
 def silent_link(rig, chance, seconds=7):
     """Two workers hear nothing of each other for longer than a lost one is waited for."""
     ends = [[rig.names.index(name)] for name in chance.sample(rig.team(), 2)]

@@ -55,6 +55,9 @@ SHORT = {
         venue="machines",
         clients=0,
     ),
+    "a far link cut": Scenario(
+        (("cut_far_link",), ("team_has", 4)), venue="machines", nodes=5, sockets=True, clients=0
+    ),
     "one link silent": Scenario((("silent_link",),), venue="machines", sockets=True, clients=0),
     "outvoted by a muted leader": Scenario((("outvoted",),), venue="machines", clients=0),
     "nodes return": Scenario((("regrow",),), clients=0),

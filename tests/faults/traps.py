@@ -54,6 +54,8 @@ def install(rig, note):
         _act_wide(note)
     if settings["seed"] % 2:
         _spread_saves()
+    if settings["seed"] % 3 == 0:
+        _deepen_trees()
     if settings["plant"]:
         plants.PLANTS[settings["plant"]]()
     return reach
@@ -277,6 +279,16 @@ def _act_wide(note):
 def _spread_saves():
     """Between hosts, deal even these small saves out to several partners."""
     on_import("nearhit.state.saves.saver")(lambda module: setattr(module, "LEAST_SPREAD_PACK", 1))
+
+
+def _deepen_trees():
+    """Treat even these few nodes as a large team, which is reached through other workers."""
+    for name, constant, value in (
+        ("nearhit.recon.comm.tree", "FAN_OUT", 2),
+        ("nearhit.recon.worker.canvass", "FAN_OUT", 2),
+        ("nearhit.recon.worker.elector", "MOST_IN_RECORD", 1),
+    ):
+        on_import(name)(lambda module, change=(constant, value): setattr(module, *change))
 
 
 def _insist_on_reuse():

@@ -2,11 +2,12 @@
 
 import random
 from collections import Counter
+from itertools import zip_longest
 
 import pytest
 
 from nearhit.cluster.membership.member import Member
-from nearhit.recon.comm.ending import Ending
+from nearhit.recon.comm.ending import Ending, Evidence
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.job.run_report import Recovery
 from nearhit.recon.worker import election
@@ -278,3 +279,59 @@ def test_a_long_election_among_many_loads_each_worker_with_few_probes():
     probes.clear()
     assert world.run(60, world.works) and len(world.raised_at) == 2
     assert max(probes.values()) < 15 * 40
+
+
+def proposal(names, team, endings=(), restarted=(), left_out=(), fits=lambda _: True):
+    """The team that these nodes' workers choose after `team`. Each name is one letter."""
+    nodes = {name: Member(name=name, life=name) for name in names + team}
+    seats = {name: Endpoint((name, 0), "old") for name in nodes}
+    old = Team([nodes[n] for n in team], [seats[n] for n in team], [], frozenset(left_out))
+    record, me = JobRecord("job.0", epoch=1), next(n for n in team if n in names)
+    machine = Election(me, seats[me], 99, election.Join(record, old), 0, fits)
+    machine.handle(election.RegistryRead(record, None, list(names)), 0)
+    seats |= {name: Endpoint((name, 0), "new") for name in restarted}
+    free = zip_longest(names, endings)
+    workers = [Worker(nodes[n], State.FREE, seats[n], ending=ending) for n, ending in free]
+    new = machine.handle(election.Probed(workers, len(team)), 0).team
+    return "".join(node.name for node in new.members), new.recoveries[-1].reason
+
+
+def test_a_spare_takes_the_lost_rank():
+    assert proposal("acde", "abcd")[0] == "aecd"
+
+
+SLOW = [Ending("node b was slow", "b", leave_out=True)]
+
+
+@pytest.mark.parametrize(
+    ("names", "team", "more", "chosen"),
+    [
+        ("abcd", "abcd", {"endings": SLOW}, "acd"),
+        ("abcde", "abcd", {"endings": SLOW}, "aecd"),
+        ("abcd", "acde", {"left_out": "b"}, "acd"),
+        ("abcd", "abcd", {"endings": SLOW, "fits": lambda team: len(team) > 3}, "abcd"),
+        ("ab", "ab", {"endings": SLOW}, "ab"),
+        ("abcdef", "abcdef", {"left_out": "bcde"}, "abf"),
+    ],
+)
+def test_a_node_that_is_left_out_serves_only_if_it_is_needed(names, team, more, chosen):
+    assert proposal(names, team, **more)[0] == chosen
+
+
+CLOSED = Ending("the connection with node c ended", "c", Evidence.CLOSED)
+SILENT = Ending("node b was silent", "b", Evidence.SILENCE)
+TIMED_OUT = Ending("node a: a holder is too slow", "a")
+
+
+@pytest.mark.parametrize(
+    ("names", "endings", "restarted", "reason"),
+    [
+        ("acd", [TIMED_OUT, CLOSED], "", "node b was lost: it no longer answers"),
+        ("acd", [CLOSED, SILENT], "", SILENT.reason),
+        ("abcd", [CLOSED, CLOSED, SILENT], "", SILENT.reason),
+        ("abcd", [CLOSED], "b", "the worker of node b ended, and was started again"),
+        ("abcd", [TIMED_OUT, CLOSED], "", TIMED_OUT.reason),
+    ],
+)
+def test_a_recovery_names_the_node_that_failed(names, endings, restarted, reason):
+    assert proposal(names, "abcd", endings, restarted)[1] == reason

@@ -7,7 +7,8 @@ def parent(rank: int) -> int:
     return (rank - 1) // FAN_OUT
 
 
-def children(rank: int, size: int, fan_out: int = FAN_OUT) -> range:
+def children(rank: int, size: int, fan_out: int = 0) -> range:
+    fan_out = fan_out or FAN_OUT
     return range(rank * fan_out + 1, min((rank + 1) * fan_out + 1, size))
 
 
