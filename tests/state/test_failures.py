@@ -229,8 +229,8 @@ def test_holders_that_are_slow_to_answer_have_not_lost_the_save(rig, monkeypatch
 def test_a_load_takes_the_other_copy_or_waits_for_a_holder_that_is_slow_to_accept(
     rig, monkeypatch, slow
 ):
-    manifest = rig.save(rig.new_epoch()[:1], 1)
-    saver, until, connect = rig.new_epoch()[2], time.monotonic() + 0.6, Connection.open
+    rig.save(rig.new_epoch()[:1], 1)
+    saver, record, connect = rig.new_epoch()[2], rig.ledger.read(), Connection.open
 
     def slowly(address, *more):
         if address in [rig.nodes[name].agent for name in slow] and time.monotonic() < until:
@@ -238,6 +238,9 @@ def test_a_load_takes_the_other_copy_or_waits_for_a_holder_that_is_slow_to_accep
         return connect(address, *more)
 
     monkeypatch.setattr(peers.Connection, "open", slowly)
+    until = time.monotonic() + 0.4
+    manifest = saver.open_saved(record, saver.read_manifest(record))
+    until = time.monotonic() + 0.4
     saver.load(manifest, loaded := {name: 0 * row for name, row in rows_at(1).items()})
     np.testing.assert_equal(loaded, rows_at(1))
 

@@ -4,7 +4,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -14,7 +14,7 @@ from nearhit.state.disks.protocol import Disk
 from nearhit.state.errors import StateLost
 from nearhit.state.offload.pager import Pager
 from nearhit.state.packs import Block, aligned_buffer, blocks
-from nearhit.state.records import PackContents, Tile, by_pack
+from nearhit.state.records import PackContents, Saved, Tile, by_pack
 from nearhit.state.saves.copies import Copies
 from nearhit.state.saves.staging import Arrays
 
@@ -22,6 +22,7 @@ PATIENCE = 60.0
 """How long holders that are up may fail to answer. All nodes call them at once after a failure."""
 _BLOCKS_A_TASK = 4
 _RETRY_SECONDS = 0.25
+Result = TypeVar("Result")
 
 
 class _Task(NamedTuple):
@@ -56,17 +57,24 @@ class Loading:
                 tasks.append((first / len(parts), task))
         # Every pack advances at the same pace, so the links and this disk are busy together.
         tasks.sort(key=lambda task: task[0])
-        problems = parallel_map(self._patiently, [task for _, task in tasks], readers)
+        problems = parallel_map(self._problem_of, [task for _, task in tasks], readers)
         return [*dict.fromkeys(filter(None, problems))]
 
-    def _patiently(self, task: _Task) -> str | None:
+    def stored_manifest(self, saved: Saved) -> bytes:
+        return self._patiently(lambda: self._copies.stored_manifest(saved))
+
+    def _problem_of(self, task: _Task) -> str | None:
+        try:
+            self._patiently(lambda: self._read(task))
+        except StateLost as error:
+            return f"{task.contents.describe()}: {error}"
+        return None
+
+    def _patiently(self, read: Callable[[], Result]) -> Result:
         deadline = awake() + PATIENCE
         while True:
             try:
-                self._read(task)
-                return None
-            except StateLost as error:
-                return f"{task.contents.describe()}: {error}"
+                return read()
             except TimeoutError:
                 if awake() > deadline:
                     raise

@@ -200,7 +200,7 @@ class Saver:
 
     def read_manifest(self, record: JobRecord) -> bytes:
         """As it is stored, for one node to pass to the others' `open_saved`."""
-        return self._copies().stored_manifest(_last_save(record))
+        return Loading(self._copies, self._team).stored_manifest(_last_save(record))
 
     def open_saved(self, record: JobRecord, stored: bytes = b"") -> Manifest:
         """The manifest is read from a disk unless `stored` is an intact copy."""
