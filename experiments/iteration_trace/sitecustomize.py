@@ -14,7 +14,29 @@ import time
 from contextlib import contextmanager
 
 EVENTS = []
-CHANGES = "streaming", "late answers", "leading", "normal priority"
+CHANGES = "streaming", "late answers", "leading", "normal priority", "equal quotas"
+SECONDS = []
+
+
+def deal_by_speed(mesh, wanted):
+    """A slow owner puts off more of the planes that are just due, and a fast one does more early."""
+    import numpy as np
+
+    from nearhit.cache.split import owners, planner
+
+    speeds = np.zeros(mesh.size)
+    speeds[mesh.rank] = 1 / np.mean(SECONDS[-30:] or [1])
+    speeds = mesh.allreduce(speeds)
+
+    def by_speed(load, owner):
+        load = np.where(np.isnan(load), np.inf, load)
+        quota = np.round(np.count_nonzero(load > 1) * speeds / speeds.sum())
+        order = np.lexsort((-load, owner))
+        turn = np.empty_like(order)
+        turn[order] = np.arange(len(order)) - np.searchsorted(owner[order], owner[order])
+        return load <= np.where(turn < quota[owner], 0.7, owners.MOST_LOAD)
+
+    planner.evened_hits = by_speed if wanted else owners.evened_hits
 
 
 def alternate(solver, done):
@@ -27,6 +49,8 @@ def alternate(solver, done):
         leader = solve.fista._leader
         run = type(leader).run.__get__(leader)
         leader.run = lambda *task, later, run=run: run(*task, later and without != "leading")
+    if os.environ.get("WITHOUT") == "equal quotas" and done:
+        deal_by_speed(solver._workspace.mesh, bool(without))
     if os.environ.get("WITHOUT") == "normal priority":  # needs root
         for thread in threading.enumerate():
             if thread.name.startswith("solver"):
@@ -50,6 +74,7 @@ def watch(epoch):
     def working(self, *arguments):
         began, used = time.time(), time.thread_time()
         operate(self, *arguments)
+        SECONDS.append(time.time() - began)
         EVENTS.append(("plane", began, time.time(), time.thread_time() - used))
 
     def stepping(self, *arguments, **options):

@@ -73,7 +73,7 @@ INLINE void move_levels(Run *levels, Run *packed, const int bits, const int pack
 
 INLINE void move_any_levels(uint16_t *levels, char *packed, int bits, const int packing) {
 #define WIDTH(b) case b: move_levels((Run *)levels, (Run *)packed, b, packing); break;
-    switch (bits) { WIDTH(2) WIDTH(3) WIDTH(4) WIDTH(5) WIDTH(6) WIDTH(8) WIDTH(12) WIDTH(16) }
+    switch (bits) { WIDTH(2) WIDTH(3) WIDTH(4) WIDTH(5) WIDTH(6) WIDTH(8) WIDTH(10) WIDTH(12) WIDTH(16) }
 }
 
 /* Codes are the top 16 bits of a unit, then levels that count units from the lowest. `values`
@@ -211,7 +211,7 @@ static int is_usable(const Coder *c) {
     const Port *p = &c->port;
     int usable = c->action != ANSWER || v[FIGURES].len == 8 * (1 + p->rows);
     if (c->action != ADD) {
-        usable &= 1ull << c->bits % 64 & 0x10001117Cull && holds(v + CODES, p, code_bytes(c->bits));
+        usable &= 1ull << c->bits % 64 & 0x10001157Cull && holds(v + CODES, p, code_bytes(c->bits));
         usable &= v[SLOTS].len == 4 * p->places;
         for (Py_ssize_t i = 0; usable && i < p->places; i++) usable = ((int32_t *)v[SLOTS].buf)[i] < v[CODES].shape[0];
     }

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 WHOLE = 32
-WIDTHS = (2, 3, 4, 5, 6, 8, 12, 16, WHOLE)
+WIDTHS = (2, 3, 4, 5, 6, 8, 10, 12, 16, WHOLE)
 """The bits that codes can have."""
 _LEAST_ANSWER = 3  # an answer's error, unlike an input's, reaches what the operator doesn't see
 _LOST = 1.8  # rounding to b bits loses about this over 2**b of a difference's norm
@@ -36,7 +36,7 @@ def bits_for(
     `pooled` locations are parts of one unknown, so only their total error matters. Only a `damped`
     solver uses up its allowance, and only an `ordinary` one to the last bit.
     """
-    widths = WIDTHS[:-1] if pooled and damped and ordinary else (4, 6, 8, 12, 16)
+    widths = WIDTHS[:-1] if pooled and damped and ordinary else (4, 6, 8, 10, 12, 16)
     if pooled:
         distance, allowed = np.array([np.linalg.norm(distance), np.linalg.norm(allowed)])
         allowed = allowed * (1 if damped else _UNDAMPED)

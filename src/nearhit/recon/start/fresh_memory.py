@@ -13,7 +13,7 @@ def touch_state(workspace: Workspace, solver: Solver) -> AbstractContextManager[
     arrays = []
     if workspace.budget.roomy:
         arrays = [solver.data_term, *solver.arrays().values(), *solver.entries()]
-    return touching(arrays, workspace.node.cores)
+    return touching(arrays, max(workspace.node.cores // 2, 1))
 
 
 def touch_snapshot(

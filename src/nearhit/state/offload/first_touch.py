@@ -1,10 +1,10 @@
 """Having the kernel supply fresh memory while cores are idle, ahead of its first use.
 
-In a virtual machine a fresh gigabyte can take a thread two seconds.
+In a virtual machine a fresh gigabyte can take a thread two seconds. The threads keep the usual
+priority: on a busy machine, one that yields may hold the interpreter's lock for seconds.
 """
 
 import mmap
-import os
 import threading
 from collections import deque
 from collections.abc import Iterable, Iterator
@@ -16,7 +16,6 @@ from nearhit.libc import advise
 from nearhit.state.offload.mapping import HUGE_PAGE
 
 _MADV_POPULATE_WRITE = 23
-_LOWEST_PRIORITY = 19
 
 
 @contextmanager
@@ -30,7 +29,6 @@ def touching(arrays: Iterable[np.ndarray], threads: int) -> Iterator[None]:
     )
 
     def touch() -> None:
-        os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), _LOWEST_PRIORITY)
         while True:
             try:
                 piece = pieces.popleft()
