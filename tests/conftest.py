@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from hypothesis import settings
+from threadpoolctl import threadpool_limits
 
 from nearhit.lamino.native import builds
 
@@ -34,6 +35,13 @@ def outside_data():
 def each_width(request, monkeypatch):
     """Runs a test with every build of the native operators that this processor can run."""
     monkeypatch.setattr(builds, "operators", lambda: builds.build(request.param))
+
+
+@pytest.fixture(scope="module")
+def one_blas_thread():
+    """As in a worker. On a busy machine BLAS's own threads make small products ten times slower."""
+    with threadpool_limits(1):
+        yield
 
 
 def pytest_xdist_auto_num_workers():

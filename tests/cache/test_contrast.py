@@ -4,6 +4,7 @@ import pytest
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.keys.contrast import contrast_of_array, contrast_of_rows, share_of_cap
 
+pytestmark = pytest.mark.usefixtures("one_blas_thread")
 TEXTURE = np.random.default_rng(0).random((24, 10, 64), np.float32)
 
 

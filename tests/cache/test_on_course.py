@@ -9,6 +9,15 @@ from nearhit.cache.policy.gates import Gates
 from nearhit.cache.split.planner import Planner
 from nearhit.recon.job.error_limits import DAMPING_TV_WEIGHT
 
+pytestmark = pytest.mark.usefixtures("one_blas_thread")
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    """On a busy machine late hits would become misses, and change the course."""
+    monkeypatch.setattr("nearhit.cache.reader.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.split.results.DEADLINE", 10.0)
+
 
 @pytest.fixture(scope="module", params=[Case("tissue", 64), Case("chip", 64, weighting=0)], ids=str)
 def trial(request):

@@ -8,7 +8,6 @@ from functools import cache
 
 import numpy as np
 import pytest
-from threadpoolctl import threadpool_limits
 
 from benchmarks.reuse.one_node import latest_answers
 from benchmarks.reuse.trials import Case, Trial
@@ -30,10 +29,8 @@ between_machines = pytest.mark.parametrize("way", ["streamed", "offloaded and st
 
 
 @pytest.fixture(autouse=True)
-def as_in_a_large_job(monkeypatch):
+def as_in_a_large_job(monkeypatch, one_blas_thread):
     monkeypatch.setattr(node_rows, "_LEAST_BAND", 1)
-    with threadpool_limits(1):
-        yield
 
 
 def exact(trial, weight=1.0):
