@@ -1,9 +1,9 @@
-"""The least that a hit can take on this machine: its bytes moved, with no key and no checksum.
+"""The roofline of a 4 MB hit and miss: their passes over memory, with no policy around them.
 
-    python -m benchmarks.cache.floor [--clients 1 8]
+    python -m benchmarks.cache.floor [--clients 4]
 
-Each process reads one input again and again, as a client of the replay does, and after each reading
-reads or copies a payload out of 256 MB. The last figure is for memory that nothing has yet touched.
+Each client writes an input, gets its result in one of several ways, and reads that, as a solver
+does. One chunk in five is always transformed. A way adds one pass to the way before it.
 """
 
 import argparse
@@ -12,47 +12,72 @@ import time
 from threading import Barrier
 
 import numpy as np
+import scipy.fft
+from scipy.linalg.blas import caxpy
+from threadpoolctl import threadpool_limits
 
+from nearhit.cache.keys.key import Sketch
 from nearhit.cache.local.arena import Arena
 from nearhit.cache.local.entry import EXTENT, PIECE
+from nearhit.cache.native import _copy
 
-_PAYLOADS = 64
-_SECONDS = 1.0
+CHUNKS, ITERATIONS = 30, 10
+WAYS = "no cache", "free hits", "key", "verify", "copy", "blend of 2", "miss, store"
+_SKETCH = Sketch(1)
 
 
-def client(barrier: Barrier) -> list[float]:
-    """The median seconds of a hit in place, of one with a copy, and of a first touch."""
-    arena, touches, medians = Arena("", _PAYLOADS * PIECE), [], []
-    barrier.wait()
-    for start in range(0, len(arena.memory), PIECE):
-        began = time.perf_counter()
-        arena.make_resident(EXTENT.pack(start, PIECE))
-        touches.append(time.perf_counter() - began)
-    payloads = np.frombuffer(arena.memory, np.int32).reshape(_PAYLOADS, -1)
-    x, *outs = np.ones_like(payloads[:3])  # the caller still holds the last result
-    for copying in (False, True):
+def answer(way: str, x: np.ndarray, stored: np.ndarray, other: np.ndarray) -> np.ndarray:
+    if way == "no cache":
+        return scipy.fft.fft(x)
+    if way != "free hits":
+        _SKETCH.of(x)
+    if way == "miss, store":
+        _SKETCH.digest(x)
+        _move(stored, [y := scipy.fft.fft(x)])
+        return y
+    if way in ("verify", "copy", "blend of 2"):
+        out = stored if way == "verify" else np.empty_like(stored)
+        return _move(out, [stored, other] if way == "blend of 2" else [stored])
+    return stored
+
+
+def _move(out: np.ndarray, sources: list[np.ndarray]) -> np.ndarray:
+    weights = None if len(sources) == 1 else [0.5, 0.5]
+    _copy.run(out, None, [(None, each, None) for each in sources], [1, 1], weights, 0, PIECE, True)
+    return out
+
+
+def client(barrier: Barrier) -> np.ndarray:
+    """For each way, the mean seconds of a whole step and of a call; then those of a first touch."""
+    threadpool_limits(1)
+    xs = np.random.default_rng(0).standard_normal((CHUNKS + 4, 512, 2048), "f4").view("c8")
+    arena, began = Arena("", CHUNKS * PIECE), time.perf_counter()
+    arena.make_resident(EXTENT.pack(0, CHUNKS * PIECE))
+    seconds = np.zeros((len(WAYS) + 1, 2))
+    seconds[-1] = (time.perf_counter() - began) / CHUNKS
+    stored = np.frombuffer(arena.memory, "c8").reshape(CHUNKS, 512, 1024)
+    for number in list(range(len(WAYS))) * ITERATIONS:
         barrier.wait()
-        marks = [time.perf_counter()]
-        while marks[-1] < marks[0] + _SECONDS:
-            x.max()
-            payload = payloads[len(marks) % _PAYLOADS]
-            np.copyto(outs[len(marks) % 2], payload) if copying else payload.max()
-            marks.append(time.perf_counter())
-        medians.append(float(np.median(np.diff(marks))))
-    return [*medians, float(np.median(touches))]
+        for p, x in enumerate(xs[:CHUNKS]):
+            began = time.perf_counter()
+            caxpy(xs[CHUNKS + p % 4].ravel(), x.ravel(), a=5e-4)
+            called = time.perf_counter()
+            y = answer(WAYS[number] if p % 5 else "no cache", x, stored[p], stored[p - 9])
+            call = (time.perf_counter() - called) * 1.25 * bool(p % 5)
+            np.vdot(y, y)
+            seconds[number] += np.array([time.perf_counter() - began, call]) / CHUNKS / ITERATIONS
+    return seconds
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--clients", type=int, nargs="+", default=[1, 8])
-    for count in parser.parse_args().clients:
-        with multiprocessing.Manager() as manager, multiprocessing.Pool(count) as pool:
-            each = pool.map(client, [manager.Barrier(count)] * count, 1)
-        for name, figures in ("median", np.median(each, 0)), ("slowest", np.max(each, 0)):
-            print(
-                "{} clients, the {}: in place {:.2f} ms, with a copy {:.2f} ms,"
-                " first touch {:.2f} ms".format(count, name, *figures * 1e3)
-            )
+    parser.add_argument("--clients", type=int, default=4)
+    count = parser.parse_args().clients
+    with multiprocessing.Manager() as manager, multiprocessing.Pool(count) as pool:
+        *rows, touch = 1e3 * np.mean(pool.map(client, [manager.Barrier(count)] * count, 1), 0)
+    for way, (step, call) in zip(WAYS, rows, strict=True):
+        print(f"{way:12} a call {call:.2f} ms, a step {step:.2f} ms, {rows[0][0] / step:.2f}x")
+    print(f"first touch of 4 MB: {touch[0]:.2f} ms")
 
 
 if __name__ == "__main__":

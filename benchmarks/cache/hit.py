@@ -34,8 +34,7 @@ class Results:
         self, store: EntryStore, patience: float = DEADLINE, cost: float = 0.0
     ) -> np.ndarray:
         """The seconds of each search and each whole lookup; NaN for a miss."""
-        out, seconds, usage = np.ones_like(self.payloads[0]), [], StoreUsage()
-        usage.costs.recompute = cost
+        out, seconds, usage = np.ones_like(self.payloads[0]), [], StoreUsage(recompute=cost)
         for i in np.arange(200 if out.nbytes < 1e7 else 15) % len(self.scopes):
             began = time.monotonic()
             deadline = began + patience

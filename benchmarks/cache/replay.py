@@ -57,7 +57,9 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
             cache = connect(
                 cluster, job=job, geometry={}, tolerance=workload.TOLERANCE, node=team.node
             )
-            operator = stack.enter_context(cache).operator("double", solver="plain-fista")
+            operator = stack.enter_context(cache).operator(
+                "double", solver="plain-fista" if "wrap" in how else "unchecked"
+            )
         call = way_to_call(how, operator, load)
         ends = time.perf_counter() - began
         team.meet()
@@ -102,7 +104,7 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
     )
 
 
-def way_to_call(how: str, operator: Any, load: workload.Workload) -> Callable[..., np.ndarray]:
+def way_to_call(how: str, operator: Any, load: Any) -> Callable[..., np.ndarray]:
     def lookup(x: np.ndarray, location: int) -> np.ndarray:
         if (y := operator.lookup(x, location=location)) is None:
             operator.put(x, y := load.compute(x), location=location)

@@ -1,7 +1,7 @@
 """Hits and drift of many solvers through `Operator.wrap`, with the cost rule off.
 
     python -m benchmarks.reuse.families [--seeds 5 6] [--only ADMM] [--misdeclare] [--quick]
-                                        [--split] [--lookup]
+                                        [--split] [--lookup] [--beside]
 
 Each solver runs on five kinds of problem for each seed, at four tolerances, with and without
 `iterations` and `next_iteration`. The gates were tuned on other seeds. Fails if a solve ends over
@@ -9,6 +9,8 @@ Each solver runs on five kinds of problem for each seed, at four tolerances, wit
 With `--misdeclare`, an error that names the false declaration passes too.
 With `--split`, the solvers that use a normal operator call it through `split_operator`.
 With `--lookup`, they call `lookup`, and `put` after a miss.
+With `--beside`, each call comes after one at another location, whose input jumps about. So the
+solver's own chunk hardly moves beside the rest, although nothing else bears on its course.
 Hits are those at a tolerance of 0.1.
 """
 
@@ -98,8 +100,22 @@ def _by_lookup(operator: Operator, function: Callable) -> Callable:
     return call
 
 
+def _beside_another(wrapped: Callable) -> Callable:
+    random = np.random.default_rng(0)
+
+    def call(x: np.ndarray) -> np.ndarray:
+        wrapped(random.permutation(x) * random.standard_normal(), location="other")
+        return wrapped(x, location="own")
+
+    return call
+
+
 def measure(
-    setting: Setting, misdeclare: bool = False, split: bool = False, lookup: bool = False
+    setting: Setting,
+    misdeclare: bool = False,
+    split: bool = False,
+    lookup: bool = False,
+    beside: bool = False,
 ) -> Outcome:
     family = FAMILIES[setting.family]
     solver = "plain-fista" if misdeclare else family.declared
@@ -120,6 +136,8 @@ def measure(
                 operator = client.split_operator(name, None, solver=solver)
                 return _in_single_precision(operator.wrap(_on_image(function)))
             whole = client.operator(name, linear, solver=solver)
+            if beside:
+                return _beside_another(whole.wrap(function))
             return _by_lookup(whole, function) if lookup else whole.wrap(function)
 
         after = client.next_iteration if setting.marks_iterations else lambda: None
@@ -131,7 +149,7 @@ def measure(
             refused = True
     exact, exact_count = _exact(*setting[:3], split)
     drift = problem(setting.kind, setting.seed).drift(image, exact)
-    hits = stats["hits_local"] / stats["lookups"]
+    hits = stats["hits_local"] / stats["lookups"] * (1 + beside)
     return Outcome(hits, drift, abs(count / exact_count - 1), refused)
 
 
@@ -147,6 +165,7 @@ def main() -> None:
     parser.add_argument("--misdeclare", action="store_true", help="declare every solver")
     parser.add_argument("--split", action="store_true", help="through `split_operator`")
     parser.add_argument("--lookup", action="store_true", help="through `lookup` and `put`")
+    parser.add_argument("--beside", action="store_true", help="a chunk that jumps about")
     parser.add_argument("--quick", action="store_true", help="two settings of the sixteen")
     options = parser.parse_args()
     ways = list(product(TOLERANCES, (True, False), (True, False)))
@@ -156,7 +175,7 @@ def main() -> None:
         ways = [way for way in ways if any(way[1:])]
     problems = list(product(KINDS, options.seeds))
     batches = [[Setting(name, *each, *way) for way in ways] for name in names for each in problems]
-    how = {name: getattr(options, name) for name in ("misdeclare", "split", "lookup")}
+    how = {name: getattr(options, name) for name in ("misdeclare", "split", "lookup", "beside")}
     results = on_each_core(partial(_measure_each, **how), batches)
     print(
         "| Solver | Hits | Hits without `iterations` | Worst drift | Worst change in iterations |"

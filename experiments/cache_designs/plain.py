@@ -23,17 +23,11 @@ def batched(*place: Any, **options: Any) -> Cache:
     return cache
 
 
-def without_prefetch(*place: Any, **options: Any) -> Cache:
-    cache = nearhit.connect(*place, **options)
-    cache._context.store._remote.prefetcher.take = lambda lookups, _: [[]] * len(lookups.scopes)
-    return cache
-
-
 def plain(*place: Any, **options: Any) -> Cache:
     """Every local miss is one request to its shard, and every match is fetched, at any cost."""
     cache = batched(*place, **options, cost_rule=False)
     remote = cache._context.store._remote
-    remote.prefetcher.take = lambda lookups, _: [[]] * len(lookups.scopes)
+    remote.deferred.take = lambda lookups, _: [[]] * len(lookups.scopes)
     find = remote.find
 
     def one_by_one(lookups: Any, limit: int, deadline: float, usage: Any, frugal: bool) -> list:
@@ -64,11 +58,11 @@ def replicated(*place: Any, **options: Any) -> Cache:
     """As `batched`, with every scope taken to be hot: four shards hold it, a client asks one."""
     cache = batched(*place, **options)
     remote = cache._context.store._remote
-    send, ask, mine = remote.publisher._send, remote.search._ask, os.getpid() % _REPLICAS
+    send, ask, mine = remote.publisher._send, remote.search.ask, os.getpid() % _REPLICAS
 
     def send_to_all(ring: Ring, *changes: list) -> list:
         return [e for shift in range(_REPLICAS) for e in send(_Shifted(ring, shift), *changes)]
 
     remote.publisher._send = send_to_all
-    remote.search._ask = lambda ring, *rest: ask(_Shifted(ring, mine), *rest)
+    remote.search.ask = lambda ring, *rest: ask(_Shifted(ring, mine), *rest)
     return cache

@@ -54,6 +54,4 @@ def scrape(member):
 
 def costing(seconds):
     """How an operator uses the store if its results take this long to recompute."""
-    usage = StoreUsage()
-    usage.costs.recompute = seconds
-    return usage
+    return StoreUsage(recompute=seconds)

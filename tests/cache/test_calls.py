@@ -71,12 +71,12 @@ def test_keywords_are_passed_on_including_the_functions_own_scale(cache, wrap):
     assert cache.stats()["hits_local"] == 2
 
 
-def test_location_and_scale_may_follow_by_position_what_the_function_takes(cache):
-    one, two = cache.operator("a").wrap(lambda x: -x), cache.operator("b").wrap(lambda x, p: p * x)
-    assert_same(one(X, 3, 1.0), one(X, location=3))
-    assert_same(two(X, 3, 1.0), 3 * X)
+def test_the_location_follows_by_position_only_if_the_function_takes_it(cache):
+    two = cache.operator("b").wrap(lambda x, p: p * x)
+    assert_same(two(X, 3), two(X, location=3))
     assert_same(cache.operator("c").wrap(lambda x, location: x * (location is None))(X), X)
-    assert cache.stats()["hits_local"] == 1
+    with pytest.raises(nearhit.NearhitError, match="`location=` and `scale=` by name"):
+        cache.operator("a").wrap(lambda x: -x)(X, 3)
 
 
 @pytest.mark.parametrize("returns", [True, False])
@@ -142,7 +142,7 @@ def test_a_second_function_never_gets_the_first_ones_results(cache, per_location
         (lambda x: None, [X * np.nan], "NoneType"),
         (lambda x: namedtuple("Pair", "a b")(x, x), [X], "Pair"),
         (lambda x: [x, x], [X], "list"),
-        (lambda x: x, [X, [1]], "a location must be"),
+        (lambda x, location: x, [X, [1]], "a location must be"),
     ],
 )
 def test_what_cannot_be_cached_is_refused_by_name(wrap, function, arguments, named):

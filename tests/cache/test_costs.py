@@ -1,15 +1,12 @@
 """The cost model, on a simulated clock where a computation takes one second."""
 
 import itertools
-import threading
 import time
 
 import numpy as np
 import pytest
 
 import nearhit
-from nearhit import libc
-from nearhit.cache.keys.key import Sketch
 from nearhit.cache.policy.costs import CostModel
 
 
@@ -141,29 +138,6 @@ def test_a_cheap_cache_is_warmed_all_at_once():
     assert skewed_lockstep(0.2, 0.1, 20, seed=0) < 0.55
 
 
-def test_memory_that_is_touched_in_the_background_counts_as_spent(monkeypatch):
-    """On clocks that only the arena's thread moves, by a second for each page."""
-    clock, populate = [0.0], libc.populate_huge
-
-    def slowly(*arguments):
-        clock[0] += threading.current_thread().name == "arena"
-        populate(*arguments)
-
-    monkeypatch.setattr(libc, "populate_huge", slowly)
-    monkeypatch.setattr(time, "thread_time", lambda: clock[0])
-    monkeypatch.setattr(time, "perf_counter", lambda: 1.0)
-    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1) as cache:
-        cache.operator("idle").wrap(lambda x: x)
-        cache.operator("f").wrap(lambda x: 2 * x)(np.ones(1 << 19), location=0)
-        for thread in threading.enumerate():
-            if thread.name == "arena":
-                thread.join()
-        cache.next_iteration()
-        operators = cache.stats()["operators"]
-        assert operators["f"]["seconds_spent"] == clock[0] > 0
-        assert operators["idle"]["seconds_spent"] == 0
-
-
 def test_a_client_that_was_idle_or_resumed_probes_with_the_others():
     def probed(rule, first, idle=()):
         rounds = set()
@@ -183,57 +157,6 @@ def test_a_client_that_was_idle_or_resumed_probes_with_the_others():
     assert probed(CostModel(0.0, job=1), 0, idle={7, 8, 30}) == usual
     assert probed(CostModel(0.0, range(41, 200), job=1), 41) == usual
     assert not probed(CostModel(0.0, job=2), 0) & usual
-
-
-@pytest.mark.parametrize("takes_location", [False, True])
-def test_a_call_that_bypasses_is_counted_checked_and_private(monkeypatch, takes_location):
-    kept, seen = np.zeros(64), []
-
-    def double(x, location=None):
-        seen.append(location)
-        return np.multiply(x, 2, out=kept) if x[0] >= 0 else "text"
-
-    monkeypatch.setattr(CostModel, "_budget", lambda self: 0.0 if self.spent else np.inf)
-    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1) as cache:
-        wrapped = cache.operator("f").wrap(double if takes_location else lambda x: double(x))
-        for i in range(8):
-            for p in range(5):
-                y = wrapped(np.full(64, i + 1.0), location=p)
-                assert (y == 2 * i + 2).all() and not np.shares_memory(y, kept)
-            cache.next_iteration()
-        assert (cache.stats()["lookups"], cache.stats()["bypassed"]) == (1, 39)
-        assert seen == (list(range(5)) * 8 if takes_location else [None] * 40)
-        with pytest.raises(nearhit.NearhitError, match="a location must be"):
-            wrapped(np.ones(64), location=[1])
-        with pytest.raises(nearhit.NearhitError, match="the result of f"):
-            wrapped(-np.ones(64), location=1)
-
-
-@pytest.mark.parametrize("chunks", [1, 16])
-@pytest.mark.parametrize("told", [True, False])
-def test_a_solver_whose_first_steps_are_long_still_gets_its_hits(monkeypatch, chunks, told):
-    """On a clock that only the function and the making of keys move."""
-    clock, encode = [0.0], Sketch.encode
-
-    def taking(seconds, function):
-        def timed(*arguments, **options):
-            clock[0] += seconds
-            return function(*arguments, **options)
-
-        return timed
-
-    monkeypatch.setattr(time, "perf_counter", lambda: clock[0])
-    monkeypatch.setattr(Sketch, "encode", taking(0.015, encode))
-    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
-    start, heading = np.random.default_rng(0).random((2, chunks, 2048))
-    options = {"tolerance": 0.1, "iterations": 80 if told else None}
-    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        wrapped = cache.operator("f", linear=True).wrap(taking(0.1, lambda x: 2 * x))
-        for i in range(80):
-            for p in range(chunks):
-                wrapped(start[p] + heading[p] * (1e-3 * i - 3 * 0.8**i), location=p)
-            cache.next_iteration()
-    assert clock[0] < 0.8 * 80 * chunks * 0.1
 
 
 def test_only_a_tenth_of_a_net_gain_is_put_into_sharing():

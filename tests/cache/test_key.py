@@ -69,16 +69,14 @@ def test_seeds_give_unrelated_keys():
 
 @pytest.mark.parametrize("dtype", ["f4", "f8", "c8", "c16", ">f8", "i8"])
 @pytest.mark.parametrize("size", [1, 130, 2048, 5000])
-def test_the_digest_notices_the_last_bit_of_any_value_and_leaves_the_key_alone(dtype, size):
+def test_the_digest_notices_the_last_bit_of_any_value(dtype, size):
     sketch = Sketch(3)
     x = (np.random.default_rng(size).random(size) * 2**56 / 1e3 ** (dtype != "i8")).astype(dtype)
-    digests = {sketch.encode(x, 0.1, None, digesting=True).digest}
-    assert sketch.encode(np.repeat(x, 2)[::2], 0.1, None, digesting=True).digest in digests
+    digests = {sketch.digest(x)}
+    assert sketch.digest(np.repeat(x, 2)[::2]) in digests
     places = {0, size // 2, max(size - 129, 0), size - 1}
     for place in places:
         changed = x.copy()
         changed[place] = x[place] + 1 if dtype == "i8" else np.nextafter(x[place].real, 0)
-        digests.add(sketch.encode(changed, 0.1, None, digesting=True).digest)
+        digests.add(sketch.digest(changed))
     assert len(digests) == 1 + len(places)
-    keys = [sketch.encode(x, 0.1, None, digesting).key for digesting in (False, True)]
-    np.testing.assert_array_equal(*keys)

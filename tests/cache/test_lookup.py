@@ -9,6 +9,7 @@ import pytest
 
 import nearhit
 from nearhit import NearhitError
+from nearhit.cache.keys.key import Sketch
 from nearhit.cache.keys.scope import digest
 
 TOLERANCE = 0.01
@@ -260,3 +261,29 @@ def test_an_input_that_changed_since_its_lookup_is_put_under_its_new_key(cache, 
     assert op.put(x, RESULT)
     assert op.lookup(before) is None
     assert op.lookup(x) is not None
+
+
+@pytest.mark.parametrize("solver", [None, "unchecked"])
+@pytest.mark.parametrize("in_place", [False, True])
+def test_a_locations_new_result_replaces_its_old_ones(cache, x, solver, in_place):
+    op = cache.operator("f", linear=True, solver=solver)
+    for i in range(1, 20):
+        for p in range(3):
+            assert op.lookup(i * x, location=p) is None
+            if in_place:
+                with op.putting(i * x, x.shape, x.dtype, location=p) as y:
+                    y[...] = 2 * i * x
+            else:
+                op.put(i * x, 2 * i * x, location=p)
+        cache.next_iteration()
+        assert cache.stats()["store"]["entries"] <= 3 * 3
+    assert op.context.store._own_entries._space.top <= 3 * 4 * x.nbytes
+
+
+def test_a_miss_and_its_put_share_one_key(cache, op, x, monkeypatch):
+    cache.next_iteration()
+    keyed, encode = [], Sketch.encode
+    monkeypatch.setattr(Sketch, "encode", lambda *given: keyed.append(1) or encode(*given))
+    assert op.lookup(x) is None and op.put(x.copy(), RESULT)
+    assert len(keyed) == 1
+    np.testing.assert_array_equal(op.lookup(x), RESULT)

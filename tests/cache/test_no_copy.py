@@ -115,12 +115,12 @@ def test_an_impossible_result_is_refused(cache, shape, dtype):
 
 def test_a_wrapped_result_outlives_its_entry(cache):
     wrapped, x = cache.operator("f").wrap(lambda x: 2 * x, copy=False), given(0)
-    wrapped(x, 0)
-    first, second = wrapped(x, 0), wrapped(x, 0)
+    wrapped(x, location=0)
+    first, second = wrapped(x, location=0), wrapped(x, location=0)
     assert np.shares_memory(first, second)
     assert not first.flags.writeable
     for seed in range(1, 30):
-        wrapped(given(seed), 0)
+        wrapped(given(seed), location=0)
     np.testing.assert_array_equal(first, 2 * x)
 
 

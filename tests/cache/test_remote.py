@@ -236,32 +236,12 @@ def test_a_partitioned_scope_spreads_and_near_keys_are_found(join, shared_cluste
         assert sum(map(bool, found)) >= 0.95 * 1500
 
 
-def test_what_the_cycle_will_need_next_is_prefetched(join):
-    maker, user = join(0), join(1)
-
-    def key(location, iteration):
-        return floats(location) + iteration * floats(99)
-
-    for i in range(20):
-        maker.put(scope(i), key(i, 2), floats(i, COUNT))
-    assert maker.flush(20)
-    for iteration in range(2):
-        assert all(get(user, scope(i), key(i, iteration), COUNT, 1.0) is None for i in range(20))
-        user.next_iteration()
-    eventually(lambda: len(user._remote.prefetcher._round.staged) == 20)
-    for peer in user._remote.placement.peers.values():
-        peer._paused_until = soon(60)
-    for i in range(20):
-        assert np.array_equal(get(user, scope(i), key(i, 2), COUNT, 1.0), floats(i, COUNT))
-    assert user.stats()["prefetched"] == 20
-
-
 def test_searches_that_find_nothing_dwindle_and_come_back_with_hits(join):
     usage, user = costing(0.001), join(1)
     assert hits(user, range(3000), usage=usage, reach="paying") == 0
     assert user.stats()["requests"] < 1000
     fill(join(0), range(200), 10)
-    usage.costs.recompute = 0.5
+    usage.recompute = 0.5
     assert hits(user, range(200), 10, usage=usage, reach="paying") > 150
 
 
@@ -271,7 +251,7 @@ def test_a_fetch_that_costs_more_than_recomputing_is_not_made(join, monkeypatch)
     user, usage = join(1, memory=0), costing(1e-5)
     fetched = 0
     for i in range(40):
-        usage.costs.record_remote(-1.0)
+        usage.searches.record(saved=1.0)
         fetched += hits(user, [i], MB, usage=usage, reach="paying")
     assert 1 <= fetched <= 3
     assert hits(user, range(40), MB) == 40

@@ -9,7 +9,6 @@ from scipy.sparse.linalg import lsqr
 
 import nearhit
 from nearhit.cache.adapters import cached_linear_operator
-from nearhit.cache.policy.costs import CostModel
 
 SIZE = 2048
 SPECTRUM = 1 / (1 + np.arange(SIZE) / 4)
@@ -86,7 +85,7 @@ def test_audits_catch_an_operator_that_is_not_what_its_history_says(solver, capl
         for i in range(70):
             turned = i >= 20
             for location in range(100):
-                wrapped(start + 1e-3 * i * heading + 1e-6 * rng.random(SIZE), location)
+                wrapped(start + 1e-3 * i * heading + 1e-6 * rng.random(SIZE), location=location)
             cache.next_iteration()
             hits.append(cache.stats()["hits_local"])
         stats = cache.stats()["operators"]["t"]
@@ -103,9 +102,9 @@ def test_locations_that_never_repeat_do_not_cost_the_others_their_hits():
     with connect() as cache:
         wrapped = cache.operator("f", solver="plain-fista").wrap(lambda x: 2 * x)
         for i in range(40):
-            wrapped(start + 2e-4 * i * heading, "slow")
-            wrapped(start + 2e-3 * i * heading, "fast")
-            wrapped(rng.random(SIZE), "wild")
+            wrapped(start + 2e-4 * i * heading, location="slow")
+            wrapped(start + 2e-3 * i * heading, location="fast")
+            wrapped(rng.random(SIZE), location="wild")
             cache.next_iteration()
         assert cache.stats()["hits_local"] >= 30
 
@@ -251,7 +250,7 @@ def test_a_line_search_that_has_never_failed_does_not_stall_at_a_hit(dtype, chun
         for _ in range(100):
             for _ in range(30):
                 trial = x - step * gradient
-                slope = np.array([apply(row, p) for p, row in enumerate(trial)]) - data
+                slope = np.array([apply(row, location=p) for p, row in enumerate(trial)]) - data
                 reached = np.vdot(trial.astype(complex), slope - data).real / 2
                 if reached <= value - step / 2 * np.linalg.norm(gradient) ** 2:
                     break
@@ -262,16 +261,19 @@ def test_a_line_search_that_has_never_failed_does_not_stall_at_a_hit(dtype, chun
     with connect() as cache:
         x = search(cache.operator("n", linear=True).wrap(lambda x: spectrum * x))
         assert cache.stats()["hits_local"] > 10 * chunks
-    assert drift(x, search(lambda x, _: spectrum * x)) < 0.001
+    assert drift(x, search(lambda x, location: spectrum * x)) < 0.001
 
 
-def test_calls_that_bypass_the_cache_are_not_taken_for_a_restart(monkeypatch, caplog):
-    monkeypatch.setattr(CostModel, "allows", lambda self, *_: not 25 <= self.rounds < 100)
+def test_calls_that_bypass_the_cache_are_not_taken_for_a_restart(caplog):
     start, heading = np.random.default_rng(8).random((2, SIZE))
     with connect() as cache:
-        wrapped = cache.operator("n", linear=True, solver="plain-fista").wrap(normal)
+        operator = cache.operator("n", linear=True, solver="plain-fista")
+        wrapped = operator.wrap(normal)
         for i in range(120):
             wrapped(start + 1e-2 * 0.95**i * heading, 0)
+            if i == 24:
+                operator._driver.admission.places[0,].schedule.resume = 100
+        assert cache.stats()["bypassed"] == 75
         assert cache.stats()["hits_local"] > 20
     assert "restarts" not in caplog.text
 
@@ -339,3 +341,13 @@ def test_closing_again_does_not_raise_for_a_second_operator():
             fista(wrapped, cache.next_iteration, chunks=1)
         with pytest.raises(nearhit.NearhitError, match="stopped after"):
             cache.close()
+
+
+@pytest.mark.parametrize(("function", "symmetric"), [(np.fft.fft, False), (lambda x: 2 * x, True)])
+def test_only_an_operator_that_may_be_symmetric_pays_for_the_correction(function, symmetric):
+    start, heading = np.random.default_rng(0).standard_normal((2, 1 << 17)).view(complex)
+    with connect() as cache:
+        operator = cache.operator("f", linear=True)
+        for i in range(5):
+            operator.wrap(function)(start + 1e-4 * i * heading, location=0)
+        assert operator._driver.admission.places[0,].symmetric == symmetric

@@ -13,6 +13,8 @@ from nearhit.cache.keys.key import Encoded
 from nearhit.cache.local.entry import PIECE, Entry
 from nearhit.cache.local.metadata import Metadata, read_metadata
 from nearhit.cache.operator_entries import Declaration, Hits, OperatorEntries, deadline_for, is_past
+from nearhit.cache.solve.driver import Driver, Hit
+from nearhit.cache.solve.pending import Pending
 from nearhit.cache.values import (
     as_array,
     in_memory_order,
@@ -22,7 +24,7 @@ from nearhit.cache.values import (
     stacked,
     take_apart,
 )
-from nearhit.cache.wrap.reuser import Hit, Reuser
+from nearhit.cache.wrap.wrapper import Wrapper
 from nearhit.errors import NearhitError
 
 
@@ -33,7 +35,9 @@ class Operator:
         self.context = context
         self.declared = declared
         self._entries = OperatorEntries(context, declared)
-        self._reuser = Reuser(self._entries)
+        self._driver = Driver(self._entries)
+        self._wrapper = Wrapper(declared, self._driver)
+        self._pending = Pending(self._entries, self._driver)
         self._gated = in_solve and declared.checked
 
     def wrap(self, function: Callable[..., Any], copy: bool = True) -> Callable[..., Any]:
@@ -43,7 +47,7 @@ class Operator:
         first argument is compared within the tolerance; the others must be equal. With
         `copy=False`, a reused array may be read-only, as for `lookup`.
         """
-        return self._reuser.wrap(function, copy)
+        return self._wrapper.wrap(function, copy)
 
     def put(
         self, x: ArrayLike, y: ArrayLike, location: Hashable = None, scale: float | None = None
@@ -51,13 +55,15 @@ class Operator:
         """Store a copy of `y` as the result for `x`. False if the cache did not take it."""
         x, y = as_array(x, "the input"), as_array(y, "the result")
         if self._gated:
-            return self._reuser.put(x, y, location, scale)
-        if (encoded := self._encode(x, scale, digesting=True)) is None:
+            return self._pending.put(x, y, location, scale)
+        if (encoded := self._encode(x, scale)) is None:
             return False
-        scope = self._entries.scope(x, location, encoded.exact)
+        scope = self._scope_to_put(x, location, encoded)
         arrays, form = take_apart(y, "the result")
         y = joined(arrays)
-        metadata = Metadata(y.dtype.str, y.shape, b"", encoded.digest, form)
+        metadata = Metadata(
+            y.dtype.str, y.shape, b"", self.context.sketch.digest(in_memory_order(x)), form
+        )
         return self._entries.put(scope, encoded.key, y, metadata) is not None
 
     @contextmanager
@@ -80,14 +86,15 @@ class Operator:
             raise NearhitError(f"no result has the shape {shape} and type {dtype}") from error
         metadata = Metadata(as_array(like, "the result").dtype.str, like.shape)
         if self._gated:
-            given = x.copy("K")
-            yield (y := metadata.empty())
-            self._reuser.put(given, y, location, scale)
-        elif encoded := self._encode(x, scale, digesting=True):
-            scope = self._entries.scope(x, location, encoded.exact)
-            metadata = Metadata(metadata.dtype, metadata.shape, b"", encoded.digest)
-            with self._entries.putting(scope, encoded.key, metadata) as payload:
-                yield (y := metadata.over(payload))
+            with self._pending.putting(x, metadata, location, scale) as y:
+                yield y
+        elif encoded := self._encode(x, scale):
+            scope = self._scope_to_put(x, location, encoded)
+            metadata = Metadata(
+                metadata.dtype, metadata.shape, b"", self.context.sketch.digest(in_memory_order(x))
+            )
+            with self._entries.putting(scope, encoded.key, metadata) as draft:
+                yield (y := metadata.over(draft.payload))
         else:
             yield (y := metadata.empty())
         y.flags.writeable = False
@@ -106,9 +113,9 @@ class Operator:
         started = time.monotonic()
         if self._gated:
             x = as_array(x, "the input")
-            result, hit = self._reuser.look_up(started, x, location, scale, copy)
+            result, hit = self._pending.look_up(started, x, location, scale, copy)
             if hit and is_past(hit.due):
-                self._reuser.withdraw(hit)
+                self._driver.withdraw(hit)
                 return None
             return result
         result, hits, due = self._look_up(started, x, location, scale, copy)
@@ -133,7 +140,7 @@ class Operator:
             results, found, due = self._look_up_in_turn(started, xs, locations, scale, copy)
             if found and is_past(due):
                 for hit in found:
-                    self._reuser.withdraw(hit)
+                    self._driver.withdraw(hit)
                 return [None] * len(xs)
             return results
         results, hits, due = self._look_up_many(started, xs, locations, scale, copy)
@@ -142,11 +149,15 @@ class Operator:
             return [None] * len(xs)
         return results
 
-    def _encode(
-        self, x: np.ndarray, scale: float | None, digesting: bool = False
-    ) -> Encoded | None:
-        context = self.context
-        return context.sketch.encode(in_memory_order(x), context.tolerance, scale, digesting)
+    def _encode(self, x: np.ndarray, scale: float | None) -> Encoded | None:
+        return self.context.sketch.encode(in_memory_order(x), self.context.tolerance, scale)
+
+    def _scope_to_put(self, x: np.ndarray, location: Hashable, encoded: Encoded) -> bytes:
+        """Also frees what the location has left behind, so that the new result replaces it."""
+        scope = self._entries.scope(x, location, encoded.exact)
+        if location is not None and self.declared.per_location:
+            self.context.store.drop_outdated(scope)
+        return scope
 
     def _look_up_in_turn(
         self,
@@ -160,7 +171,7 @@ class Operator:
         results, hits, due = [], [], started
         for given, location in zip(xs, locations, strict=True):
             x = as_array(given, "the input")
-            result, hit = self._reuser.look_up(time.monotonic(), x, location, scale, copy)
+            result, hit = self._pending.look_up(time.monotonic(), x, location, scale, copy)
             results.append(result)
             due = deadline_for(due, [x])
             if hit:
@@ -179,9 +190,9 @@ class Operator:
             scope = self._entries.scope(x, location, encoded.exact)
             near = store.find(scope, encoded.key, encoded.radius, 1, deadline, usage)
         for entry in near:
-            if store.read(entry, out := self._entries.space_for(entry, copy), deadline, usage):
+            if (out := self._entries.read(entry, deadline, copy)) is not None:
                 self._count(1, 1, hits := [[entry]])
-                return _as_put(entry, out, copy), hits, deadline + entry.grace
+                return _as_put(entry, out), hits, deadline + entry.grace
         self._count(1, len(near), [])
         return None, [], deadline
 
@@ -206,7 +217,7 @@ class Operator:
             verified = store.read_many(list(near.values()), outs, deadline, usage=usage)
             for i, out, good in zip(near, outs, verified, strict=True):
                 if good:
-                    results[i] = _as_put(near[i], out, copy)
+                    results[i] = _as_put(near[i], out if copy else read_only(out))
                     hits.append([near[i]])
         self._count(len(xs), len(near), hits)
         grace = max([entry.grace for (entry,) in hits if entry.size > PIECE], default=0.0)
@@ -243,18 +254,17 @@ class Operator:
 
     def next_iteration(self) -> None:
         self._gated = self.declared.checked
-        self._reuser.next_iteration()
+        self._pending.next_iteration()
+        self._driver.next_iteration()
 
     def finish(self) -> None:
-        self._reuser.finish()
+        self._driver.finish()
 
     def stats(self) -> dict[str, Any]:
         """Counts, audited errors, and why the cache steps aside."""
-        report = self._reuser.report()  # which also updates the counts
-        return self._entries.counts.as_dict() | report
+        return self._entries.counts.as_dict() | self._driver.report()
 
 
-def _as_put(entry: Entry, stored: np.ndarray, copy: bool) -> np.ndarray:
-    form = read_metadata(entry.metadata).form
-    result: np.ndarray = rebuilt(stored if copy else read_only(stored), form)
+def _as_put(entry: Entry, stored: np.ndarray) -> np.ndarray:
+    result: np.ndarray = rebuilt(stored, read_metadata(entry.metadata).form)
     return result

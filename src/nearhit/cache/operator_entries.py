@@ -1,6 +1,5 @@
-"""One operator's part of the store, which both plain lookups and wrapped functions use."""
+"""One operator's part of the store, which lookups with and without the gates use."""
 
-import math
 import threading
 import time
 from collections.abc import Hashable, Sequence
@@ -15,13 +14,12 @@ from nearhit.cache.keys.key import MARGIN
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.entry import DEADLINE, PIECE, Entry, StoreUsage
 from nearhit.cache.local.metadata import Metadata, describes_payload, read_metadata
-from nearhit.cache.policy.costs import CostModel
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.gates import Gates
-from nearhit.cache.values import axis_order, in_memory_order
+from nearhit.cache.store import Draft
+from nearhit.cache.values import axis_order, in_memory_order, read_only
 
-_GRACE = 0.02
-_SCOPES_KEPT = 512  # clearing more than this would be a noticeable pause
+_SCOPES_KEPT = 2048  # clearing more than this would be a noticeable pause
 _LEAST_INPUT = 16 << 10  # bytes that take as long to encode as any call does
 _CONVERTING = 6
 
@@ -69,14 +67,13 @@ class OperatorEntries:
 
     def __init__(self, context: Context, declared: Declaration) -> None:
         self.context, self.declared = context, declared
-        grace = _GRACE if context.cost_rule else math.inf
-        self.costs = CostModel(grace, context.iterations, job=context.sketch.seed)
         self.usage = StoreUsage(
-            costs=self.costs,
             spread=None if declared.per_location else MARGIN * context.tolerance,
             accepts=lambda entry: describes_payload(entry, 4 * context.gauge.size),
         )
         self.counts = Counts()
+        self.results_are_changed = False
+        """Whether the caller has been seen to write to a result that it was given."""
         self.lock = threading.Lock()  # of the tally
         self._scopes: dict[tuple[object, ...], bytes] = {}
 
@@ -97,10 +94,19 @@ class OperatorEntries:
 
     def putting(
         self, scope: bytes, key: np.ndarray, metadata: Metadata
-    ) -> AbstractContextManager[np.ndarray]:
-        size = math.prod(metadata.shape) * np.dtype(metadata.dtype).itemsize
+    ) -> AbstractContextManager[Draft]:
         packed = msgspec.msgpack.encode(metadata)
-        return self.context.store.putting(scope, key, size, packed, self.usage)
+        return self.context.store.putting(scope, key, metadata.size, packed, self.usage)
+
+    def read(self, entry: Entry, deadline: float, copy: bool) -> np.ndarray | None:
+        """The entry's payload, verified. It is read-only unless it is a `copy` or a tensor's."""
+        copy = copy or any(
+            part.kind == "tensor" for part in read_metadata(entry.metadata).form.parts
+        )
+        out = self.space_for(entry, copy)
+        if not self.context.store.read(entry, out, deadline, self.usage):
+            return None
+        return out if copy else read_only(out)
 
     def count_hits(self, hits: Hits, sign: int = 1) -> None:
         """Count hits, before the last look at the clock. Hold `lock`."""

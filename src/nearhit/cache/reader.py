@@ -74,6 +74,15 @@ class Reader:
         outcome = read_piece((entry, arena.memory, entry.extents), out, deadline, bypass)
         return self._settle(sets, [outcome])[0]
 
+    def confirm(self, entry: Entry, copy: Any, deadline: float) -> bool:
+        """`read_one` for a copy that was made earlier, and may have been changed since."""
+        sets, source = [[entry]], (entry, copy, None)
+        if entry.size > PIECE:
+            (outcome,) = self._verify(sets, [[source]], [None], [copy], None, deadline)
+        else:
+            outcome = read_piece(source, copy, deadline, False)
+        return outcome != CORRUPT and self._settle(sets, [outcome])[0]
+
     def read(
         self,
         sets: list[list[Entry]],
@@ -102,13 +111,13 @@ class Reader:
             outcomes[i] = outcome
         good = self._settle(sets, outcomes)
         if self.remote is not None:
-            if foreign[0].size > INLINE:
+            if foreign[0].size > INLINE and usage.adopts:
                 self._adopt_distant(compress(sources, good), started, usage)
             self._borrow(compress(sources, good))
             hits = sum(entries[0].holder is not holder for entries in compress(sets, good))
-            self.remote.note_hits(hits, usage.costs.recompute)
+            self.remote.note_hits(hits, usage.recompute)
             if not foreign[0].prefetched:  # which is no credit to searching
-                usage.costs.record_remote(time.monotonic() - started, hits)
+                usage.searches.record(0.0, time.monotonic() - started, hits * usage.recompute)
         return good
 
     def _verify(

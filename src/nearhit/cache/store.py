@@ -7,6 +7,7 @@ distance, and its payload counts only if the bytes handed over match the checksu
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor
 from contextlib import contextmanager
+from dataclasses import dataclass
 from itertools import compress
 from typing import Any, Literal
 
@@ -15,7 +16,6 @@ import numpy as np
 
 from nearhit.cache.local import cells
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
-from nearhit.cache.local.index import within
 from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.local.payloads import write_payloads
 from nearhit.cache.reader import Reader, in_tasks
@@ -27,7 +27,17 @@ from nearhit.errors import NearhitError
 __all__ = ["DEADLINE", "Entry", "EntryStore", "StoreUsage"]
 
 DEFAULT_MEMORY = 1 << 30
-Reach = Literal["local", "near", "paying", "all"]
+Reach = Literal["local", "near", "paying"]
+_NO_KEY = np.zeros((1, 1), np.float32)
+
+
+@dataclass
+class Draft:
+    """An entry whose payload is being made. Without `metadata` at the end, it is not stored."""
+
+    payload: np.ndarray
+    metadata: bytes | None
+    entry: Entry | None = None  # once it has been stored
 
 
 class EntryStore:
@@ -46,6 +56,8 @@ class EntryStore:
         self._plain = StoreUsage()
         self._own_entries = OwnEntries(self.node, capacity)
         self._reader = Reader(self._own_entries, self._adopt)
+        self._iterations_began = -1, -1  # the last and this, by the count of accesses
+        self.in_cluster = cluster is not None
         self._remote = None
         if cluster is not None:
             self._remote = Remote(cluster, job, self._own_entries, self._counters)
@@ -61,6 +73,10 @@ class EntryStore:
     def capacity(self) -> int:
         """Bytes for payloads and keys. It shrinks while other clients share the node's memory."""
         return self._own_entries.capacity
+
+    @property
+    def is_half_empty(self) -> bool:
+        return 2 * self._own_entries.used <= self._own_entries.capacity
 
     def reserve(self, size: int) -> None:
         """Start making `size` bytes of the arena resident, as they are about to be filled."""
@@ -102,20 +118,49 @@ class EntryStore:
     @contextmanager
     def putting(
         self, scope: bytes, key: np.ndarray, size: int, metadata: bytes, usage: StoreUsage
-    ) -> Iterator[np.ndarray]:
-        """`put` for a payload that is yet to be made. Gives its bytes, in the arena if they fit."""
+    ) -> Iterator[Draft]:
+        """`put` for a payload that is yet to be made. Its bytes are in the arena if they fit."""
         own_entries, entry = self._own_entries, self._offer(scope, key, size, metadata, usage)
         if own_entries.admit([entry]) == [False]:
-            yield np.empty(size, np.uint8)
+            yield Draft(np.empty(size, np.uint8), metadata)
             return
         try:
             own_entries.arena.make_resident(entry.extents)
             pinned = own_entries.pin(entry, admitted=True)
-            yield (payload := np.empty(size, np.uint8) if pinned is None else pinned)
+            yield (draft := Draft(np.empty(size, np.uint8) if pinned is None else pinned, metadata))
         except BaseException:
             own_entries.abandon([entry])
             raise
-        self._write([entry], [payload], usage, None)
+        if draft.metadata is None:
+            own_entries.abandon([entry])
+            return
+        own_entries.describe(entry, draft.metadata)
+        self._write([entry], [draft.payload], usage, None)
+        draft.entry = entry
+
+    def drop_outdated(self, scope: bytes) -> None:
+        """Free a location's results that this iteration and the last have had no use for."""
+        (bucket,) = cells.homes([scope], _NO_KEY, None)
+        self._own_entries.drop_unused(bucket, self._iterations_began[0])
+
+    def owns(self, entry: Entry) -> bool:
+        return entry.holder is self._own_entries.arena.holder
+
+    def reachable(self, entries: list[Entry], deadline: float, usage: StoreUsage) -> list[Entry]:
+        """Those of other clients' entries that can be read in time, and faster than computed."""
+        remote = self._remote
+        return remote.reachable(entries, deadline, usage.recompute) if remote else []
+
+    def note(self, scope: bytes, deadline: float, usage: StoreUsage) -> Entry | None:
+        """The latest note that any client has left under the scope. Its text is its metadata."""
+        return self._remote.note(scope, deadline, usage.recompute) if self._remote else None
+
+    def leave_note(
+        self, scope: bytes, text: bytes, replaced: int | None, usage: StoreUsage
+    ) -> int | None:
+        """Returns the id by which a later note can replace it."""
+        remote = self._remote
+        return remote.leave_note(scope, text, replaced, usage.recompute) if remote else None
 
     def pin(self, entry: Entry) -> np.ndarray | None:
         """The payload where it lies, if it is this client's. `read` to there only verifies it."""
@@ -147,8 +192,7 @@ class EntryStore:
         """As `find`, with None where the index was asked and gave no answer in time.
 
         `reach` is "local" for this client's entries alone; "near" to ask the index where those
-        give nothing; "paying" to do so only while it saves time; "all" to ask it, while it saves
-        time, even where there are entries here.
+        give nothing; "paying" to do so only while it saves time.
         """
         usage = usage or self._plain
         keys = np.ascontiguousarray(keys, np.float32)
@@ -162,16 +206,14 @@ class EntryStore:
                 found[i] = self._reader.borrowed(scopes[i], keys[i], bounds[i])
         if self._remote is None or reach == "local":
             return found
-        rows = [i for i, entries in enumerate(found) if not entries or reach == "all"]
+        rows = [i for i, entries in enumerate(found) if not entries]
         lookups = Lookups(scopes, keys, probes, bounds, usage.spread is not None)
-        if not lookups.partitioned:
-            self._remote.prefetcher.metadata(lookups)
         if rows:
             others = self._remote.find(
                 lookups.select(rows), limit, deadline, usage, frugal=reach != "near"
             )
             for i, entries in zip(rows, others, strict=True):
-                found[i] = _merged(found[i], entries or [], keys[i], limit) if found[i] else entries
+                found[i] = entries
             self._reader.counts["late"] += found.count(None)
         return found
 
@@ -180,6 +222,10 @@ class EntryStore:
     ) -> bool:
         """Copy the payload to `out`. If this is false, `out` holds nothing of use."""
         return self._reader.read_one(entry, out, deadline, usage or self._plain)
+
+    def confirm(self, entry: Entry, copy: np.ndarray, deadline: float) -> bool:
+        """Whether an earlier copy of the payload still matches its checksum."""
+        return self._reader.confirm(entry, copy, deadline)
 
     def read_many(
         self,
@@ -233,9 +279,10 @@ class EntryStore:
         self._own_entries.drop(entry)
 
     def next_iteration(self) -> None:
-        """Publish what is pending, and start prefetching what the last iteration lacked."""
+        """Publish what is pending."""
+        self._iterations_began = self._iterations_began[-1], self._own_entries.policy.clock
         if self._remote is not None:
-            self._remote.next_iteration()
+            self._remote.publisher.hurry()
 
     def flush(self, timeout: float = 2.0) -> bool:
         """Wait until other nodes can find what was put. False if `timeout` passed first."""
@@ -250,7 +297,7 @@ class EntryStore:
             "bytes": own_entries.used,
             "capacity": own_entries.capacity,
             "mirrored": remote.search.mirrored if remote else 0,
-            "prefetched": remote.prefetcher.hits if remote else 0,
+            "prefetched": remote.deferred.hits if remote else 0,
             "requests": sum(peer.requests for peer in peers),
             "connections": sum(peer.connections for peer in peers),
         }
@@ -298,7 +345,7 @@ class EntryStore:
             self._own_entries.arena.holder,
             cells.probes([scope], key[None], [0.0], usage.spread)[0][0],
             usage.spread is not None,
-            usage.costs.recompute,
+            usage.recompute,
         )
 
     def _keep(
@@ -330,7 +377,7 @@ class EntryStore:
             entry.sums = checksums
         own_entries.shelve(entries)
         if self._remote is not None and usage.publish:
-            self._remote.add(entries)
+            self._remote.add(entries, usage)
 
 
 def _home(cluster: Cluster, node: str | None) -> Member | None:
@@ -341,12 +388,6 @@ def _home(cluster: Cluster, node: str | None) -> Member | None:
         known = ", ".join(list(members)[:8]) + (", ..." if len(members) > 8 else "")
         raise NearhitError(f"the cluster has no node {node!r}; it has {known or 'none'}")
     return members[node]
-
-
-def _merged(own: list[Entry], others: list[Entry], key: np.ndarray, limit: int) -> list[Entry]:
-    held = {entry.key_bytes for entry in own}
-    entries = own + [entry for entry in others if entry.key_bytes not in held]
-    return within(entries, key, np.inf, limit)
 
 
 def _listed(values: float | Sequence[float] | np.ndarray, count: int) -> list[float]:

@@ -39,7 +39,6 @@ class Encoded(NamedTuple):
     norm: float
     radius: float  # stored keys within this distance have inputs within the tolerance
     exact: bool  # the key is a digest of the input's bytes, not a sketch
-    digest: bytes = b""  # of the input's bytes, if that was asked for
 
 
 class Sketch:
@@ -56,15 +55,14 @@ class Sketch:
 
     def of(self, x: np.ndarray) -> tuple[np.ndarray, float]:
         """The key and the norm of a whole array."""
-        return self._fold(x, False)[:2]
-
-    def _fold(self, x: np.ndarray, digesting: bool) -> tuple[np.ndarray, float, int]:
         key = np.zeros(self.size, np.float32)
         if not x.size:
-            return key, 0.0, 0
-        line = as_floats(x)[None, None]
-        squares, checksum = _key.fold(line, 0, self.signs, self.seed, key, digesting)
-        return key, math.sqrt(squares), checksum
+            return key, 0.0
+        return key, math.sqrt(_key.fold(as_floats(x)[None, None], 0, self.signs, self.seed, key))
+
+    def digest(self, *arrays: np.ndarray) -> bytes:
+        """Tells arrays whose keys are equal apart, in less than half the time of a key."""
+        return b"".join([_key.digest(as_bytes(x), self.seed).to_bytes(8) for x in arrays])
 
     def of_rows(self, rows: np.ndarray, y0: int, pool: Executor | None = None) -> np.ndarray:
         """Keys `[m, K]` of the images `rows[:, m, :]`, whose first row is row `y0` of the whole.
@@ -84,17 +82,10 @@ class Sketch:
         """A native reader that adds the lines that it is shown to `keys`, as `of_rows` would."""
         return _key.folder(y0, self.signs, self.seed, self.size // WIDTH, keys)
 
-    def encode(
-        self, x: np.ndarray, tolerance: float, scale: float | None, digesting: bool = False
-    ) -> Encoded | None:
-        """The key of `x` and how far a stored key may be from it. None if `x` is not finite.
-
-        With `digesting`, the same pass also gives a digest, unless `x` has to be converted.
-        """
-        in_one_pass = digesting and x.dtype.char in "fdFD"
-        key, norm, checksum = self._fold(x, in_one_pass)
-        digest = checksum.to_bytes(8) if in_one_pass else fingerprint(x) if digesting else b""
-        return self._encoded(x, key, norm, tolerance, scale, digest)
+    def encode(self, x: np.ndarray, tolerance: float, scale: float | None) -> Encoded | None:
+        """The key of `x` and how far a stored key may be from it. None if `x` is not finite."""
+        key, norm = self.of(x)
+        return self._encoded(x, key, norm, tolerance, scale)
 
     def encode_alike(
         self, xs: np.ndarray, tolerance: float, scale: float | None
@@ -121,14 +112,13 @@ class Sketch:
         norm: float,
         tolerance: float,
         scale: float | None,
-        digest: bytes = b"",
     ) -> Encoded | None:
         if scale is not None and not 0 <= scale < math.inf:
             raise NearhitError(f"scale must be finite and not negative, not {scale}")
         if _SMALLEST < norm < _LARGEST:
             reach = tolerance * (norm if scale is None else scale)
             if reach >= RESOLUTION * norm:
-                return Encoded(key, norm, accepted_distance(reach, norm), False, digest)
+                return Encoded(key, norm, accepted_distance(reach, norm), False)
         elif not np.isfinite(x).all():
             return None
         return self.exact(fingerprint(x))
@@ -136,7 +126,7 @@ class Sketch:
     def exact(self, digest: bytes) -> Encoded:
         """The key of an input that may match only itself, from the `fingerprint` of its bytes."""
         key = np.resize(np.frombuffer(digest, np.uint8), self.size).astype(np.float32)
-        return Encoded(key, float(np.linalg.norm(key)), 0.5, True, digest)
+        return Encoded(key, float(np.linalg.norm(key)), 0.5, True)
 
 
 def fingerprint(*arrays: np.ndarray) -> bytes:
@@ -149,6 +139,12 @@ def fingerprint(*arrays: np.ndarray) -> bytes:
 
 def as_bytes(x: np.ndarray) -> np.ndarray:
     return np.ascontiguousarray(x).reshape(-1).view(np.uint8)
+
+
+def distance(one: np.ndarray | bytes, other: np.ndarray | bytes) -> float:
+    """Between two keys. With cold caches this takes a fraction of the time of NumPy's calls."""
+    product = _key.product
+    return math.sqrt(abs(product(one, one) - 2 * product(one, other) + product(other, other)))
 
 
 def accepted_distance(reach: float, norm: float) -> float:

@@ -127,12 +127,13 @@ class Arena:
         self.resident = bytearray(-(-size // HUGE_PAGE))
         self.filler = StoreUsage()  # who put last, and so pays for the memory touched ahead
         self._wanted = 0
+        self._has_more_cores = len(os.sched_getaffinity(0)) > 1
         self._lock = threading.Lock()
         self._toucher: threading.Thread | None = None
 
     def reserve(self, size: int) -> None:
-        """Make the first `size` bytes resident, in the background."""
-        if size <= self._wanted:
+        """Make the first `size` bytes resident, in the background, if a core may be free."""
+        if size <= self._wanted or not self._has_more_cores:
             return
         with self._lock:
             self._wanted = max(self._wanted, size)
@@ -146,7 +147,8 @@ class Arena:
         for start, size in EXTENT.iter_unpack(extents):
             first, end = start // HUGE_PAGE, -(-(start + size) // HUGE_PAGE)
             while len(memory) and (page := resident.find(0, first, end)) >= 0:
-                self._populate(memory, resident, page)
+                seconds = self._populate(memory, resident, page)
+                self.filler.touching_in_puts += seconds
 
     def release_from(self, offset: int) -> None:
         """Return the memory from `offset` on to the system."""
@@ -176,13 +178,15 @@ class Arena:
                 if page < 0:
                     self._toucher = None
                     return
-            began = time.thread_time()
             self._populate(memory, resident, page)
-            seconds = time.thread_time() - began
-            self.filler.touching += seconds
 
-    def _populate(self, memory: memoryview, resident: bytearray, page: int) -> None:
-        """Holding `memory` keeps the addresses mapped, even if the arena is closed meanwhile."""
-        start = page * HUGE_PAGE
+    def _populate(self, memory: memoryview, resident: bytearray, page: int) -> float:
+        """Returns the seconds that it took.
+
+        Holding `memory` keeps the addresses mapped, even if the arena is closed meanwhile.
+        """
+        start, began = page * HUGE_PAGE, time.thread_time()
         libc.populate_huge(self._address + start, min(HUGE_PAGE, len(memory) - start))
-        resident[page] = 1
+        resident[page], seconds = 1, time.thread_time() - began
+        self.filler.touching += seconds
+        return seconds

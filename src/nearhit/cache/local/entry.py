@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import xxhash
 
-from nearhit.cache.policy.costs import CostModel
+from nearhit.cache.policy.budget import LossBudget
 
 if TYPE_CHECKING:
     import numpy as np
@@ -25,6 +25,7 @@ DEADLINE = 0.005
 
 EXTENT = struct.Struct("=QQ")
 _MEMORY = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+_SEARCH_SHARE = 0.01  # of the compute time, that may go on searches that find nothing
 _BOOKKEEPING = 700  # bytes of Python objects and index records for each entry
 
 
@@ -55,10 +56,10 @@ class Entry(msgspec.Struct, array_like=True, gc=False, eq=False):
     seal: int = 0
     """The `description_sum` when published: lets the metadata be trusted before the fetch."""
     payload: bytes | None = None
-    """Set where the payload travels with the key: small results, and prefetched ones."""
+    """Set where the payload travels with the key: small results, and those fetched ahead."""
 
     # The rest has meaning only within one store.
-    prefetched: bool = False
+    prefetched: bool = False  # found without a search by the lookup that uses it
     stored: bool = False
     published: bool = False
     site: int = 0
@@ -119,11 +120,19 @@ class StoreUsage:
 
     spread: float | None = None
     """Accepted key distance over key norm, if the scope is large and to be partitioned by key."""
-    costs: CostModel = field(default_factory=CostModel)
-    """Decides whether searching and fetching from other nodes pay."""
+    recompute: float = 0.0
+    """Seconds that a result takes to compute, or 0 if that is not known."""
+    searches: LossBudget = field(default_factory=lambda: LossBudget(0, 2 * DEADLINE, _SEARCH_SHARE))
+    """For the time that its lookups wait for other nodes."""
+    prompt: bool = False
+    """Whether its entries are published as they are put, for as long as `searches` allows."""
+    adopts: bool = True
+    """Whether a payload that came over the network is kept."""
     publish: bool = True
     """Whether other clients can find its entries."""
     accepts: Callable[[Entry], bool] = lambda entry: True
     """Whether another client's entry has metadata that the operator can use, or is a miss."""
     touching: float = 0.0
-    """Processor seconds that the arena's thread has spent on new memory after its puts."""
+    """Processor seconds that any thread has spent on new memory for its puts."""
+    touching_in_puts: float = 0.0
+    """The part of that for which the puts themselves waited."""

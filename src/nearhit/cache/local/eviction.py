@@ -34,7 +34,7 @@ class CyclePolicy:
 
     def __init__(self) -> None:
         self.entries: list[Entry] = []
-        self._clock = 0
+        self.clock = 0
         self._hand = 0
         zeros = mmap.mmap(-1, 8 * _ROW * _WAYS * _SETS, mmap.MAP_PRIVATE)
         self._history: memoryview[float] = memoryview(zeros).cast("d")
@@ -44,7 +44,7 @@ class CyclePolicy:
         """These entries gave one result."""
         self._history[self._access(entries[0].site) + _WASTED] *= 0.75
         for entry in entries:
-            entry.used = self._clock
+            entry.used = self.clock
 
     def offer(self, entry: Entry, siblings: list[Entry]) -> None:
         """A result was computed, though its bucket held `siblings`."""
@@ -54,7 +54,7 @@ class CyclePolicy:
         row = self._access(entry.site)
         if siblings and entry.site == entry.bucket:
             self._history[row + _WASTED] += 0.25 * (1 - self._history[row + _WASTED])
-        entry.used = self._clock
+        entry.used = self.clock
 
     def add(self, entry: Entry) -> None:
         entry.slot = len(self.entries)
@@ -111,9 +111,9 @@ class CyclePolicy:
 
     def _access(self, site: int) -> int:
         history, row = self._history, self._row(site)
-        self._clock += 1
+        self.clock += 1
         if seen := history[row + _SEEN]:
-            gap, mean = self._clock - seen, history[row + _GAP]
+            gap, mean = self.clock - seen, history[row + _GAP]
             if mean:
                 history[row + _SLACK] += 0.25 * (abs(gap - mean) - history[row + _SLACK])
                 history[row + _GAP] = mean + 0.25 * (gap - mean)
@@ -122,16 +122,16 @@ class CyclePolicy:
             self._cycle = self._cycle or gap
             self._cycle_slack += 0.02 * (abs(gap - self._cycle) - self._cycle_slack)
             self._cycle += 0.02 * (gap - self._cycle)
-        history[row + _SEEN] = self._clock
+        history[row + _SEEN] = self.clock
         return row
 
     def _worth(self, entry: Entry) -> float:
         row = self._row(entry.site)
         _, seen, gap, slack, wasted = self._history[row : row + _ROW]
         if not gap:
-            gap, slack = self._cycle + self._cycle_slack or self._clock, self._cycle_slack
+            gap, slack = self._cycle + self._cycle_slack or self.clock, self._cycle_slack
         worth = (entry.cost or 1e-3) * (1.01 - wasted) / (entry.size + entry.overhead) / gap
-        idle = self._clock - entry.used
+        idle = self.clock - entry.used
         if entry.used < seen or idle > gap + _OVERDUE * slack:
             worth *= _FADED * gap / (gap + idle)
         return worth

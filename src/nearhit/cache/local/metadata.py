@@ -1,5 +1,6 @@
 """The metadata that travels with an entry."""
 
+import math
 from functools import lru_cache
 from typing import Literal
 
@@ -42,6 +43,10 @@ class Metadata(msgspec.Struct, array_like=True, frozen=True):
     input_digest: bytes = b""  # tells an identical input from one that only has the same key
     form: Form = Form()
     products: Products = ()  # none unless the operator seems symmetric
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape) * np.dtype(self.dtype).itemsize
 
     def empty(self) -> np.ndarray:
         return np.empty(self.shape, self.dtype)

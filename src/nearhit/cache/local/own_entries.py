@@ -13,6 +13,7 @@ from nearhit.cache.local.arena import GRANULE, Arena, Space, footprint
 from nearhit.cache.local.entry import EXTENT, Entry
 from nearhit.cache.local.eviction import CROWD, CyclePolicy
 from nearhit.cache.local.index import Index
+from nearhit.cluster import limits
 from nearhit.libc import HUGE_PAGE
 
 _AHEAD = 64 << 20  # the most memory made resident ahead of need
@@ -23,6 +24,7 @@ class OwnEntries:
     """Payloads, keys and bookkeeping together stay within `capacity` bytes."""
 
     def __init__(self, node: str, capacity: int) -> None:
+        capacity = min(capacity, limits.most_shared_memory())
         self.arena = Arena(node, capacity)
         self.index = Index()
         self.policy = CyclePolicy()
@@ -60,6 +62,21 @@ class OwnEntries:
                 entry.stored = True
                 self.index.add(entry)
                 self.policy.add(entry)
+
+    def describe(self, entry: Entry, metadata: bytes) -> None:
+        """Replace the metadata of an entry that has been admitted but not shelved."""
+        with self._lock:
+            self.used += len(metadata) - len(entry.metadata)
+            self._overhead += len(metadata) - len(entry.metadata)
+            entry.metadata = metadata
+
+    def drop_unused(self, bucket: int, since: int) -> None:
+        """Free a location's few entries that have not been put or hit after the access `since`."""
+        with self._lock:
+            if len(entries := self.index.items(bucket, CROWD + 1)) <= CROWD:
+                for entry in entries:
+                    if entry.used <= since:
+                        self._drop(entry)
 
     def abandon(self, entries: Sequence[Entry]) -> None:
         with self._lock:

@@ -2,7 +2,6 @@
 #include "checksum.h"
 
 enum { BLOCK = 4096, MAX_DEPTH = 16 };
-enum { BRIEF = 64 << 10 }; /* bytes that take less time than it may to get the GIL back */
 
 /* Bytes that may be scattered over extents of a buffer, and a position in them. */
 typedef struct {

@@ -1,4 +1,5 @@
-/* The hot loops of deciding: folding an input into its key, and inner products. */
+/* The hot loops of deciding: an input's key and digest, and inner products. */
+#include "checksum.h"
 #include "dot.h"
 #include "fold.h"
 
@@ -6,22 +7,19 @@ static PyObject *fold(PyObject *self, PyObject *args) {
     PyObject *source;
     Py_buffer BORROWED(data), BORROWED(signs), BORROWED(keys);
     unsigned long long seed, first_line;
-    int digesting = 0;
-    if (!PyArg_ParseTuple(args, "OKy*Kw*|p", &source, &first_line, &signs, &seed, &keys, &digesting) ||
+    if (!PyArg_ParseTuple(args, "OKy*Kw*", &source, &first_line, &signs, &seed, &keys) ||
         PyObject_GetBuffer(source, &data, PyBUF_RECORDS_RO))
         return NULL;
     int usable = data.ndim == 3 && (!strcmp(data.format, "f") || !strcmp(data.format, "d")) &&
                  data.shape[1] > 0 && data.shape[2] > 0 &&
                  (data.shape[2] == 1 || data.strides[2] == data.itemsize) &&
-                 signs.len == SIGN_BYTES && (!digesting || data.shape[0] == 1);
+                 signs.len == SIGN_BYTES;
     Py_ssize_t unit = usable ? data.shape[1] * WIDTH * sizeof(float) : 0;
-    if (!usable || keys.len % unit || keys.len / unit > MAX_FOLDS)
+    if (!usable || !keys.len || keys.len % unit || keys.len / unit > MAX_FOLDS)
         return PyErr_Format(PyExc_ValueError, "fold needs float lines [r, m, n] and keys [m, K]");
     Sketch sketch = {signs.buf, seed, keys.len / unit};
     double squares = 0;
-    Checksum checksum;
-    checksum_start(&checksum, seed);
-    Py_BEGIN_ALLOW_THREADS
+    PyThreadState *thread = data.len > BRIEF ? PyEval_SaveThread() : NULL;
     /* A few rows at a time, so that memory is read nearly in order. */
     Py_ssize_t segments = (data.shape[2] + WIDTH - 1) / WIDTH;
     Py_ssize_t rows = (BATCH + segments - 1) / segments;
@@ -31,9 +29,21 @@ static PyObject *fold(PyObject *self, PyObject *args) {
                 &sketch, (char *)data.buf + y * data.strides[0] + m * data.strides[1],
                 Py_MIN(rows, data.shape[0] - y), data.strides[0], data.shape[2],
                 data.itemsize, (first_line + y) * segments,
-                (float *)keys.buf + m * sketch.folds * WIDTH, digesting ? &checksum : NULL);
-    Py_END_ALLOW_THREADS
-    return Py_BuildValue("dK", squares, checksum_end(&checksum, data.len));
+                (float *)keys.buf + m * sketch.folds * WIDTH);
+    if (thread) PyEval_RestoreThread(thread);
+    return PyFloat_FromDouble(squares);
+}
+
+static PyObject *digest(PyObject *self, PyObject *args) {
+    Py_buffer BORROWED(data);
+    unsigned long long seed;
+    if (!PyArg_ParseTuple(args, "y*K", &data, &seed)) return NULL;
+    Checksum checksum;
+    checksum_start(&checksum, seed);
+    PyThreadState *thread = data.len > BRIEF ? PyEval_SaveThread() : NULL;
+    consume(&checksum, data.buf, data.len, VERIFY, 0, NULL, NULL, 0);
+    if (thread) PyEval_RestoreThread(thread);
+    return PyLong_FromUnsignedLongLong(checksum_end(&checksum, data.len));
 }
 
 /* Another module's loop can have lines folded while they are in the CPU's cache. It gets a capsule
@@ -50,7 +60,7 @@ static void fold_line(const Folder *f, Py_ssize_t y, Py_ssize_t m, const float *
     Py_ssize_t size = f->sketch.folds * WIDTH, segments = (n + WIDTH - 1) / WIDTH;
     if ((m + 1) * size * (Py_ssize_t)sizeof(float) <= f->keys.len)
         fold_lines(&f->sketch, (const char *)line, 1, 0, n, sizeof(float),
-                   (f->first_row + y) * segments, (float *)f->keys.buf + m * size, NULL);
+                   (f->first_row + y) * segments, (float *)f->keys.buf + m * size);
 }
 
 static void release(PyObject *capsule) {
@@ -73,10 +83,20 @@ static PyObject *folder(PyObject *self, PyObject *args) {
     return NULL;
 }
 
-static PyObject *product(PyObject *self, PyObject *args) {
-    Py_buffer BORROWED(a), BORROWED(b);
-    if (!PyArg_ParseTuple(args, "y*y*", &a, &b)) return NULL;
-    return PyFloat_FromDouble(dot(a.buf, b.buf, Py_MIN(a.len, b.len) / sizeof(float)));
+ALSO_FOR("fma") static double dot_doubles(const double *a, const double *b, size_t n) {
+    double sum = 0;
+#pragma omp simd reduction(+ : sum) simdlen(16)
+    for (size_t i = 0; i < n; i++) sum += a[i] * b[i];
+    return sum;
 }
 
-MODULE(_key, METHOD(fold), METHOD(folder), METHOD(product))
+static PyObject *product(PyObject *self, PyObject *args) {
+    Py_buffer BORROWED(a), BORROWED(b);
+    int doubles = 0;
+    if (!PyArg_ParseTuple(args, "y*y*|p", &a, &b, &doubles)) return NULL;
+    size_t size = Py_MIN(a.len, b.len);
+    return PyFloat_FromDouble(doubles ? dot_doubles(a.buf, b.buf, size / sizeof(double))
+                                      : dot(a.buf, b.buf, size / sizeof(float)));
+}
+
+MODULE(_key, METHOD(fold), METHOD(digest), METHOD(folder), METHOD(product))

@@ -22,6 +22,7 @@
     static PyModuleDef module = {PyModuleDef_HEAD_INIT, #name, NULL, -1, methods}; \
     PyMODINIT_FUNC PyInit_##name(void) { return PyModule_Create(&module); }
 
+enum { BRIEF = 64 << 10 }; /* bytes that take less time than it may to get the GIL back */
 enum { VECTOR = 8 };
 typedef float Vector __attribute__((vector_size(4 * VECTOR), aligned(4), may_alias));
 

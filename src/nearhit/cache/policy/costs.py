@@ -41,52 +41,7 @@ _SEARCH_BUDGET = 0.01  # the share of the recompute time that may go on searches
 _DIVIDEND = 0.1  # of the net gain, that may go on searching, and as much on publishing
 _OVERDRAFT, _MOST_CREDIT = 4, 20  # recomputes
 _ONE_SEARCH = 0.0025  # seconds; the account's limits count a recompute as at least this
-_DOUBT = 0.995  # an estimate that rules out a fetch fades, so that it is tested now and then
-_USEFUL = 0.2  # the share of staged entries, or a tenth of that of searches, that must give hits
-_LONGEST_REST = 16  # rounds
 _GOLDEN = 0.6180339887498949
-
-
-class FetchTimes:
-    """Measured seconds to fetch a payload, by node and by size to within a factor of two."""
-
-    def __init__(self) -> None:
-        self._seconds: dict[tuple[str | None, int], float] = {}
-
-    def record(self, node: str, size: int, seconds: float) -> None:
-        """An estimate rises slowly, since one slow fetch is often chance, and falls fast."""
-        for kind in ((node, size.bit_length()), (None, size.bit_length())):
-            known = self._seconds.get(kind, 0.0)
-            self._seconds[kind] = known + (0.3 if seconds > known else 0.7) * (seconds - known)
-
-    def within(self, node: str, size: int, seconds: float) -> bool:
-        """Whether a fetch is expected to take less. An untried node is taken to be typical."""
-        kind: tuple[str | None, int] = node, size.bit_length()
-        if kind not in self._seconds:
-            kind = None, kind[1]
-        if (estimate := self._seconds.get(kind, 0.0)) < seconds:
-            return True
-        self._seconds[kind] = estimate * _DOUBT
-        return False
-
-
-class PrefetchSchedule:
-    """Rests a client's prefetcher while what it stages goes unused.
-
-    Nobody waits for prefetching, so it is judged by hits and not by seconds.
-    """
-
-    def __init__(self) -> None:
-        self.rest = self._last_rest = 0  # rounds
-
-    def record(self, hits: int, fetched: int, asked: int) -> None:
-        """Count a round of prefetching."""
-        paid = hits >= _USEFUL * max(fetched, asked / 10)
-        self.rest = self._last_rest = 0 if paid else min(2 * self._last_rest + 1, _LONGEST_REST)
-
-    def skip(self) -> None:
-        """Count a round without any."""
-        self.rest = max(self.rest - 1, 0)
 
 
 @dataclass(slots=True)

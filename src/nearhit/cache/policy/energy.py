@@ -6,6 +6,7 @@ A line search on `xᵀA x` compares values that differ by the square of its step
 Adding a multiple of `x` to `ŷ` then removes the part of its error that lies along `x`.
 """
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -16,6 +17,7 @@ from nearhit.cache.native import _key
 # An entry's input times its own result and those of earlier entries, by their inputs' digests.
 Products = tuple[tuple[bytes, float], ...]
 
+_CHANCE, _LEAST_COSINE = 4.0, 0.02  # standard deviations; a condition number of 10,000
 _SLACK = 2.0  # for the error of distances between keys
 _ROUNDING = 10  # in units of the result's precision
 _BLOCK = 1 << 15  # numbers whose multiples stay in the processor's cache
@@ -24,16 +26,16 @@ _BLOCK = 1 << 15  # numbers whose multiples stay in the processor's cache
 def product(x: np.ndarray, y: np.ndarray) -> float:
     """The real inner product, summed in double precision."""
     a, b = as_floats(x), as_floats(y)
-    if a.dtype == b.dtype == np.float32:
-        return _key.product(a, b)
+    if a.dtype == b.dtype:
+        return _key.product(a, b, a.itemsize == 8)
     return float(np.einsum("i,i->", a, b, dtype=float))
 
 
 def blend_energy(entries: Sequence[tuple[bytes, Products]], weights: Sequence[float]) -> float:
     """`x̂ᵀŷ` for entries given as (input's digest, products). NaN if a product is not known."""
     known = {frozenset((own, other)): value for own, each in entries for other, value in each}
-    table = [[known.get(frozenset((a, b)), np.nan) for a, _ in entries] for b, _ in entries]
-    return float(np.array(weights) @ np.array(table) @ np.array(weights))
+    terms = [(own, weight) for (own, _), weight in zip(entries, weights, strict=True)]
+    return sum([v * w * known.get(frozenset((a, b)), math.nan) for a, v in terms for b, w in terms])
 
 
 def correct(blend: np.ndarray, x: np.ndarray, norm: float, energy: float) -> None:
@@ -42,6 +44,14 @@ def correct(blend: np.ndarray, x: np.ndarray, norm: float, energy: float) -> Non
     factor = (product(x, blend) - energy) / norm**2
     for start in range(0, len(given), _BLOCK):
         numbers[start : start + _BLOCK] += factor * given[start : start + _BLOCK]
+
+
+def is_unrelated(product: float, bound: float, size: int) -> bool:
+    """Whether `xᵀy`, of at most `bound`, is as small as for unrelated arrays of this size.
+
+    That is so for a Fourier transform, and for no normal operator that a solve could converge on.
+    """
+    return abs(product) < min(_CHANCE / math.sqrt(size or 1), _LEAST_COSINE) * bound
 
 
 def may_be_symmetric(new: float, across: float, old: float, bound: float, dtype: np.dtype) -> bool:

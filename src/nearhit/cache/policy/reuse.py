@@ -28,7 +28,7 @@ import numpy as np
 
 from nearhit.cache.keys.key import ROUNDING
 from nearhit.cache.policy.declaration import PLAIN_FISTA, DeclarationCheck, nears_a_restart
-from nearhit.cache.policy.each import Each
+from nearhit.cache.policy.each import ONE, Each
 from nearhit.cache.policy.gates import CAUTIOUS, CHECKED, Fit, Gates
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.errors import NearhitError
@@ -45,6 +45,7 @@ _SWERVE_PENALTY = 4.0
 _RESTART = 0.4  # a step this much shorter than the last means that the momentum was dropped
 _OPENING = 10  # iterations in which steps shrink that fast by themselves
 _ROUNDING = {True: 0.5, False: 1e-4}  # of the step and the cap, where lag is borne and where not
+_BEFORE_A_RESTART = 0.1  # of the allowance: about what a solver of unknown kind gets
 _DOUBTFUL = 0.1  # of full trust
 
 
@@ -76,6 +77,10 @@ class Decision(NamedTuple):
     load: Each  # the share of its allowance that a hit would use
 
 
+Lessons = tuple[float, bool, bool]
+"""What a policy has learned of its operator and solver: the norm, and the check's two findings."""
+
+
 class ReusePolicy:
     """Decides for one solve through one operator, and learns from the results that are computed.
 
@@ -98,7 +103,7 @@ class ReusePolicy:
         self.doubt: str | None = None  # the last reason to think that the declaration is wrong
         self._iterations = iterations or range(0)
         self._norm, self._measures_norm = norm, not norm
-        self._trust = 1.0
+        self.trust = 1.0
         self._audit_credit = 0.0
         self._audits: deque[tuple[int, object, float]] = deque(maxlen=_AUDITS_KEPT)
         self._audit_count = self._alarms = self._swerves = 0
@@ -133,7 +138,7 @@ class ReusePolicy:
         gain = each.ratio(path.gain, unit)
         # Where nothing has been measured, no error exceeds the norm, but any may exceed the slope.
         gain = each.where(each.isfinite(gain), gain, 1.0 if gates.lag else 1e6)
-        load = gates.load(each, fit, gain, self._trust * each.where(fit.several, blend, single))
+        load = gates.load(each, fit, gain, self.trust * each.where(fit.several, blend, single))
         passed = ((load <= 1) & (not searching)) | identical
         audited = self._choose_audits(path, passed, load)
         reuse = passed ^ audited
@@ -180,6 +185,22 @@ class ReusePolicy:
             large = _LARGE_ERROR * each.at(self._pooled(path, path.result_size**2), p)
             limit = np.fmin(_AUDIT_ALARM * each.at(decision.allowed_error, p), large)
             self._judge_audit(relative, float(error), float(limit))
+
+    def fading(self, done: int) -> float:
+        """How many times the cap on errors is allowed after `done` iterations, as they fade."""
+        return max(self._iterations.stop / (self._iterations.start + done + 1), 1.0)
+
+    def lessons(self) -> Lessons:
+        check = self._check
+        return float(self._norm), bool(check and check.plausible), bool(check and check.insensitive)
+
+    def take(self, lessons: Lessons) -> None:
+        """Add what another client's policy has learned in the same solve."""
+        norm, plausible, insensitive = lessons
+        self._norm = max(self._norm, norm) if self._measures_norm else self._norm
+        if self._check:
+            self._check.plausible |= plausible
+            self._check.insensitive |= insensitive
 
     def report(self) -> dict[str, Any]:
         """`audits` lists the latest as (iteration, location, error relative to the result)."""
@@ -233,9 +254,11 @@ class ReusePolicy:
             self._distrust(_SWERVE_PENALTY)
         path.bend = each.maximum(bend, _BEND_MEMORY * path.bend)
         restarting = self._check and gates.lag and nears_a_restart(path, iteration)
-        steady = moving & (path.bend <= gates.bend) & (not restarting)
+        steady = moving & (path.bend <= gates.bend)
         share = straightness**gates.wobble
-        fading = max(self._iterations.stop / (iteration + 1), 1.0)
+        if restarting:
+            share *= _BEFORE_A_RESTART if each is ONE else 0.0
+        fading = self.fading(iteration - self._iterations.start)
         size = self._pooled(path, size * size) * fading
         caps = gates.stride * size, gates.blend_stride * size
         # A solve with such long steps will end unsettled, before its errors have faded.
@@ -247,7 +270,7 @@ class ReusePolicy:
 
     def _choose_audits(self, path: SolverPath, passed: Each, load: Each) -> Each:
         """Those of the `passed` with the highest loads, as many as are due."""
-        self._audit_credit += AUDIT_SHARE / self._trust * path.each.total(passed)
+        self._audit_credit += AUDIT_SHARE / self.trust * path.each.total(passed)
         if not (count := int(self._audit_credit)):
             return passed & False
         self._audit_credit -= count
@@ -260,11 +283,11 @@ class ReusePolicy:
         if relative > 10 * ROUNDING and error > limit:
             self._alarms += 1
             self._distrust(2 * error / limit if limit else np.inf)
-            if self._trust < _DOUBTFUL:
+            if self.trust < _DOUBTFUL:
                 self.doubt = f"an audit found a large error, {relative:.2g} of the result"
         else:
-            self._trust = min(self._trust * 1.1, 1.0)
+            self.trust = min(self.trust * 1.1, 1.0)
 
     def _distrust(self, factor: float) -> None:
         """Cut the allowance by `factor`, and audit more often: at the least trust, every hit."""
-        self._trust = max(self._trust / factor, AUDIT_SHARE)
+        self.trust = max(self.trust / factor, AUDIT_SHARE)

@@ -2,7 +2,10 @@
 
 import math
 from collections import deque
+from collections.abc import Iterable
+from typing import Any
 
+import msgspec
 import numpy as np
 
 from nearhit.cache.policy.each import MANY, ONE, Each
@@ -16,6 +19,26 @@ _STRAIGHT_BACK = 0.99  # a cosine
 _LEAST_BACK = 0.02  # a smaller return is no trial, and one nearly in full is another sequence
 
 
+class PathState(msgspec.Struct, array_like=True):
+    """A `SolverPath` of one location, as it travels to another client."""
+
+    vectors: tuple[bytes, bytes, bytes, bytes]  # of float32; empty where none is known
+    counts: tuple[int, int]
+    numbers: tuple[float, float, float, float, float, float, float]
+    flags: tuple[bool, bool, bool]
+    recent: list[tuple[float, bool]]
+    speeds: list[float]
+
+    def fits(self, key: np.ndarray) -> bool:
+        return all(len(each) in (0, key.nbytes) for each in self.vectors)
+
+
+_VECTORS = "last", "change", "_heading", "_momentum"
+_COUNTS = "seen_steps", "_smooth_steps"
+_NUMBERS = "step", "since_reversal", "step_at_restart", "bend", "gain", "slope", "result_size"
+_FLAGS = "reused", "has_reused", "cautious"
+
+
 class SolverPath:
     """What is known of the solver's path at some locations. Each array has a row for each."""
 
@@ -24,7 +47,7 @@ class SolverPath:
         self.each = each = ONE if locations is None else MANY
         self.locations = locations = locations or 1
         self.last: np.ndarray | None = None  # the keys of the last inputs
-        self._change: np.ndarray | None = None
+        self.change: np.ndarray | None = None  # the step that led there
         self._heading: np.ndarray | None = None  # a fading mean of the steps' directions
         # FISTA's input is about `x + momentum`, so its momentum is a fading mean of its steps.
         self._momentum: np.ndarray | float = 0.0
@@ -60,13 +83,13 @@ class SolverPath:
             change = (keys - last) / calls
             steps = squares(change)
             direction = (change.T / (each.sqrt(steps) + 1e-30)).T
-            if self._heading is None or self._change is None:
+            if self._heading is None or self.change is None:
                 self._heading, turns = direction, steps
             else:
                 self._heading = direction + _MEMORY * (self._heading - direction)
                 # How the path bent on the way is not known after calls that weren't seen.
-                turns = squares(change - self._change) if calls == 1 else steps
-            self._change = change
+                turns = squares(change - self.change) if calls == 1 else steps
+            self.change = change
             self._momentum = momentum = (self._momentum + change) / 2
             ahead = steps * squares(self._heading)
             rows = steps, ahead, turns, squares(momentum), squares(change - momentum)
@@ -94,8 +117,34 @@ class SolverPath:
 
     def interrupt(self) -> None:
         """Forget the path, as the solver goes on unseen."""
-        self.last = self._change = self._heading = None
+        self.last = self.change = self._heading = None
         self._momentum = 0.0
+
+    def last_two(self) -> list[np.ndarray]:
+        """The keys of the last two inputs, as far as they are known."""
+        if self.last is None or self.change is None:
+            return [] if self.last is None else [self.last]
+        return [self.last - self.change, self.last]
+
+    def state(self) -> PathState:
+        def each(kind: Any, names: tuple[str, ...]) -> Any:
+            return tuple([kind(getattr(self, name)) for name in names])
+
+        return PathState(
+            each(lambda v: v.tobytes() if isinstance(v, np.ndarray) else b"", _VECTORS),
+            each(int, _COUNTS),
+            each(float, _NUMBERS),
+            each(bool, _FLAGS),
+            self.recent,
+            self.speeds,
+        )
+
+    def restore(self, state: PathState) -> None:
+        vectors = [np.frombuffer(each, np.float32) if each else None for each in state.vectors]
+        values = *vectors, *state.counts, *state.numbers, *state.flags
+        vars(self).update(zip(_VECTORS + _COUNTS + _NUMBERS + _FLAGS, values, strict=True))
+        self._momentum = 0.0 if vectors[-1] is None else vectors[-1]
+        self.recent, self.speeds = state.recent, state.speeds
 
 
 class LineSearchWatch:
@@ -112,12 +161,17 @@ class LineSearchWatch:
     def follow(self, key: np.ndarray) -> None:
         self.judge(self.measure(key))
 
+    def resume(self, keys: Iterable[np.ndarray]) -> None:
+        """Go on after calls that it was not shown, the last two of which had these keys."""
+        self._keys.clear()
+        self._keys.extend(keys)
+
     def measure(self, key: np.ndarray) -> np.ndarray:
         """Take in the next key. Returns inner products that add up over the parts of an input."""
         products = np.zeros(3)
         if not self._keys:  # a solver that starts from zero need not transform it
             self._keys.append(np.zeros_like(key))
-        elif not self.seen:
+        elif len(self._keys) == 2 and not self.seen:
             with np.errstate(all="ignore"):
                 trial, back = self._keys[1] - self._keys[0], self._keys[1] - key
                 products[:] = trial.dot(trial), back.dot(back), trial.dot(back)

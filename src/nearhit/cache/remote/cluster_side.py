@@ -1,6 +1,6 @@
 """A client's dealings with the rest of the cluster, none of which it needs in order to go on.
 
-A lookup is answered from what is here: inherited entries, mirrors, and what has been prefetched.
+A lookup is answered from what is here: inherited entries, mirrors, and deferred lookups' finds.
 It waits for another node only if the measured round trip is short enough for that to pay.
 """
 
@@ -14,11 +14,12 @@ from contextlib import suppress
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.index import MAX_LIMIT
 from nearhit.cache.local.own_entries import OwnEntries
-from nearhit.cache.remote.beat import until_beat
-from nearhit.cache.remote.budget import in_background
+from nearhit.cache.policy.budget import LossBudget
+from nearhit.cache.remote.background import can_afford, charged, in_background, until_beat
+from nearhit.cache.remote.deferred import Deferred
 from nearhit.cache.remote.fetch import Fetcher
 from nearhit.cache.remote.mirrors import Mirrors
-from nearhit.cache.remote.prefetch import Prefetcher
+from nearhit.cache.remote.notes import Notes
 from nearhit.cache.remote.publisher import Publisher
 from nearhit.cache.remote.search import Lookups, Search, Wait
 from nearhit.cache.remote.shard_ring import ShardRing
@@ -30,8 +31,10 @@ from nearhit.errors import NearhitError
 
 _TICK = 0.25
 _SPARE_CANDIDATES = 3  # some may be this client's own, out of reach, or copies of one another
-_MOST_ASIDE = 64 << 20  # for mirrors, and again for prefetched payloads
+_MOST_ASIDE = 64 << 20  # for mirrors, and again for what deferred lookups fetch
 _MEASURED = 2  # round trips in one tick
+_MEASURING_SHARE = 0.0025  # of the compute time of the lookups that came here
+_SHARED_GAIN = 0.25  # of what other clients' entries have saved, that may go on publishing
 _UNTIMED = 1.0  # seconds
 _IDLE_TICK = 1.0  # also between the reports of a client that has stored nothing new
 _WARM_START = 0.05  # seconds for which a new client waits for what its node has kept
@@ -61,14 +64,11 @@ class Remote:
         self.fetcher = Fetcher(job, self._holder.node, self.placement)
         self._mirrors = Mirrors(job, self.placement, self._aside)
         self.search = Search(job, self.placement, self._mirrors)
-        self.prefetcher = Prefetcher(
-            own_entries.index,
-            self.placement,
-            self.search,
-            self.fetcher,
-            self._aside,
-            self._worth_staging,
+        self.deferred = Deferred(
+            own_entries.index, self.search, self.fetcher, self._aside, self._worth_fetching
         )
+        self._notes = Notes(job, self.placement, self.search, self._holder, own_entries.ids)
+        self._measuring = LossBudget(share=_MEASURING_SHARE)
         self._missed: list[bytes] = []  # the scopes of the last lookups that came here
         self._missed_at = self._miss_to_put = 0.0
         self._active = True  # since the last tick
@@ -84,25 +84,23 @@ class Remote:
 
         None stands for a lookup that the index could not answer in time.
         """
-        started, costs = time.monotonic(), usage.costs
-        left, worth = deadline - started, costs.recompute if frugal else 0.0
+        started, searches = time.monotonic(), usage.searches
+        left, worth = deadline - started, usage.recompute if frugal else 0.0
         asked_for = min(limit + _SPARE_CANDIDATES, MAX_LIMIT)
-        found: list[list[Entry] | None] = [*self.prefetcher.take(lookups, asked_for)]
+        found: list[list[Entry] | None] = [*self.deferred.take(lookups, asked_for)]
         if inherited := self.tenancy.inherited:
             kept = inherited.find(*lookups.query, asked_for)
             found = [first or second for first, second in zip(found, kept, strict=True)]
-        costs.record_lookups(len(found))
-        self.publisher.budget.grant(costs.reinvest())
-        self.prefetcher.budget.computed(self._worth(costs.recompute))
+        searches.record(len(found) * worth)
+        self._measuring.record(self._worth(usage.recompute))
         rows = [row for row, entries in enumerate(found) if not entries]
-        if rows and (costs.searching_pays or not worth):
-            longest = _LONGEST_TRIP * min(worth, left) if worth else _LONGEST_BLIND_TRIP * left
-            wait = Wait(longest, guess=not 0 < worth < DEADLINE)  # connecting can cost that much
+        if rows and (not worth or searches.balance > 0):
+            wait = _wait_for(worth, left)
             until = started + _SEARCH_TIME * left
             proposed = self.search.propose(lookups.select(rows), asked_for, until, wait)
             for row, entries in zip(rows, proposed, strict=True):
                 found[row] = entries
-            costs.record_remote(time.monotonic() - started)
+            searches.record(spent=(time.monotonic() - started) * bool(worth))
         deferred, own = [], self._holder.arena
         accepted: set[tuple[bytes, int]] = set()
         for row, (scope, entries) in enumerate(zip(lookups.scopes, found, strict=True)):
@@ -124,31 +122,51 @@ class Remote:
             if entries is None or (usable and not near):
                 deferred.append(row)
         if deferred and not frugal:  # a frugal caller is about to store a result of its own
-            self.prefetcher.defer(lookups.select(deferred))
+            self.deferred.add(lookups.select(deferred))
         self._missed, self._missed_at, self._active = lookups.scopes, started, True
         return found
 
-    def add(self, entries: Sequence[Entry]) -> None:
+    def add(self, entries: Sequence[Entry], usage: StoreUsage) -> None:
         """Make new entries known, to this node and to the index."""
         if entries[0].scope in self._missed:
             now = time.monotonic()
             self._miss_to_put, self._missed_at = now - self._missed_at, now
         for entry in entries:
-            self.publisher.budget.computed(self._worth(entry.cost))
+            self.publisher.budget.record(self._worth(entry.cost))
         self._active = True
         self.tenancy.add(entries)
+        if usage.prompt and usage.searches.balance > 0:
+            began, wait = time.monotonic(), _wait_for(usage.recompute, DEADLINE)
+            entries = [entry for entry in entries if not self.publisher.post(entry, wait.bears)]
+            usage.searches.record(spent=time.monotonic() - began)
         self.publisher.add(entries)
         if not self._stirred.is_set():
             self._stirred.set()
 
     def note_hits(self, count: int, recompute: float) -> None:
         """Other clients' entries were used, so sharing is worth more work."""
-        for budget in (self.publisher.budget, self.prefetcher.budget) if count else ():
-            budget.saved(count * self._worth(recompute))
+        self.publisher.budget.record(saved=_SHARED_GAIN * count * self._worth(recompute))
 
-    def next_iteration(self) -> None:
-        self.publisher.hurry()
-        self.prefetcher.next_iteration()
+    def reachable(self, entries: list[Entry], deadline: float, worth: float) -> list[Entry]:
+        """The latest of the entries, as many as can all be fetched in time."""
+        found, fetches = [], 0
+        for entry in reversed(entries):
+            fetches += not self.fetcher.is_direct(entry)
+            if entry.holder.arena != self._holder.arena and self._affordable(
+                entry, deadline, worth, fetches
+            ):
+                found.append(entry)
+        return found
+
+    def note(self, scope: bytes, deadline: float, worth: float) -> Entry | None:
+        self._measuring.record(worth)
+        self._active, left = True, deadline - (now := time.monotonic())
+        return self._notes.latest(scope, now + _SEARCH_TIME * left, _wait_for(worth, left))
+
+    def leave_note(
+        self, scope: bytes, text: bytes, replaced: int | None, worth: float
+    ) -> int | None:
+        return self._notes.leave(scope, text, replaced, _wait_for(worth, DEADLINE))
 
     def flush(self, timeout: float) -> bool:
         deadline = time.monotonic() + timeout
@@ -166,7 +184,7 @@ class Remote:
             published = self.publisher.published
             patience = _TICK if published else DEADLINE
             self.tenancy.report(time.monotonic() + patience, published, leaving=True)
-            for part in (self.publisher, self.prefetcher, self._mirrors, self.fetcher):
+            for part in (self.publisher, self.deferred, self._mirrors, self.fetcher):
                 part.close()
             self.placement.close()
 
@@ -179,7 +197,7 @@ class Remote:
         return recompute or (self.placement.gateway and self._miss_to_put) or _UNTIMED
 
     def _forget(self, entry: Entry) -> None:
-        self.prefetcher.forget(entry)
+        self.deferred.forget(entry)
         self.tenancy.forget(entry)
 
     def _nearby_first(self, entries: list[Entry]) -> list[Entry]:
@@ -194,15 +212,15 @@ class Remote:
             for each in copies.values()
         ]
 
-    def _affordable(self, entry: Entry, deadline: float, worth: float) -> bool:
+    def _affordable(self, entry: Entry, deadline: float, worth: float, count: int = 1) -> bool:
         if self.fetcher.is_direct(entry):
             return True
         left = deadline + entry.grace - time.monotonic()
         return self.fetcher.can_reach(entry) and self.fetcher.is_within(
-            entry, min(worth or left, left)
+            entry, min(worth or left, left) / count
         )
 
-    def _worth_staging(self, entry: Entry) -> bool:
+    def _worth_fetching(self, entry: Entry) -> bool:
         return entry.holder.arena != self._holder.arena and self.fetcher.can_reach(entry, True)
 
     def _aside(self) -> int:
@@ -214,7 +232,7 @@ class Remote:
         _time_round_trips(random.sample(distant, min(len(distant), 1)))
         troubled, reported = False, time.monotonic()
         while True:
-            aside = self._aside() * (self._mirrors.used + self.prefetcher.used)
+            aside = self._aside() * (self._mirrors.used + self.deferred.used)
             self._own_entries.resize(self.tenancy.quota - aside)
             busy = troubled or self._active or not self.tenancy.up_to_date
             self._active = False
@@ -238,11 +256,17 @@ class Remote:
 
     def _measure_again(self) -> None:
         """Time the round trips that have kept lookups from waiting, as far as the budget goes."""
-        if (budget := self.prefetcher.budget).open:
+        if can_afford(self._measuring):
             peers = self.placement.peers.values()
             doubted = [peer for peer in peers if peer.round_trip.doubted]
-            with budget.charged(self.placement.weight):
+            with charged(self._measuring, self.placement.weight):
                 _time_round_trips(random.sample(doubted, min(len(doubted), _MEASURED)))
+
+
+def _wait_for(worth: float, left: float) -> Wait:
+    """For a lookup that has `left` seconds, and whose hit would save `worth`, if that is known."""
+    longest = _LONGEST_TRIP * min(worth, left) if worth else _LONGEST_BLIND_TRIP * left
+    return Wait(longest, guess=not 0 < worth < DEADLINE)  # connecting can cost that much
 
 
 def _time_round_trips(peers: list[Peer]) -> None:

@@ -15,7 +15,7 @@ from functools import partial
 from xxhash import xxh3_64_intdigest
 
 from nearhit.cache.local.entry import DEADLINE
-from nearhit.cache.remote.budget import in_background
+from nearhit.cache.remote.background import in_background
 from nearhit.cache.remote.fetch import sinks_for
 from nearhit.cache.remote.shard_ring import ShardRing
 from nearhit.cache.remote.transport import protocol

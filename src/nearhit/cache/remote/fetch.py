@@ -12,7 +12,6 @@ from functools import partial
 
 from nearhit.cache.local.arena import is_open_here, view_arena
 from nearhit.cache.local.entry import DEADLINE, Entry, Holder
-from nearhit.cache.policy.costs import FetchTimes
 from nearhit.cache.remote.shard_ring import ShardRing
 from nearhit.cache.remote.transport import protocol
 from nearhit.cache.remote.transport.peers import Call, Peer, exchange
@@ -20,6 +19,30 @@ from nearhit.cache.remote.transport.peers import Call, Peer, exchange
 SOCKETS_ONLY_VARIABLE = "NEARHIT_SOCKETS_ONLY"
 _VERIFY_RATE = 8e9  # bytes a second; time is left for it before the deadline
 _ABSENCE = 1.0  # an arena that its node lacks may be back once a restarted process is told of it
+_DOUBT = 0.995  # an estimate that rules out a fetch fades, so that it is tested now and then
+
+
+class FetchTimes:
+    """Measured seconds to fetch a payload, by node and by size to within a factor of two."""
+
+    def __init__(self) -> None:
+        self._seconds: dict[tuple[str | None, int], float] = {}
+
+    def record(self, node: str, size: int, seconds: float) -> None:
+        """An estimate rises slowly, since one slow fetch is often chance, and falls fast."""
+        for kind in ((node, size.bit_length()), (None, size.bit_length())):
+            known = self._seconds.get(kind, 0.0)
+            self._seconds[kind] = known + (0.3 if seconds > known else 0.7) * (seconds - known)
+
+    def within(self, node: str, size: int, seconds: float) -> bool:
+        """Whether a fetch is expected to take less. An untried node is taken to be typical."""
+        kind: tuple[str | None, int] = node, size.bit_length()
+        if kind not in self._seconds:
+            kind = None, kind[1]
+        if (estimate := self._seconds.get(kind, 0.0)) < seconds:
+            return True
+        self._seconds[kind] = estimate * _DOUBT
+        return False
 
 
 class Fetcher:

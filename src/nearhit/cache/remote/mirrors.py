@@ -3,7 +3,6 @@
 A copy outlives the failure of a shard: it goes on answering, and subscribes to the shard's heir.
 """
 
-import _thread
 import select
 import threading
 import time
@@ -12,6 +11,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from nearhit.cache.local.index import Index
+from nearhit.cache.remote.background import in_background
 from nearhit.cache.remote.shard_ring import ShardRing
 from nearhit.cache.remote.transport import link as links
 from nearhit.cache.remote.transport import protocol
@@ -158,7 +158,7 @@ class Mirrors:
             self.scopes[scope] = _Mirror(bucket)
             if not self._running:
                 self._running = True
-                _thread.start_new_thread(self._run, ())  # Thread.start would wait for a free core
+                in_background(self._run)
 
     def _spare(self) -> int:
         return self._room() - sum(mirror.size for mirror in list(self.scopes.values()))

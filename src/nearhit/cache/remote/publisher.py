@@ -7,17 +7,17 @@ import threading
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import msgspec
 
 from nearhit.cache.local.entry import Entry, spans
 from nearhit.cache.local.own_entries import OwnEntries
-from nearhit.cache.remote.beat import until_beat
-from nearhit.cache.remote.budget import Budget, in_background
+from nearhit.cache.policy.budget import LossBudget
+from nearhit.cache.remote.background import can_afford, charged, in_background, until_beat
 from nearhit.cache.remote.shard_ring import Ring, ShardRing
 from nearhit.cache.remote.transport import protocol
-from nearhit.cache.remote.transport.peers import Call, Peer, exchange
+from nearhit.cache.remote.transport.peers import Call, Peer, exchange, post
 from nearhit.cache.remote.transport.protocol import INLINE
 
 _BATCH = 128
@@ -39,7 +39,7 @@ class Publisher:
     ) -> None:
         """`removed` is told of each entry of another client's that has turned out to be gone."""
         self.published = False
-        self.budget = Budget(_SHARE)
+        self.budget = LossBudget(share=_SHARE)
         self._tell_removed = removed
         self._flushing = 0
         self._job = job
@@ -57,6 +57,21 @@ class Publisher:
         self._added.extend(entries)
         self._start()
 
+    def post(self, entry: Entry, is_near: Callable[[Peer], bool]) -> bool:
+        """Send it now, with the entry that it has replaced, unless its shard is too far.
+
+        Nothing waits for the answer, so it may be lost.
+        """
+        ring = self._placement.ring
+        if not ring.peers or not is_near(shard := ring.owners([entry.bucket])[0]):
+            return False
+        removed = []
+        with suppress(IndexError):
+            if self._removed[-1].bucket == entry.bucket:
+                removed.append(((last := self._removed.pop()).table, last.id))
+        post(Call(shard, protocol.Publish(self._job, [self._sealed(entry)], removed)))
+        return True
+
     def remove(self, entry: Entry) -> None:
         self._removed.append(entry)
         if entry.holder is not self._own_entries.arena.holder:
@@ -64,7 +79,7 @@ class Publisher:
         self._start()
 
     def hurry(self) -> None:
-        if self._added and self.budget.open:
+        if self._added and can_afford(self.budget):
             self._wake.set()
 
     def flush(self, timeout: float) -> bool:
@@ -106,7 +121,7 @@ class Publisher:
             pause = min(max(pause, _SHORTEST_WAIT), _LONGEST_WAIT)
 
     def _may_send(self) -> bool:
-        return (self.budget.open or self._flushing > 0) and not self._closed
+        return (can_afford(self.budget) or self._flushing > 0) and not self._closed
 
     def _round(self) -> bool:
         """Send what is due now. False if some of it has to be sent again."""
@@ -122,7 +137,7 @@ class Publisher:
             removed = [self._removed.popleft() for _ in range(min(removals, _BATCH))]
             additions, removals = additions - len(added), removals - len(removed)
             added = sorted((entry for entry in added if entry.stored), key=lambda entry: entry.id)
-            with nullcontext() if self._flushing else self.budget.charged(self._placement.weight):
+            with nullcontext() if self._flushing else charged(self.budget, self._placement.weight):
                 failed += self._send(ring, added, removed) if ring.peers else added
             time.sleep(0)  # lets a lookup have the interpreter
         self._added.extendleft(failed)
@@ -147,10 +162,7 @@ class Publisher:
             lambda: protocol.Publish(self._job, [], [])
         )
         for entry, owner in zip(added, owners, strict=False):
-            entry.published, entry.seal = True, entry.description_sum()
-            batches[owner].added.append(
-                self._with_payload(entry) if entry.size <= INLINE else entry
-            )
+            batches[owner].added.append(self._sealed(entry))
         for entry, owner in zip(removed, owners[len(added) :], strict=True):
             batches[owner].removed.append((entry.table, entry.id))
         calls = [Call(peer, batch) for peer, batch in batches.items()]
@@ -158,8 +170,11 @@ class Publisher:
         unheard = {call.peer for call in calls if call.reply is None}
         return [entry for entry, owner in zip(added, owners, strict=False) if owner in unheard]
 
-    def _with_payload(self, entry: Entry) -> Entry:
-        """A copy that carries its payload. If that has just been overwritten, readers will see."""
+    def _sealed(self, entry: Entry) -> Entry:
+        """As it is sent. If a small one's payload has just been overwritten, readers will see."""
+        entry.published, entry.seal = True, entry.description_sum()
+        if entry.size > INLINE:
+            return entry
         memory = self._own_entries.arena.memory
         parts = [memory[start : start + size] for start, size in spans(entry.extents, entry.size)]
         return msgspec.structs.replace(entry, payload=b"".join(parts))

@@ -76,16 +76,17 @@ class Search:
         if None in found and (ring := self._placement.ring).peers:
             rows = [row for row, entries in enumerate(found) if entries is None]
             some = lookups.select(rows)
-            for row, answer in zip(rows, self._ask(ring, some, limit, deadline, wait), strict=True):
+            for row, answer in zip(rows, self.ask(ring, some, limit, deadline, wait), strict=True):
                 found[row] = answer
             if wait:
                 buckets = None if some.partitioned else [probes[0] for probes in some.probes]
                 self._mirrors.note_asked(some.scopes, buckets)
         return found
 
-    def _ask(
+    def ask(
         self, ring: Ring, lookups: Lookups, limit: int, deadline: float, wait: Wait | None
     ) -> list[list[Entry] | None]:
+        """`propose`, from the shards alone."""
         owners = iter(ring.owners([bucket for probes in lookups.probes for bucket in probes]))
         parts: dict[tuple[Peer, bytes], dict[int, list[int]]] = defaultdict(dict)
         for row, probes in enumerate(lookups.probes):

@@ -2,8 +2,9 @@
 
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
+from typing import TypeVar
 
 import numpy as np
 import xxhash
@@ -13,6 +14,7 @@ from nearhit.cache.remote.transport.peers import Peer, RoundTrip, Way
 from nearhit.cache.remote.transport.routes import Grid
 from nearhit.cluster.membership.member import Member
 
+_Item = TypeVar("_Item")
 _POINTS = 64  # on the ring, for each shard
 _SILENCE = 1.0  # seconds after which a client moves a shard without the cluster's verdict
 _RELAY_WORK = 3  # what a hop costs the nodes, over what a relayed request costs its client
@@ -21,6 +23,14 @@ _RELAY_WORK = 3  # what a hop costs the nodes, over what a relayed request costs
 def _scramble(values: np.ndarray) -> np.ndarray:
     values = (values ^ (values >> np.uint64(31))) * np.uint64(0x9FB21C651E98DF25)
     return (values ^ (values >> np.uint64(29))) * np.uint64(0xD1342543DE82EF95)
+
+
+def _giving_way(items: Iterable[_Item]) -> Iterator[_Item]:
+    """Lets a lookup have the interpreter now and then, in a loop over a large cluster."""
+    for count, item in enumerate(items, 1):
+        yield item
+        if count % 256 == 0:
+            time.sleep(0)
 
 
 class Ring:
@@ -64,7 +74,7 @@ class ShardRing:
     def follow(self, members: Sequence[Member]) -> None:
         here = next((member.host for member in members if member.name == self._home), None)
         peers, lives, new_hosts = {}, dict[str, object](), []
-        for member in members:
+        for member in _giving_way(members):
             if member.up and member.cache is not None:
                 name = member.name
                 lives[name] = member.cache, member.pids.cache, member.life
@@ -105,7 +115,7 @@ class ShardRing:
             gateway = kept or random.choice(live)
         if gateway is not self.gateway or self._grid is not self._routed:
             self.gateway, self._routed = gateway, self._grid
-            for name, peer in self.peers.items():
+            for name, peer in _giving_way(self.peers.items()):
                 if gateway is None or peer is gateway or peer is home:
                     peer.way = None
                     if peer.round_trip is self._relayed:

@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING
 import uvloop
 
 from nearhit.cache.local.entry import Entry
+from nearhit.cache.remote.background import give_way_on_one_core
 from nearhit.cache.remote.transport import protocol
 from nearhit.cache.server.quotas import Tenants
 from nearhit.cache.server.relay import Frame, Relay
@@ -324,5 +325,6 @@ def serve(setup: CacheSetup) -> None:
         setup.answer_agent(service.metrics)
         await server.serve_forever()
 
+    give_way_on_one_core()
     gc.freeze()
     uvloop.run(run())

@@ -1,7 +1,6 @@
-"""One call of a wrapped function: which argument is what, and the key of its input."""
+"""One call of a wrapped function: which argument is what."""
 
 import inspect
-import math
 from collections.abc import Callable, Hashable, Iterator
 from itertools import chain, count
 from typing import Any
@@ -10,13 +9,14 @@ import msgspec
 import numpy as np
 
 from nearhit.cache import values
-from nearhit.cache.keys.key import Encoded, Sketch, as_floats, fingerprint
+from nearhit.cache.keys.key import fingerprint
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.metadata import Form
+from nearhit.cache.solve.inputs import Request, site_of
 from nearhit.errors import NearhitError
 
 _Parameter = inspect.Parameter
-_OWN = ("location", "scale")  # the wrapper's own parameters, in their order after the input
+_OWN = ("location", "scale")  # the wrapper's own keywords
 
 
 class Function:
@@ -42,18 +42,6 @@ class Function:
         )
         self.input_label, self.result_label = f"the input of {name}", f"the result of {name}"
 
-    def take_own(self, rest: list[Any], kwargs: dict[str, Any]) -> dict[str, Any]:
-        """Remove and return the location and scale, where they are not the function's arguments.
-
-        `rest` are the positional arguments after the input.
-        """
-        own = {name: kwargs.pop(name) for name in _OWN if name in kwargs.keys() - self.names}
-        taken = len(self.positional)
-        if not self.takes_any_number and taken < len(rest) <= len(_OWN):
-            own = dict(zip(_OWN[taken:], rest[taken:], strict=False)) | own
-            del rest[taken:]
-        return own
-
 
 class Call:
     """The arguments of one call, sorted into the input, `out`, the wrapper's own and the rest."""
@@ -61,46 +49,45 @@ class Call:
     def __init__(self, function: Function, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
         self.function = function
         self.out: Any = None
-        self.scale: float | None = None
-        self.identity: list[bytes] = []
-        """All that must be equal, besides the location, for calls to have comparable results."""
         self._others: dict[Any, Any] = {}
         self._args: tuple[Any, ...] = ()
         self._kwargs = kwargs
         # Most calls give an array and a location alone.
         plain = len(args) == 1 and type(args[0]) is np.ndarray and function.takes_input_alone
         if plain and len(kwargs) == ("location" in kwargs):
-            self.location: Hashable = kwargs.pop("location", None)
             self._x = args[0]
-            self.inputs = [values.as_array(self._x, function.input_label)]
+            arrays = [values.as_array(self._x, function.input_label)]
+            self.request = Request(arrays, kwargs.pop("location", None))
         else:
-            self._sort(args, kwargs)
-        if type(self.location).__hash__ is None:
-            raise NearhitError(
-                f"a location must be a number, text or a tuple of those, not {self.location!r}; "
-                f"does {function.name} take another argument?"
-            )
-        self.site = (self.location, *self.identity)
+            self.request = self._sort(args, kwargs)
+
+    @property
+    def site(self) -> tuple[Hashable, ...]:
+        return *site_of(self.request.location), *self.request.identity
 
     @property
     def unplaced(self) -> bool:
-        return self.location is None and self._others.keys() <= {"out"}
+        return self.request.location is None and self._others.keys() <= {"out"}
 
-    def _sort(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
+    def _sort(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Request:
         function = self.function
         if not args and function.input_name not in kwargs:
             raise NearhitError(f"{function.name} needs its input as the first argument")
         self._x, *rest = args or (kwargs.pop(function.input_name),)
-        own = function.take_own(rest, kwargs)
+        if len(rest) > len(function.positional) and not function.takes_any_number:
+            raise NearhitError(
+                f"{function.name} was given more arguments than it takes; "
+                "give `location=` and `scale=` by name"
+            )
+        own = {name: kwargs.pop(name) for name in _OWN if name in kwargs.keys() - function.names}
         named = dict(zip(chain(function.positional, count()), rest, strict=False))
         given: dict[Any, Any] = named | kwargs
-        self.location = given.pop("location", own.get("location"))
-        self.scale = own.get("scale")
+        location = given.pop("location", own.get("location"))
         self.out = given.pop("out", None)
         if function.needs_second and not rest and function.positional[0] not in kwargs:
-            rest.append(self.location)
+            rest.append(location)
         self._args = tuple(rest)
-        self.inputs, form = values.take_apart(self._x, function.input_label)
+        arrays, form = values.take_apart(self._x, function.input_label)
         form = Form() if type(self._x) is np.ndarray else form  # its scope describes it
         if self.out is not None:
             given["out"] = (
@@ -108,7 +95,8 @@ class Call:
                 [(each.dtype.str, each.shape) for each in self._outs()],
             )
         self._others = given
-        self.identity = [self._identity(form)] if given or form.parts else []
+        identity = (self._identity(form),) if given or form.parts else ()
+        return Request(arrays, location, own.get("scale"), identity)
 
     def compute(self) -> list[Any]:
         """The function's result, in a list that is the only reference to it."""
@@ -137,14 +125,14 @@ class Call:
             return False
         if any(np.may_share_memory(y, v) for y in arrays for v in _arrays_in(self._others)):
             return True
-        shared = any(np.may_share_memory(y, x) for y in arrays for x in self.inputs)
+        shared = any(np.may_share_memory(y, x) for y in arrays for x in self.request.arrays)
         return shared and input_changed()
 
     def endangered(self) -> list[tuple[np.ndarray, np.ndarray]]:
         """The parts of `out` that the function may also read, each with a copy as it is now."""
         if self.out is None:
             return []
-        read = [*self.inputs, *_arrays_in(self._others)]
+        read = [*self.request.arrays, *_arrays_in(self._others)]
         return [(y, y.copy()) for y in self._outs() if any(np.may_share_memory(y, x) for x in read)]
 
     def deliver(self, stored: np.ndarray, form: Form) -> Any:
@@ -155,29 +143,6 @@ class Call:
         for target, source in zip(self._outs(), values.members(result), strict=True):
             np.copyto(target, values.as_array(source, "a stored result"))
         return None if form.returns_none else self.out
-
-    def encode(
-        self, sketch: Sketch, tolerance: float
-    ) -> tuple[np.ndarray, Encoded | None, list[bytes]]:
-        """The input as one array, its key, and the identity of the calls with comparable keys."""
-        if len(self.inputs) == 1:
-            x = values.in_memory_order(self.inputs[0])
-            return x, sketch.encode(x, tolerance, self.scale, digesting=True), self.identity
-        # Members are scaled to like sizes, or a bright one would hide the changes of a dim one.
-        # Powers of four seldom change, and lose no bits.
-        floats = [as_floats(values.in_memory_order(x)) for x in self.inputs]
-        norms = [sketch.of(x)[1] for x in floats]
-        powers = [2 * (math.frexp(norm)[1] // 2) for norm in norms]
-        x = np.concatenate([np.ldexp(x, -power) for x, power in zip(floats, powers, strict=True)])
-        sizes = [math.ldexp(norm, -power) for norm, power in zip(norms, powers, strict=True)]
-        scale = min((size for size in sizes if 0 < size < math.inf), default=0.0)
-        if self.scale is not None:
-            scale = min(math.ldexp(self.scale, -max(powers)), scale)
-        encoded = sketch.encode(x, tolerance, scale)
-        if encoded:
-            whole = fingerprint(*self.inputs)
-            encoded = sketch.exact(whole) if encoded.exact else encoded._replace(digest=whole)
-        return x, encoded, [*self.identity, digest(powers, [norm == 0 for norm in norms])]
 
     def _outs(self) -> list[np.ndarray]:
         return [values.as_array(each, "`out`") for each in values.members(self.out)]

@@ -9,7 +9,7 @@ In a large cluster a client has links to one process only, its gateway, which re
 
 import threading
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -78,6 +78,7 @@ class Peer:
         self._secret = secret
         self._lock = threading.Lock()
         self._idle: list[Link] = []
+        self._posted: deque[Link] = deque()  # whose answers nobody waits for
         self._overdue: Link | None = None
         self._retry_at = self._paused_until = 0.0
         self._late_in_a_row = 0
@@ -100,10 +101,25 @@ class Peer:
     def borrow(self, deadline: float) -> Link:
         self.used_at = time.monotonic()
         self.requests += 1
+        if self._posted:
+            self._collect()
         try:
             return self._idle.pop()
         except IndexError:
             return self.connect(deadline)
+
+    def post(self, request: protocol.Request, payload: Buffer) -> None:
+        """Send a request if that takes no waiting, and discard its answer when that comes."""
+        self._collect()
+        if len(self._posted) < _SPARE_LINKS and self.ready():
+            link = None
+            try:
+                link = self.borrow(0)
+                link.send(request, payload)
+                self._posted.append(link)
+            except OSError:
+                if link is not None:
+                    link.close()
 
     def answered(self, link: Link, patient: bool) -> None:
         if not patient:
@@ -154,13 +170,23 @@ class Peer:
         """Close the links that are idle."""
         with suppress(IndexError):
             while True:
-                self._idle.pop().close()
+                (self._idle or self._posted).pop().close()
 
     def close(self) -> None:
         with self._lock:
             self._closed = True
             self._retry_at = float("inf")
             self._drop_links()
+
+    def _collect(self) -> None:
+        """Take back the posted links that have been answered."""
+        with suppress(IndexError):  # another thread is at it too
+            for _ in range(len(self._posted)):
+                link = self._posted.popleft()
+                try:
+                    (self._posted.append if link.advance() is None else self._keep)(link)
+                except OSError:
+                    link.close()
 
     def _keep(self, link: Link) -> None:
         self._idle.append(link)
@@ -231,6 +257,13 @@ def exchange(
                 trip.record(call.seconds, patient)
             elif 2 * call.seconds > trip.seconds:  # a relay's prompt refusal is no short trip
                 trip.record(2 * call.seconds, patient)
+
+
+def post(call: Call) -> None:
+    """Send a call, and go on without its answer. It may be lost."""
+    if (way := call.peer.way) is not None:
+        call = _Bundle(way.gateway, [(call, way)], time.monotonic() + _RETRY / 12).call
+    call.peer.post(call.request, call.payload)
 
 
 class _Bundle:

@@ -7,6 +7,9 @@ is staged until its turn comes. Nobody waits for that, so it also works over a n
 the deadline. A guess decides only what is staged: the lookup itself is checked like any other.
 
 A lookup that could not wait for its answer is also made here, in case the key is asked for again.
+
+This was `nearhit.cache.remote.prefetch`, and runs at commit 265a63e. It raised hits from 39 to 45%
+and lowered the speed-up from 1.13 to 1.08 (`journal/when-a-fetch-pays.md`).
 """
 
 import threading
@@ -18,11 +21,11 @@ from functools import partial
 
 import msgspec
 import numpy as np
+from nearhit.cache.remote.budget import Budget, in_background
 
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.index import Index
 from nearhit.cache.policy.costs import PrefetchSchedule
-from nearhit.cache.remote.budget import Budget, in_background
 from nearhit.cache.remote.fetch import Fetcher
 from nearhit.cache.remote.search import Lookups, Search
 from nearhit.cache.remote.shard_ring import ShardRing

@@ -1,0 +1,1 @@
+"""Reuse within a solve: the gated lookup and put, which `wrap` and `lookup` both call."""

@@ -1,0 +1,280 @@
+"""Counts a solve's rounds, and chooses the calls that use the cache.
+
+A location where reuse pays always uses it. The others are put on trial, each when its own probe
+schedule says, and as many as the loss budget can carry. Once the trials have shown that a location
+will repay its trial, all are tried.
+"""
+
+import math
+import threading
+from collections import deque
+from collections.abc import Callable, Hashable
+from typing import Any
+
+import xxhash
+
+from nearhit.cache.context import Context
+from nearhit.cache.policy.budget import LONG_TRIAL, TRIAL, LossBudget
+from nearhit.cache.policy.counts import Counts
+from nearhit.cache.solve.locations import Location
+
+MAX_LOCATIONS = 1 << 15
+_GRACE = 0.02  # seconds: a loss too small to step aside for
+_SHORT_SOLVE = 24  # rounds that are counted on where the length is not known
+_COSTS_KEPT = 9  # their median is not moved by a call that lost its core
+# A miss that takes so many times the usual, and so many seconds more, has lost its core.
+_OUTLIER, _STALL = 6, 0.001
+_SPACING = 8  # iterations between the starts of trials, while the budget is short
+_LASTING = 6  # rounds for which the balance must carry the trials that go on
+_MEMORY = 0.7  # of what the tried locations have gained, from one round to the next
+_REPAID = 2  # times over, that a trial must be expected to be
+_MOST_DEBT = 3  # advances, that even such trials may run up
+_REFRESH_EVERY, _REFRESH_LOAD = 4, 0.3
+_ROUNDS_TO_A_WARNING = 24
+
+Site = tuple[Hashable, ...]
+"""A location, and the identity of any further arguments."""
+
+
+def _position(site: Site) -> float:
+    """A site's own number in [0, 1), which is the same on every client."""
+    return xxhash.xxh32_intdigest(repr(site).encode()) / 2**32
+
+
+class Admission:
+    """One operator's locations, rounds and loss budget.
+
+    `release` frees a location's results, and `warn` is told why the cache steps aside. They are
+    called with `lock` held, as all methods but `admit` must be.
+    """
+
+    def __init__(
+        self,
+        context: Context,
+        counts: Counts,
+        lock: threading.Lock,
+        release: Callable[[Location], None],
+        warn: Callable[[str], None],
+    ) -> None:
+        self.counts, self.lock, self._release, self._warn = counts, lock, release, warn
+        self._cost_rule, self._announced = context.cost_rule, len(context.iterations or ())
+        self.budget = LossBudget(self._announced or _SHORT_SOLVE, _GRACE)
+        self.places: dict[Site, Location] = {}
+        self.told = False  # whether the caller marks its iterations
+        self.moving = False  # whether a location may arrive in a trial that another client began
+        self.iteration = 0
+        self.round = 0  # counts only the iterations that had a call
+        self.pace = 0.0  # the root-mean-square step of the last round's calls
+
+        # Of this round:
+        self.calls = 0
+        self.squared_steps = 0.0
+        self.bypassed_seconds = 0.0  # that the budget has yet to be told of
+        self._starts = self._extensions = math.inf  # of trials, that it may still make
+        self._share = math.inf  # of the positions, that are on trial while chunks are moving
+        self._promised = 0  # further calls, to the trials that it has begun or continued
+        self._unknown: set[Site] = set()  # that bypassed the cache, and have no `Location`
+
+        self._last_unknown: set[Site] = set()
+        self._last_calls = self._last_lookups = self._lookups_before = 0
+        self._costs: deque[float] = deque(maxlen=_COSTS_KEPT)  # of the latest calls on trial
+        self._tried = [0.0, 0.0, 0.0]  # fading calls, hits and gain, at warm locations
+        self._proven, self._proven_until = False, 0
+        self._invested = 0.0
+        self._stalls = 0.0  # seconds that are reported, but that the budget is not charged
+
+    def admit(self, site: Site, unplaced: bool) -> Location | None:
+        """The call's location, or None if it is to bypass the cache.
+
+        A call that bypasses runs with cold processor caches, where each further function costs
+        microseconds. So its way through here is short, and takes no lock.
+        """
+        place = self.places.get(site)
+        if not self.told and place and self.calls >= min(len(self.places), MAX_LOCATIONS // 8):
+            with self.lock:  # every location has been called
+                self._next_round()
+        self.calls += 1
+        if place is None:
+            if self.told and not (
+                _position(site) < self._share if self.moving else self._starts >= 1
+            ):
+                self.counts.bypassed += 1
+                self._unknown.add(site)
+                return None
+            with self.lock:
+                place = self.place(site, unplaced)
+        schedule, streak = place.schedule, place.streak
+        if schedule.paying:
+            return place
+        if self.iteration >= schedule.resume:
+            if self.moving:  # every client must choose the same ones
+                if _position(site) < self._share:
+                    return place
+            elif not (streak and place.round >= self.round - 1):
+                if self._starts >= 1:
+                    self._starts, self._promised = self._starts - 1, self._promised + TRIAL - 1
+                    return place
+            elif streak < TRIAL:
+                self._promised += TRIAL - 1 - streak
+                return place
+            elif self._extensions > 0:
+                self._extensions -= 1
+                return place
+        self.counts.bypassed += 1
+        self.squared_steps += place.squared_step
+        place.bypassed += 1
+        place.iteration = self.iteration
+        if streak:
+            with self.lock:
+                place.streak = 0
+                self._release(place)
+        return None
+
+    def place(self, site: Site, unplaced: bool) -> Location:
+        if (place := self.places.get(site)) is None:
+            place = self.places[site] = Location(unplaced)
+            if site in self._last_unknown:
+                place.iteration = self.iteration - 1
+            if len(self.places) > MAX_LOCATIONS:
+                self.places.pop(next(iter(self.places)))
+            if not self.told:
+                self._go_on_opening()
+        return place
+
+    def record(
+        self, place: Location, work: float, spent: float, saved: float, hopeless: bool = False
+    ) -> None:
+        """Count a call that used the cache. Its `work` is 0 if nobody knows what it is worth."""
+        if not saved and spent > _STALL and len(self._costs) == _COSTS_KEPT:
+            usual = min(spent, _STALL + _OUTLIER * self._trial_cost())
+            self._stalls, spent = self._stalls + spent - usual, usual
+        self.budget.record(work, spent, saved)
+        place.round, schedule = self.round, place.schedule
+        if not (self._cost_rule and work):
+            return
+        warm = saved or schedule.paying or (place.streak > 2 * TRIAL and not hopeless)
+        schedule.record(self.iteration, work, saved - spent, hopeless)
+        if warm:
+            calls, hits, gain = self._tried
+            self._tried = [calls + 1, hits + bool(saved), gain + saved - spent]
+        if spent > saved and not schedule.paying:
+            self._costs.append(spent - saved)
+            if self.budget.spent < _GRACE / 4:
+                schedule.resume = 0
+            elif not self.can_afford_more:
+                self._starts = self._extensions = self._share = 0.0
+
+    def invest(self, seconds: float) -> None:
+        """Count a cost that is paid once, and so says nothing of the calls to come."""
+        self.budget.record(spent=seconds)
+        self._invested += seconds
+
+    @property
+    def bearable_load(self) -> float:
+        """The share of its allowance beyond which a result is computed again in this iteration.
+
+        In lockstep an iteration lasts as long as its slowest client. So results that the gates
+        would soon refuse are renewed early, in iterations that all clients share.
+        """
+        return _REFRESH_LOAD if self._cost_rule and self.iteration % _REFRESH_EVERY == 0 else 1.0
+
+    @property
+    def can_afford_more(self) -> bool:
+        debt = _MOST_DEBT * self.budget.advance + self._invested if self._proven else 0.0
+        return self.budget.balance > -debt
+
+    def next_iteration(self) -> None:
+        if not self.told:  # so far, iterations have only been guessed
+            self.told, self.iteration = True, 0
+            self.calls, self._last_calls = self.counts.lookups + self.counts.bypassed, 0
+        if self.calls:
+            self._next_round()
+        else:
+            self.iteration += 1
+
+    def report(self) -> dict[str, Any]:
+        """`seconds_saved` is net of `seconds_spent`, so it is negative where the cache has lost."""
+        return {
+            "seconds_saved": self.budget.saved - self.budget.spent - self._stalls,
+            "seconds_spent": self.budget.spent + self._stalls,
+            "stepped_aside": self._why_aside(),
+        }
+
+    def _why_aside(self) -> str | None:
+        """Why most calls of the last round bypassed the cache, if they did."""
+        counts, net = self.counts, self.budget.saved - self.budget.spent
+        if 2 * self._last_lookups >= self._last_calls:
+            return None
+        if net > 0:
+            return f"reuse has stopped paying at most locations, after saving {net:.3g} s"
+        loss = f"the cache has lost {-net:.3g} s"
+        if counts.near <= counts.lookups // 20:
+            return (
+                f"only {counts.near} of {counts.lookups} inputs were within the tolerance of a "
+                f"stored one, as with solvers that transform a fresh direction each time; {loss}"
+            )
+        if counts.hits <= counts.lookups // 20:
+            return (
+                f"only {counts.hits} of {counts.lookups} results could be reused safely and in "
+                f"time; {loss}"
+            )
+        return f"recomputing is cheaper than reuse: {loss}"
+
+    def _next_round(self) -> None:
+        self.round, self.iteration = self.round + 1, self.iteration + 1
+        self.pace = math.sqrt(self.squared_steps / max(self.calls, 1))
+        self._last_calls, self.calls, self.squared_steps = self.calls, 0, 0.0
+        self._last_unknown, self._unknown = self._unknown, set()
+        self._last_lookups = self.counts.lookups - self._lookups_before
+        self._lookups_before = self.counts.lookups
+        self._count_bypassed()
+        self.budget.next_round()
+        if self.told and self.iteration == 1:
+            self.budget.round_work = self.budget.work
+        self._plan_trials()
+        self._promised, self._tried = 0, [_MEMORY * each for each in self._tried]
+        if self.round % _ROUNDS_TO_A_WARNING == 0 and (why := self._why_aside()):
+            self._warn(why)
+
+    def _count_bypassed(self) -> None:
+        seconds, self.bypassed_seconds = self.bypassed_seconds, 0.0
+        self.budget.record(seconds)
+
+    def _trial_cost(self) -> float:
+        """Of one call, or 0 until that is known. The first calls also pay for first uses."""
+        costs = sorted(self._costs)
+        return costs[len(costs) // 2 if len(costs) == _COSTS_KEPT else 0] if len(costs) > 2 else 0.0
+
+    def _go_on_opening(self) -> None:
+        """Start as many trials as the balance can finish, while new locations keep appearing."""
+        if cost := self._trial_cost():
+            self._count_bypassed()
+            budget, calls = self.budget, self.counts.lookups + self.counts.bypassed
+            budget.round_work = max(
+                budget.round_work, budget.work / max(calls, 1) * len(self.places)
+            )
+            self._starts = (budget.balance / cost - self._promised) / TRIAL
+
+    def _plan_trials(self) -> None:
+        """Decide how many trials the next round may start, and how many older ones may go on.
+
+        Until reuse has proved itself, a few are enough to notice when hits begin, and can be
+        followed for longer. They start in iterations that all clients share, so that a job in
+        lockstep waits for them only once.
+        """
+        if not (cost := self._trial_cost()):
+            return
+        calls, hits, gain = self._tried
+        left = self._announced - self.iteration - TRIAL if self._announced else _SHORT_SOLVE / 2
+        if hits > 1.5 and gain * left > _REPAID * TRIAL * cost * calls:
+            self._proven_until = self.round + TRIAL
+        self._proven = self.round < self._proven_until
+        if self._proven and self.can_afford_more:
+            self._starts = self._extensions = self._share = math.inf
+            return
+        count, free = self._last_calls, self.budget.balance / cost - self._promised
+        self._starts, self._extensions = free / TRIAL, free / _LASTING
+        self._share = free / _LASTING / count
+        if free < LONG_TRIAL * count:
+            few = max(min(free / LONG_TRIAL, count / _SPACING), min(self._starts, 1.0))
+            self._starts = 0.0 if self.iteration % _SPACING else few

@@ -1,0 +1,370 @@
+"""The gated lookup and put of one operator.
+
+A call that `Admission` lets through is keyed once, in `ask`. That ends in a hit, or in a miss,
+which the caller hands back to `tell` with the result that it has computed.
+"""
+
+import logging
+import math
+import time
+from dataclasses import dataclass
+from itertools import compress
+from typing import Any
+
+import numpy as np
+
+from nearhit.cache.keys.contrast import contrast_of_array, share_of_cap
+from nearhit.cache.keys.key import Encoded
+from nearhit.cache.local.entry import Entry
+from nearhit.cache.local.metadata import Form, Metadata
+from nearhit.cache.operator_entries import OperatorEntries, deadline_for
+from nearhit.cache.policy.declaration import DeclarationCheck
+from nearhit.cache.policy.gates import CAUTIOUS
+from nearhit.cache.policy.reuse import Decision, ReusePolicy
+from nearhit.cache.policy.slow_drift import SlowDrift, steps_of_lag
+from nearhit.cache.solve.admission import Admission
+from nearhit.cache.solve.drifting import Drifting
+from nearhit.cache.solve.handover import Handover
+from nearhit.cache.solve.inputs import Input, Request
+from nearhit.cache.solve.keeping import Keeper, Result
+from nearhit.cache.solve.locations import Location, Offer
+from nearhit.cache.solve.offers import EXACT_FIT, NO_OFFER, Offers
+from nearhit.cache.values import in_memory_order
+
+log = logging.getLogger("nearhit.cache")
+
+_LONG_GAP = 4  # bypassed calls, whose mean step would make the next look like a sharp bend
+_CONTRAST_LASTS = 4  # calls
+# Hits start once a step is about as short as the gates' cap, or sooner on a straight path.
+_CAPS, _STRAIGHT = 2.0, 0.05
+_ALWAYS_STORED = 64 << 10  # bytes
+# A result is dear to store if it is so large, and was computed at over so many bytes a second.
+_LARGE, _DEAR = 1 << 20, 5e8
+_SHARED_GAIN = 0.1  # of what hits save, that may then go on finding other clients' results
+_CHEAP = 3e7  # bytes a second, below which storing takes about 1% of the time
+
+
+@dataclass(slots=True)
+class Hit:
+    """A verified result, and what it takes to withdraw it should the last look find it late."""
+
+    stored: np.ndarray
+    form: Form
+    due: float
+    place: Location
+    used: list[Entry]
+    worth: float = 0.0
+    since: float = 0.0  # by `perf_counter`: its time from then on has yet to be counted
+
+
+@dataclass(slots=True)
+class Miss:
+    """What `tell` needs to know of the lookup that came before."""
+
+    place: Location
+    x: Input
+    offer: Offer = NO_OFFER
+    decision: Decision | None = None
+    promising: bool | None = None  # whether its step was short enough for reuse, if it had one
+    proven: bool = True  # whether enough of its path has been seen for a hit to come next
+    lag: int = 0  # steps for which its result may serve alone
+    spent: float = 0.0
+
+    @property
+    def is_audit(self) -> bool:
+        return bool(self.decision and self.decision.audited)
+
+
+class Driver:
+    """Answers one operator's calls in a solve. Threads may share it."""
+
+    def __init__(self, entries: OperatorEntries) -> None:
+        self._entries, self._declared, self._counts = entries, entries.declared, entries.counts
+        self._context, self._lock, self._usage = entries.context, entries.lock, entries.usage
+        gates, iterations = self._declared.gates, self._context.iterations
+        self._check = DeclarationCheck(len(iterations or ())) if gates.lag else None
+        self._policy = ReusePolicy(gates, iterations, check=self._check)
+        self._offers = Offers(entries)
+        self.keeper = Keeper(entries, self._offers, self._policy)
+        self._handover = Handover(entries, self._policy)
+        self.admission = Admission(
+            self._context, self._counts, self._lock, self.keeper.release, self._warn_aside
+        )
+        self._touching = 0.0, 0.0  # the arena's seconds that have been counted
+        self._sees_repeats = False  # of an input within one iteration
+        self._warnings: set[str] = set()
+
+    def ask(
+        self, entered: float, place: Location, request: Request, copy: bool
+    ) -> Hit | Miss | None:
+        """Look up an admitted call that began at `entered`. None if its input is not finite.
+
+        Follow a hit with `count`, and then with the last look at the clock.
+        """
+        started, arrays = time.perf_counter(), request.arrays
+        outcome: Hit | Miss | None = None
+        encoded = None
+        if (drifting := place.drifting) and drifting.layout == (
+            (first := arrays[0]).dtype,
+            first.shape,
+            first.strides,
+        ):
+            keyed = first if first.flags.c_contiguous else in_memory_order(first)
+            if encoded := self._context.sketch.encode(
+                keyed, self._context.tolerance, request.scale
+            ):
+                outcome = self._drift_on(place, drifting, encoded, entered + drifting.seconds, copy)
+        if outcome is None:
+            if (x := Input.of(request, self._entries, encoded)) is None:
+                with self._lock:
+                    self._counts.bypassed += 1
+                    place.bypassed += 1
+                return None
+            outcome = self._look_up(place, x, deadline_for(entered, arrays, len(arrays) > 1), copy)
+        place.iteration = self.admission.iteration
+        place.streak += 1
+        if isinstance(outcome, Hit):
+            outcome.since = started
+            return outcome
+        if self._may_want(outcome):
+            outcome.x.digest()  # now, since the function may change its input
+        with self._lock:
+            self._counts.lookups += 1
+            self._counts.near += bool(outcome.offer.entries)
+        outcome.spent = time.perf_counter() - started
+        return outcome
+
+    def count(self, hit: Hit) -> None:
+        """Count a hit that is ready to be returned."""
+        place, counts = hit.place, self._counts
+        del hit.stored  # letting go of it may run Python, so that can't wait for the last look
+        worth = min(place.seconds) if place.seconds else self._usage.recompute or hit.used[0].cost
+        with self._lock:
+            counts.lookups += 1
+            counts.near += 1
+            self._entries.count_hits([hit.used])
+            started, hit.since, hit.worth = hit.since, time.perf_counter(), worth
+            self.admission.record(place, worth, hit.since - started, worth)
+            if self._sees_repeats:  # so other clients' chunks are likely to repeat its inputs too
+                self._usage.prompt = not self._handover.active
+                self._usage.searches.record(saved=_SHARED_GAIN * worth)
+
+    def withdraw(self, hit: Hit) -> None:
+        """Undo a late hit. The policy still counts it as reused, which errs safely."""
+        self._entries.withdraw([hit.used])
+        with self._lock:
+            hit.place.answer = None
+            self.admission.budget.record(0.0, time.perf_counter() - hit.since, -hit.worth)
+
+    def _may_want(self, miss: Miss) -> bool:
+        """As far as can be told before the result is known, which is taken to be as large."""
+        seconds = min(miss.place.seconds, default=self._usage.recompute)
+        return miss.is_audit or self._is_worth_storing(miss, miss.x.keyed.nbytes, seconds)
+
+    def wants(self, miss: Miss, size: int, seconds: float) -> bool:
+        """Whether a result of `size` bytes, which took `seconds`, is to be stored."""
+        return miss.x.has_digest and self._is_worth_storing(miss, size, seconds)
+
+    def _is_worth_storing(self, miss: Miss, size: int, seconds: float) -> bool:
+        """Until a location's steps are short enough for reuse, only its keys are followed."""
+        if not self._context.cost_rule or size <= _ALWAYS_STORED or miss.place.schedule.paying:
+            return True
+        if size >= _LARGE and size > _DEAR * seconds > 0:
+            affordable = miss.lag or self.admission.can_afford_more
+            return bool(miss.promising and miss.proven and affordable)
+        if miss.promising is None:  # its first call, which others may repeat
+            return self._sees_repeats or not size > _CHEAP * seconds > 0
+        return miss.promising
+
+    def tell(self, miss: Miss, result: Result | None, seconds: float, timed: bool = True) -> bool:
+        """Take in a miss's result, which took `seconds`. True if it was stored.
+
+        Unless `timed`, those are the mean for a batch of results.
+        """
+        started, stored = time.perf_counter(), False
+        self.time(miss, seconds, timed)
+        wanted = result and self.wants(miss, sum([y.nbytes for y in result[0]]), seconds)
+        if result and (wanted or miss.is_audit):
+            examined = self.keeper.examine(miss.place, miss.x, result, miss.offer, miss.decision)
+            if examined and wanted:
+                self.keeper.make_room(miss.place, miss.offer, bool(miss.lag))
+                entry = self._entries.put(miss.x.scope, miss.x.encoded.key, *examined)
+                stored = self.adopt(miss, entry, examined[1])
+        self.end(miss, seconds, time.perf_counter() - started)
+        return stored
+
+    def time(self, miss: Miss, seconds: float, timed: bool) -> None:
+        """Learn what results take to compute. A first call may also have made plans."""
+        if seconds and timed:
+            miss.place.seconds = (*miss.place.seconds[-1:], seconds)
+        if seconds:
+            known = self._usage.recompute or seconds
+            self._usage.recompute = known + (seconds - known) * (0.1 if timed else 1.0)
+
+    def adopt(self, miss: Miss, entry: Entry | None, metadata: Metadata) -> bool:
+        """Make a newly stored entry the location's latest. False if the store refused it."""
+        if entry is None:
+            return False
+        place, x = miss.place, miss.x
+        with self._lock:
+            place.entries.append(entry)
+            offer = Offer([entry], [metadata], EXACT_FIT, True)
+            self._offers.remember(place, x, offer, self.admission.round)
+            if miss.lag and miss.decision and (change := miss.decision.path.change) is not None:
+                drift = SlowDrift(x.encoded.key, change, miss.lag)
+                place.drifting = Drifting(
+                    self._entries, drift, x.request.arrays[0], entry, metadata
+                )
+        return True
+
+    def end(self, miss: Miss, seconds: float, spent: float) -> None:
+        """Charge a miss, which has cost `spent` seconds since its lookup."""
+        if self._handover.active and miss.decision:
+            started = time.perf_counter()
+            self._handover.leave(miss.place, miss.x, self.admission.iteration)
+            spent += time.perf_counter() - started
+        work = self._usage.recompute if not miss.place.seconds else seconds
+        with self._lock:
+            spent = max(miss.spent + spent - self._charge_arena(), 0.0)
+            self.admission.record(miss.place, work, spent, 0.0, miss.promising is False)
+
+    def next_iteration(self) -> None:
+        with self._lock:
+            self._charge_arena()
+            self.admission.next_iteration()
+            self._handover.next_iteration()
+            self.admission.moving = self._handover.active
+
+    def finish(self) -> None:
+        """Raise if a false declaration may have sent the solve off course."""
+        admission = self.admission
+        counted = admission.told or len(admission.places) == 1  # or else rounds are an estimate
+        check, self._check = self._check, None
+        if check:
+            done = admission.iteration + bool(admission.calls)
+            check.finish(self._declared.name, done if counted else None)
+
+    def report(self) -> dict[str, Any]:
+        with self._lock:
+            self._charge_arena()
+            return self._policy.report() | self.admission.report()
+
+    def warn(self, message: str, *details: object, about: str = "the operator") -> None:
+        """Once for each message."""
+        if message not in self._warnings:
+            self._warnings.add(message)
+            log.warning(f"{about} %s: {message}", self._declared.name, *details)
+
+    def _warn_aside(self, why: str) -> None:
+        self.warn("%s", why, about="the cache is stepping aside for")
+
+    def _charge_arena(self) -> float:
+        """Count the time that new memory has taken, and return the part that puts waited for."""
+        last, self._touching = self._touching, (self._usage.touching, self._usage.touching_in_puts)
+        self.admission.invest(self._touching[0] - last[0])
+        return self._touching[1] - last[1]
+
+    def _drift_on(
+        self, place: Location, drifting: Drifting, encoded: Encoded, deadline: float, copy: bool
+    ) -> Hit | None:
+        now, sequence = self.admission.round, place.sequences[-1]
+        with self._lock:
+            again = self.admission.told and sequence.round == now
+            if encoded.exact or not drifting.drift.continues(encoded.key, encoded.radius, again):
+                return None
+        if (stored := drifting.read(deadline, copy)) is None:
+            return None
+        sequence.round, entry = now, drifting.entry
+        return Hit(stored, drifting.form, deadline + entry.grace, place, [entry])
+
+    def _look_up(self, place: Location, x: Input, deadline: float, copy: bool) -> Hit | Miss:
+        admission, offers, handover = self.admission, self._offers, self._handover
+        now, iteration = admission.round, admission.iteration
+        if offer := offers.repeated(place, x, now) if admission.told else None:
+            self._sees_repeats = True
+            if (stored := offers.read(place, x, offer, deadline, copy)) is None:
+                return Miss(place, x, offer, promising=True)
+        elif admission.told and place.repeats_a_miss(x, now):
+            self._sees_repeats = True
+            return Miss(place, x, promising=True)
+        else:
+            if admission.told:
+                handover.take(place, x, iteration, now, deadline)
+            searching = self._context.store.in_cluster and not handover.active
+            enough = place.reach * admission.bearable_load if self._usage.prompt else math.inf
+            offer = offers.find(place, x, deadline, "paying" if searching else "local", enough)
+            with self._lock:
+                miss, place.answer = self._decide(place, x, offer), None
+            reuse = miss.decision and miss.decision.reuse
+            stored = offers.read(place, x, offer, deadline, copy) if reuse else None
+            if stored is None:
+                return miss
+            offers.remember(place, x, offer, now)
+            if searching and not self._context.store.owns(offer.entries[0]):
+                self.keeper.borrow(place, offer.entries[0])
+            handover.leave(place, x, iteration)
+        used = list(compress(offer.entries, offer.fit.used.tolist()))
+        return Hit(stored, offer.described[0].form, deadline + used[0].grace, place, used)
+
+    def _decide(self, place: Location, x: Input, offer: Offer) -> Miss:
+        """Follow the solver's path to this input, and apply the gates. Hold the lock."""
+        admission, policy, (key, norm, radius, exact) = self.admission, self._policy, x.encoded
+        if drifting := place.drifting:
+            keys, place.drifting = drifting.drift.keys_before(key), None
+            place.sequences[-1].path.last = keys[1]
+            place.search.resume(keys)
+        sequence, now = place.sequence_of(x), admission.round
+        path, unseen = sequence.path, place.bypassed - sequence.unseen
+        if unseen >= _LONG_GAP:
+            path.interrupt()
+        again, followed = admission.told and sequence.round == now, path.last is not None
+        # Calls may have gone to other clients, or past the cache.
+        travel = path.follow(key, max(now - sequence.round, unseen + 1))
+        sequence.round, sequence.unseen = now, place.bypassed
+        step, turn = math.sqrt(travel[0]), math.sqrt(travel[2])
+        if followed and not exact and math.isfinite(step):
+            place.squared_step = travel[0]
+        admission.squared_steps += place.squared_step
+        miss = Miss(place, x, offer, proven=path.seen_steps >= 2 or not step)
+        if not self._declared.checked:
+            miss.promising = step <= radius if followed else None
+            near = bool(offer.entries)
+            miss.decision = Decision(path, 0, offer.fit, near, False, 0.0, 0.0, False, 0.0)
+            return miss
+        # An exact-match key is a hash, so treat that input as zero, which it usually is.
+        place.search.follow(0 * key if exact else key)
+        fading = policy.fading(admission.iteration)
+        straight = path.seen_steps >= 2 and turn < _STRAIGHT * step
+        if followed:
+            short = step <= _CAPS * self._declared.gates.stride * norm * fading
+            miss.promising = offer.identical or (step <= radius and (short or straight))
+        alone = len(x.request.arrays) == 1
+        slow = straight and alone and self._declared.linear and not (exact or place.unplaced)
+        size = 0.0  # its norm, less where most of that is background
+        if slow or (offer.entries and not (offer.identical or exact)):
+            if place.contrast is None or place.streak % _CONTRAST_LASTS == 0:
+                place.contrast = share_of_cap(contrast_of_array(x.keyed))
+            size = norm * place.contrast
+        decision = policy.decide(
+            path,
+            admission.iteration,
+            travel,
+            size,
+            offer.fit,
+            offer.identical,
+            again,
+            place.search.seen,
+        )
+        if offer.entries and not offer.identical:
+            place.reach = offer.fit.distance / (decision.load or 1.0)
+        if decision.reuse and not offer.identical and decision.load > admission.bearable_load:
+            decision, path.reused = decision._replace(reuse=False), False
+        if drifting and offer.entries and not decision.reuse:  # so this miss can audit those hits
+            decision = decision._replace(audited=True, allowed_error=math.nan)
+        if slow and not (place.search.seen or self._handover.active):
+            farthest = policy.trust * min(radius, CAUTIOUS.stride * size * fading)
+            miss.lag = steps_of_lag(step, turn, admission.pace, farthest)
+        miss.decision, place.bears_lag = decision, decision.pooled
+        if policy.doubt:
+            self.warn("less is reused, since %s", policy.doubt)
+        return miss

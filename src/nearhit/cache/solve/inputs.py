@@ -1,0 +1,103 @@
+"""A call's input as the cache sees it: its scope, its key, and on demand its digest."""
+
+import math
+from collections.abc import Hashable
+from dataclasses import dataclass
+
+import numpy as np
+
+from nearhit.cache.keys.key import Encoded, Sketch, as_floats, fingerprint
+from nearhit.cache.keys.scope import digest
+from nearhit.cache.operator_entries import OperatorEntries
+from nearhit.cache.values import in_memory_order
+from nearhit.errors import NearhitError
+
+
+def site_of(location: Hashable) -> tuple[Hashable]:
+    if type(location).__hash__ is None:
+        raise NearhitError(
+            f"a location must be a number, text or a tuple of those, not {location!r}"
+        )
+    return (location,)
+
+
+@dataclass(slots=True)
+class Request:
+    """What a caller asks for."""
+
+    arrays: list[np.ndarray]
+    location: Hashable
+    scale: float | None = None
+    identity: tuple[bytes, ...] = ()
+    """All else that must be equal for calls to have comparable results."""
+
+
+@dataclass(slots=True)
+class Input:
+    """A request that has been keyed."""
+
+    request: Request
+    scope: bytes
+    encoded: Encoded
+    keyed: np.ndarray  # its arrays as one
+    sketch: Sketch
+    _digest: bytes = b""
+
+    @classmethod
+    def of(
+        cls, request: Request, entries: OperatorEntries, encoded: Encoded | None = None
+    ) -> "Input | None":
+        """None if the input is not finite. A single array may have been `encoded` already."""
+        sketch, tolerance = entries.context.sketch, entries.context.tolerance
+        if len(request.arrays) == 1:
+            (x,), identity = request.arrays, request.identity
+            keyed = x if x.flags.c_contiguous else in_memory_order(x)
+            encoded = encoded or sketch.encode(keyed, tolerance, request.scale)
+        else:
+            x, encoded, scaling = _encode_together(request, sketch, tolerance)
+            keyed, identity = x, (*request.identity, scaling)
+        if encoded is None:
+            return None
+        scope = entries.scope(x, request.location, encoded.exact, *identity)
+        return cls(request, scope, encoded, keyed, sketch)
+
+    def digest(self) -> bytes:
+        """Of its bytes when this was first called. Most hits never need it."""
+        if not self._digest:
+            self._digest = self.digest_of(self.request.arrays)
+        return self._digest
+
+    @property
+    def has_digest(self) -> bool:
+        return bool(self._digest)
+
+    def is_still(self, request: Request, entries: OperatorEntries) -> bool:
+        """Whether a request for one array is this one again. That takes no second key."""
+        scope = entries.scope(request.arrays[0], request.location, self.encoded.exact)
+        same = (scope, request.scale) == (self.scope, self.request.scale)
+        return same and self.digest_of(request.arrays) == self._digest
+
+    def digest_of(self, arrays: list[np.ndarray]) -> bytes:
+        return self.sketch.digest(*map(in_memory_order, arrays))
+
+
+def _encode_together(
+    request: Request, sketch: Sketch, tolerance: float
+) -> tuple[np.ndarray, Encoded | None, bytes]:
+    """Several arrays as one, its key, and a digest of how each was scaled.
+
+    They are scaled to like sizes, or a bright one would hide the changes of a dim one. Powers of
+    four seldom change, and lose no bits.
+    """
+    floats = [as_floats(in_memory_order(x)) for x in request.arrays]
+    norms = [sketch.of(x)[1] for x in floats]
+    powers = [2 * (math.frexp(norm)[1] // 2) for norm in norms]
+    x = np.concatenate([np.ldexp(x, -power) for x, power in zip(floats, powers, strict=True)])
+    sizes = [math.ldexp(norm, -power) for norm, power in zip(norms, powers, strict=True)]
+    scale = min((size for size in sizes if 0 < size < math.inf), default=0.0)
+    if request.scale is not None:
+        scale = min(math.ldexp(request.scale, -max(powers)), scale)
+    encoded = sketch.encode(x, tolerance, scale)
+    if encoded and encoded.exact:
+        encoded = sketch.exact(fingerprint(*request.arrays))
+    return x, encoded, digest(powers, [norm == 0 for norm in norms])

@@ -1,0 +1,106 @@
+"""What a client remembers of the calls at each location of an operator."""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from nearhit.cache.local.entry import Entry
+from nearhit.cache.local.metadata import Metadata
+from nearhit.cache.policy.budget import ProbeSchedule
+from nearhit.cache.policy.gates import Fit
+from nearhit.cache.policy.solver_path import LineSearchWatch, SolverPath
+from nearhit.cache.solve.drifting import Drifting
+from nearhit.cache.solve.inputs import Input
+
+# Calls without a location may interleave several sequences of inputs.
+UNPLACED_HISTORY = 32
+_SAME_SEQUENCE = 0.3  # the farthest that an input may be from the last, as a share of its norm
+
+
+class Offer(NamedTuple):
+    """The entries near an input, and their best blend."""
+
+    entries: list[Entry]
+    described: list[Metadata]
+    fit: Fit
+    identical: bool
+
+
+@dataclass(slots=True)
+class Answer:
+    """How the last call was answered, so that one which repeats it gets the same bits."""
+
+    round: int
+    scope: bytes
+    key: bytes
+    radius: float
+    offer: Offer
+    repeats: int = 0
+
+
+@dataclass(slots=True, eq=False)
+class InputSequence:
+    """Inputs of one scope that follow one another closely."""
+
+    scope: bytes
+    path: SolverPath = field(default_factory=SolverPath)
+    round: int = -1  # of its last input
+    unseen: int = 0  # its location's count of bypassed calls, at that time
+
+
+@dataclass(slots=True, eq=False)
+class Location:
+    """What this client has seen at one location, with one set of further arguments."""
+
+    unplaced: bool  # nothing but the input tells its calls apart
+    function: Callable[..., Any] | None = None  # the first that was wrapped and called here
+    schedule: ProbeSchedule = field(default_factory=ProbeSchedule)
+    streak: int = 0  # calls that have used the cache since the last that did not
+    bypassed: int = 0
+    iteration: int = -1  # of its last call
+    round: int = -1  # of the last that used the cache
+    seconds: tuple[float, ...] = ()  # of its last two computations
+
+    entries: deque[Entry] = field(default_factory=deque)  # its latest results, oldest first
+    answer: Answer | None = None
+    drifting: Drifting | None = None
+    reach: float = 0.0  # the distance from an entry at which the gates last closed
+    note: int | None = None  # the id under which its history was last passed on
+
+    sequences: list[InputSequence] = field(default_factory=list)  # the latest last
+    search: LineSearchWatch = field(default_factory=LineSearchWatch)
+    squared_step: float = 0.0  # the last that was seen
+    contrast: float | None = None  # a recent input's `share_of_cap`
+    symmetric: bool = True  # as far as its results have shown
+    bears_lag: bool = False  # whether its last call had the gates for FISTA
+
+    @property
+    def corrects_energy(self) -> bool:
+        """Whether blends must suit a line search, as they must until a declaration is believed."""
+        return self.symmetric and not self.bears_lag
+
+    def repeats_a_miss(self, x: Input, now: int) -> bool:
+        """Whether the last call was in round `now`, had this key, and left no result behind."""
+        if self.answer or not self.sequences or (last := self.sequences[-1]).round != now:
+            return False
+        key = last.path.last
+        return last.scope == x.scope and key is not None and np.array_equal(key, x.encoded.key)
+
+    def sequence_of(self, x: Input) -> InputSequence:
+        """The sequence that an input continues, or a new one."""
+        if not self.unplaced and self.sequences and self.sequences[-1].scope == x.scope:
+            return self.sequences[-1]
+        reach, nearest = _SAME_SEQUENCE * x.encoded.norm, None
+        for each in self.sequences:
+            if each.scope == x.scope and each.path.last is not None:
+                distance = float(np.linalg.norm(x.encoded.key - each.path.last))
+                if distance <= reach:
+                    nearest, reach = each, distance
+        if nearest:
+            self.sequences.remove(nearest)
+        self.sequences.append(nearest or InputSequence(x.scope))
+        del self.sequences[: -UNPLACED_HISTORY if self.unplaced else -1]
+        return self.sequences[-1]

@@ -1,0 +1,143 @@
+"""Finds the entries that could answer a call in a solve, and reads their blend."""
+
+import math
+from itertools import compress
+
+import numpy as np
+
+from nearhit.cache import values
+from nearhit.cache.keys.key import ROUNDING, distance
+from nearhit.cache.local.entry import Entry
+from nearhit.cache.local.index import within
+from nearhit.cache.local.metadata import Metadata, read_metadata
+from nearhit.cache.native._key import product
+from nearhit.cache.operator_entries import OperatorEntries
+from nearhit.cache.policy import energy
+from nearhit.cache.policy.each import Each
+from nearhit.cache.policy.gates import CAUTIOUS, fit_blends
+from nearhit.cache.policy.reuse import AUDIT_SHARE
+from nearhit.cache.solve.inputs import Input
+from nearhit.cache.solve.locations import Answer, Location, Offer
+from nearhit.cache.store import Reach
+
+_BLENDABLE = frozenset(np.dtype(code).str for code in "fdFD")
+_MOST_REPEATS = round(1 / AUDIT_SHARE)  # of an answer, before the policy is asked again
+# The fits of no entry, and of one whose input is the same.
+_NO_FIT = fit_blends(np.zeros((2, 2)), 0.0, linear=False)
+EXACT_FIT = fit_blends(np.ones((2, 2)), 0.0, linear=False)
+NO_OFFER = Offer([], [], _NO_FIT, False)
+
+
+def are_alike(x: np.ndarray, y: np.ndarray) -> bool:
+    """Whether a symmetric operator could make `y` from `x`."""
+    return (x.size, x.dtype.kind) == (y.size, y.dtype.kind) and y.dtype.str in _BLENDABLE
+
+
+class Offers:
+    """Makes and reads the offers for one operator."""
+
+    def __init__(self, entries: OperatorEntries) -> None:
+        self._entries, self._store, declared = entries, entries.context.store, entries.declared
+        self._per_location = declared.per_location
+        self._blends = declared.linear and declared.checked
+        self.depth = max(declared.gates.depth, CAUTIOUS.depth) if self._blends else 1
+        """The most entries in an offer."""
+
+    def repeated(self, place: Location, x: Input, now: int) -> Offer | None:
+        """How the last call was answered, if it was in round `now` and had the same input.
+
+        Such a call is no step of the solver's, and the solver expects the same answer.
+        """
+        answer, encoded = place.answer, x.encoded
+        if answer is None or answer.round != now or answer.repeats >= _MOST_REPEATS:
+            return None
+        if (answer.scope, answer.radius, answer.key) != (
+            x.scope,
+            encoded.radius,
+            encoded.key.tobytes(),
+        ):
+            return None
+        if answer.offer.identical and not _is_input_of(x, answer.offer.described[0]):
+            return None
+        answer.repeats += 1
+        return answer.offer
+
+    def remember(self, place: Location, x: Input, offer: Offer, now: int) -> None:
+        place.answer = Answer(now, x.scope, x.encoded.key.tobytes(), x.encoded.radius, offer)
+
+    def find(
+        self, place: Location, x: Input, deadline: float, reach: Reach, enough: float
+    ) -> Offer:
+        """Other clients are asked too, unless one of the location's entries is near `enough`."""
+        store, usage, (key, norm, radius, exact) = self._store, self._entries.usage, x.encoded
+        if self._per_location and place.round < 0 and not place.entries:
+            # Its results will replace any that were put before the solve began.
+            place.entries += store.find(
+                x.scope, key, math.inf, self.depth, deadline, usage, "local"
+            )
+        own, handed = list[Entry](), list[Entry]()
+        for entry in place.entries:
+            if entry.scope == x.scope and (entry.stored or not store.owns(entry)):
+                (own if store.owns(entry) else handed).append(entry)
+        if handed:
+            own += store.reachable(handed, deadline, usage)
+        entries = within(own, key, radius, self.depth) if own else []
+        if not self._per_location or not (entries or place.streak):
+            entries = store.find(x.scope, key, radius, self.depth, deadline, usage, reach)
+        elif reach != "local" and usage.searches.balance > 0:
+            nearest = distance(key, entries[0].key_bytes) if entries else math.inf
+            if nearest > max(enough, ROUNDING * norm) or not entries:
+                nearer = min(radius, 0.99 * nearest)
+                found = store.find(x.scope, key, nearer, self.depth, deadline, usage, reach)
+                entries = [*found, *entries][: self.depth]
+        if not entries:
+            return Offer([], [], _NO_FIT._replace(norm=_length(key)), False)
+        described, key_bytes = [read_metadata(entry.metadata) for entry in entries], key.tobytes()
+        for entry, metadata in zip(entries, described, strict=True):
+            if exact or (entry.key_bytes == key_bytes and _is_input_of(x, metadata)):
+                return Offer([entry], [metadata], EXACT_FIT._replace(norm=_length(key)), True)
+        blendable = (
+            self._blends
+            and described[0].dtype in _BLENDABLE
+            and len({(each.dtype, each.shape, each.form) for each in described}) == 1
+        )
+        keys = [key_bytes, *[entry.key_bytes for entry in entries]]
+        gram = np.array([[product(one, other) for other in keys] for one in keys])
+        return Offer(entries, described, fit_blends(gram, radius, blendable), False)
+
+    def read(
+        self, place: Location, x: Input, offer: Offer, deadline: float, copy: bool
+    ) -> np.ndarray | None:
+        """The offer's result as it is stored, verified as it is copied or blended."""
+        used = offer.fit.used.tolist()
+        entries, described = list(compress(offer.entries, used)), offer.described[0]
+        weights = list(compress(offer.fit.weights.tolist(), used))
+        products = [(each.input_digest, each.products) for each in compress(offer.described, used)]
+        corrected = (
+            place.corrects_energy and not offer.identical and any(each for _, each in products)
+        )
+        if corrected:
+            given = values.arranged(x.request.arrays, described.form)
+            if not math.isfinite(blend_energy := energy.blend_energy(products, weights)):
+                return None
+        elif weights == [1.0]:
+            return self._entries.read(entries[0], deadline, copy)
+        out = described.empty()
+        if not self._store.blend(entries, weights, out, deadline, self._entries.usage):
+            return None
+        if corrected:
+            if not are_alike(given, out):
+                return None
+            alone = len(x.request.arrays) == 1
+            norm = x.encoded.norm if alone else _length(given)
+            energy.correct(out, given, norm, blend_energy)
+        return out
+
+
+def _is_input_of(x: Input, metadata: Metadata) -> bool:
+    """For an entry whose key equals the input's."""
+    return x.encoded.exact or metadata.input_digest == x.digest()
+
+
+def _length(x: np.ndarray) -> Each:
+    return math.sqrt(energy.product(x, x))

@@ -1,0 +1,110 @@
+"""`Operator.wrap`: a gated lookup before a user's function, and a put after it."""
+
+import functools
+import time
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from nearhit.cache import values
+from nearhit.cache.operator_entries import Declaration, is_past
+from nearhit.cache.solve.driver import Driver, Hit, Miss
+from nearhit.cache.solve.inputs import Request
+from nearhit.cache.solve.locations import Location
+from nearhit.cache.wrap.calls import Call, Function
+
+_FLOATS = tuple(map(np.dtype, "fdFD"))
+
+
+class Wrapper:
+    """Wraps the functions of one operator."""
+
+    def __init__(self, declared: Declaration, driver: Driver) -> None:
+        self._declared, self._driver = declared, driver
+        self._everywhere: Callable[..., Any] | None = None  # unless it differs by location
+
+    def wrap(self, function: Callable[..., Any], copy: bool) -> Callable[..., Any]:
+        described, admission = Function(function, self._declared.name), self._driver.admission
+        alone, placed = described.takes_input_alone, described.takes_location_alone
+        driver, admit, clock, plain = self._driver, admission.admit, time.perf_counter, np.ndarray
+
+        @functools.wraps(function, updated=())
+        def reusing(*args: Any, **kwargs: Any) -> Any:
+            entered = time.monotonic()
+            # Most calls give an array and a location alone. They run with cold processor caches,
+            # where each function costs microseconds, so only a miss sorts their arguments.
+            call, overwritten = None, []
+            if (
+                len(args) == 1
+                and type(x := args[0]) is plain
+                and x.dtype in _FLOATS
+                and not x.dtype.metadata
+                and len(kwargs) == ("location" in kwargs)
+                and (alone or (placed and kwargs))
+                and type(location := kwargs.get("location")).__hash__ is not None
+            ):
+                if (place := admit((location,), location is None)) is None:
+                    began = clock()
+                    returned = [function(x) if alone else function(x, **kwargs)]
+                    admission.bypassed_seconds += clock() - began
+                    if type(returned[0]) is not plain or returned[0].dtype not in _FLOATS:
+                        values.check_result(returned[0], described.result_label)
+                    return values.private(returned)
+                request, copying = Request([x], location), copy
+            else:
+                call = Call(described, args, kwargs)
+                place, request = admit(call.site, call.unplaced), call.request
+                copying = copy and call.out is None  # what goes on to `out` is not copied twice
+            own = place and (place.function is function or self._is_own(function, place))
+            outcome = driver.ask(entered, place, request, copying) if place and own else None
+            if not isinstance(outcome, Hit):
+                return self._compute(call or Call(described, args, kwargs), outcome)
+            if call:
+                overwritten = call.endangered()
+                result = call.deliver(outcome.stored, outcome.form)
+            else:
+                result = values.rebuilt(outcome.stored, outcome.form)
+            driver.count(outcome)
+            if is_past(outcome.due):
+                for array, before in overwritten:
+                    np.copyto(array, before)
+                driver.withdraw(outcome)
+                return self._compute(call or Call(described, args, kwargs), None)
+            return result
+
+        del reusing.__wrapped__  # its signature is not the function's
+        return reusing
+
+    def _compute(self, call: Call, miss: Miss | None) -> Any:
+        began = time.perf_counter()
+        returned = call.compute()
+        seconds = time.perf_counter() - began
+        if miss:
+            self._tell(miss, call, returned[0], seconds)
+        else:
+            call.result(returned[0])  # refuses the same results as when the cache is in use
+            self._driver.admission.bypassed_seconds += seconds
+        return call.private(returned)
+
+    def _tell(self, miss: Miss, call: Call, returned: Any, seconds: float) -> None:
+        def input_changed() -> bool:
+            return miss.x.has_digest and miss.x.digest_of(call.request.arrays) != miss.x.digest()
+
+        result = call.result(returned)
+        if result is None or call.wrote_to_arguments(result[0], input_changed):
+            self._driver.warn("it has effects beyond its result, so it is not cached")
+            result = None
+        self._driver.tell(miss, result, seconds)
+
+    def _is_own(self, function: Callable[..., Any], place: Location) -> bool:
+        """Whether the entries at the call's location are those of its function."""
+        self._everywhere = self._everywhere or function
+        if place.function is None:
+            place.function = function if self._declared.per_location else self._everywhere
+        if place.function == function:
+            return True
+        self._driver.warn("a second function is called under this name, and will never be cached")
+        with self._driver.admission.lock:
+            self._driver.admission.counts.bypassed += 1
+        return False
