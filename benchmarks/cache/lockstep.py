@@ -40,6 +40,7 @@ def parser(description: str, clients: int = 64, nodes: int = 8) -> argparse.Argu
     add("--cluster", help="use this running cluster, a folder or an etcd URL")
     add("--rank", type=int, help="be only this client; start one on each machine")
     add("--run", default=str(os.getpid()), help="with --rank: a new name, the same for all")
+    add("--port", type=int, default=9700, help="with --rank: this and the next are listened on")
     add("--group", type=int, default=32, help="with --rank: clients that meet on one machine")
     add("--stagger", type=float, default=0.03, help="seconds between ranks, to spare the registry")
     add("--stragglers", type=float, default=meetings.PATIENCE, help="seconds to wait for the last")
@@ -100,6 +101,7 @@ def run(
     _members(cluster)
     home = cluster.local_member()
     host = home.agent[0] if home and options.rank is not None else "127.0.0.1"
+    port = 0 if options.rank is None else options.port
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["numpy", "nearhit.cache.client"])
     with ExitStack() as stack:
@@ -108,11 +110,11 @@ def run(
         if len(group) < options.clients:
             if group.start == 0:
                 hosts = range(0, options.clients, options.group)
-                top = meetings.hosting(cluster, options.run, (host, 0), hosts, 2 * patience)
+                top = meetings.hosting(cluster, options.run, (host, port + 1), hosts, 2 * patience)
                 stack.enter_context(top)
             above = meetings.Seat(cluster, options.run, group.start)
         name = f"{options.run}-{group.start}"
-        stack.enter_context(meetings.hosting(cluster, name, (host, 0), group, patience, above))
+        stack.enter_context(meetings.hosting(cluster, name, (host, port), group, patience, above))
         futures = [pool.submit(_start, client, options, cluster.spec, rank) for rank in ranks]
         for future in as_completed(futures):
             future.result()  # raising closes the server, which ends the other clients
