@@ -377,7 +377,7 @@ class EntryStore:
             entry.sums = checksums
         own_entries.shelve(entries)
         if self._remote is not None and usage.publish:
-            self._remote.add(entries, usage)
+            self._remote.add(entries)
 
 
 def _home(cluster: Cluster, node: str | None) -> Member | None:

@@ -124,8 +124,6 @@ class StoreUsage:
     """Seconds that a result takes to compute, or 0 if that is not known."""
     searches: LossBudget = field(default_factory=lambda: LossBudget(0, 2 * DEADLINE, _SEARCH_SHARE))
     """For the time that its lookups wait for other nodes."""
-    prompt: bool = False
-    """Whether its entries are published as they are put, for as long as `searches` allows."""
     adopts: bool = True
     """Whether a payload that came over the network is kept."""
     publish: bool = True

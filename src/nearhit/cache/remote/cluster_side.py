@@ -126,7 +126,7 @@ class Remote:
         self._missed, self._missed_at, self._active = lookups.scopes, started, True
         return found
 
-    def add(self, entries: Sequence[Entry], usage: StoreUsage) -> None:
+    def add(self, entries: Sequence[Entry]) -> None:
         """Make new entries known, to this node and to the index."""
         if entries[0].scope in self._missed:
             now = time.monotonic()
@@ -135,10 +135,6 @@ class Remote:
             self.publisher.budget.record(self._worth(entry.cost))
         self._active = True
         self.tenancy.add(entries)
-        if usage.prompt and usage.searches.balance > 0:
-            began, wait = time.monotonic(), _wait_for(usage.recompute, DEADLINE)
-            entries = [entry for entry in entries if not self.publisher.post(entry, wait.bears)]
-            usage.searches.record(spent=time.monotonic() - began)
         self.publisher.add(entries)
         if not self._stirred.is_set():
             self._stirred.set()

@@ -7,7 +7,7 @@ import threading
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 
 import msgspec
 
@@ -17,7 +17,7 @@ from nearhit.cache.policy.budget import LossBudget
 from nearhit.cache.remote.background import can_afford, charged, in_background, until_beat
 from nearhit.cache.remote.shard_ring import Ring, ShardRing
 from nearhit.cache.remote.transport import protocol
-from nearhit.cache.remote.transport.peers import Call, Peer, exchange, post
+from nearhit.cache.remote.transport.peers import Call, Peer, exchange
 from nearhit.cache.remote.transport.protocol import INLINE
 
 _BATCH = 128
@@ -56,21 +56,6 @@ class Publisher:
     def add(self, entries: Sequence[Entry]) -> None:
         self._added.extend(entries)
         self._start()
-
-    def post(self, entry: Entry, is_near: Callable[[Peer], bool]) -> bool:
-        """Send it now, with the entry that it has replaced, unless its shard is too far.
-
-        Nothing waits for the answer, so it may be lost.
-        """
-        ring = self._placement.ring
-        if not ring.peers or not is_near(shard := ring.owners([entry.bucket])[0]):
-            return False
-        removed = []
-        with suppress(IndexError):
-            if self._removed[-1].bucket == entry.bucket:
-                removed.append(((last := self._removed.pop()).table, last.id))
-        post(Call(shard, protocol.Publish(self._job, [self._sealed(entry)], removed)))
-        return True
 
     def remove(self, entry: Entry) -> None:
         self._removed.append(entry)

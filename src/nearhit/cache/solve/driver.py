@@ -40,7 +40,6 @@ _CAPS, _STRAIGHT = 2.0, 0.05
 _ALWAYS_STORED = 64 << 10  # bytes
 # A result is dear to store if it is so large, and was computed at over so many bytes a second.
 _LARGE, _DEAR = 1 << 20, 5e8
-_SHARED_GAIN = 0.1  # of what hits save, that may then go on finding other clients' results
 _CHEAP = 3e7  # bytes a second, below which storing takes about 1% of the time
 
 
@@ -145,9 +144,6 @@ class Driver:
             self._entries.count_hits([hit.used])
             started, hit.since, hit.worth = hit.since, time.perf_counter(), worth
             self.admission.record(place, worth, hit.since - started, worth)
-            if self._sees_repeats:  # so other clients' chunks are likely to repeat its inputs too
-                self._usage.prompt = not self._handover.active
-                self._usage.searches.record(saved=_SHARED_GAIN * worth)
 
     def withdraw(self, hit: Hit) -> None:
         """Undo a late hit. The policy still counts it as reused, which errs safely."""
@@ -291,8 +287,7 @@ class Driver:
             if admission.told:
                 handover.take(place, x, iteration, now, deadline)
             searching = self._context.store.in_cluster and not handover.active
-            enough = place.reach * admission.bearable_load if self._usage.prompt else math.inf
-            offer = offers.find(place, x, deadline, "paying" if searching else "local", enough)
+            offer = offers.find(place, x, deadline, "paying" if searching else "local")
             with self._lock:
                 miss, place.answer = self._decide(place, x, offer), None
             reuse = miss.decision and miss.decision.reuse
@@ -355,8 +350,6 @@ class Driver:
             again,
             place.search.seen,
         )
-        if offer.entries and not offer.identical:
-            place.reach = offer.fit.distance / (decision.load or 1.0)
         if decision.reuse and not offer.identical and decision.load > admission.bearable_load:
             decision, path.reused = decision._replace(reuse=False), False
         if drifting and offer.entries and not decision.reuse:  # so this miss can audit those hits

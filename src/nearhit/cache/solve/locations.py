@@ -67,7 +67,6 @@ class Location:
     entries: deque[Entry] = field(default_factory=deque)  # its latest results, oldest first
     answer: Answer | None = None
     drifting: Drifting | None = None
-    reach: float = 0.0  # the distance from an entry at which the gates last closed
     note: int | None = None  # the id under which its history was last passed on
 
     sequences: list[InputSequence] = field(default_factory=list)  # the latest last

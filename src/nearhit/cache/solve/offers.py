@@ -6,7 +6,6 @@ from itertools import compress
 import numpy as np
 
 from nearhit.cache import values
-from nearhit.cache.keys.key import ROUNDING, distance
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.index import within
 from nearhit.cache.local.metadata import Metadata, read_metadata
@@ -65,11 +64,9 @@ class Offers:
     def remember(self, place: Location, x: Input, offer: Offer, now: int) -> None:
         place.answer = Answer(now, x.scope, x.encoded.key.tobytes(), x.encoded.radius, offer)
 
-    def find(
-        self, place: Location, x: Input, deadline: float, reach: Reach, enough: float
-    ) -> Offer:
-        """Other clients are asked too, unless one of the location's entries is near `enough`."""
-        store, usage, (key, norm, radius, exact) = self._store, self._entries.usage, x.encoded
+    def find(self, place: Location, x: Input, deadline: float, reach: Reach) -> Offer:
+        """Among the location's own entries if any is near, and otherwise as far as `reach`."""
+        store, usage, (key, _, radius, exact) = self._store, self._entries.usage, x.encoded
         if self._per_location and place.round < 0 and not place.entries:
             # Its results will replace any that were put before the solve began.
             place.entries += store.find(
@@ -82,14 +79,9 @@ class Offers:
         if handed:
             own += store.reachable(handed, deadline, usage)
         entries = within(own, key, radius, self.depth) if own else []
-        if not self._per_location or not (entries or place.streak):
+        asking = not place.streak or (reach != "local" and usage.searches.balance > 0)
+        if not self._per_location or (asking and not entries):
             entries = store.find(x.scope, key, radius, self.depth, deadline, usage, reach)
-        elif reach != "local" and usage.searches.balance > 0:
-            nearest = distance(key, entries[0].key_bytes) if entries else math.inf
-            if nearest > max(enough, ROUNDING * norm) or not entries:
-                nearer = min(radius, 0.99 * nearest)
-                found = store.find(x.scope, key, nearer, self.depth, deadline, usage, reach)
-                entries = [*found, *entries][: self.depth]
         if not entries:
             return Offer([], [], _NO_FIT._replace(norm=_length(key)), False)
         described, key_bytes = [read_metadata(entry.metadata) for entry in entries], key.tobytes()
