@@ -1,5 +1,6 @@
 """Scans with the faults of real ones must prepare to the clean scan's attenuation, or stop."""
 
+import re
 import shutil
 
 import h5py
@@ -210,7 +211,58 @@ def test_a_monitor_is_followed_only_if_the_frames_agree(tmp_path):
     beam = 1 - 0.1 * (np.arange(COUNT) % 25) / 25
     monitor = 200 * np.r_[np.zeros(6), np.ones(6), beam]
     assert_mended(write_keyed(tmp_path / "s.nx", scan_with(beam), control__data=monitor))
-    assert mends_of(write_keyed(tmp_path / "s.nx", scan_with(), control__data=monitor)) == Mends()
+    steady = write_keyed(tmp_path / "s.nx", scan_with(), control__data=monitor)
+    assert mends_of(steady) == Mends(notes=(IGNORED,))
+
+
+TIME = np.linspace(0, 1, COUNT)
+DIP = 1 - 0.1 * np.sin(np.pi * TIME)
+IGNORED = "ignored the beam monitor, which the projections contradict"
+
+
+def write_monitored(path, beam, reading, flats_before=6):
+    readings = np.r_[np.ones(6 + flats_before), reading + 0 * TIME, np.ones(6 - flats_before)]
+    return write_keyed(path, scan_with(beam + 0 * TIME), flats_before, control__data=readings)
+
+
+@pytest.mark.parametrize("flats_before", [6, 3, 0])
+@pytest.mark.parametrize(
+    "beam, reading",
+    [
+        (1.0, 0.85),
+        (1.0, 0.98),
+        (1.0, DIP),
+        (1.0, 1 + 0.05 * np.sin(4 * np.pi * TIME)),
+        (DIP, 0.8 * DIP),
+    ],
+)
+def test_air_overrules_a_monitor(tmp_path, beam, reading, flats_before):
+    assert_mended(write_monitored(tmp_path / "s.nx", beam, reading, flats_before), tolerance=0.005)
+
+
+@pytest.mark.parametrize("share", [0.5, 1.5])
+def test_air_mends_a_monitor_that_shows_part_of_a_decay(tmp_path, share):
+    assert_mended(write_monitored(tmp_path / "s.nx", 1 - 0.2 * TIME, 1 - 0.2 * share * TIME))
+
+
+@pytest.mark.parametrize("beam, gain", [(1.0, 1.02), (1.0, 1.15), (DIP, 1.2)])
+def test_a_rise_of_the_monitor_that_air_lacks_is_asked_about(tmp_path, beam, gain):
+    path = write_monitored(tmp_path / "s.nx", beam, gain * beam)
+    with pytest.raises(NearhitError, match="monitor") as error:
+        mends_of(path)
+    ratios = re.findall(r"--bright-ratio ([0-9.]+)", str(error.value))
+    for ratio, wanted in zip(ratios, (beam, gain * beam), strict=True):
+        found = mends_of(path, bright_ratio=float(ratio)).beam or 1.0
+        np.testing.assert_allclose(found + 0 * TIME, wanted + 0 * TIME, atol=0.005)
+
+
+@pytest.mark.parametrize("beam, sheet", [(0.85, 1), (1.15, 1), (0.7, 0.6), (1.2, 0.7), (1.1, 0.95)])
+def test_a_true_step_of_the_monitor_is_followed(tmp_path, beam, sheet):
+    readings = np.r_[np.ones(12), np.full(COUNT, beam)]
+    mends = mends_of(
+        write_keyed(tmp_path / "s.nx", scan_with(beam * sheet), control__data=readings)
+    )
+    np.testing.assert_allclose(mends.beam, np.full(COUNT, beam), atol=0.002)
 
 
 @pytest.mark.parametrize("monitor", [None, "rate", "integral"])

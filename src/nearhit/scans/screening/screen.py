@@ -15,7 +15,7 @@ from nearhit.scans.prepare.fixed_pattern import light_in_darks
 from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.prepare.references import darks_for
 from nearhit.scans.scan import Scan
-from nearhit.scans.screening import beam, lost_frames, seams, undeclared_beam
+from nearhit.scans.screening import beam, lost_frames, monitor, seams, undeclared_beam
 from nearhit.scans.screening.levels import Patches, cheap_band
 from nearhit.scans.screening.pixels import look_at_pixels
 
@@ -150,12 +150,7 @@ class _Screening:
         declared = self._beam = exposed
         self._doubtful = list(self._lost())
         if scan.projections.monitor is not None:
-            monitored = beam.declared_beam(scan.projections, flats, monitor=True)
-            change = np.ptp(np.r_[monitored[0] / exposed, 1])
-            misfits = self._misfit(monitored[0]), self._misfit(exposed)
-            if change > beam.LEAST_CHANGE and (misfits[0] < 2 * misfits[1]).any():
-                declared, on_flats = monitored
-                self._note_beam("followed the beam monitor", declared / exposed)
+            declared, on_flats = self._follow_monitor(flats, levels, on_flats)
         if np.abs(exposed - 1).max() > beam.LEAST_CHANGE:
             self._note_beam("allowed for unequal exposure times", exposed)
 
@@ -182,13 +177,54 @@ class _Screening:
         self._beam = declared / on_flats[kept].mean()
         before = not mixed or flats.indices[kept[0]] < everything.indices[-1]
         if (verdict.drift == 1).all():
-            if declared is exposed:
-                self._follow_projections((0, -1)[: 2 - mixed] if before else (-1,))
+            self._follow_projections((0, -1)[: 2 - mixed] if before else (-1,))
         elif shown and shown.any_shape and misfit(verdict.drift)[0] > _OFF_THE_LINE:
             end = 0 if not mixed or flats.indices[kept[0]] < everything.indices[0] else -1
             self._allow(shown.action, verdict.drift[end] * np.exp(shown.added[end] - shown.added))
         else:
             self._allow("interpolated between flats from different times", verdict.drift)
+
+    def _follow_monitor(
+        self, flats: Frames, levels: np.ndarray, on_flats: np.ndarray
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """The beam on the projections and the flats, which so far allows only for exposures."""
+        scan, exposed = self._scan, self._beam
+        monitored, flats_monitored = beam.declared_beam(scan.projections, flats, monitor=True)
+        if np.ptp(np.r_[monitored / exposed, 1]) <= beam.LEAST_CHANGE:
+            return exposed, on_flats
+        seen = np.flatnonzero(self._seen)[self._sound()]
+        taken_at, levels = scan.projections.indices[seen], levels / on_flats[:, None]
+        near = monitor.flats_beside(levels, flats.indices, taken_at[0])
+        passed = (self._levels[seen] - self._dark) / exposed[seen, None]
+        attenuation = -np.log(passed / np.median(levels[near], axis=0))
+        verdict, step = monitor.judge(
+            attenuation[:, np.isfinite(attenuation).all(axis=0) & np.isfinite(self._open)],
+            np.log((monitored / exposed)[seen] / np.median((flats_monitored / on_flats)[near])),
+            np.abs(taken_at - flats.indices[near[0]]),
+        )
+        if (
+            verdict == "false course"
+            or (self._misfit(monitored) >= 2 * self._misfit(exposed)).all()
+        ):
+            self._notes.append("ignored the beam monitor, which the projections contradict")
+            return exposed, on_flats
+        unsettled = scan.source.bright_ratio is None
+        if verdict == "doubtful step" and unsettled and self._checks:
+            raise NearhitError(
+                f"the beam monitor of {scan.source.path} reads {step - 1:.1%} more for the "
+                "projections than for the flats, but their clearest part is no brighter than the "
+                f"flats. Pass --bright-ratio {step / monitored.mean():.4g} if that part is air, or "
+                f"--bright-ratio {1 / monitored.mean():.4g} if the sample covers the detector"
+            )
+        if verdict == "false step" and unsettled:
+            monitored = monitored / step
+            self._notes.append(
+                f"ignored the beam monitor's fall of {1 - step:.1%} from the flats to the "
+                "projections, which would make them brighter than the beam"
+            )
+        if np.ptp(np.r_[monitored / exposed, 1]) > beam.LEAST_CHANGE:
+            self._note_beam("followed the beam monitor", monitored / exposed)
+        return monitored, flats_monitored
 
     def _sound(self) -> np.ndarray:
         """Which of the seen projections are not lost. All, if none is."""
