@@ -6,9 +6,11 @@ Each of `layered_scans` goes through `nearhit.reconstruct` with default settings
 are answered as a user would: the axis with the true one, and the thickness both with the true one
 and with `all`. Any other stop is a fault.
 
-A part's share is how much of its true contrast the volume has, by least squares on all parts. It
-counts as erased if that is under half of its share with the true slab and axis and no checks,
-unless noise and TV leave under a fifth of it there too. The exit status is 1 after any fault.
+A part's share is how much of its true contrast the volume has, by least squares on all parts. It is
+held against its share with the true slab and axis and no checks. The whole depth blurs a thin layer
+at a face to about half of that, so a part counts as erased under a fifth. Parts that noise and TV
+hide in the true slab too don't count: there the share must be 0.2, and 5 standard errors. The exit
+status is 1 after any fault.
 """
 
 import os
@@ -25,20 +27,25 @@ import nearhit
 from benchmarks import layered_scans
 
 QUESTIONS = {"rotation_axis": "doesn't show where its rotation", "slices": "show its thickness"}
-KEPT, VISIBLE = 0.5, 0.2
+KEPT, VISIBLE, SURE = 0.2, 0.2, 5
+_TILE = 8  # pixels, beyond which a volume's errors are taken as independent
 
 
 def shares(scan: layered_scans.LayeredScan, path: str) -> np.ndarray:
-    """Of each part but the plain one, in the sample's slices and where all views see it."""
+    """Those of each part but the plain one, where all views see it, and their standard errors."""
     with h5py.File(path) as file:
         volume = file["exchange/data"][...]
     nz, n = scan.shapes.shape[1], volume.shape[1]
     volume = volume[len(volume) // 2 - nz // 2 :][:nz]
-    radius = np.hypot(*np.ogrid[-n // 2 : n // 2, -n // 2 : n // 2])
-    seen = radius < 0.3 * min(n, scan.data.shape[2])
-    table = np.array([volume, *scan.parts(n, nz)])[:, :, seen]
-    table = (table - table.mean(axis=2, keepdims=True)).reshape(len(table), -1)
-    return np.linalg.lstsq(table[1:].T, table[0])[0][1:]
+    y, x = np.mgrid[:n, :n]
+    seen = np.hypot(y - n // 2, x - n // 2) < 0.3 * min(n, scan.data.shape[2])
+    table = np.array([volume, *scan.parts(n, nz)], float)[:, :, seen]
+    volume, *parts = (table - table.mean(axis=2, keepdims=True)).reshape(len(table), -1)
+    solver = np.linalg.pinv(np.transpose(parts), 1e-6)
+    found = solver @ volume
+    tiles = np.tile((y // _TILE * n + x // _TILE)[seen], nz)
+    pulls = [np.bincount(tiles, row * (volume - found @ parts)) for row in solver]
+    return np.array([found, np.linalg.norm(pulls, axis=1)])[:, 1:]
 
 
 def run(seed: int) -> tuple[list[str], list[str], list[float]]:
@@ -63,11 +70,10 @@ def run(seed: int) -> tuple[list[str], list[str], list[float]]:
                 if found or not asked or asked[0] in answers:
                     return list(answers), [f"stopped: {error}"], []
                 answers[asked[0]] = truth[asked[0]]
-        best = solve(**truth, rotation_axis_roll=0, no_checks=True)
-    ratios = np.array(found)[:, best > VISIBLE] / best[best > VISIBLE]
-    faults = [f"erased: {np.round(found, 2).tolist()} of {best.round(2)}"] * bool(
-        (ratios < KEPT).any()
-    )
+        best, error = solve(**truth, rotation_axis_roll=0, no_checks=True)
+    visible = best > np.maximum(VISIBLE, SURE * error)
+    ratios = np.array(found)[:, 0, visible] / best[visible]
+    faults = [f"erased: {ratios.round(2).tolist()} of the best"] * bool((ratios < KEPT).any())
     faults += ["asked for the thickness of a sample that fits"] * (
         "slices" in answers and "wide" not in scan.kinds
     )
@@ -96,6 +102,7 @@ def main(seeds: range) -> int:
     print(f"{len(seeds)} scans: {counts['faults']} with a fault; {dict(counts)}")
     least, median = np.quantile(ratios, [0, 0.5])
     print(f"{len(ratios)} parts kept a median {median:.2f} of their best, and at least {least:.2f}")
+    print(f"{np.sum(np.less(ratios, 0.5))} kept under half")
     return int(counts["faults"] > 0)
 
 

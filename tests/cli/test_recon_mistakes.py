@@ -108,6 +108,6 @@ def test_a_job_that_finished_unseen_does_not_claim_a_later_volume(scan, tmp_path
         nearhit.reconstruct(scan, slices=8, progress=leave, **job)
     registry = Cluster.open(standing).registry
     wait_for(lambda: all(r.status == "done" for r in list_jobs(registry).values()), "its end")
-    for slices in (4, 8):
+    for slices in (12, 8):
         nearhit.reconstruct(scan, slices=slices, overwrite=True, **job)
         assert len(read(out)) == slices

@@ -8,6 +8,7 @@ from scipy.ndimage import gaussian_filter
 from benchmarks import layered_scans, varied_scans
 from benchmarks.geometry_checks import verdict
 from nearhit.lamino.checks.examine import Given
+from nearhit.lamino.checks.sampling import Sampling
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.projector import Kind, shapes
 from nearhit.scans.opening import open_files
@@ -96,7 +97,7 @@ def test_a_roll_is_found_and_a_wrong_one_stops(roll):
         (1, -TURN, Given(25, 50.3), "--lamino-angle -25"),
         (1, TURN, Given(65, 50.3), "--lamino-angle 25"),
         (1, TURN, Given(25, 48), "--rotation-axis 50.2"),
-        (1, TURN, Given(25, slab=(12, 0)), "--slices 20"),
+        (1, TURN, Given(25, slab=(12, 0)), "(--slices 2"),
         (1, np.radians(TURN), Given(25), "--angle-units radians"),
         (1, np.degrees(TURN), Given(25), "--angle-units degrees"),
         (-1, TURN, Given(25), "--allow-negative"),
@@ -215,3 +216,16 @@ def test_measured_scans_go_on(outside_data, name, axis):
     assert verdict(frames, degrees, Given(0)).axis == (axis and pytest.approx(axis, abs=0.5))
     for given in (axis - 1, axis + 1) if axis else (12, 13, 14):
         assert verdict(frames, degrees, Given(0, given)).finding is None
+
+
+def test_the_small_copy_keeps_places_and_white_noise_and_makes_no_moire():
+    sampling, columns = Sampling(np.radians(TURN), 600, 900), np.arange(900, dtype="f4")
+
+    def shrunk(frame):
+        return sampling.shrink(np.broadcast_to(frame, (600, 900))).reshape(sampling.shape)[:, 5:-5]
+
+    places = sampling.unbinned(np.arange(sampling.shape[1]))[5:-5]
+    np.testing.assert_allclose(shrunk(np.cos(0.3 * columns))[0], np.cos(0.3 * places), atol=0.02)
+    assert shrunk(np.cos(columns)).std() < 0.02
+    noise = shrunk(np.random.default_rng(0).standard_normal((600, 900), "f4")) * sampling.factor
+    assert (noise.std(), np.diff(noise).var()) == pytest.approx((1, 2), rel=0.05)

@@ -79,3 +79,12 @@ def test_a_scan_is_examined_within_the_memory_allowed(size, count, tilt):
     finally:
         tracemalloc.stop()
     assert peak < MemoryNeeds.of(geometry, 1, 1, 1, False).examining
+
+
+@pytest.mark.parametrize("pitch, tilt", [(14, 34), (18, 33), (9.5, 28)])
+def test_a_wide_lattice_at_a_face_is_not_seen_beyond_it_in_a_binned_copy(pitch, tilt):
+    sites = np.stack(np.meshgrid(*[np.arange(-400, 400, pitch)] * 2, 20 - pitch / 3), -1)
+    table = shapes(Kind.ELLIPSOID, sites.reshape(-1, 3), pitch / 3.2, 0.1)
+    frames = seen(table, TURN, tilt, 220, 400, 190.4)
+    assert verdict(frames, TURN, Given(tilt, 190.4, slab=(42, 0))).finding is None
+    assert verdict(frames, TURN, Given(tilt, 190.4, slab=(12, 0))).finding.cause == "slab"

@@ -47,11 +47,13 @@ def _try(source: ScanSource, options: TrialOptions, out: str) -> None:
     from rich.console import Console
     from rich.progress import Progress
 
+    from nearhit.cli.stuck import ending_if_stuck
     from nearhit.trials.folder import SHEET, folder_beside
     from nearhit.trials.search import run_trials
 
     console = Console(stderr=True)
-    with Progress(console=console, transient=True, disable=not sys.stderr.isatty()) as bar:
+    shown = Progress(console=console, transient=True, disable=not sys.stderr.isatty())
+    with ending_if_stuck(str), shown as bar:
         task = bar.add_task("Backprojecting", total=1)
         folder = folder_beside(os.path.expanduser(out), options)
         result = run_trials(source, options, folder, lambda done: bar.update(task, completed=done))

@@ -6,13 +6,14 @@ from nearhit.lamino.checks.agreement import Fit
 from nearhit.lamino.checks.examiner import Compare
 
 _SOME, _REAL = 4.0, 6.0  # strength: more than noise gives to one geometry, and to any of hundreds
-_CLEAR, _TEXTURED = 6.5, 12.0  # clarity: more than a plain outline gives, and than a few edges do
-_HIGH = 0.25  # agreement: a lattice is never clear, but reaches this
+_CLEAR, _TEXTURED = 6.5, 14.0  # clarity: more than a plain outline gives, and than a few edges do
+_MEASURED = 0.2  # noise
+_FAIR, _HIGH = 0.15, 0.25  # agreement. A lattice is never clear, and its false peaks are fair
 _UNBEATABLE, _UNBEATABLE_UNTILTED = 0.6, 0.75  # agreement
 _BROAD, _VAGUE = 0.75, 5.5  # the steepness and the clarity that broad shapes stay under
 _BIAS = 1.5  # over the copy's width: the agreement that its edges may add
 _JAGGED = 0.01  # of the misfit: what comparing other frequencies may change
-_SURE = 30.0  # variances by which a nearby geometry must fit better
+_SURE = 20.0  # variances by which a nearby geometry must fit better
 _CENTRAL = 0.2  # of the width
 
 
@@ -34,6 +35,11 @@ class Attempt(NamedTuple):
         return self.fit.agreement / self.fit.chance
 
     @property
+    def is_measured(self) -> bool:
+        """Whether the views share enough under this geometry to speak for or against it."""
+        return self.fit.noise < _MEASURED
+
+    @property
     def is_above_noise(self) -> bool:
         return self.strength > _SOME
 
@@ -41,6 +47,11 @@ class Attempt(NamedTuple):
     def is_real(self) -> bool:
         """Whether the views agree more than they could by chance, under any of the geometries."""
         return self.strength > _REAL and (self.clarity > _CLEAR or self.fit.agreement > _HIGH)
+
+    @property
+    def is_plausible(self) -> bool:
+        """Whether the views agree well enough to rely on this geometry, if it is the user's."""
+        return self.is_real or (self.strength > _REAL and self.fit.agreement > _FAIR)
 
     @property
     def is_textured(self) -> bool:
@@ -59,14 +70,16 @@ class Attempt(NamedTuple):
 
     def outdoes(self, other: "Attempt", caution: float = 1.0) -> bool:
         """Whether this fits far better than `other` would, with `caution` times its agreement."""
-        rival = other.fit.agreement if other.is_above_noise else 0.0
+        rival = other.fit.agreement if other.is_measured else 0.0
         caution *= 1 if self.fit.shows_axis else 1.5  # a lattice's many peaks differ by chance
-        return self.is_real and self.fit.beats(caution * rival)
+        is_higher = self.fit.agreement > other.fit.agreement
+        return self.is_real and is_higher and self.fit.beats(caution * rival)
 
     def improves_on(self, other: "Attempt", width: int) -> bool:
         """Whether this surely fits better than a geometry nearby, in a copy of this width."""
         agreement = self.fit.agreement
-        gain, variance = agreement - other.fit.agreement, self.fit.noise**2 * (1 - agreement**2)
+        gain = agreement - other.fit.agreement
+        variance = self.fit.noise * self.fit.chance * (1 - agreement**2)
         least = _BIAS / width + _JAGGED * (1 - agreement)
         return gain > least and 2 * gain * agreement > _SURE * variance
 

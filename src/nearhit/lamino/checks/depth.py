@@ -22,11 +22,13 @@ from nearhit.lamino.native.fft import fast_length
 
 _HIGHEST = 1.7  # radians a pixel across the sample
 _FADE = 0.4  # radians at each end of an arc
-_DIRECTIONS = 6  # in which a layer's blur is worked out
+_SPREAD = 8  # cycles
+_DIRECTIONS = 8  # in which a layer's blur is worked out
 _BLURRED = 0.1  # of a layer's energy: depths that get more are too near it to judge
 _CAUTION = 1.5  # on the blur that is left at the others
 _OUTSIDE = 0.06  # of the energy of the slab's strongest depth. True slabs have stayed under 0.02
 _SURE = 5.0  # standard deviations
+_PER_MEDIAN = 3.0  # the standard deviation of a product of noises, over its median size
 _FEWEST_RINGS = 3
 
 
@@ -41,13 +43,11 @@ class Energy(NamedTuple):
     rings: np.ndarray
 
     def rows_with_structure(self) -> np.ndarray:
-        variance, nearby = (
-            sliding_window_view(np.pad(each, 3), 7).max(axis=1)
-            for each in (self.variance, self.outside)
-        )
-        least = np.maximum(_OUTSIDE * self.inside, _SURE * np.sqrt(variance))
+        nearby = sliding_window_view(np.pad(self.outside, 3), 7).max(axis=1)
+        inside = np.maximum(self.inside, self.inside.max() / 2)
+        least = np.maximum(_OUTSIDE * inside, _SURE * np.sqrt(self.variance))
         found = (self.outside > least) & (self.rings >= _FEWEST_RINGS)
-        return np.flatnonzero(found & (self.outside > nearby / 2) if found.any() else found)
+        return np.flatnonzero(found & (self.outside > nearby / 3) if found.any() else found)
 
 
 class Focus:
@@ -86,30 +86,46 @@ class Focus:
     def _ring(self, cycles: float, held: np.ndarray) -> np.ndarray | float:
         radius = 2 * np.pi * cycles / self._moving.width
         few = self._samples(radius, _DIRECTIONS)
-        blur = np.sum(abs(self._by_depth(few, few.weight)) ** 2, axis=0)
-        blur = blur[np.subtract.outer(self._rows, self._rows[held])] / (blur[0] + 1e-30)
-        judged = blur.max(axis=1) < _BLURRED
-        if not judged.any():
+        halves = few.frequency.real < 0, few.frequency.real >= 0  # of the turn
+        # Their ghosts add up in some directions, so take it that they do.
+        blurs = np.add(*(abs(self._by_depth(few, few.weight * half)) for half in halves)) ** 2
+        blurs /= blurs[:, :1] + 1e-30
+        apart = np.subtract.outer(self._rows, self._rows[held])
+        if (blurs.min(axis=0)[apart].max(axis=1) > _BLURRED).all():
             return 0.0
-        every = self._samples(radius, round(np.pi * cycles))
+        every = self._samples(radius, _DIRECTIONS * math.ceil(np.pi * cycles / _DIRECTIONS))
         values = self._read(self._moving, every.view, every)
-        alone = np.bincount(every.direction, abs(values) ** 2)
-        energy = np.sum(abs(self._by_depth(every, values)[:, self._rows]) ** 2, axis=0)
-        energy, variance = energy - alone.sum(), 2 * (alone @ alone)
-        power = _mean_power(values, every.weight)
+        alone = np.bincount(every.direction, abs(values) ** 2, every.directions)
+        squares = abs(self._by_depth(every, values)[:, self._rows]) ** 2
+        energy, variance = squares.sum(axis=0) - alone.sum(), 2 * (alone @ alone)
+        # Over an arc the blur depends on the direction, and wiring has only two.
+        shares = squares[:, held].reshape(_DIRECTIONS, -1).sum(axis=1) + 1e-30
+        blur = (shares @ blurs / shares.sum())[apart]
         if self._still:
             # A round rim stands still, as the detector's flaws do. But only the rim is the same in
             # the two halves of a turn that measure each frequency.
             still = self._read(self._still, 0, few)
-            power += _mean_power(still, few.weight)
-            left = few.frequency.real < 0
-            one, other = (self._by_depth(few, still * half) for half in (left, ~left))
-            both = 4 * len(alone) * np.mean(one * other.conj(), axis=0)[self._rows]
-            energy, variance = energy + both.real, variance + both.imag**2
-        weight = judged * max(1 - self._moving.noise / power, 0.02) / power
+            one, other = (self._by_depth(few, still * half) for half in halves)
+            both = 4 * every.directions * np.mean(one * other.conj(), axis=0)[self._rows]
+            energy += both.real
+            variance += (_PER_MEDIAN * np.median(abs(both.imag))) ** 2
+        judged = blur.max(axis=1) < _BLURRED
+        weight = judged * self._weight(cycles)
         left_there = _CAUTION * (blur * energy[held]).max(axis=1, initial=0)
         outside, inside = weight * (energy - left_there), weight * energy[held].max()
         return np.array([outside, weight**2 * variance, inside, judged])
+
+    def _weight(self, cycles: float) -> float:
+        """Evens out the rings that stand above the noise.
+
+        The window spreads a lattice's peak over the rings nearby, at false depths, so those count
+        no more than the peak's own ring.
+        """
+        near = np.arange(max(cycles - _SPREAD, cycles * 0.8), cycles + _SPREAD, 0.5)
+        frequencies = (2 * np.pi * near / self._moving.width).astype(np.complex64)
+        spectra = filter(None, [self._moving, self._still])
+        power = float(np.max(sum(each.power_at(frequencies) for each in spectra)))
+        return max(1 - self._moving.noise / power, 0.02) / power
 
     def _samples(self, radius: float, directions: int) -> "_Samples":
         lateral = np.float32(radius) * unit(np.pi * (np.arange(directions) + 0.5) / directions)
@@ -141,10 +157,6 @@ class _Samples(NamedTuple):
     frequency: np.ndarray
     weight: np.ndarray
     directions: int
-
-
-def _mean_power(values: np.ndarray, weights: np.ndarray) -> float:
-    return float(np.vdot(values, values).real / (weights @ weights + 1e-30)) + 1e-30
 
 
 def _shares(angles: np.ndarray) -> np.ndarray:

@@ -23,8 +23,8 @@ from nearhit.lamino.checks.search import Ask, Search
 _SAME = 0.1  # pixels by which a found axis or roll may move things and still be the default one
 _NEAR = 2.0  # columns of the copy between two estimates of one axis
 _SLIGHT = 8.0  # degrees; rods that the detector cuts agree best under a slight tilt, or none
-_SHORT = math.radians(150)  # an arc
-_MEASURED = 0.1  # the noise of an agreement
+_SHORT = math.radians(150)  # an arc, whose views are alike under any geometry
+_CAUTION = 3.0
 _DEPTH_PARTS = 8
 
 
@@ -70,7 +70,7 @@ class _Examination:
         assumed = sampling.binned(sampling.width / 2 if given.axis is None else given.axis)
         stated = Compare(given.tilt, given.roll or 0.0, assumed)
         views, rival = self._best(stated)
-        if not views.is_real or self._compares_ends(views):
+        if not views.is_plausible or self._compares_ends(views):
             self._look("degrees", "order")
         witness = views
         if not rival and (self._is_clipped or not views.is_unbeatable):
@@ -89,26 +89,24 @@ class _Examination:
         ]
         finding = next(filter(None, findings), None)
         # Without the whole shadow, only views that agree can say at which depth something lies.
-        shows_depth = not self._is_cut or (views.is_real and not self._is_clipped)
+        shows_depth = not self._is_cut or (views.is_plausible and not self._is_clipped)
         if not finding and axis is not None and given.tilt and given.slab and shows_depth:
             finding = self._structure_outside(given.slab, axis, roll)
         return Verdict(axis, roll, finding)
 
     def _best(self, stated: Compare) -> tuple[Attempt, Finding | None]:
         cut: Sign = "cut" if stated.tilt else "cut sides"  # untilted, no ray leaves its row
-        self._look(cut, "edges", "negative")
+        self._look(cut, "edges", "rods", "negative")
         [own], (best, rival) = self._search.tried([stated]), self._search.best(stated)
         self._is_cut = bool(self._seen[cut])
-        self._is_clipped = self._is_cut and (bool(self._seen["edges"]) or best.is_broad)
+        is_plain = best.is_broad or (self._seen["edges"] and not best.is_textured)
+        self._is_clipped = self._is_cut and bool(is_plain or self._seen["rods"])
         if best.task.rival is not None and not self._is_clipped:
             return best, rival
-        if self._is_short:  # its views are alike under any geometry, and some compare none of them
-            is_sure = own.fit.noise < _MEASURED and best.outdoes(own, 3)
-        elif self._is_clipped:
-            is_sure = best.outdoes(own, 1 if best.is_textured else 3)
-        else:
+        if not (self._is_short or self._is_clipped):
             return best, rival
-        return (best, rival) if is_sure and abs(best.task.tilt) > _SLIGHT else (own, None)
+        overwhelms = own.is_measured and best.outdoes(own, _CAUTION)
+        return (best, rival) if overwhelms and abs(best.task.tilt) > _SLIGHT else (own, None)
 
     def _look(self, *signs: Sign) -> None:
         self._seen |= zip(signs, self._ask([Look(sign) for sign in signs]), strict=True)
@@ -132,11 +130,12 @@ class _Examination:
         given, found, sampling = self._given.roll, best.task.roll, self._sampling
         [assumed] = self._search.tried([replace(best.task, roll=given or 0.0)])
         moved = abs(math.radians(found - assumed.task.roll)) * sampling.width / 2
-        is_better = best.improves_on(assumed, sampling.shape[1])
-        is_better &= best.is_real or best.task.mean_view
+        width = sampling.shape[1]
+        is_better = best.improves_on(assumed, width) and (best.is_real or best.task.mean_view)
         if given is None:
             return round(found, 3) if is_better and moved > 2 * _SAME else 0.0, None
-        if is_better and moved > sampling.close:
+        # To overrule the user, it takes the gain that a far smaller copy would need.
+        if is_better and moved > sampling.close and best.improves_on(assumed, width // 3):
             return given, Finding("roll", found, best.misfits_against(assumed))
         return given, None
 
@@ -144,7 +143,7 @@ class _Examination:
         sampling, given, fit = self._sampling, self._given.axis, best.fit
         misfits = 1 - best.about_assumed, 1 - fit.agreement
         if not (shown := self._shown_axis(best)):
-            is_weak = self._is_clipped or self._compares_ends(best)
+            is_weak = self._is_clipped or not best.task.tilt  # then a lattice shows in few views
             if given is not None and not is_weak and best.rules_out_its_axis(sampling.shape[1]):
                 return given, Finding("axis", sampling.unbinned(fit.axis), misfits)
             return given, _no_axis(sampling, self._given)

@@ -22,7 +22,7 @@ from nearhit.lamino.checks.agreement import (
     stripes,
 )
 from nearhit.lamino.checks.depth import Focus
-from nearhit.lamino.checks.levels import is_negative, shows_only_edges
+from nearhit.lamino.checks.levels import is_negative, shows_only_edges, shows_only_rods
 from nearhit.lamino.checks.sampling import Sampling, is_arc
 from nearhit.lamino.checks.spectra import Spectra
 from nearhit.lamino.solver.survey import SURVEY_FRAMES, survey
@@ -30,7 +30,9 @@ from nearhit.parallel import parallel_map
 
 PAIRS = 24_000
 
-Sign = Literal["overlap", "balance", "negative", "degrees", "order", "cut", "cut sides", "edges"]
+Sign = Literal[
+    "overlap", "balance", "negative", "degrees", "order", "cut", "cut sides", "edges", "rods"
+]
 
 
 class Compare(msgspec.Struct, frozen=True, tag=True):
@@ -131,6 +133,8 @@ class Examiner:
                 return [1.0] * bool(self._cut_at & {"left", "right"})
             case "edges":
                 return [1.0] * shows_only_edges(views)
+            case "rods":
+                return [1.0] * shows_only_rods(views)
             case "degrees":
                 return [1.0] * order.runs_smoother_in_degrees(views, sampling)
             case "order":

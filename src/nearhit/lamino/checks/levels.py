@@ -8,6 +8,7 @@ _BLOCKS = 16  # across a view; phase fringes cancel within one
 _NEGATIVE_SHARE = 0.25
 _UPRIGHT = 0.08  # of the change across the views: rods change less than this down them
 _REPEATING = 2.0  # the power of the changes between pixels, over that of the pixels
+_SOME_VIEWS = 24
 _PATCHES = 6  # across a view
 _TEXTURED = 0.6  # 0 if each patch changes in one direction only, and 1 if in all alike
 
@@ -39,24 +40,26 @@ def is_negative(views: np.ndarray) -> bool:
     return energy(-means) > _NEGATIVE_SHARE * energy(abs(means)) > doubt**2 * len(views)
 
 
-def shows_only_edges(views: np.ndarray) -> bool:
-    """Whether what moves is long edges or rods, and no texture.
+def shows_only_rods(views: np.ndarray) -> bool:
+    """Whether what moves is the same in every row, as it is under any tilt."""
+    _, across, down = _slopes(views)
+    return bool(down.size and down.var(axis=2).mean() < _UPRIGHT * np.mean(across**2))
 
-    Such a feature looks the same all along. So where the detector cuts it, views agree about where
-    the cut is as well as about where the feature is.
-    """
-    moving = views[:: max(len(views) // 24, 1)] - views.mean(axis=0)
-    moving = block_means(moving, views.shape[2] // 2)[0]
-    if moving.shape[1] < 3:
+
+def shows_only_edges(views: np.ndarray) -> bool:
+    """Whether what moves is long edges between broad shapes, and no texture."""
+    moving, across, down = _slopes(views)
+    # A lattice that lines up also makes parallel lines, but with no broad change across them.
+    if not down.size or np.mean(across**2) > _REPEATING * moving.var(axis=2).mean():
         return False
+    products = across * across, down * down, across * down
+    xx, yy, xy = (block_means(each, _PATCHES)[0].astype(float) for each in products)
+    return bool(4 * np.sum(xx * yy - xy**2) < _TEXTURED * np.sum((xx + yy) ** 2))
+
+
+def _slopes(views: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """What moves in some of the views, binned by two, and its changes across and down them."""
+    moving = views[:: max(len(views) // _SOME_VIEWS, 1)] - views.mean(axis=0)
+    moving = block_means(moving, views.shape[2] // 2)[0]
     across = np.diff(moving[:, 1:] + moving[:, :-1], axis=2)
-    down = np.diff(moving[..., 1:] + moving[..., :-1], axis=1)
-    xx, yy, xy = (
-        block_means(a * b, _PATCHES)[0].astype(float)
-        for a, b in ((across, across), (down, down), (across, down))
-    )
-    if down.var(axis=2).mean() < _UPRIGHT * xx.mean():
-        return True
-    # A lattice that lines up also makes parallel lines, but many, with no broad change across them.
-    is_broad = xx.mean() < _REPEATING * moving.var(axis=2).mean()
-    return bool(is_broad and 4 * np.sum(xx * yy - xy**2) < _TEXTURED * np.sum((xx + yy) ** 2))
+    return moving, across, np.diff(moving[..., 1:] + moving[..., :-1], axis=1)

@@ -1,6 +1,7 @@
 """The small binned copy of a scan on which its geometry is examined."""
 
 import math
+from functools import cache
 
 import numpy as np
 
@@ -8,6 +9,7 @@ _PIXELS = 32_768  # in a view
 _VALUES = 3_000_000  # in the copy
 _FEWEST_VIEWS, _MOST_VIEWS = 8, 256
 _FEWEST_COLUMNS, _FEWEST_ROWS = 16, 8
+_REACH, _ROLL_OFF = 4, 0.35  # of the filter: pixels of the copy, and of their highest frequency
 _CLOSE, _CLOSE_SHARE = (0.6, 2.0), 1 / 400  # pixels, and of the width
 
 
@@ -34,9 +36,10 @@ class Sampling:
 
     def shrink(self, frame: np.ndarray) -> np.ndarray:
         """One `[row, col]` frame as a row of the copy. Thread-safe."""
-        (rows, cols), f = self.shape, self.factor
-        bands = frame[: rows * f, : cols * f].reshape(rows, f, -1).sum(axis=1, dtype=np.float32)
-        return bands.reshape(-1, f) @ np.full(f, 1 / f**2, np.float32)
+        if self.factor > 1:
+            weights = _low_pass(self.factor)
+            frame = _fewer_rows(_fewer_rows(frame, weights).T, weights).T
+        return frame.astype(np.float32).reshape(-1)
 
     def binned(self, position: float) -> float:
         """Where a row or a column of the detector lies in the copy."""
@@ -44,6 +47,27 @@ class Sampling:
 
     def unbinned(self, position: float) -> float:
         return (position + 0.5) * self.factor - 0.5
+
+
+@cache
+def _low_pass(factor: int) -> np.ndarray:
+    """`[block, pixel]` weights of the blocks of `factor` pixels around one of the copy.
+
+    Plain means would turn a fine lattice into a moiré, which no geometry explains. This filter, a
+    root raised cosine, keeps such frequencies out and still leaves the noise white.
+    """
+    place = (np.arange((2 * _REACH + 1) * factor) + 0.5) / factor - _REACH - 0.5
+    k = (np.arange(64) + 0.5) / 64 * (1 + _ROLL_OFF) * np.pi
+    gain = np.cos(np.pi / 4 * np.maximum(k / np.pi - 1 + _ROLL_OFF, 0) / _ROLL_OFF)
+    weights = np.cos(np.outer(place, k)) @ gain
+    return (weights / weights.sum()).astype(np.float32).reshape(-1, factor)
+
+
+def _fewer_rows(frame: np.ndarray, weights: np.ndarray) -> np.ndarray:
+    count, factor = len(frame) // weights.shape[1], weights.shape[1]
+    shares = weights @ frame[: count * factor].reshape(count, factor, -1)
+    blocks = np.add.outer(np.arange(count), np.arange(-_REACH, _REACH + 1)).clip(0, count - 1)
+    return np.sum(shares[blocks, np.arange(len(weights))], axis=1)
 
 
 def around_the_arc(angles: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

@@ -11,7 +11,7 @@ from nearhit.lamino.checks.attempt import Attempt
 from nearhit.lamino.checks.examiner import Compare, Task
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.order import rival_angles
-from nearhit.lamino.checks.sampling import Sampling
+from nearhit.lamino.checks.sampling import Sampling, is_arc
 
 Ask = Callable[[list[Task]], list[list[float]]]
 """Has the tasks done, in any order and anywhere, and gives their results in order."""
@@ -53,10 +53,10 @@ class Search:
                 far = self._mirrored(far)  # a perfect lattice is its own mirror image
             if far.task.rival is None and far.task.tilt * stated.tilt > 0:
                 near = far if far.improves_on(near, width) else near
-            elif self._replaces(far, near):
+            elif self._replaces(far, _highest([own, near])):
                 return far, self._finding(far, own)
         [rolled] = self.tried([replace(near.task, tilt=stated.tilt)])
-        kept = max(own, rolled, key=lambda each: each.fit.agreement)
+        kept = _highest([own, rolled])
         moved = np.ptp(np.sin(np.radians([near.task.tilt, stated.tilt]))) * self._sampling.width / 2
         is_clear = near.is_real and near.fit.shows_axis
         is_better = near.improves_on(kept, width) if is_clear else near.outdoes(kept)
@@ -87,8 +87,10 @@ class Search:
         return attempt.outdoes(self._mirrored(attempt))
 
     def _other_angles(self, task: Compare) -> list[Compare]:
-        rivals = range(0 if task.mean_view else len(self._rivals))
-        return [replace(task, rival=rival) for rival in rivals]
+        # An untilted arc compares only its ends, which an interlaced order hardly moves.
+        ends = not task.tilt and is_arc(self._sampling.angles)
+        rivals = (at for at, (cause, _) in enumerate(self._rivals) if cause != "order" or not ends)
+        return [] if task.mean_view else [replace(task, rival=rival) for rival in rivals]
 
     def _far_off(self, own: Attempt) -> tuple[Attempt, Attempt]:
         """The best roll under the given tilt, and the best of other tilts and other angles."""
@@ -120,6 +122,7 @@ class Search:
         if task.tilt and not task.mean_view:
             cos = math.cos(math.radians(task.tilt))
             steps["tilt"] = min(steps["roll"] / cos, abs(task.tilt) / 8)
+        sign = np.sign(task.tilt)
         least = min(abs(task.tilt), _LEAST_TILT) / 1.3  # nearer to 0, any views agree
 
         def moved(by: dict[str, float]) -> Compare:
@@ -128,8 +131,8 @@ class Search:
         for _ in range(_MOST_STEPS):
             ways = [{name: way * size} for name, size in steps.items() for way in (-stride, stride)]
             here, *around = self.tried([task, *map(moved, ways)])
-            allowed = (each for each in around if each.task.tilt * np.sign(task.tilt) >= least)
-            best = max(here, *allowed, key=lambda each: each.fit.agreement)
+            allowed = (each for each in around if least <= each.task.tilt * sign <= _MOST_TILT)
+            best = _highest([here, *allowed])
             if best is here and stride == 1:
                 break
             task, stride = best.task, stride // 2 if best is here else min(2 * stride, 4)
@@ -145,6 +148,10 @@ class Search:
     def _step(self, attempt: Attempt) -> float:
         """The degrees that part the compared phases by about half a radian."""
         return math.degrees(2 / (max(attempt.fit.steepness, 0.5) * max(self._sampling.shape)))
+
+
+def _highest(attempts: list[Attempt]) -> Attempt:
+    return max(attempts, key=lambda attempt: attempt.fit.agreement)
 
 
 def _strongest(attempts: list[Attempt]) -> Attempt:

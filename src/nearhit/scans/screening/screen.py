@@ -4,6 +4,7 @@ For a job, screening sees some rows of every projection, in the fingerprint's pa
 Where frames are dear to read, it reads a few, and then more around each one that may be bad.
 """
 
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import numpy as np
@@ -42,7 +43,9 @@ def screen(scan: Scan, checks: bool = True, fingerprint: bool = True) -> Scan:
     """
     if scan.layout.format == "recipe":
         return scan
-    with np.errstate(all="ignore"):
+    with ThreadPoolExecutor(1) as beside, np.errstate(all="ignore"):
+        if scan.is_large:  # most scans need no mend, and then their mean flat and dark stand
+            beside.submit(scan.references)
         mends = _Screening(scan, checks).run(fingerprint)
     return scan if mends == Mends() else scan.mended(mends)
 
@@ -56,7 +59,7 @@ class _Screening:
         self._notes = list(scan.layout.notes)
         if any(flips := scan.layout.flips):
             ways = [way for way, flip in zip(("up-down", "left-right"), flips, strict=True) if flip]
-            self._notes.append(f"undid the {' and '.join(ways)} flip that the file declares")
+            self._notes.append(f"undid the {' and '.join(ways)} flip")
         stack = scan.projections.stack
         rows, columns = scan.projections.frame_shape
         self._small = len(scan.angles) * rows * columns * stack.dtype.itemsize <= SMALL_SCAN
