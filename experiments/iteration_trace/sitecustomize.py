@@ -43,7 +43,7 @@ def alternate(solver, done):
     from nearhit.recon.solve import solves
 
     without = os.environ.get("WITHOUT") if done // 3 % 2 else None
-    solves.MOST_LATE = 0 if without == "late answers" else 0.25
+    solves.MOST_LATE = 0 if without == "late answers" else 0.1
     for solve in solver.solves:
         solve._room = (without != "streaming") * solver._workspace.budget.streams
         leader = solve.fista._leader

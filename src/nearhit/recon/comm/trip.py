@@ -37,8 +37,8 @@ class Trip:
     """Layer `i` goes to `owners[i]`, which works on its layers in order.
 
     This node's piece of its result lands in `answers[i]`. Without a `target` layout, results take
-    the place of their sources. If `paced`, a thread sends one result at a time. An owner adds
-    to `lateness` how long after most nodes' rows each node's came.
+    the place of their sources. If `paced`, a thread sends one result at a time. Each node adds
+    to `lateness` how long after most others' a node's last rows came, and its last answer.
     """
 
     def __init__(
@@ -66,7 +66,9 @@ class Trip:
         # Each node starts with its own neighbour, so that they don't all send to one node first.
         self._order = sorted(mesh.peers, key=lambda peer: (peer - mesh.rank) % mesh.size)
         self._awaited_rows, self._unworked = source.shape[0], len(self.own)
-        self._lateness, self._came = lateness, np.full(mesh.size, np.nan)
+        self._lateness, self._owners = lateness, owners
+        self._rows_came, self._answers_came = np.full((2, mesh.size), np.nan)
+        self._awaited_answers = len(owners)
         self._changed = threading.Condition()
         self._error: BaseException | None = None
 
@@ -120,10 +122,10 @@ class Trip:
     def _count_rows(self, rank: int, count: int) -> None:
         with self._changed:
             self._awaited_rows -= count
-            self._came[rank] = time.monotonic()
+            self._rows_came[rank] = time.monotonic()
             if self._awaited_rows or not count or not self.own:
                 return
-        self._lateness += np.fmax(self._came - np.nanmedian(self._came), 0)
+        self._note_lateness(self._rows_came)
         for whole, layer in zip(self.sources, self.own, strict=True):
             self._pool.submit(self._answer, layer, whole)
 
@@ -151,4 +153,12 @@ class Trip:
         piece[...] = message.view(piece.dtype).reshape(piece.shape)
         with self._changed:
             self.arrived[layer] = True
+            self._answers_came[self._owners[layer]] = time.monotonic()
+            self._awaited_answers -= 1
+            if not self._awaited_answers:
+                self._note_lateness(self._answers_came)
             self._changed.notify_all()
+
+    def _note_lateness(self, came: np.ndarray) -> None:
+        times = np.sort(came[came > 0])
+        self._lateness += np.fmax(came - times[(len(times) - 1) // 2], 0)

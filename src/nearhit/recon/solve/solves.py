@@ -26,7 +26,7 @@ from nearhit.recon.solve.halos import Halos, halo_bits
 from nearhit.recon.solve.misses import Misses, NearMisses
 from nearhit.recon.solve.workspace import Workspace
 
-MOST_LATE = 0.25
+MOST_LATE = 0.1
 """The share of an iteration's answers without which a node may begin its step."""
 
 

@@ -10,12 +10,14 @@ import numpy as np
 
 _LEAST_NODES = 3
 _LEAST_ITERATIONS = 3
-_LEAST_SHARE = 0.2
+_LEAST_SHARE = 0.15
 """Of an iteration: a shorter delay is not held against a node."""
 _REGROUPING, _REGROUPING_SECONDS = 20, 2.0
 """What going on without a node costs: this many usual iterations, and these seconds."""
 _PATIENCE = 0.25
 """The share of that cost which a node must have caused. It doubles with each node left out."""
+_GRAVE = 4
+"""With this many times that share, one iteration fewer will do."""
 _MARGIN = 1.2
 _USUAL = 1.4
 """Times the quickest iteration."""
@@ -36,7 +38,7 @@ class Stragglers:
     def __init__(self, left_out: int) -> None:
         self._patience = _PATIENCE * 2**left_out
         self._suspect, self._delays = -1, list[float]()
-        self._quickest = np.inf
+        self._quickest, self._misses = np.inf, 1
 
     def judge(
         self, seconds: float, lateness: np.ndarray, stepping: np.ndarray, left: int
@@ -53,16 +55,20 @@ class Stragglers:
         # Its two neighbours wait for its halos, so they are no measure of the others.
         others = np.delete(lateness, [n for n in range(last - 1, last + 2) if 0 <= n < nodes])
         delay = float(lateness[last] - (others.max() if len(others) else lateness.min()))
-        if last != self._suspect or delay < _LEAST_SHARE * seconds:
-            self._suspect, self._delays = last, []
-        if delay < _LEAST_SHARE * seconds:
+        is_slow, self._misses = delay >= _LEAST_SHARE * seconds, self._misses + 1
+        if is_slow and last == self._suspect:
+            self._misses = 0
+        elif self._misses > 1:  # one iteration in which it doesn't stand out is borne
+            self._suspect, self._delays, self._misses = last, [], int(not is_slow)
+        if self._misses:
             return None
         # A slow node's answers are late too, which shows only beside the quicker iterations.
         usual = min(max(seconds - delay, 0.1 * seconds), _USUAL * self._quickest)
         self._delays.append(seconds - usual)
         lasting = min(self._delays[-_LEAST_ITERATIONS:])
         cost = _REGROUPING * usual + _REGROUPING_SECONDS
-        if len(self._delays) < _LEAST_ITERATIONS or sum(self._delays) < self._patience * cost:
+        count, caused = len(self._delays), sum(self._delays) / (self._patience * cost)
+        if count < _LEAST_ITERATIONS - (caused > _GRAVE) or caused < 1:
             return None
         if left * (lasting - usual / (nodes - 1)) < _MARGIN * cost:
             return None
