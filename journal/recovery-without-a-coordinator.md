@@ -1,5 +1,7 @@
 # Who restarts a job
 
+Turns, pulses and probes have since changed: see [a worker with 255 peers](many-peers.md).
+
 ## The problem
 
 A job must outlive its command and any one node, the leader included, and the registry offers only

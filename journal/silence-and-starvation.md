@@ -1,5 +1,7 @@
 # Silence: whose time counts, and who can vouch for a peer
 
+Turns, pulses and probes have since changed: see [a worker with 255 peers](many-peers.md).
+
 ## The problem
 
 A worker ended its epoch after 5 s of silence by the ordinary clock. That rolled back two kinds of
