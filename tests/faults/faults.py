@@ -7,6 +7,7 @@ import psutil
 
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.membership import roster
+from nearhit.recon.worker.save_schedule import LEAST_REDONE
 from tests.faults.disks import Disks
 from tests.faults.pacing import (
     TWO_SAVES,
@@ -335,6 +336,20 @@ def crash_at_the_end(rig, chance, step, role):
     firing = rig.sprung(trap)
     rig.kill(firing.node)
     rig.start_nodes(firing.node)
+
+
+def crash_while_writing(rig, chance):
+    """A job on many machines saves its last iteration while it writes, and repeats none."""
+    name = victim(rig, chance, "member")
+    trap = rig.trap("volume.rows_written", "stall", node=name)
+    rig.advance(ITERATIONS - rig.iteration())
+    rig.wait_until_idle()
+    time.sleep(LEAST_REDONE)
+    rig.release(1)
+    rig.sprung(trap)
+    rig.wait(lambda: rig.last_save().iteration == ITERATIONS, "a save of the last iteration")
+    rig.kill(name)
+    rig.start_nodes(name)
 
 
 def stop_at_the_end(rig, chance, step):
