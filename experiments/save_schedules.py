@@ -16,7 +16,7 @@ WHOLE = SET_UP + ITERATIONS * PACE + WRITING
 def scheduled(cost, redone):
     """The iterations at which the product's schedule starts saves."""
     save_schedule.MOST_REDONE = redone
-    schedule, started = save_schedule.Schedule(0, 64, -SET_UP), [1]
+    schedule, started = save_schedule.Schedule(0, 64, True, -SET_UP), [1]
     schedule.cost = cost
     for iteration in range(1, ITERATIONS):
         schedule.note_iteration(iteration * PACE)
@@ -33,11 +33,11 @@ def ratio(at, starts, cost):
     return 1 + (at - max(kept) + RESTART if kept else at) / WHOLE
 
 
-for cost in (3.5, 5, 8):
+for cost in (5, 8):
     plans = {"half way": [32]}
-    for redone in (0.33, 0.25, 0.2):
-        plans[f"redo {redone}"] = [*scheduled(cost, redone), ITERATIONS]
-    plans["redo 0.25, no last"] = scheduled(cost, 0.25)
+    for redone in (0.4, 0.25):
+        plans[f"redo {redone}"] = scheduled(cost, redone)
+        plans[f"redo {redone}, and last"] = [*scheduled(cost, redone), ITERATIONS]
     plans["back to back"] = list(range(1, ITERATIONS + 1, int(np.ceil(cost / PACE))))[1:]
     for name, starts in plans.items():
         ratios = [ratio(at, starts, cost) for at in np.linspace(0, WHOLE, 1000)]

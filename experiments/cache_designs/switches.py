@@ -1,6 +1,6 @@
 """Clients with one part of the gated driver switched off, to show what that part gains.
 
-    python -m benchmarks.cache.replay --ways none wrap wrap=experiments.cache_designs.switches:NAME
+python -m benchmarks.cache.replay --ways none wrap wrap=experiments.cache_designs.switches:NAME
 """
 
 from typing import Any

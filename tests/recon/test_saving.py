@@ -7,7 +7,7 @@ from nearhit.recon.worker.save_schedule import Schedule
 
 def saves(cost, pace, iterations=80, resumed=0, set_up=15, machines=16):
     """The iterations at which saves of the state start, if each takes `cost` seconds."""
-    schedule, started = Schedule(0, machines, resumed * pace - set_up), [resumed]
+    schedule, started = Schedule(0, machines, True, resumed * pace - set_up), [resumed]
     schedule.cost = cost
     for iteration in range(resumed + 1, iterations):
         schedule.note_iteration(iteration * pace)
@@ -24,10 +24,33 @@ def test_a_long_job_saves_for_a_twentieth_of_its_time_but_every_ten_minutes(cost
 
 @pytest.mark.parametrize("pace", [0.55, 1.0, 3.5])
 @pytest.mark.parametrize("cost", [1, 3, 5])
-def test_a_crash_never_costs_a_job_on_many_machines_over_a_quarter_of_its_time(cost, pace):
+def test_a_crash_never_costs_a_job_on_many_machines_over_two_fifths_of_its_time(cost, pace):
     started = [0, *saves(cost, pace), 80]
     longest = max(later - earlier for earlier, later in pairwise(started))
-    assert (longest - 1) * pace + cost <= (15 + 80 * pace) / 4
+    assert (longest - 1) * pace + cost <= 0.4 * (15 + 80 * pace)
+
+
+@pytest.mark.parametrize("set_up", [20, 30])
+@pytest.mark.parametrize("seconds", [55, 75])
+def test_a_large_job_of_80_iterations_saves_near_each_third(set_up, seconds):
+    assert saves(8, seconds / 80, set_up=set_up) == pytest.approx([27, 53], abs=1)
+
+
+@pytest.mark.parametrize(
+    ("machines", "cost", "pace", "gathers", "due"),
+    [
+        (16, 8, 0.7, True, False),
+        (64, 2, 0.3, True, False),
+        (64, 8, 0.7, True, True),
+        (64, 8, 0.7, False, False),
+    ],
+)
+def test_only_a_long_write_has_a_save_beside_it(machines, cost, pace, gathers, due):
+    schedule = Schedule(0, machines, gathers, -15.0)
+    schedule.cost = cost
+    for iteration in range(3):
+        schedule.note_iteration(iteration * pace)
+    assert schedule.is_due_at_the_end(80, gap=20.0) == due
 
 
 def test_saves_that_are_too_slow_for_that_still_leave_the_links_some_rest():
@@ -44,7 +67,7 @@ def test_no_save_starts_that_the_iterations_would_outrun():
 
 
 def test_going_back_costs_the_healthy_pace_and_without_a_save_the_set_up_too():
-    schedule = Schedule(0, 16, 0.0)
+    schedule = Schedule(0, 16, True, 0.0)
     for now in (15, 16, 17, 18, 22, 26, 30, 34, 38):
         schedule.note_iteration(now)
     assert (schedule.seconds_to_redo(9, 2), schedule.seconds_to_redo(9, None)) == (7, 24)

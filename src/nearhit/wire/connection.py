@@ -18,8 +18,8 @@ _MAX_SENDFILE = 1 << 30
 _SLICES = 8
 """A timeout is waited out in this many parts, so that a pause of this process uses up only one."""
 _ROUND_TRIP = struct.Struct("=148xI")  # the shortest so far, in microseconds
-_TRICKLE_RATE = 80e6
-"""Bytes a second that a connection can still carry once it trickles."""
+_TRICKLE_RATE = 320e6
+"""Bytes a second that the window allows at the shortest round trip. Under load it is a quarter."""
 _LEAST_WINDOW, _MOST_WINDOW = 128 << 10, 416 << 10  # Linux's usual limit on what may be asked for
 _CONNECT_ERRORS = {TimeoutError: WireTimeout, ConnectionRefusedError: NotListening}
 
@@ -93,7 +93,9 @@ class Connection:
     def trickle(self) -> None:
         """Keep so little on its way to another machine that others' messages don't queue behind it.
 
-        It still takes whatever the link has to spare. See journal/less-to-redo.md.
+        It still takes what the link has to spare. Where round trips exceed a millisecond or so
+        that would take a larger window than we may ask for, and nothing changes.
+        See journal/less-to-redo.md.
         """
         with suppress(OSError, struct.error):  # it is closed, or the kernel is older than 4.6
             info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ROUND_TRIP.size)

@@ -4,8 +4,12 @@ import math
 from collections import deque
 from statistics import median
 
-MOST_REDONE = 0.25
-"""Of a job's time, the most that losing one of several machines should have it do again."""
+MOST_REDONE = 0.4
+"""Of a job's time, the most that losing one of several machines should have it do again.
+
+Each save takes about 4% of a job of 80 iterations where the network uses the nodes' cores. This
+gives such a job two saves of its state, and 0.25 would give it five.
+"""
 MOST_REDONE_ON_ONE_MACHINE = 0.6
 """There only a process can fail and leave the job running, and saves share the solver's memory."""
 SHARE = 0.05
@@ -13,6 +17,8 @@ SHARE = 0.05
 LONGEST_GAP = 600.0
 LEAST_REDONE = 5.0
 """Seconds of work that aren't worth a further save."""
+_WRITING_A_MACHINE = 0.1
+"""One machine's rows of the volume take this share of a save's time on the link that all share."""
 _LEAST_COST = 0.1
 _LIKELY_RATE = 100e6
 """Bytes a second, until a save has been timed."""
@@ -25,9 +31,11 @@ class Schedule:
     time that this one has taken.
     """
 
-    def __init__(self, state_bytes: int, machines: int, now: float) -> None:
+    def __init__(self, state_bytes: int, machines: int, gathers_volume: bool, now: float) -> None:
         self.cost = state_bytes / _LIKELY_RATE
         """The seconds that the next save is expected to take."""
+        self.writing = _WRITING_A_MACHINE * machines * gathers_volume
+        """How many times as long as a save the writing of the volume is expected to take."""
         self._redone = MOST_REDONE if machines > 1 else MOST_REDONE_ON_ONE_MACHINE
         self._last, self._set_up = now, 0.0
         self._seconds: deque[float] = deque(maxlen=9)
@@ -45,6 +53,12 @@ class Schedule:
         """The work since the save of iteration `saved`, on a team without a slow node."""
         pace = self._best_pace if self._seconds else 0.0
         return (iteration - (saved or 0)) * pace + self._set_up * (saved is None)
+
+    def is_due_at_the_end(self, iterations: int, gap: float) -> bool:
+        """Whether writing will take so long that the last iteration is worth a save beside it."""
+        pace = median(self._seconds or [0.0])
+        long = self.writing * self.cost > self._redone * (self._set_up + iterations * pace)
+        return long and gap > LEAST_REDONE
 
     def is_due(self, iteration: int, iterations: int, gap: float, at_least_one: bool) -> bool:
         """The last save began `gap` seconds ago. `at_least_one` more is wanted, however short."""

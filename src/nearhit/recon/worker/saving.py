@@ -17,7 +17,7 @@ from nearhit.clock import awake
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
-from nearhit.recon.worker.save_schedule import LEAST_REDONE, Schedule
+from nearhit.recon.worker.save_schedule import Schedule
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.records import JobRecord, Manifest, Tile
@@ -30,8 +30,6 @@ LEAST = 2
 _RETRY_GAP = 2.0
 _SLOWEST_DISK = 20e6
 """Bytes a second. The solve stops waiting for a first save that runs slower than this."""
-_MANY_MACHINES = 4
-"""From so many on, gathering a volume takes longer than a save, and leaves most links idle."""
 _ONE_DISK = "only one node has a disk, so nothing counts as saved"
 _SAVED, _WHY, _BECAUSE = "saved", "why not saved", "not saved because"
 CONSTANT = "data"
@@ -76,11 +74,8 @@ class Saving:
         self._began = awake()
         self._patience = 10 + state_bytes / _SLOWEST_DISK
         machines = len({node.host for node in saver.team})
-        self._state_bytes, self._schedule = (
-            state_bytes,
-            Schedule(state_bytes, machines, self._began),
-        )
-        self._writes_long = gathers_volume and machines >= _MANY_MACHINES
+        self._state_bytes = state_bytes
+        self._schedule = Schedule(state_bytes, machines, gathers_volume, self._began)
         self._left_out = Team.of(saver.record).left_out
         self._regrouping: tuple[Member, str, float] | None = None
         saver.avoid(self._left_out)
@@ -148,7 +143,8 @@ class Saving:
             due = False
         elif last:
             due = len(self.saved) < LEAST and self.wait() and len(self.saved) < LEAST
-            due |= self._writes_long and awake() - self._began > LEAST_REDONE and self._is_idle()
+            gap = awake() - self._began
+            due |= self._schedule.is_due_at_the_end(iteration, gap) and self._is_idle()
         elif not self._is_idle() or (self._delay and awake() - self._began < _RETRY_GAP):
             due = False
         else:
