@@ -79,6 +79,6 @@ Probes a second at the busiest worker, in a simulated election that lasts 40 s:
 ## What still grows with N
 
 - Each agent and cache process reads the whole roster once, 290 bytes a member. Fetching it from a peer was
-  not built: every node would still hold it, it adds a way for membership to fail, and 255 nodes joined in 8 to 20 s on a few busy cores.
+  not built: every node would still hold it, it adds a way for membership to fail, and 255 nodes join in 5 s on 16 cores.
 - Every worker gets the whole team and the whole manifest from its parent. The leader holds what it gathers.
 - The leader takes a message from each node for the examination's small copy.
