@@ -10,11 +10,12 @@ import sys
 
 from benchmarks.reuse import families
 from nearhit.cache.policy import slow_drift
-from nearhit.cache.solve import driver
+from nearhit.cache.solve import judge
 
 if __name__ == "__main__":
     times = float(sys.argv.pop(1))
     slow_drift._WITHHELD *= times
     slow_drift._UNEVEN *= times
-    driver._STRAIGHT *= times
+    judge._STRAIGHT *= times
+    slow_drift._FEWEST = 8
     families.main()

@@ -1,6 +1,8 @@
 """Clients with one part of the gated driver switched off, to show what that part gains.
 
-python -m benchmarks.cache.replay --ways none wrap wrap=experiments.cache_designs.switches:NAME
+    python -m benchmarks.cache.replay --ways none wrap wrap=experiments.cache_designs.switches:NAME
+
+They run at commit fcef094. `unshared` won, and is now the product (`journal/cheap-calls.md`).
 """
 
 from typing import Any

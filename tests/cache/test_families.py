@@ -123,3 +123,16 @@ def test_the_long_step_after_stale_results_is_not_taken_for_a_restart(way, caplo
 def test_in_a_solve_lookup_and_put_make_the_decisions_of_wrap(family):
     setting = Setting(family, "tomography", 3)
     assert measure(setting, lookup=True) == measure(setting)
+
+
+@pytest.mark.parametrize(
+    "family", ["FISTA, declared", "ISTA", "Line search that only shortens, never needed"]
+)
+def test_a_solve_stays_on_course_beside_a_chunk_that_jumps_about(family):
+    outcome = measure(Setting(family, "blur", 101), beside=True)
+    assert outcome.on_course and not outcome.refused, outcome
+
+
+def test_a_line_search_is_reported_although_another_location_had_seemed_to_be_one():
+    setting = Setting("Line search that only shortens, never needed", "tomography", 302)
+    assert measure(setting, misdeclare=True, beside=True).refused

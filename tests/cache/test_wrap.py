@@ -351,3 +351,20 @@ def test_only_an_operator_that_may_be_symmetric_pays_for_the_correction(function
         for i in range(5):
             operator.wrap(function)(start + 1e-4 * i * heading, location=0)
         assert operator._driver.admission.places[0,].symmetric == symmetric
+
+
+def test_in_fista_a_chunk_that_hardly_moves_beside_the_rest_keeps_its_result_for_longer():
+    start, heading = np.random.default_rng(0).standard_normal((2, SIZE))
+
+    def lags(others):
+        with connect() as cache:
+            wrapped, found = cache.operator("f", solver="plain-fista").wrap(lambda x: 2 * x), []
+            for i in range(40):
+                wrapped(start + others * i * heading, location="rest")
+                x = start + 1e-4 * i * heading
+                found.append(drift(wrapped(x, location="slow"), 2 * x))
+                cache.next_iteration()
+        return max(found)
+
+    assert lags(1e-4) < 1.5e-4
+    assert 8e-4 < lags(0.02) < 1.5e-3

@@ -57,6 +57,7 @@ class EntryStore:
         self._own_entries = OwnEntries(self.node, capacity)
         self._reader = Reader(self._own_entries, self._adopt)
         self._iterations_began = -1, -1  # the last and this, by the count of accesses
+        self.iteration = 0
         self.in_cluster = cluster is not None
         self._remote = None
         if cluster is not None:
@@ -280,6 +281,7 @@ class EntryStore:
 
     def next_iteration(self) -> None:
         """Publish what is pending."""
+        self.iteration += 1
         self._iterations_began = self._iterations_began[-1], self._own_entries.policy.clock
         if self._remote is not None:
             self._remote.publisher.hurry()

@@ -102,7 +102,7 @@ class DeclarationCheck:
         """Whether the solver moved smoothly along the operator's strongest direction. It must then
         scale the results far down, and their errors with them."""
         self._iterations = iterations
-        self._reused = self._searching = self._searched = False
+        self._reused = self._searched = False
         self._witnesses: deque[SolverPath] = deque(maxlen=_WITNESSES)
 
     def follow(self, path: SolverPath, travel: Each, norm: float, searching: bool) -> bool:
@@ -116,10 +116,10 @@ class DeclarationCheck:
             self.plausible |= bool(slope < _WEAK * norm or slope > _EXPANDING)
             self.insensitive |= bool(slope > max(_STRONGEST * norm, _EXPANDING))
         self._reused |= path.has_reused
-        if searching and not self._searching and path.has_reused:
+        if searching and not path.searching and path.has_reused:
             steps = [step for step, _ in path.recent[-2:]]
-            self._searched = len(steps) == 2 and steps[1] > _SLOWING * steps[0]
-        self._searching |= searching
+            self._searched |= len(steps) == 2 and steps[1] > _SLOWING * steps[0]
+        path.searching |= searching
         # Across calls that weren't seen, a step is only a mean, and may fall by any amount.
         step, hit = _step(path), path.has_reused and bool(path.each.any(path.reused))
         path.recent = [*path.recent[-_BEFORE - _LATER :], (step, hit)] if path.seen_steps else []

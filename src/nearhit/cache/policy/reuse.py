@@ -46,6 +46,8 @@ _RESTART = 0.4  # a step this much shorter than the last means that the momentum
 _OPENING = 10  # iterations in which steps shrink that fast by themselves
 _ROUNDING = {True: 0.5, False: 1e-4}  # of the step and the cap, where lag is borne and where not
 _BEFORE_A_RESTART = 0.1  # of the allowance: about what a solver of unknown kind gets
+# In FISTA, a chunk's step counts as this share of the others', up to this share of its own size.
+_BESIDE, _SLOW = 0.3, 1e-3
 _DOUBTFUL = 0.1  # of full trust
 
 
@@ -120,6 +122,7 @@ class ReusePolicy:
         identical: bool = False,
         again: bool = False,
         searching: bool = False,
+        pace: float = 0.0,
     ) -> Decision:
         """Judge the blends of a call that follows `done` iterations.
 
@@ -127,13 +130,14 @@ class ReusePolicy:
         times its `share_of_cap`.
         `identical` says that the entry's input is known to have the same bytes, and `again`
         that these locations have already been called in this iteration. A solver that is
-        `searching` along lines gets no approximate result.
+        `searching` along lines gets no approximate result. `pace` is the step of the unknown's
+        other parts, where the caller decides for one at a time.
         """
         iteration = self._iterations.start + done
         path.count_smooth_steps(travel)
         self._check_declaration(path, done, travel, again, searching)
         each, gates = path.each, self._gates_of(path)
-        single, blend, rounding = self._allowances(path, iteration, travel, size)
+        single, blend, rounding = self._allowances(path, iteration, travel, size, pace)
         unit = self._norm if gates.lag else path.slope
         gain = each.ratio(path.gain, unit)
         # Where nothing has been measured, no error exceeds the norm, but any may exceed the slope.
@@ -240,7 +244,9 @@ class ReusePolicy:
         shared = path.locations > 1 and self._gates_of(path).lag
         return path.each.sqrt(path.each.pooled(squares) if shared else squares)
 
-    def _allowances(self, path: SolverPath, iteration: int, travel: Each, size: Each) -> list[Each]:
+    def _allowances(
+        self, path: SolverPath, iteration: int, travel: Each, size: Each, pace: float
+    ) -> list[Each]:
         """For one entry, for a blend, and for the rounding of a near miss."""
         each, gates = path.each, self._gates_of(path)
         where, fmin, ratio = each.where, each.fmin, each.ratio
@@ -262,7 +268,10 @@ class ReusePolicy:
         size = self._pooled(path, size * size) * fading
         caps = gates.stride * size, gates.blend_stride * size
         # A solve with such long steps will end unsettled, before its errors have faded.
-        capped = (fmin(step, cap * fmin(1.0, ratio(cap, step))) for cap in caps)
+        counted = (
+            max(step, min(_BESIDE * pace, _SLOW * size / fading)) if pace and gates.lag else step
+        )
+        capped = (fmin(counted, cap * fmin(1.0, ratio(cap, step))) for cap in caps)
         # Rounding is noise, not lag, and the next message makes up for it: no path is too bent.
         rounding = _ROUNDING[gates.lag] * (caps[0] if gates.lag else size / fading)
         rounding = where(moving, fmin(rounding, _ROUNDING[gates.lag] * step), rounding)

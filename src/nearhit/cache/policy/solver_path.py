@@ -25,7 +25,7 @@ class PathState(msgspec.Struct, array_like=True):
     vectors: tuple[bytes, bytes, bytes, bytes]  # of float32; empty where none is known
     counts: tuple[int, int]
     numbers: tuple[float, float, float, float, float, float, float]
-    flags: tuple[bool, bool, bool]
+    flags: tuple[bool, bool, bool, bool]
     recent: list[tuple[float, bool]]
     speeds: list[float]
 
@@ -36,7 +36,7 @@ class PathState(msgspec.Struct, array_like=True):
 _VECTORS = "last", "change", "_heading", "_momentum"
 _COUNTS = "seen_steps", "_smooth_steps"
 _NUMBERS = "step", "since_reversal", "step_at_restart", "bend", "gain", "slope", "result_size"
-_FLAGS = "reused", "has_reused", "cautious"
+_FLAGS = "reused", "has_reused", "cautious", "searching"
 
 
 class SolverPath:
@@ -65,6 +65,7 @@ class SolverPath:
         self.result_size = each.full(locations, 0.0)
         self.reused = each.full(locations, False)  # whether the last results were approximate
         self.has_reused = False  # under the gates for FISTA
+        self.searching = False  # whether its solver has been seen to search along a line
         self.cautious = False  # whether its solver has shown that it is not the one declared
 
     def follow(self, keys: np.ndarray, calls: int = 1) -> Each:

@@ -27,9 +27,9 @@ _OUTLIER, _STALL = 6, 0.001
 _SPACING = 8  # iterations between the starts of trials, while the budget is short
 _LASTING = 6  # rounds for which the balance must carry the trials that go on
 _MEMORY = 0.7  # of what the tried locations have gained, from one round to the next
-_REPAID = 2  # times over, that a trial must be expected to be
-_MOST_DEBT = 3  # advances, that even such trials may run up
-_REFRESH_EVERY, _REFRESH_LOAD = 4, 0.3
+_REPAID = 2  # times its cost, that a trial must be expected to gain before all locations get one
+_MOST_LOSS = 3  # times the advance, that even such trials may lose
+_REFRESH_EVERY, _REFRESH_LOAD = 4, 0.3  # see `bearable_load`
 _ROUNDS_TO_A_WARNING = 24
 
 Site = tuple[Hashable, ...]
@@ -79,8 +79,8 @@ class Admission:
         self._last_calls = self._last_lookups = self._lookups_before = 0
         self._costs: deque[float] = deque(maxlen=_COSTS_KEPT)  # of the latest calls on trial
         self._tried = [0.0, 0.0, 0.0]  # fading calls, hits and gain, at warm locations
-        self._proven, self._proven_until = False, 0
-        self._invested = 0.0
+        self._proven, self._proven_until = False, 0  # whether a trial is expected to be repaid
+        self._invested = 0.0  # seconds that have gone on new memory
         self._stalls = 0.0  # seconds that are reported, but that the budget is not charged
 
     def admit(self, site: Site, unplaced: bool) -> Location | None:
@@ -180,8 +180,8 @@ class Admission:
 
     @property
     def can_afford_more(self) -> bool:
-        debt = _MOST_DEBT * self.budget.advance + self._invested if self._proven else 0.0
-        return self.budget.balance > -debt
+        further = _MOST_LOSS * self.budget.advance + self._invested if self._proven else 0.0
+        return self.budget.balance > -further
 
     def next_iteration(self) -> None:
         if not self.told:  # so far, iterations have only been guessed

@@ -13,7 +13,7 @@ from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Metadata
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for, is_past
 from nearhit.cache.policy.slow_drift import SlowDrift
-from nearhit.cache.values import read_only
+from nearhit.cache.values import in_memory_order, read_only
 
 _WORTH_KEEPING = 256 << 10  # bytes; a smaller copy stays in the processor's cache
 
@@ -38,12 +38,18 @@ class Drifting:
     ) -> None:
         """`x` is the entry's input."""
         self.drift, self.entry, self.form = drift, entry, metadata.form
-        self.layout = x.dtype, x.shape, x.strides
+        self._layout = x.dtype, x.shape, x.strides
         self.seconds = deadline_for(0.0, [x])
         """That a lookup of such an input may take."""
         self._entries, self._store, self._metadata = entries, entries.context.store, metadata
         self._copy: list[np.ndarray] = []  # the cache's only reference to the last private result
         self._in_place: tuple[np.ndarray, np.ndarray] | None = None  # writeable, and read-only
+
+    def in_memory_order(self, x: np.ndarray) -> np.ndarray | None:
+        """The input as it is keyed, or None unless it is laid out as the entry's was."""
+        if (x.dtype, x.shape, x.strides) != self._layout:
+            return None
+        return x if x.flags.c_contiguous else in_memory_order(x)
 
     def read(self, deadline: float, copy: bool) -> np.ndarray | None:
         """The payload, verified. Each caller gets a view of its own, whose shape it may change."""

@@ -5,7 +5,6 @@ which the caller hands back to `tell` with the result that it has computed.
 """
 
 import logging
-import math
 import time
 from dataclasses import dataclass
 from itertools import compress
@@ -13,30 +12,24 @@ from typing import Any
 
 import numpy as np
 
-from nearhit.cache.keys.contrast import contrast_of_array, share_of_cap
 from nearhit.cache.keys.key import Encoded
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Form, Metadata
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for
 from nearhit.cache.policy.declaration import DeclarationCheck
-from nearhit.cache.policy.gates import CAUTIOUS
-from nearhit.cache.policy.reuse import Decision, ReusePolicy
-from nearhit.cache.policy.slow_drift import SlowDrift, steps_of_lag
+from nearhit.cache.policy.reuse import ReusePolicy
+from nearhit.cache.policy.slow_drift import SlowDrift
 from nearhit.cache.solve.admission import Admission
 from nearhit.cache.solve.drifting import Drifting
 from nearhit.cache.solve.handover import Handover
-from nearhit.cache.solve.inputs import Input, Request
+from nearhit.cache.solve.inputs import Input, RawInput
+from nearhit.cache.solve.judge import Judge, Miss
 from nearhit.cache.solve.keeping import Keeper, Result
 from nearhit.cache.solve.locations import Location, Offer
-from nearhit.cache.solve.offers import EXACT_FIT, NO_OFFER, Offers
-from nearhit.cache.values import in_memory_order
+from nearhit.cache.solve.offers import EXACT_FIT, Offers
 
 log = logging.getLogger("nearhit.cache")
 
-_LONG_GAP = 4  # bypassed calls, whose mean step would make the next look like a sharp bend
-_CONTRAST_LASTS = 4  # calls
-# Hits start once a step is about as short as the gates' cap, or sooner on a straight path.
-_CAPS, _STRAIGHT = 2.0, 0.05
 _ALWAYS_STORED = 64 << 10  # bytes
 # A result is dear to store if it is so large, and was computed at over so many bytes a second.
 _LARGE, _DEAR = 1 << 20, 5e8
@@ -56,24 +49,6 @@ class Hit:
     since: float = 0.0  # by `perf_counter`: its time from then on has yet to be counted
 
 
-@dataclass(slots=True)
-class Miss:
-    """What `tell` needs to know of the lookup that came before."""
-
-    place: Location
-    x: Input
-    offer: Offer = NO_OFFER
-    decision: Decision | None = None
-    promising: bool | None = None  # whether its step was short enough for reuse, if it had one
-    proven: bool = True  # whether enough of its path has been seen for a hit to come next
-    lag: int = 0  # steps for which its result may serve alone
-    spent: float = 0.0
-
-    @property
-    def is_audit(self) -> bool:
-        return bool(self.decision and self.decision.audited)
-
-
 class Driver:
     """Answers one operator's calls in a solve. Threads may share it."""
 
@@ -89,12 +64,13 @@ class Driver:
         self.admission = Admission(
             self._context, self._counts, self._lock, self.keeper.release, self._warn_aside
         )
+        self._judge = Judge(self._declared, self._policy, self.admission)
         self._touching = 0.0, 0.0  # the arena's seconds that have been counted
         self._sees_repeats = False  # of an input within one iteration
         self._warnings: set[str] = set()
 
     def ask(
-        self, entered: float, place: Location, request: Request, copy: bool
+        self, entered: float, place: Location, request: RawInput, copy: bool
     ) -> Hit | Miss | None:
         """Look up an admitted call that began at `entered`. None if its input is not finite.
 
@@ -103,16 +79,11 @@ class Driver:
         started, arrays = time.perf_counter(), request.arrays
         outcome: Hit | Miss | None = None
         encoded = None
-        if (drifting := place.drifting) and drifting.layout == (
-            (first := arrays[0]).dtype,
-            first.shape,
-            first.strides,
-        ):
-            keyed = first if first.flags.c_contiguous else in_memory_order(first)
-            if encoded := self._context.sketch.encode(
-                keyed, self._context.tolerance, request.scale
-            ):
-                outcome = self._drift_on(place, drifting, encoded, entered + drifting.seconds, copy)
+        if (drifting := place.drifting) and (
+            keyed := drifting.in_memory_order(arrays[0])
+        ) is not None:
+            encoded = self._context.sketch.encode(keyed, self._context.tolerance, request.scale)
+            outcome = self._drift_on(place, drifting, encoded, entered + drifting.seconds, copy)
         if outcome is None:
             if (x := Input.of(request, self._entries, encoded)) is None:
                 with self._lock:
@@ -167,7 +138,7 @@ class Driver:
             return True
         if size >= _LARGE and size > _DEAR * seconds > 0:
             affordable = miss.lag or self.admission.can_afford_more
-            return bool(miss.promising and miss.proven and affordable)
+            return bool(miss.promising and miss.followed and affordable)
         if miss.promising is None:  # its first call, which others may repeat
             return self._sees_repeats or not size > _CHEAP * seconds > 0
         return miss.promising
@@ -217,7 +188,7 @@ class Driver:
         """Charge a miss, which has cost `spent` seconds since its lookup."""
         if self._handover.active and miss.decision:
             started = time.perf_counter()
-            self._handover.leave(miss.place, miss.x, self.admission.iteration)
+            self._handover.leave(miss.place, miss.x)
             spent += time.perf_counter() - started
         work = self._usage.recompute if not miss.place.seconds else seconds
         with self._lock:
@@ -261,12 +232,19 @@ class Driver:
         return self._touching[1] - last[1]
 
     def _drift_on(
-        self, place: Location, drifting: Drifting, encoded: Encoded, deadline: float, copy: bool
+        self,
+        place: Location,
+        drifting: Drifting,
+        encoded: Encoded | None,
+        deadline: float,
+        copy: bool,
     ) -> Hit | None:
+        if encoded is None or encoded.exact:
+            return None
         now, sequence = self.admission.round, place.sequences[-1]
         with self._lock:
             again = self.admission.told and sequence.round == now
-            if encoded.exact or not drifting.drift.continues(encoded.key, encoded.radius, again):
+            if not drifting.drift.continues(encoded.key, encoded.radius, again):
                 return None
         if (stored := drifting.read(deadline, copy)) is None:
             return None
@@ -289,7 +267,9 @@ class Driver:
             searching = self._context.store.in_cluster and not handover.active
             offer = offers.find(place, x, deadline, "paying" if searching else "local")
             with self._lock:
-                miss, place.answer = self._decide(place, x, offer), None
+                miss, place.answer = self._judge.decide(place, x, offer), None
+                if doubt := self._policy.doubt:
+                    self.warn("less is reused, since %s", doubt)
             reuse = miss.decision and miss.decision.reuse
             stored = offers.read(place, x, offer, deadline, copy) if reuse else None
             if stored is None:
@@ -297,67 +277,6 @@ class Driver:
             offers.remember(place, x, offer, now)
             if searching and not self._context.store.owns(offer.entries[0]):
                 self.keeper.borrow(place, offer.entries[0])
-            handover.leave(place, x, iteration)
+            handover.leave(place, x)
         used = list(compress(offer.entries, offer.fit.used.tolist()))
         return Hit(stored, offer.described[0].form, deadline + used[0].grace, place, used)
-
-    def _decide(self, place: Location, x: Input, offer: Offer) -> Miss:
-        """Follow the solver's path to this input, and apply the gates. Hold the lock."""
-        admission, policy, (key, norm, radius, exact) = self.admission, self._policy, x.encoded
-        if drifting := place.drifting:
-            keys, place.drifting = drifting.drift.keys_before(key), None
-            place.sequences[-1].path.last = keys[1]
-            place.search.resume(keys)
-        sequence, now = place.sequence_of(x), admission.round
-        path, unseen = sequence.path, place.bypassed - sequence.unseen
-        if unseen >= _LONG_GAP:
-            path.interrupt()
-        again, followed = admission.told and sequence.round == now, path.last is not None
-        # Calls may have gone to other clients, or past the cache.
-        travel = path.follow(key, max(now - sequence.round, unseen + 1))
-        sequence.round, sequence.unseen = now, place.bypassed
-        step, turn = math.sqrt(travel[0]), math.sqrt(travel[2])
-        if followed and not exact and math.isfinite(step):
-            place.squared_step = travel[0]
-        admission.squared_steps += place.squared_step
-        miss = Miss(place, x, offer, proven=path.seen_steps >= 2 or not step)
-        if not self._declared.checked:
-            miss.promising = step <= radius if followed else None
-            near = bool(offer.entries)
-            miss.decision = Decision(path, 0, offer.fit, near, False, 0.0, 0.0, False, 0.0)
-            return miss
-        # An exact-match key is a hash, so treat that input as zero, which it usually is.
-        place.search.follow(0 * key if exact else key)
-        fading = policy.fading(admission.iteration)
-        straight = path.seen_steps >= 2 and turn < _STRAIGHT * step
-        if followed:
-            short = step <= _CAPS * self._declared.gates.stride * norm * fading
-            miss.promising = offer.identical or (step <= radius and (short or straight))
-        alone = len(x.request.arrays) == 1
-        slow = straight and alone and self._declared.linear and not (exact or place.unplaced)
-        size = 0.0  # its norm, less where most of that is background
-        if slow or (offer.entries and not (offer.identical or exact)):
-            if place.contrast is None or place.streak % _CONTRAST_LASTS == 0:
-                place.contrast = share_of_cap(contrast_of_array(x.keyed))
-            size = norm * place.contrast
-        decision = policy.decide(
-            path,
-            admission.iteration,
-            travel,
-            size,
-            offer.fit,
-            offer.identical,
-            again,
-            place.search.seen,
-        )
-        if decision.reuse and not offer.identical and decision.load > admission.bearable_load:
-            decision, path.reused = decision._replace(reuse=False), False
-        if drifting and offer.entries and not decision.reuse:  # so this miss can audit those hits
-            decision = decision._replace(audited=True, allowed_error=math.nan)
-        if slow and not (place.search.seen or self._handover.active):
-            farthest = policy.trust * min(radius, CAUTIOUS.stride * size * fading)
-            miss.lag = steps_of_lag(step, turn, admission.pace, farthest)
-        miss.decision, place.bears_lag = decision, decision.pooled
-        if policy.doubt:
-            self.warn("less is reused, since %s", policy.doubt)
-        return miss

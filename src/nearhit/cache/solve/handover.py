@@ -69,7 +69,7 @@ class Handover:
             note = _decode(found.metadata)
         except msgspec.DecodeError:
             return
-        age = self._first + iteration - note.iteration
+        age = self._first + self._store.iteration - note.iteration
         if age < 0 or iteration - age <= place.iteration or not note.path.fits(x.encoded.key):
             return
         with self._entries.lock:
@@ -78,7 +78,7 @@ class Handover:
                 self._take_path(place, place.sequence_of(x), note, now - age)
             place.note = found.id
 
-    def leave(self, place: Location, x: Input, iteration: int) -> None:
+    def leave(self, place: Location, x: Input) -> None:
         """Leave a note on the call that has just ended. Nothing waits for it to arrive."""
         if not self.active or place.unplaced or not place.sequences:
             return
@@ -86,7 +86,7 @@ class Handover:
             for entry in place.entries:
                 entry.seal = entry.seal or entry.description_sum()
             note = _Note(
-                self._first + iteration,
+                self._first + self._store.iteration,
                 list(place.entries),
                 place.sequences[-1].path.state(),
                 self._policy.lessons(),

@@ -22,8 +22,8 @@ def site_of(location: Hashable) -> tuple[Hashable]:
 
 
 @dataclass(slots=True)
-class Request:
-    """What a caller asks for."""
+class RawInput:
+    """What a caller asks for, before it has been keyed."""
 
     arrays: list[np.ndarray]
     location: Hashable
@@ -36,7 +36,7 @@ class Request:
 class Input:
     """A request that has been keyed."""
 
-    request: Request
+    request: RawInput
     scope: bytes
     encoded: Encoded
     keyed: np.ndarray  # its arrays as one
@@ -45,7 +45,7 @@ class Input:
 
     @classmethod
     def of(
-        cls, request: Request, entries: OperatorEntries, encoded: Encoded | None = None
+        cls, request: RawInput, entries: OperatorEntries, encoded: Encoded | None = None
     ) -> "Input | None":
         """None if the input is not finite. A single array may have been `encoded` already."""
         sketch, tolerance = entries.context.sketch, entries.context.tolerance
@@ -71,7 +71,7 @@ class Input:
     def has_digest(self) -> bool:
         return bool(self._digest)
 
-    def is_still(self, request: Request, entries: OperatorEntries) -> bool:
+    def is_still(self, request: RawInput, entries: OperatorEntries) -> bool:
         """Whether a request for one array is this one again. That takes no second key."""
         scope = entries.scope(request.arrays[0], request.location, self.encoded.exact)
         same = (scope, request.scale) == (self.scope, self.request.scale)
@@ -82,7 +82,7 @@ class Input:
 
 
 def _encode_together(
-    request: Request, sketch: Sketch, tolerance: float
+    request: RawInput, sketch: Sketch, tolerance: float
 ) -> tuple[np.ndarray, Encoded | None, bytes]:
     """Several arrays as one, its key, and a digest of how each was scaled.
 

@@ -12,8 +12,9 @@ from nearhit.cache import values
 from nearhit.cache.local.metadata import Form, Metadata
 from nearhit.cache.operator_entries import OperatorEntries
 from nearhit.cache.solve.admission import MAX_LOCATIONS
-from nearhit.cache.solve.driver import Driver, Hit, Miss
-from nearhit.cache.solve.inputs import Input, Request, site_of
+from nearhit.cache.solve.driver import Driver, Hit
+from nearhit.cache.solve.inputs import Input, RawInput, site_of
+from nearhit.cache.solve.judge import Miss
 
 
 class Pending:
@@ -32,7 +33,7 @@ class Pending:
         """Follow a hit with the last look at the clock."""
         driver, outcome = self._driver, None
         if place := driver.admission.admit(site_of(location), location is None):
-            outcome = driver.ask(entered, place, Request([x], location, scale), copy)
+            outcome = driver.ask(entered, place, RawInput([x], location, scale), copy)
         if isinstance(outcome, Hit):
             result = values.rebuilt(outcome.stored, outcome.form)
             driver.count(outcome)
@@ -117,7 +118,7 @@ class Pending:
             del self._misses[location]
             admission.bypassed_seconds += seconds
             return None
-        miss, request = self._misses.pop(location, None), Request([x], location, scale)
+        miss, request = self._misses.pop(location, None), RawInput([x], location, scale)
         if miss and (not miss.x.has_digest or miss.x.is_still(request, self._entries)):
             miss.x.request = request
             miss.spent += time.perf_counter() - started

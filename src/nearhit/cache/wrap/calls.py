@@ -12,7 +12,7 @@ from nearhit.cache import values
 from nearhit.cache.keys.key import fingerprint
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.metadata import Form
-from nearhit.cache.solve.inputs import Request, site_of
+from nearhit.cache.solve.inputs import RawInput, site_of
 from nearhit.errors import NearhitError
 
 _Parameter = inspect.Parameter
@@ -43,7 +43,7 @@ class Function:
         self.input_label, self.result_label = f"the input of {name}", f"the result of {name}"
 
 
-class Call:
+class Arguments:
     """The arguments of one call, sorted into the input, `out`, the wrapper's own and the rest."""
 
     def __init__(self, function: Function, args: tuple[Any, ...], kwargs: dict[str, Any]) -> None:
@@ -57,7 +57,7 @@ class Call:
         if plain and len(kwargs) == ("location" in kwargs):
             self._x = args[0]
             arrays = [values.as_array(self._x, function.input_label)]
-            self.request = Request(arrays, kwargs.pop("location", None))
+            self.request = RawInput(arrays, kwargs.pop("location", None))
         else:
             self.request = self._sort(args, kwargs)
 
@@ -69,7 +69,7 @@ class Call:
     def unplaced(self) -> bool:
         return self.request.location is None and self._others.keys() <= {"out"}
 
-    def _sort(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Request:
+    def _sort(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> RawInput:
         function = self.function
         if not args and function.input_name not in kwargs:
             raise NearhitError(f"{function.name} needs its input as the first argument")
@@ -96,7 +96,7 @@ class Call:
             )
         self._others = given
         identity = (self._identity(form),) if given or form.parts else ()
-        return Request(arrays, location, own.get("scale"), identity)
+        return RawInput(arrays, location, own.get("scale"), identity)
 
     def compute(self) -> list[Any]:
         """The function's result, in a list that is the only reference to it."""

@@ -9,10 +9,11 @@ import numpy as np
 
 from nearhit.cache import values
 from nearhit.cache.operator_entries import Declaration, is_past
-from nearhit.cache.solve.driver import Driver, Hit, Miss
-from nearhit.cache.solve.inputs import Request
+from nearhit.cache.solve.driver import Driver, Hit
+from nearhit.cache.solve.inputs import RawInput
+from nearhit.cache.solve.judge import Miss
 from nearhit.cache.solve.locations import Location
-from nearhit.cache.wrap.calls import Call, Function
+from nearhit.cache.wrap.calls import Arguments, Function
 
 _FLOATS = tuple(map(np.dtype, "fdFD"))
 
@@ -51,15 +52,15 @@ class Wrapper:
                     if type(returned[0]) is not plain or returned[0].dtype not in _FLOATS:
                         values.check_result(returned[0], described.result_label)
                     return values.private(returned)
-                request, copying = Request([x], location), copy
+                request, copying = RawInput([x], location), copy
             else:
-                call = Call(described, args, kwargs)
+                call = Arguments(described, args, kwargs)
                 place, request = admit(call.site, call.unplaced), call.request
                 copying = copy and call.out is None  # what goes on to `out` is not copied twice
             own = place and (place.function is function or self._is_own(function, place))
             outcome = driver.ask(entered, place, request, copying) if place and own else None
             if not isinstance(outcome, Hit):
-                return self._compute(call or Call(described, args, kwargs), outcome)
+                return self._compute(call or Arguments(described, args, kwargs), outcome)
             if call:
                 overwritten = call.endangered()
                 result = call.deliver(outcome.stored, outcome.form)
@@ -70,13 +71,13 @@ class Wrapper:
                 for array, before in overwritten:
                     np.copyto(array, before)
                 driver.withdraw(outcome)
-                return self._compute(call or Call(described, args, kwargs), None)
+                return self._compute(call or Arguments(described, args, kwargs), None)
             return result
 
         del reusing.__wrapped__  # its signature is not the function's
         return reusing
 
-    def _compute(self, call: Call, miss: Miss | None) -> Any:
+    def _compute(self, call: Arguments, miss: Miss | None) -> Any:
         began = time.perf_counter()
         returned = call.compute()
         seconds = time.perf_counter() - began
@@ -87,7 +88,7 @@ class Wrapper:
             self._driver.admission.bypassed_seconds += seconds
         return call.private(returned)
 
-    def _tell(self, miss: Miss, call: Call, returned: Any, seconds: float) -> None:
+    def _tell(self, miss: Miss, call: Arguments, returned: Any, seconds: float) -> None:
         def input_changed() -> bool:
             return miss.x.has_digest and miss.x.digest_of(call.request.arrays) != miss.x.digest()
 

@@ -1,0 +1,104 @@
+"""Follows the solver's path to each input, and applies the gates to what has been found for it."""
+
+import math
+from dataclasses import dataclass
+
+from nearhit.cache.keys.contrast import contrast_of_array, share_of_cap
+from nearhit.cache.operator_entries import Declaration
+from nearhit.cache.policy.each import Each
+from nearhit.cache.policy.gates import CAUTIOUS
+from nearhit.cache.policy.reuse import Decision, ReusePolicy
+from nearhit.cache.policy.slow_drift import steps_of_lag
+from nearhit.cache.policy.solver_path import SolverPath
+from nearhit.cache.solve.admission import Admission
+from nearhit.cache.solve.inputs import Input
+from nearhit.cache.solve.locations import Location, Offer
+from nearhit.cache.solve.offers import NO_OFFER
+
+_LONG_GAP = 4  # bypassed calls, whose mean step would make the next look like a sharp bend
+_CONTRAST_LASTS = 4  # calls
+# Hits start once a step is about as short as the gates' cap, or sooner on a straight path.
+_CAPS, _STRAIGHT = 2.0, 0.05
+
+
+@dataclass(slots=True)
+class Miss:
+    """What is known of a call that is to be computed, for when its result comes."""
+
+    place: Location
+    x: Input
+    offer: Offer = NO_OFFER
+    decision: Decision | None = None
+    promising: bool | None = None  # whether its step was short enough for reuse, if it had one
+    followed: bool = True  # whether enough of its path has been seen for a hit to come next
+    lag: int = 0  # steps for which its result may serve alone
+    spent: float = 0.0
+
+    @property
+    def is_audit(self) -> bool:
+        return bool(self.decision and self.decision.audited)
+
+
+class Judge:
+    """Decides the calls of one operator. Hold the operator's lock."""
+
+    def __init__(self, declared: Declaration, policy: ReusePolicy, admission: Admission) -> None:
+        self._declared, self._policy, self._admission = declared, policy, admission
+
+    def decide(self, place: Location, x: Input, offer: Offer) -> Miss:
+        """The call as a miss. It becomes a hit if its decision is to reuse, and the read is good."""
+        admission, policy, (key, norm, radius, exact) = self._admission, self._policy, x.encoded
+        was_drifting = place.drifting is not None
+        path, travel, again = self._follow(place, x)
+        step, turn = math.sqrt(travel[0]), math.sqrt(travel[2])
+        miss = Miss(place, x, offer, followed=path.seen_steps >= 2 or not step)
+        if not self._declared.checked:
+            miss.promising = None if path.change is None else step <= radius
+            near = bool(offer.entries)
+            miss.decision = Decision(path, 0, offer.fit, near, False, 0.0, 0.0, False, 0.0)
+            return miss
+        # An exact-match key is a hash, so treat that input as zero, which it usually is.
+        place.search.follow(0 * key if exact else key)
+        fading = policy.fading(admission.iteration)
+        straight = path.seen_steps >= 2 and turn < _STRAIGHT * step
+        if path.change is not None:
+            short = step <= _CAPS * self._declared.gates.stride * norm * fading
+            miss.promising = offer.identical or (step <= radius and (short or straight))
+        plain = len(x.request.arrays) == 1 and not (exact or place.unplaced or admission.moving)
+        may_drift = straight and plain and self._declared.linear and not place.search.seen
+        size = 0.0  # its norm, less where most of that is background
+        if may_drift or (offer.entries and not (offer.identical or exact)):
+            if place.contrast is None or place.streak % _CONTRAST_LASTS == 0:
+                place.contrast = share_of_cap(contrast_of_array(x.keyed))
+            size = norm * place.contrast
+        seen = offer.identical, again, place.search.seen, admission.pace
+        decision = policy.decide(path, admission.iteration, travel, size, offer.fit, *seen)
+        if decision.reuse and not offer.identical and decision.load > admission.bearable_load:
+            decision, path.reused = decision._replace(reuse=False), False
+        if was_drifting and offer.entries and not decision.reuse:  # it can audit those hits
+            decision = decision._replace(audited=True, allowed_error=math.nan)
+        if may_drift:
+            farthest = policy.trust * min(radius, CAUTIOUS.stride * size * fading)
+            miss.lag = steps_of_lag(step, turn, admission.pace, farthest)
+        miss.decision, place.bears_lag = decision, decision.pooled
+        return miss
+
+    def _follow(self, place: Location, x: Input) -> tuple[SolverPath, Each, bool]:
+        """The input's path, what `follow` says of it, and whether this round has had it before."""
+        admission, key = self._admission, x.encoded.key
+        if drifting := place.drifting:  # its hits have not been shown to the path
+            keys, place.drifting = drifting.drift.keys_before(key), None
+            place.sequences[-1].path.last = keys[1]
+            place.search.resume(keys)
+        sequence, now = place.sequence_of(x), admission.round
+        path, unseen = sequence.path, place.bypassed - sequence.unseen
+        if unseen >= _LONG_GAP:
+            path.interrupt()
+        again = admission.told and sequence.round == now
+        # Calls may have gone to other clients, or past the cache.
+        travel = path.follow(key, max(now - sequence.round, unseen + 1))
+        sequence.round, sequence.unseen = now, place.bypassed
+        if path.change is not None and not x.encoded.exact and math.isfinite(travel[0]):
+            place.squared_step = travel[0]
+        admission.squared_steps += place.squared_step
+        return path, travel, again
