@@ -170,7 +170,12 @@ def private(holder: list[Any]) -> Any:
     The list must be the caller's only reference to the value.
     """
     if type(holder[0]) in _PLAIN:
-        return holder[0] if _unshared(holder) else np.array(holder[0])
+        # Copying every result would cost more than finding out that nothing else can reach it.
+        if sys.getrefcount(holder[0]) <= _ONE_REFERENCE[0] and (
+            holder[0].flags.owndata or _owner_is_unshared(holder)
+        ):
+            return holder[0]
+        return np.array(holder[0])
     if type(holder[0]) is tuple:
         parts = [[each] for each in holder.pop()]
         return tuple(private(part) for part in parts)
@@ -190,14 +195,11 @@ def _references(holder: list[np.ndarray]) -> tuple[int, int]:
 _ONE_REFERENCE = _references([np.empty(1)[:]])
 
 
-def _unshared(holder: list[np.ndarray]) -> bool:
-    """Whether nothing else can reach the array's memory. Copying every result would cost more."""
-    to_array, to_base = _references(holder)
-    if to_array > _ONE_REFERENCE[0]:
+def _owner_is_unshared(holder: list[np.ndarray]) -> bool:
+    """For a view."""
+    if _references(holder)[1] > _ONE_REFERENCE[1]:
         return False
-    if (base := holder[0].base) is None:
-        return holder[0].flags.owndata
-    return to_base <= _ONE_REFERENCE[1] and type(base) is np.ndarray and base.flags.owndata
+    return type(base := holder[0].base) is np.ndarray and base.flags.owndata
 
 
 def _kind(value: Any) -> Literal["array", "tensor", "scalar", "number"]:

@@ -18,6 +18,9 @@ from nearhit.cache.solve.inputs import Input
 from nearhit.cache.solve.locations import InputSequence, Location
 
 _COST = 0.001  # seconds to leave a note and ask for one, with a margin, on a fast network
+# Where no note arrives in so many iterations, as on a slow network, all clients give up on them,
+# and try again together at multiples of so many.
+_PATIENCE, _RETRY = 3, 16
 _MEMORY = 0.8  # of the share of calls that have moved, from one round to the next
 
 
@@ -42,14 +45,20 @@ class Handover:
         self._entries, self._store, self._policy = entries, entries.context.store, policy
         self._first = (entries.context.iterations or range(0)).start
         self._possible = self._store.in_cluster and entries.declared.per_location
-        self._calls = self._moved = 0
+        self._calls = self._moved = self._answered = 0  # in this iteration
+        self._unanswered = 0  # iterations in a row in which notes were asked for, and none came
         self._moving = 0.0  # the share of calls
 
     def next_iteration(self) -> None:
+        self._unanswered = (
+            0 if self._answered else self._unanswered + (self.active and self._moved > 0)
+        )
+        if self._store.iteration % _RETRY == 0:
+            self._unanswered = min(self._unanswered, _PATIENCE - 2)
         if self._calls:
             self._moving = max(self._moved / self._calls, _MEMORY * self._moving)
-            self._calls = self._moved = 0
-            self._choose(self._moving)
+        self._calls = self._moved = self._answered = 0
+        self._choose(self._moving)
 
     def take(self, place: Location, x: Input, iteration: int, now: int, deadline: float) -> None:
         """Carry on from the last owner, if the location was not here in the last iteration."""
@@ -65,6 +74,7 @@ class Handover:
         if found is None or found.id == place.note:
             self._moved -= found is not None
             return
+        self._answered += 1
         try:
             note = _decode(found.metadata)
         except msgspec.DecodeError:
@@ -99,7 +109,7 @@ class Handover:
 
     def _choose(self, moving: float) -> None:
         usage = self._entries.usage
-        self.active = moving * usage.recompute > _COST
+        self.active = moving * usage.recompute > _COST and self._unanswered < _PATIENCE
         usage.adopts = not self.active  # a copy would be left behind at once
 
     def _take_entries(self, place: Location, x: Input, entries: list[Entry]) -> None:

@@ -46,7 +46,7 @@ class Judge:
         self._declared, self._policy, self._admission = declared, policy, admission
 
     def decide(self, place: Location, x: Input, offer: Offer) -> Miss:
-        """The call as a miss. It becomes a hit if its decision is to reuse, and the read is good."""
+        """The call as a miss. If its decision is to reuse, a good read turns it into a hit."""
         admission, policy, (key, norm, radius, exact) = self._admission, self._policy, x.encoded
         was_drifting = place.drifting is not None
         path, travel, again = self._follow(place, x)
