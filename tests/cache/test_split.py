@@ -151,7 +151,7 @@ def test_if_one_node_is_short_of_memory_all_reuse_in_place():
 
 
 def test_nodes_step_aside_together_when_reuse_costs_more_than_it_saves(monkeypatch):
-    monkeypatch.setattr("nearhit.cache.split.operator._GRACE", 0.0)
+    monkeypatch.setattr("nearhit.cache.split.payoff._GRACE", 0.0)
     x, stats = solve((0, 9, NY), lambda rank: {"cost_rule": True})
     assert stats["bypassed"] > stats["lookups"]
     assert "has lost" in stats["stepped_aside"]

@@ -19,9 +19,11 @@ from nearhit.cache.solve.admission import Admission
 class Client:
     """Its computations take a second. A location can hit after `warming` calls in a row."""
 
-    def __init__(self, rounds, told, warming=2):
+    def __init__(self, rounds, told, warming=2, declared=False):
         context = Context(None, b"", 0.1, None, None, None, range(rounds) if told else None, True)
-        self.admission = Admission(context, Counts(), threading.Lock(), [].append, [].append)
+        self.admission = Admission(
+            context, Counts(), threading.Lock(), [].append, [].append, declared
+        )
         self.warming = warming
 
     def call(self, location, miss, hit=None, hopeless=False):
@@ -76,6 +78,20 @@ def test_probing_costs_a_short_solve_little(overhead, told, locations):
 @pytest.mark.parametrize("overhead", [0.02, 0.05, 0.1])
 def test_hits_that_start_only_after_a_long_run_of_calls_are_found(overhead):
     assert run(16, overhead, lambda i: float(i >= 14), 80, True, warming=4) < 0.4 + overhead
+
+
+@pytest.mark.parametrize("overhead", [0.1, 0.2, 0.35])
+@pytest.mark.parametrize("told", [False, True])
+@pytest.mark.parametrize("needed", [12, 99])
+def test_a_declared_solver_is_followed_until_it_is_believed(overhead, told, needed):
+    """Nothing hits until one location has had the `needed` calls in a row. Early steps are long."""
+    client, believed, total = Client(80, told, declared=True), False, 0.0
+    for i in range(80):
+        for p in range(16):
+            total += client.call(p, overhead, overhead if believed else None, hopeless=i < 8)
+        believed |= any(place.streak >= needed for place in client.admission.places.values())
+        client.admission.next_iteration()
+    assert total / (80 * 16) < (0.23 + 0.85 * overhead if needed < 80 else 1.026)
 
 
 def test_chunks_that_never_hit_cost_next_to_nothing_while_the_others_gain():
@@ -252,3 +268,45 @@ def test_clients_in_lockstep_renew_their_results_in_the_same_iterations(monkeypa
                     wrapped(start + 1e-3 * i * heading, location=0)
                 cache.next_iteration()
     assert computed[:, 8:].max(0).mean() == 0.5
+
+
+@pytest.mark.parametrize("jumping", [False, True])
+def test_a_split_operator_waits_for_hits_only_while_its_inputs_head_somewhere(monkeypatch, jumping):
+    """Only the clock's own readings move it, so using the cache costs far more than computing."""
+    monkeypatch.setattr(time, "perf_counter", count().__next__)
+    start, heading, *noise = np.random.default_rng(0).standard_normal((82, 3, 8, 64), np.float32)
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.001, iterations=80) as cache:
+        layout = {"locations": 3, "rows": (0, 8), "shape": (8, 64)}
+        split = cache.split_operator("f", None, solver="plain-fista", **layout)
+        for i in range(80):
+            x = start + (noise[i] if jumping else i * heading)
+            split.apply(split.keys_of(x), np.zeros_like(x), lambda missed: None)
+            cache.next_iteration()
+        assert cache.stats()["lookups"] == 3 * (3 if jumping else 12)
+
+
+@pytest.mark.parametrize("solver", [None, "plain-fista"])
+@pytest.mark.parametrize("useful", [False, True])
+def test_a_split_operator_gains_or_steps_aside(monkeypatch, solver, useful):
+    """On a clock that only the computing and the making of keys move."""
+    clock, of_rows = [0.0], Sketch.of_rows
+    monkeypatch.setattr(time, "perf_counter", lambda: clock[0])
+
+    def keyed(*arguments):
+        clock[0] += 0.1 * (arguments[0] is cache._context.sketch)
+        return of_rows(*arguments)
+
+    def double(x, location):
+        clock[0] += 1 / 3
+        return 2 * x
+
+    monkeypatch.setattr(Sketch, "of_rows", keyed)
+    start, heading, *noise = np.random.default_rng(0).standard_normal((82, 3, 8, 64), np.float32)
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=80) as cache:
+        apply = cache.split_operator("f", None, solver=solver, blend=not solver).wrap(double)
+        for i in range(80):
+            apply(start + (np.float32(1e-3 * i) * heading if useful else noise[i]))
+        stats = cache.stats()["operators"]["f"]
+    assert clock[0] < 80 * (0.8 if useful else 1.026)
+    assert bool(stats["stepped_aside"]) != useful
+    assert stats["seconds_saved"] == pytest.approx(80 - clock[0], rel=0.25)

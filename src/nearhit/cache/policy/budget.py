@@ -4,6 +4,8 @@ Neither reads a clock. They are told seconds, so nodes that tell them the same d
 also passes in rounds, one for each iteration of the solver.
 """
 
+from nearhit.cache.policy.counts import Counts
+
 LOSS_SHARE = 0.005
 """Of the compute time so far, that may have been lost."""
 
@@ -12,6 +14,9 @@ ADVANCE = 0.01
 
 TRIAL, LONG_TRIAL = 4, 16
 """Calls in a row that a location needs for its first hit: at the least, and for a wary policy."""
+
+SHORT_SOLVE = 24
+"""Rounds that are counted on where a solve's length is not known."""
 
 _BANKED = 0.1  # in each round, of the gain that could still be spent
 _FIRST_REST, _LONGEST_REST = 4, 32  # rounds
@@ -52,6 +57,23 @@ class LossBudget:
     def balance(self) -> float:
         """Negative once too much has been lost."""
         return self.advance + self._share * self.work + self.saved - self.spent - self._banked
+
+    def why_aside(self, counts: Counts) -> str:
+        """For the user, once most calls bypass the cache."""
+        if (net := self.saved - self.spent) > 0:
+            return f"reuse has stopped paying at most locations, after saving {net:.3g} s"
+        loss = f"the cache has lost {-net:.3g} s"
+        if counts.near <= counts.lookups // 20:
+            return (
+                f"only {counts.near} of {counts.lookups} inputs were within the tolerance of a "
+                f"stored one, as with solvers that transform a fresh direction each time; {loss}"
+            )
+        if counts.hits <= counts.lookups // 20:
+            return (
+                f"only {counts.hits} of {counts.lookups} results could be reused safely and in "
+                f"time; {loss}"
+            )
+        return f"recomputing is cheaper than reuse: {loss}"
 
 
 class ProbeSchedule:

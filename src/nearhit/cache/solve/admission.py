@@ -3,6 +3,9 @@
 A location where reuse pays always uses it. The others are put on trial, each when its own probe
 schedule says, and as many as the loss budget can carry. Once the trials have shown that a location
 will repay its trial, all are tried.
+
+A declared solver is believed only after a dozen calls in a row, and short trials before then are
+wasted. So one location, the scout, is followed from the start.
 """
 
 import math
@@ -14,13 +17,12 @@ from typing import Any
 import xxhash
 
 from nearhit.cache.context import Context
-from nearhit.cache.policy.budget import LONG_TRIAL, TRIAL, LossBudget
+from nearhit.cache.policy.budget import LONG_TRIAL, SHORT_SOLVE, TRIAL, LossBudget
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.solve.locations import Location
 
 MAX_LOCATIONS = 1 << 15
 _GRACE = 0.02  # seconds: a loss too small to step aside for
-_SHORT_SOLVE = 24  # rounds that are counted on where the length is not known
 _COSTS_KEPT = 9  # their median is not moved by a call that lost its core
 # A miss that takes so many times the usual, and so many seconds more, has lost its core.
 _OUTLIER, _STALL = 6, 0.001
@@ -30,6 +32,7 @@ _MEMORY = 0.7  # of what the tried locations have gained, from one round to the 
 _REPAID = 2  # times its cost, that a trial must be expected to gain before all locations get one
 _MOST_LOSS = 3  # times the advance, that even such trials may lose
 _REFRESH_EVERY, _REFRESH_LOAD = 4, 0.3  # see `bearable_load`
+_SCOUT_LOSS = 0.5  # times the advance, by which the scout may overdraw it
 _ROUNDS_TO_A_WARNING = 24
 
 Site = tuple[Hashable, ...]
@@ -55,10 +58,11 @@ class Admission:
         lock: threading.Lock,
         release: Callable[[Location], None],
         warn: Callable[[str], None],
+        declared: bool,
     ) -> None:
         self.counts, self.lock, self._release, self._warn = counts, lock, release, warn
         self._cost_rule, self._announced = context.cost_rule, len(context.iterations or ())
-        self.budget = LossBudget(self._announced or _SHORT_SOLVE, _GRACE)
+        self.budget = LossBudget(self._announced or SHORT_SOLVE, _GRACE)
         self.places: dict[Site, Location] = {}
         self.told = False  # whether the caller marks its iterations
         self.moving = False  # whether a location may arrive in a trial that another client began
@@ -80,6 +84,8 @@ class Admission:
         self._costs: deque[float] = deque(maxlen=_COSTS_KEPT)  # of the latest calls on trial
         self._tried = [0.0, 0.0, 0.0]  # fading calls, hits and gain, at warm locations
         self._proven, self._proven_until = False, 0  # whether a trial is expected to be repaid
+        self._declared = declared
+        self._scout: Location | None = None
         self._invested = 0.0  # seconds that have gone on new memory
         self._stalls = 0.0  # seconds that are reported, but that the budget is not charged
 
@@ -104,7 +110,7 @@ class Admission:
             with self.lock:
                 place = self.place(site, unplaced)
         schedule, streak = place.schedule, place.streak
-        if schedule.paying:
+        if schedule.paying or place is self._scout:
             return place
         if self.iteration >= schedule.resume:
             if self.moving:  # every client must choose the same ones
@@ -135,6 +141,8 @@ class Admission:
             place = self.places[site] = Location(unplaced)
             if site in self._last_unknown:
                 place.iteration = self.iteration - 1
+            if self._declared and len(self.places) == 1:
+                self._scout = place
             if len(self.places) > MAX_LOCATIONS:
                 self.places.pop(next(iter(self.places)))
             if not self.told:
@@ -202,23 +210,8 @@ class Admission:
 
     def _why_aside(self) -> str | None:
         """Why most calls of the last round bypassed the cache, if they did."""
-        counts, net = self.counts, self.budget.saved - self.budget.spent
-        if 2 * self._last_lookups >= self._last_calls:
-            return None
-        if net > 0:
-            return f"reuse has stopped paying at most locations, after saving {net:.3g} s"
-        loss = f"the cache has lost {-net:.3g} s"
-        if counts.near <= counts.lookups // 20:
-            return (
-                f"only {counts.near} of {counts.lookups} inputs were within the tolerance of a "
-                f"stored one, as with solvers that transform a fresh direction each time; {loss}"
-            )
-        if counts.hits <= counts.lookups // 20:
-            return (
-                f"only {counts.hits} of {counts.lookups} results could be reused safely and in "
-                f"time; {loss}"
-            )
-        return f"recomputing is cheaper than reuse: {loss}"
+        is_aside = 2 * self._last_lookups < self._last_calls
+        return self.budget.why_aside(self.counts) if is_aside else None
 
     def _next_round(self) -> None:
         self.round, self.iteration = self.round + 1, self.iteration + 1
@@ -253,7 +246,8 @@ class Admission:
             budget.round_work = max(
                 budget.round_work, budget.work / max(calls, 1) * len(self.places)
             )
-            self._starts = (budget.balance / cost - self._promised) / TRIAL
+            free = budget.balance / cost - self._promised
+            self._starts = 0.0 if self._declared and free < LONG_TRIAL * calls else free / TRIAL
 
     def _plan_trials(self) -> None:
         """Decide how many trials the next round may start, and how many older ones may go on.
@@ -264,9 +258,11 @@ class Admission:
         """
         if not (cost := self._trial_cost()):
             return
+        if self.budget.balance + self._invested < -_SCOUT_LOSS * self.budget.advance:
+            self._scout = None
         calls, hits, gain = self._tried
-        left = self._announced - self.iteration - TRIAL if self._announced else _SHORT_SOLVE / 2
-        if hits > 1.5 and gain * left > _REPAID * TRIAL * cost * calls:
+        left = self._announced - self.iteration - TRIAL if self._announced else SHORT_SOLVE / 2
+        if hits > (0.5 if self._declared else 1.5) and gain * left > _REPAID * TRIAL * cost * calls:
             self._proven_until = self.round + TRIAL
         self._proven = self.round < self._proven_until
         if self._proven and self.can_afford_more:

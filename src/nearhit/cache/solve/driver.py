@@ -62,7 +62,12 @@ class Driver:
         self.keeper = Keeper(entries, self._offers, self._policy)
         self._handover = Handover(entries, self._policy)
         self.admission = Admission(
-            self._context, self._counts, self._lock, self.keeper.release, self._warn_aside
+            self._context,
+            self._counts,
+            self._lock,
+            self.keeper.release,
+            self._warn_aside,
+            gates.lag,
         )
         self._judge = Judge(self._declared, self._policy, self.admission)
         self._touching = 0.0, 0.0  # the arena's seconds that have been counted

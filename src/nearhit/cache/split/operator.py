@@ -20,7 +20,6 @@ from nearhit.cache.keys.contrast import contrast_of_array, contrast_of_rows, sha
 from nearhit.cache.keys.key import RESOLUTION, accepted_distance
 from nearhit.cache.local.codes import PIECE
 from nearhit.cache.policy import rounding
-from nearhit.cache.policy.costs import CostModel
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.gates import Gates, fit_blends, inner_products
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
@@ -28,13 +27,11 @@ from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.policy.solver_watch import SolverWatch
 from nearhit.cache.split.group import Group, sums
 from nearhit.cache.split.near_misses import NearMisses, Stages, time_link
+from nearhit.cache.split.payoff import Payoff
 from nearhit.cache.split.results import InPlace, SplitLayout, Stored
 from nearhit.cache.split.stream import Stream
 
 log = logging.getLogger("nearhit.cache")
-
-_GRACE = 0.05
-_WARM_UP = 0.15  # a solve's first steps are too long for hits, so they say nothing of the rest
 
 
 class _Measurements(NamedTuple):
@@ -81,8 +78,7 @@ class SplitOperator:
             )
             for each in watches
         ]
-        grace = _GRACE if context.cost_rule else math.inf
-        self._costs = CostModel(grace, context.iterations, _WARM_UP * gates.lag)
+        self._payoff = Payoff(context, gates.lag)
         self._unsummed: _Measurements | None = None
         self._key_seconds = 0.0
         self._contrast = np.zeros(2)  # of the rows whose keys were made last
@@ -167,7 +163,7 @@ class SplitOperator:
         self._unsummed = _Measurements(solve, decision, measured, squares, seconds)
 
     def next_iteration(self) -> None:
-        self._costs.next_round()
+        self._payoff.next_round()
         for solve in self._streams:
             if solve.watch:
                 solve.watch.next_iteration()
@@ -182,7 +178,7 @@ class SplitOperator:
         """Counts, and for each stream its audited errors and hits by iteration and location."""
         counts = self.counts
         counts.late = sum(solve.results.late for solve in self._streams)
-        totals = counts.as_dict() | self._costs.report(counts)
+        totals = counts.as_dict() | self._payoff.report(counts)
         return totals | {
             "blending": self._streams[0].results.blends,
             "streams": [
@@ -194,7 +190,7 @@ class SplitOperator:
 
     def _asks_for_keys(self) -> bool:
         return self._context.tolerance >= RESOLUTION and bool(
-            self._travelling or self._costs.allows(0.0)
+            self._travelling or self._payoff.uses_cache
         )
 
     def _start_near_misses(self, solve: Stream, out: np.ndarray, stages: Stages) -> None:
@@ -215,7 +211,7 @@ class SplitOperator:
         solve.hits.append(np.zeros(count, bool))
         solve.path.interrupt()
         solve.near = None  # its results are about to be overwritten
-        self._costs.record(self._costs.recompute, None)
+        self._payoff.bypass()
 
     def _decide(self, solve: Stream, keys: np.ndarray) -> Decision | None:
         """Sum what the nodes know, and ask the policy. None if the keys are out of range."""
@@ -245,7 +241,7 @@ class SplitOperator:
         if not watch:
             return decide()
         if solve.path.turns_back(travel):
-            self._costs.end_warm_up()
+            self._payoff.warm_up = 0
         watch.contrast = solve.contrast
         watch.line_search.judge(retreat)
         decision = decide(again=watch.again, searching=watch.line_search.seen)
@@ -255,15 +251,15 @@ class SplitOperator:
         return decision
 
     def _account(self, last: _Measurements, computing: float, spent: float) -> None:
-        """Tell the cost model of one call's seconds, which are means over the nodes."""
-        missed, costs = 1 - float(last.stream.hits[-1].mean()), self._costs
+        """Count one call's seconds, which are means over the nodes."""
+        missed, payoff = 1 - float(last.stream.hits[-1].mean()), self._payoff
         if missed >= 0.5:
             # What differences have saved of the journey is added back.
             saved = 1 - last.stream.bits[-1] / rounding.WHOLE if last.stream.near else 0.0
             whole = computing / missed + saved * (self._travelling or 0) * self._layout.locations
-            costs.recompute = min(costs.recompute or math.inf, whole)
-        gain = costs.recompute - computing if last.stream.near else costs.recompute * (1 - missed)
-        costs.record(costs.recompute, spent, gain)
+            payoff.recompute = min(payoff.recompute or math.inf, whole)
+        gain = payoff.recompute - computing if last.stream.near else payoff.recompute * (1 - missed)
+        payoff.record(spent, gain, hopeless=not last.decision.fit.used.any())
 
     def _start_blending(self) -> None:
         """Move to the store, if every node has room."""
