@@ -15,7 +15,6 @@ _COUNTERS = {
     "keys_evicted": "Keys dropped because this shard was full",
     "fetches": "Payloads sent to other nodes",
     "fetched_bytes": "Bytes of payloads sent to other nodes",
-    "deposited_bytes": "Bytes of payloads that other nodes have left here",
     "connections_accepted": "Connections that proved that they have the secret",
     "connections_refused": "Connections ended for a bad handshake or frame",
     "client_hits_local": "Hits of this node's clients on this node's entries",

@@ -1,7 +1,7 @@
 """The cache process: one shard of the index, and this node's payloads for other nodes.
 
 Nothing that a client needs in order to go on is kept here, so the process may stop or die at any
-moment. It loads nothing heavy, and NumPy only if a job deposits payloads here.
+moment. It loads nothing heavy, not even NumPy.
 """
 
 import asyncio
@@ -9,7 +9,6 @@ import gc
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
-from typing import TYPE_CHECKING
 
 import uvloop
 
@@ -23,9 +22,6 @@ from nearhit.cache.server.shard import Shard, Topic
 from nearhit.cluster.agent.cache_process import CacheSetup
 from nearhit.wire import WireError, frames
 from nearhit.wire.stream import FrameProtocol
-
-if TYPE_CHECKING:
-    from nearhit.cache.server.depository import Depository
 
 _KEYS_A_STEP = 16
 _ENTRIES_A_STEP = 64
@@ -50,7 +46,6 @@ class CacheService:
         self.subscribers: dict[Topic, set[ClientSession]] = {}
         self._changes: dict[Topic, protocol.Changes] = defaultdict(lambda: protocol.Changes([], []))
         self._sweeping = False
-        self._depositories: dict[str, Depository] = {}
 
     @property
     def arena_budget(self) -> int:
@@ -84,33 +79,6 @@ class CacheService:
         self.shard.add(job, request.added)
         self.totals["keys_published"] += len(request.added)
         self._push_changes()
-
-    def deposit(
-        self, request: protocol.Deposit, payload: memoryview, reply: _Reply
-    ) -> Iterator[None]:
-        from nearhit.cache.server.depository import Depository
-
-        job, kept = request.job, []
-        if (depository := self._depositories.get(job)) is None:
-            depository = self._depositories[job] = Depository(job, self.memory, self.tenants)
-            depository.report(self.arena_budget)
-            self.keep_sweeping()
-        for name, size in zip(request.names, request.sizes, strict=True):
-            kept.append(depository.keep(name, payload[:size]))
-            self.totals["deposited_bytes"] += size * kept[-1]
-            payload = payload[size:]
-        reply(protocol.Payloads(kept))
-        yield from ()
-
-    def recall(self, request: protocol.Recall, reply: _Reply) -> Iterator[None]:
-        depository = self._depositories.get(request.job)
-        found = depository.recall(request.names) if depository else None
-        self._send_payloads(*found or ([False] * len(request.names), []), reply)
-        yield from ()
-
-    def release(self, job: str) -> None:
-        if depository := self._depositories.pop(job, None):
-            depository.report(self.arena_budget, leaving=True)
 
     def keep_sweeping(self) -> None:
         if not self._sweeping:
@@ -177,13 +145,11 @@ class CacheService:
         if not self._shed_if_past(deadline, reply):
             payloads = [self.tenants.payload(fetch.job, *place) for place in fetch.places]
             views = [view for payload in payloads for view in payload or ()]
-            self._send_payloads([payload is not None for payload in payloads], views, reply)
+            present = [payload is not None for payload in payloads]
+            self.totals["fetches"] += sum(present)
+            self.totals["fetched_bytes"] += sum(map(len, views))
+            reply(protocol.Payloads(present), *views)
         yield from ()
-
-    def _send_payloads(self, present: list[bool], views: list[memoryview], reply: _Reply) -> None:
-        self.totals["fetches"] += sum(present)
-        self.totals["fetched_bytes"] += sum(map(len, views))
-        reply(protocol.Payloads(present), *views)
 
     def _publish(self, request: protocol.Publish, reply: _Reply) -> Iterator[None]:
         self.publish(request)
@@ -193,11 +159,6 @@ class CacheService:
 
     def _sweep(self) -> Iterator[None]:
         self._sweeping = False
-        for job, depository in list(self._depositories.items()):
-            if depository.idle:
-                self.release(job)
-            else:
-                depository.report(self.arena_budget)
         self.tenants.sweep(self.arena_budget)
         while self.shard.expire(_ENTRIES_A_STEP):
             yield
@@ -265,15 +226,6 @@ class ClientSession(FrameProtocol):
                 self._reply(protocol.Done())
             case protocol.Inherit():
                 self._reply(protocol.Changes(service.tenants.bequeath(header), []))
-            case protocol.Deposit(job, names, sizes):
-                if len(names) != len(sizes) or sum(sizes) != len(payload):
-                    raise WireError("a deposit needs a payload of the given size for each name")
-                service.scheduler.submit(job, service.deposit(header, payload, self._reply))
-            case protocol.Recall(job):
-                service.scheduler.submit(job, service.recall(header, self._reply))
-            case protocol.Release(job):
-                service.release(job)
-                self._reply(protocol.Done())
             case _:
                 service.answer(header, payload, self._reply)
 

@@ -4,7 +4,6 @@ import errno
 import os
 import select
 import socket
-import threading
 import time
 from collections.abc import Callable, Iterable
 from typing import TypeVar
@@ -143,13 +142,8 @@ class Link:
         return received
 
 
-def wait(
-    links: Iterable[Link],
-    deadline: float,
-    spin: float = 0.0,
-    give_up: threading.Event | None = None,
-) -> set[int]:
-    """The descriptors of the links that can advance; empty after the deadline or `give_up`.
+def wait(links: Iterable[Link], deadline: float, spin: float = 0.0) -> set[int]:
+    """The descriptors of the links that can advance; empty after the deadline.
 
     For `spin` seconds it keeps its core: on a busy machine, getting one back takes milliseconds.
     """
@@ -157,9 +151,9 @@ def wait(
     poll = select.poll()
     for link in links:
         poll.register(link.socket, link.events)
-    while (left := deadline - time.monotonic()) > 0 and not (give_up and give_up.is_set()):
+    while (left := deadline - time.monotonic()) > 0:
         # Milliseconds are rounded down, since a timer must not overshoot.
-        longest = int(min(left * 1000, 1) if give_up else left * 1000)
+        longest = int(left * 1000)
         if ready := poll.poll(longest if time.monotonic() >= sleep_from else 0):
             return {file for file, _ in ready}
         if left < 0.001 and time.monotonic() >= sleep_from:

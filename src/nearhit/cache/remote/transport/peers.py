@@ -232,12 +232,10 @@ def exchange(
     *,
     patient: bool = False,
     grace: float = 0.0,
-    give_up: threading.Event | None = None,
 ) -> None:
     """Make all calls at once, and return when they have been answered or at the deadline.
 
     Each piece of payload that arrives earns another deadline, up to `grace` seconds in all.
-    Another thread can bring the deadline forward to now, by setting `give_up`.
     """
     direct: list[Call] = []
     relayed: dict[Peer, list[tuple[Call, Way]]] = defaultdict(list)
@@ -247,7 +245,7 @@ def exchange(
         elif call.peer.ready(patient):
             relayed[way.gateway].append((call, way))
     bundles = [_Bundle(gateway, some, deadline + grace) for gateway, some in relayed.items()]
-    _exchange(direct + [bundle.call for bundle in bundles], deadline, patient, grace, give_up)
+    _exchange(direct + [bundle.call for bundle in bundles], deadline, patient, grace)
     for bundle in bundles:
         bundle.hand_out(patient)
     for call in calls:
@@ -309,15 +307,7 @@ class _Bundle:
         return [self._replies]
 
 
-def _exchange(
-    calls: Sequence[Call],
-    deadline: float,
-    patient: bool,
-    grace: float,
-    give_up: threading.Event | None,
-) -> None:
-    if give_up and give_up.is_set():
-        return
+def _exchange(calls: Sequence[Call], deadline: float, patient: bool, grace: float) -> None:
     started = time.monotonic()
     waiting: dict[int, tuple[Call, Link, bool]] = {}
     for call in calls:
@@ -331,9 +321,7 @@ def _exchange(
                 _broke(call, link)
     until, spin = deadline, 0.0 if patient else _SPIN
     try:
-        while waiting and (
-            ready := links.wait([w[1] for w in waiting.values()], until, spin, give_up)
-        ):
+        while waiting and (ready := links.wait([w[1] for w in waiting.values()], until, spin)):
             for file in ready:
                 call, link, was_fresh = waiting[file]
                 try:

@@ -78,27 +78,6 @@ class Fetch(Message):
     """Each is an arena, extents in it, and a size."""
 
 
-class Deposit(Message):
-    """Its payload is one payload for each name, to be kept in place of the name's last."""
-
-    job: str
-    names: Annotated[list[_Size], _Batch]
-    sizes: list[_Size]
-
-
-class Recall(Message):
-    """Asks for deposited payloads."""
-
-    job: str
-    names: Annotated[list[_Size], _Batch]
-
-
-class Release(Message):
-    """Says that a job needs none of its deposits any more."""
-
-    job: str
-
-
 class Report(Message):
     """Offers an arena to its own node, and asks how much of the node's memory it may fill."""
 
@@ -160,10 +139,7 @@ class Changes(Message):
 
 
 class Payloads(Message):
-    """Its payload is those of the places that are still there, one after another.
-
-    In answer to a `Deposit` it says which were kept, and has no payload.
-    """
+    """Its payload is those of the places that are still there, one after another."""
 
     present: list[bool]
 
@@ -184,5 +160,5 @@ class Relayed(Message):
 
 
 Routable = Ping | Query | Publish | Fetch
-Request = Routable | Subscribe | Report | Listing | Inherit | Relay | Deposit | Recall | Release
+Request = Routable | Subscribe | Report | Listing | Inherit | Relay
 Reply = Done | Shed | Found | Changes | Payloads | Quota | Relayed

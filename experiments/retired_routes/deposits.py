@@ -2,6 +2,8 @@
 
 A payload's name picks its node on a ring, and that node's index finds it, so either direction takes
 one request. The checksum stays with the client. What is late, evicted or changed is simply absent.
+
+It runs at cd65829, in `nearhit.cache.remote`.
 """
 
 import secrets

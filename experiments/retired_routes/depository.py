@@ -3,6 +3,8 @@
 They are kept as a client keeps its own entries: in an arena that shares the node's memory with the
 other tenants, under the same index and eviction policy. That needs NumPy, so this module is loaded
 only when the first deposit arrives.
+
+It runs at cd65829, in `nearhit.cache.server`.
 """
 
 import time
