@@ -273,6 +273,7 @@ def test_calls_that_bypass_the_cache_are_not_taken_for_a_restart(caplog):
             wrapped(start + 1e-2 * 0.95**i * heading, 0)
             if i == 24:
                 operator._driver.admission.places[0,].schedule.resume = 100
+                operator._driver.admission._scout = None
         assert cache.stats()["bypassed"] == 75
         assert cache.stats()["hits_local"] > 20
     assert "restarts" not in caplog.text
