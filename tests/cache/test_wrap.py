@@ -273,6 +273,7 @@ def test_calls_that_bypass_the_cache_are_not_taken_for_a_restart(caplog):
             wrapped(start + 1e-2 * 0.95**i * heading, 0)
             if i == 24:
                 operator._driver.admission.places[0,].schedule.resume = 100
+                operator._driver.admission._scout = None
         assert cache.stats()["bypassed"] == 75
         assert cache.stats()["hits_local"] > 20
     assert "restarts" not in caplog.text
@@ -351,3 +352,20 @@ def test_only_an_operator_that_may_be_symmetric_pays_for_the_correction(function
         for i in range(5):
             operator.wrap(function)(start + 1e-4 * i * heading, location=0)
         assert operator._driver.admission.places[0,].symmetric == symmetric
+
+
+def test_in_fista_a_chunk_that_hardly_moves_beside_the_rest_keeps_its_result_for_longer():
+    start, heading = np.random.default_rng(0).standard_normal((2, SIZE))
+
+    def lags(others):
+        with connect() as cache:
+            wrapped, found = cache.operator("f", solver="plain-fista").wrap(lambda x: 2 * x), []
+            for i in range(40):
+                wrapped(start + others * i * heading, location="rest")
+                x = start + 1e-4 * i * heading
+                found.append(drift(wrapped(x, location="slow"), 2 * x))
+                cache.next_iteration()
+        return max(found)
+
+    assert lags(1e-4) < 1.5e-4
+    assert 8e-4 < lags(0.02) < 1.5e-3
