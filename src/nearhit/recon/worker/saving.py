@@ -30,6 +30,8 @@ LEAST = 2
 _RETRY_GAP = 2.0
 _SLOWEST_DISK = 20e6
 """Bytes a second. The solve stops waiting for a first save that runs slower than this."""
+_WITH_DATA = 1.5
+"""About how many times as large a save is if it also holds the data term."""
 _ONE_DISK = "only one node has a disk, so nothing counts as saved"
 _SAVED, _WHY, _BECAUSE = "saved", "why not saved", "not saved because"
 CONSTANT = "data"
@@ -131,7 +133,7 @@ class Saving:
         if self._regrouping and not (last or urgent):
             node, reason, rate = self._regrouping
             redo = self._schedule.seconds_to_redo(iteration, max(self.saved, default=None))
-            if redo < self._state_bytes / rate:
+            if redo < self._state_bytes * (1 if self._constant else _WITH_DATA) / rate:
                 self._mesh.end(reason, node.name, leave_out=True)
             return Order.REGROUP | (Order.STATE if self._constant else Order.EVERYTHING)
         if self._guard.lost and self._is_idle() and awake() - self._began > _RETRY_GAP:
