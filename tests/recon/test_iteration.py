@@ -1,8 +1,10 @@
 """The iteration on each of its routes, with threads as the nodes."""
 
+import gc
 import random
 import threading
 import time
+import weakref
 from collections import Counter
 from functools import cache
 
@@ -15,8 +17,9 @@ from nearhit.cache.local.codes import Damaged, Table, pass_rows
 from nearhit.cache.split import planner
 from nearhit.lamino.operators.planes import Planes, from_pieces
 from nearhit.recon.comm.mesh import MeshBroken
-from nearhit.recon.comm.trip import ANSWER
+from nearhit.recon.comm.trip import ANSWER, Trip
 from nearhit.recon.solve import node_rows, solves
+from nearhit.recon.solve.misses import Misses
 from tests.recon.jobs import distance
 from tests.recon.team import WAYS, on_team
 
@@ -246,3 +249,25 @@ def test_a_damaged_entry_is_never_built_on(what, narrow, way):
 
     with pytest.raises((Damaged, MeshBroken), match=f"{what}.* did not match its checksum"):
         on_team(trial_of(USUAL), way, each=damage, narrow=narrow, iterations=8)
+
+
+@every_way
+@pytest.mark.parametrize("tolerance", [None, 0.1], ids=["exact", "cached"])
+def test_an_iterations_planes_are_freed_without_the_cycle_collector(way, tolerance, monkeypatch):
+    """It runs when many objects have been made, however large they are."""
+    alive, most, nodes = weakref.WeakSet(), [], 3
+    for kind in (Misses, Trip):
+
+        def noting(self, *arguments, make=kind.__init__):
+            make(self, *arguments)
+            alive.add(self)
+
+        monkeypatch.setattr(kind, "__init__", noting)
+    gc.disable()
+    try:
+        on_team(
+            trial_of(USUAL), way, nodes, lambda *_: most.append(len(alive)), tolerance=tolerance
+        )
+    finally:
+        gc.enable()
+    assert max(most) <= 8 * nodes

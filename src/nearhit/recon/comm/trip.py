@@ -8,6 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor, Future
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -55,7 +56,7 @@ class Trip:
     ) -> None:
         self.call = mesh.next_call()
         self.arrived = np.zeros(len(owners), bool)
-        self._mesh, self._pool, self._work, self._paced = mesh, pool, work, paced
+        self._mesh, self._pool, self._paced = mesh, pool, paced
         self._source, self._target, self._answers = source, target, answers
         self._layers: dict[int, list[int]] = {}
         for layer, owner in enumerate(owners.tolist()):
@@ -63,6 +64,8 @@ class Trip:
         self.own = self._layers.get(mesh.rank, [])
         self.sources = np.empty((len(self.own), *source.shape), source.dtype)
         """Of this node's `own` layers."""
+        # Each is let go once it has begun. It may refer to this trip, which would never be freed.
+        self._tasks = [partial(work, layer) for layer in self.own]
         # Each node starts with its own neighbour, so that they don't all send to one node first.
         self._order = sorted(mesh.peers, key=lambda peer: (peer - mesh.rank) % mesh.size)
         self._awaited_rows, self._unworked = source.shape[0], len(self.own)
@@ -126,15 +129,16 @@ class Trip:
             if self._awaited_rows or not count or not self.own:
                 return
         self._note_lateness(self._rows_came)
-        for whole, layer in zip(self.sources, self.own, strict=True):
-            self._pool.submit(self._answer, layer, whole)
+        tasks, self._tasks = self._tasks, []
+        for task, whole, layer in zip(tasks, self.sources, self.own, strict=True):
+            self._pool.submit(self._answer, task, layer, whole)
 
-    def _answer(self, layer: int, source: np.ndarray) -> None:
+    def _answer(self, task: Callable[..., None], layer: int, source: np.ndarray) -> None:
         mesh, layout = self._mesh, self._target or self._source
         try:
             mesh.check()
             result = np.empty(layout.shape, layout.dtype) if self._target else source
-            self._work(layer, source, result)
+            task(source, result)
             for sending in vars(_answering).pop("sent", ()):
                 sending.result()
             tag = ANSWER, self.call, layer
