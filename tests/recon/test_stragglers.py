@@ -41,8 +41,9 @@ def test_a_lasting_straggler_is_named_within_a_few_iterations(rank, slow_cores):
         lambda n: (n // 2 * 5 % NODES, 1.5),
         lambda n: (3, 0.2),
         lambda n: (3, 1.5 * (n >= 70)),
+        lambda n: (3, 20 * (n < 3)),
     ],
-    ids=["none", "one pause", "passes", "moves", "slight", "near the end"],
+    ids=["none", "one pause", "passes", "moves", "slight", "near the end", "a cold start"],
 )
 def test_slowness_that_would_not_repay_it_drops_nobody(delay_of):
     assert first_dropped(delay_of) is None

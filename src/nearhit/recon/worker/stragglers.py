@@ -10,6 +10,8 @@ import numpy as np
 
 _LEAST_NODES = 3
 _LEAST_ITERATIONS = 3
+_COLD = 3
+"""An epoch's first iterations fill the cache and touch memory, which says little about the rest."""
 _LEAST_SHARE = 0.15
 """Of an iteration: a shorter delay is not held against a node."""
 _REGROUPING, _REGROUPING_SECONDS = 20, 2.0
@@ -19,8 +21,6 @@ _PATIENCE = 0.25
 _GRAVE = 4
 """With this many times that share, one iteration fewer will do."""
 _MARGIN = 1.2
-_USUAL = 1.4
-"""Times the quickest iteration."""
 _SLOW_CORES = 1.5
 """A node whose step takes this many times the median's is short of cores, not of a link."""
 
@@ -38,7 +38,7 @@ class Stragglers:
     def __init__(self, left_out: int) -> None:
         self._patience = _PATIENCE * 2**left_out
         self._suspect, self._delays = -1, list[float]()
-        self._quickest, self._misses = np.inf, 1
+        self._seconds, self._misses = list[float](), 1
 
     def judge(
         self, seconds: float, lateness: np.ndarray, stepping: np.ndarray, left: int
@@ -48,9 +48,9 @@ class Stragglers:
         For each node, `lateness` is how long after the others' its rows reached their owners, and
         `stepping` is how long its own step took.
         """
-        self._quickest = min(self._quickest, seconds)
+        self._seconds.append(seconds)
         nodes, last = len(lateness), int(lateness.argmax())
-        if nodes < _LEAST_NODES:
+        if nodes < _LEAST_NODES or len(self._seconds) <= _COLD:
             return None
         # Its two neighbours wait for its halos, so they are no measure of the others.
         others = np.delete(lateness, [n for n in range(last - 1, last + 2) if 0 <= n < nodes])
@@ -62,9 +62,8 @@ class Stragglers:
             self._suspect, self._delays, self._misses = last, [], int(not is_slow)
         if self._misses:
             return None
-        # A slow node's answers are late too, which shows only beside the quicker iterations.
-        usual = min(max(seconds - delay, 0.1 * seconds), _USUAL * self._quickest)
-        self._delays.append(seconds - usual)
+        usual = min(max(seconds - delay, 0.1 * seconds), float(np.median(self._seconds[_COLD:])))
+        self._delays.append(delay)
         lasting = min(self._delays[-_LEAST_ITERATIONS:])
         cost = _REGROUPING * usual + _REGROUPING_SECONDS
         count, caused = len(self._delays), sum(self._delays) / (self._patience * cost)
