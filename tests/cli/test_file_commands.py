@@ -99,6 +99,12 @@ def test_the_report_is_self_contained(folder, tmp_path, name, images):
     assert ", ".join(map(str, figures["saved"])) in page.text
 
 
+def test_the_report_shows_late_answers_and_idle_cores(folder, tmp_path):
+    figures = json.loads((folder / "cached.json").read_text())
+    text = page_of(figures | {"late_answers": 987_654, "idle": 1.23}, tmp_path).text
+    assert "987,654" in text and "123%" in text
+
+
 def test_users_text_stays_text_in_a_browser(folder, tmp_path):
     figures = json.loads((folder / "cached.json").read_text())
     figures |= {"scan": HOSTILE, "job": HOSTILE, "volumes": [HOSTILE], "notices": [HOSTILE]}

@@ -97,7 +97,7 @@ def recon(
         str | None, _option(_NODES, "Limit for each node; the rest goes to disk.", metavar="SIZE")
     ] = None,
     cache_memory: Annotated[
-        str | None, _option(_NODES, "The part of it for the cache.", metavar="SIZE")
+        str | None, _option(_NODES, "For your own solvers; recon uses none.", metavar="SIZE")
     ] = None,
     save_every: Annotated[
         int | None, _option(_NODES, "Save every Nth iteration.", show_default="by cost")

@@ -133,7 +133,7 @@ def _time(run: RunReport) -> _Html:
         (f"{PHASES[name]} ({name})" if name in PHASES else name, f"{seconds:.2f} s")
         for name, seconds in sorted(run.phases.items(), key=lambda phase: -phase[1])
     ]
-    return _section("Where the leading node's time went", _table(rows))
+    return _section("Where the time went", _table(rows))
 
 
 def _reuse(run: RunReport) -> _Html:
@@ -155,11 +155,10 @@ def _reuse(run: RunReport) -> _Html:
         parts.append(_tag("p", "No hit was audited."))
     counts = {
         "Lookups": run.lookups,
-        "Hits on the same node": run.hits_local,
-        "Hits from another node": run.hits_remote,
+        "Hits": run.hits_local + run.hits_remote,
         "Near misses: computed, but sent as a difference from a stored entry": run.near_misses,
-        "Late, so recomputed": run.late,
-        "Bypassed, as reuse would not have paid": run.bypassed,
+        "Misses whose answer was applied an iteration late": run.late_answers,
+        "Not looked up": run.bypassed,
     }
     return _section("Reuse", _pair(*parts), _table((k, f"{n:,}") for k, n in counts.items()))
 
@@ -186,5 +185,7 @@ def _details(run: RunReport) -> _Html:
         "Peak memory of a worker": f"{run.peak_memory / 1e6:,.0f} MB",
         "Sent between workers": f"{run.bytes_sent / 1e6:,.0f} MB",
     }
+    if run.idle is not None:
+        facts["Core time left unused by the iterations"] = f"{run.idle:.0%}"
     parameters = [(k, v) for k, v in run.parameters.items() if v is not None and k != "job"]
     return _section("The run and its parameters", _pair(_table(facts.items()), _table(parameters)))

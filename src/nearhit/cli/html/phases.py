@@ -7,7 +7,7 @@ PHASES = {
     "nodes": "The command: waiting for its private cluster to start",
     "submit": "The command: checking the room for the job, and storing it",
     "team": "The command: waiting in the queue, and for the workers to form a team",
-    "examine": "Checking the scan, and finding the axis and the slab",
+    "examine": "Checking the scan, and finding the axis and its roll",
     "read": "Reading and correcting the projections",
     "stripes": "Removing stripes",
     "margin": "Estimating what the detector did not see",

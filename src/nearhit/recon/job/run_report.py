@@ -69,7 +69,7 @@ class RunReport(Tally):
     cache: bool = True
     parameters: dict[str, object] = {}
     phases: dict[str, float] = {}
-    """The leader's seconds in each phase of the last epoch."""
+    """The command's seconds before the job starts, then the leader's in the last epoch."""
     peak_memory: int = 0
     """The largest resident size of any worker, in bytes."""
     bytes_sent: int = 0
