@@ -70,7 +70,7 @@ keeps every view's opposite in place and looks like a symmetric sample. That is 
 A full turn in which nothing seemed to move kept the middle column. We had thought that harmless, and on a
 varied scan it cost 1%. But a speck of 2.5 standard deviations in each view adds almost no power, and the
 solve still recovers it. With the axis 6.3 columns off, and balls faded until the checks lost it
-(`python -m experiments.hidden_axes`), four small balls gave 1.6 to 1.8 times the error of the true axis
+(`python -m experiments.scans.hidden_axes`), four small balls gave 1.6 to 1.8 times the error of the true axis
 with 120 views, and up to 3.1 times with 1500 (the script now takes 720). Forty large ones gave 1.03 to 1.5 times.
 
 Stopping every such scan would refuse scan 143, whose volume doesn't depend on the axis. So, only as the

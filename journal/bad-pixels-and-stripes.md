@@ -27,7 +27,7 @@ Two first guesses were wrong:
 With algotom's default strength, Titarenko's filter left a 256-wide test sinogram further from the
 truth than the stripes had (10.8 against 6.4): it took the sample's mean profile for stripes. The
 table has the error left in a simulated sinogram, ramp-weighted, over that of the stripes alone
-(`experiments/stripe_filters.py`).
+(`experiments/scans/stripe_filters.py`).
 
 | Filter | Chip, 256 | Wide tissue, 256 | Tissue, 1024 | Wide chip, 1024 |
 |---|---|---|---|---|

@@ -15,7 +15,7 @@ network, and traced both jobs.
 
 ## Evening out the owners
 
-`python -m experiments.even_misses 384 6`, on the chip. A plane is normally due at a load of 1.
+`python -m experiments.iteration.even_misses 384 6`, on the chip. A plane is normally due at a load of 1.
 
 | An idle owner refreshes from | A busy one waits until | Mean misses | The busiest's | Rounds | Drift |
 |---|---|---|---|---|---|
@@ -43,7 +43,7 @@ None was timed by itself in a whole job.
 
 ## Pipelines, fewer sums and bound threads
 
-Seconds for 384²×48 on two imitation machines of 4 cores, in turns on a shared host (`experiments/overlaps`):
+Seconds for 384²×48 on two imitation machines of 4 cores, in turns on a shared host (`experiments/iteration/overlaps`):
 
 | Design | Runs | Median | Range |
 |---|---|---|---|

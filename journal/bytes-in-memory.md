@@ -41,7 +41,7 @@ a second each. Keys explain part of that; a third save may explain the rest.
 | Two near panels, or one, in place of four | 121 and 140 against 119 |
 | Huge pages for the planes; planes stored row by row | The gradient step took 81 and 80 against 81 |
 | TV tiles 16 or 64 slices deep | 96 and 101 against 91 |
-| Some nodes in the gradient step while others are in TV (`experiments/staggered_bands.py`, there on private planes) | 166 to 176 against 156. We had guessed that reads and writes had separate limits |
+| Some nodes in the gradient step while others are in TV (`experiments/iteration/staggered_bands.py`, there on private planes) | 166 to 176 against 156. We had guessed that reads and writes had separate limits |
 | Skipping zeros, or stores that change nothing | From iteration 20 on, at most 1% of cache lines are unchanged, at 256²×64 |
 | The data term held as planes | Counted: planes are 8.5 bytes a voxel, so a third of them cost nearly the 4 saved, and an exact solve would read more |
 
@@ -58,7 +58,7 @@ the gradient step 5.5 against 6.6. That is half of what the count promised. At 5
 This gain needs no reuse, but `--no-cache` must be exact, so it can't have it.
 
 The noise is a little over twice that of [entries on disk](entries-on-disk.md), so the guard is three
-times as strict. Drift in the sample with no guard (`python -m experiments.sixteen_bits`; the limit is 2%):
+times as strict. Drift in the sample with no guard (`python -m experiments.iteration.sixteen_bits`; the limit is 2%):
 
 | Scan and solve | Least `share_of_cap` | Whole | Rounded | Allowed |
 |---|---|---|---|---|
@@ -76,7 +76,7 @@ interpreter's lock three times a plane, and mended both.
 
 ## Fusing gains nothing
 
-`python experiments/fused_step.py` on the idle 32 cores: milliseconds to check all planes and take both
+`python experiments/iteration/fused_step.py` on the idle 32 cores: milliseconds to check all planes and take both
 steps at 1024²×256. One run, of five steps each; differences under about 15 mean little.
 
 | | 32 bits | 16 bits | 16 bits, in tiles of 128 columns |

@@ -8,13 +8,13 @@ of the job, and the cache made it slower.
 
 ## The two designs
 
-**Plain** (`experiments/plain_design.py`): exchange, then `op.wrap` around the convolution.
+**Plain** (`experiments/iteration/plain_design.py`): exchange, then `op.wrap` around the convolution.
 
 **Split**: the key is a real linear sketch indexed by global (y, x), so it commutes with the z
 transform. Each node sketches its own rows, one small sum decides every plane, and each node keeps its
 own rows of every result. All nodes verify their pieces and vote.
 
-`python -m experiments.plain_design SCAN 128 8 0`: a 512²×128 chip, plain least squares, 8 nodes on an
+`python -m experiments.iteration.plain_design SCAN 128 8 0`: a 512²×128 chip, plain least squares, 8 nodes on an
 idle 32-core AMD EPYC (Zen 3) virtual machine. Seconds, three runs each, without starting the nodes:
 
 | Exchange | Exact | Plain | Split |
@@ -37,7 +37,7 @@ that the plain design had:
 
 A hit leaves its plane unchanged ([hits left in place](hits-left-in-place.md)), so the gradient could
 be kept and updated by the missed planes' changes. That needs another volume and a copy of the old
-planes. `experiments/incremental_adjoint.py`, nanoseconds a voxel on one core of a busy machine, best of 9:
+planes. `experiments/iteration/incremental_adjoint.py`, nanoseconds a voxel on one core of a busy machine, best of 9:
 
 | Volume | FFT of all planes | Update, 20% missed | 35% missed |
 |---|---|---|---|

@@ -38,7 +38,7 @@ at the end of each pass. The new result serves only that step, since no key desc
 
 Our guess was that errors of 2⁻¹⁶ could not matter, and on ordinary scans they don't: three real jobs at
 192²×48 drifted 0.52, 0.51 and 0.05% rounded, against 0.51, 0.52 and 0.05%. Faint tissue on a thick plate
-showed otherwise (`python -m experiments.sixteen_bits`; the limits are 2% and 10%):
+showed otherwise (`python -m experiments.iteration.sixteen_bits`; the limits are 2% and 10%):
 
 | Contrast | Solve | Drift in the sample: whole, rounded | Error of features' contrast |
 |---|---|---|---|

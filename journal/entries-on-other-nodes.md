@@ -11,7 +11,7 @@ up by its reads, about 24 bytes, and entries, missed planes and the data term ar
 
 `python -m benchmarks.state.cache_nodes --nodes 1 --cache-nodes 2 --size 384 --memory 230M --iterations 40
 --seed 21 --disk-gb-s 0.3`, one run each on four cores of a shared machine. The other designs are in
-`experiments/entry_places`.
+`experiments/iteration/entry_places`.
 
 | Design | Job | Median iteration |
 |---|---|---|
@@ -38,7 +38,7 @@ hold for the node's own disk. It holds for the copies.
 
 ## Entries that outlive a team
 
-`python -m experiments.surviving_entries` gives the best case, in which no piece was on the lost node.
+`python -m experiments.iteration.surviving_entries` gives the best case, in which no piece was on the lost node.
 Means of three scans at 128², from the save to the end, in whole iterations:
 
 | Save, fault | Planes computed: cold, surviving, no fault | Bytes as differences: the same |

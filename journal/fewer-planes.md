@@ -11,7 +11,7 @@ transform, which a hit does not skip, was a matrix product whose cost a voxel gr
 What lies beyond a period can be folded back in the data just as the model folds it. The model then
 stays exact, and only information is lost: two rows, and their noise, become one.
 
-`python experiments/detector_period.py` gives the error from the truth after 80 iterations on a
+`python experiments/solver/detector_period.py` gives the error from the truth after 80 iterations on a
 160²×40 grid, for a period of `nz cos(tilt)` plus a multiple of `n sin(tilt)`:
 
 | Sample, tilt | 1.41 (corners) | 1 (cylinder) | 0.85 | 0.7 | 0.5 | 0.25 |
@@ -37,7 +37,7 @@ for its own shadow. Untilted, the period is the number of slices: a two-row scan
 
 ## The z transform
 
-`python experiments/z_transforms.py`: the adjoint with its gradient step, in ns a voxel on one core
+`python experiments/solver/z_transforms.py`: the adjoint with its gradient step, in ns a voxel on one core
 of a shared Zen 4 machine.
 
 | Volume | Matrix product | The same, using symmetry in z | SciPy's real FFT | Native chirp-z | **Native FFT** |

@@ -25,7 +25,7 @@ On four imitation machines at 192²×96, the exact job's bytes at the interfaces
 
 ## When to send
 
-`python experiments/halo_designs.py`. Each cell is a step's time, where 1 is a step with no link. They
+`python experiments/iteration/halo_designs.py`. Each cell is a step's time, where 1 is a step with no link. They
 are medians of three runs on a busy machine, which differed by up to 0.65.
 
 | A row takes | 0.1 | 0.5 | 1 | 2 |
@@ -60,9 +60,9 @@ Imitation machines capped only a node's link, so `--slowest-pair` now caps each 
 only the ends of the real range; the spread between them is a guess. With it, whole rows take about
 what they really took.
 
-`python -m experiments.halo_routes --slowest-pair 0.16` swaps messages of each design's size over the
+`python -m experiments.iteration.halo_routes --slowest-pair 0.16` swaps messages of each design's size over the
 workers' mesh. Rows and rates are scaled down together, and the seconds here are scaled back to a row
-of 2048² at 2 Gbit/s. Medians of five swaps. Processor time is from `experiments/halo_costs.py`.
+of 2048² at 2 Gbit/s. Medians of five swaps. Processor time is from `experiments/iteration/halo_costs.py`.
 
 | Design | Exact | 16 nodes | 64 nodes | Step on 64, with 0.22 s of work | Other costs |
 |---|---|---|---|---|---|
@@ -91,7 +91,7 @@ not times of whole jobs.
 
 ## How coarsely to round
 
-`python -m experiments.rounded_halos --few --seed 401`: ten scans of width 128 through the cache, among
+`python -m experiments.iteration.rounded_halos --few --seed 401`: ten scans of width 128 through the cache, among
 them faint plates, strong and weak TV, and solves of 2 to 10 iterations. Each cell is the worst.
 *Seam* is the error in the rows beside a boundary over that in the others, with 32 rows a node.
 

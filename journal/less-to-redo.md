@@ -12,7 +12,7 @@ A crash costs most just before a commit: the gap since the save before, the time
 So the schedule bounds gap plus save by a share of the job's expected time, and spaces the saves evenly up to
 the last iteration.
 
-`python -m experiments.save_schedules` models a job of 15 s of set-up, 45 s of iterations and 15 s of writing,
+`python -m experiments.cluster.save_schedules` models a job of 15 s of set-up, 45 s of iterations and 15 s of writing,
 with a restart of 6 s. The job's time with one crash, over its time without:
 
 | Schedule | Saves of 5 s | Mean | Worst | Saves of 8 s | Mean | Worst |
@@ -43,7 +43,7 @@ cards do that work, 0.25 would be the better choice. A schedule that measures wh
 
 ## How a save travels
 
-`python -m experiments.save_pacing.run`: the seconds that the iterations beside a save lose, and in brackets the
+`python -m experiments.cluster.save_pacing.run`: the seconds that the iterations beside a save lose, and in brackets the
 save's own.
 
 | | 8 imitation machines, 640²×160, 0.8 Gbit/s, nine saves each | 16 real machines, round trips of 3 ms, two or three each |
@@ -82,7 +82,7 @@ loading takes 0.4 to 0.6 s. These were built, and not timed one by one:
 Iterating on during the save gains nothing, since the next epoch starts from the save, and it shares the slow link.
 So the team stops. A running save is cancelled, and the slow node takes no second copies from then on.
 
-But its own tiles must cross its link, and 0.9 GB at 25 MB/s take 36 s. `python -m experiments.dropping_a_straggler.run
+But its own tiles must cross its link, and 0.9 GB at 25 MB/s take 36 s. `python -m experiments.cluster.dropping_a_straggler.run
 --size 640 --gbit 0.5`, where one link of eight falls to a tenth half way, one run each on a busy machine:
 
 | | Times the undisturbed 15.7 s |

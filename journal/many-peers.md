@@ -12,7 +12,7 @@ counts is processor time for each message, and how long a sum takes meanwhile.
 
 ## Which transport
 
-`python -m experiments.transports`, on loopback with 32 quiet cores, three runs. A node's milliseconds of
+`python -m experiments.cluster.transports`, on loopback with 32 quiet cores, three runs. A node's milliseconds of
 processor time for an iteration, and in brackets a small message's round trip meanwhile, as the median and
 the 95th percentile in milliseconds.
 

@@ -12,7 +12,7 @@ log N. The registry may be a folder, which has no leases and no watches.
 | One record that each node swaps itself into | 6.5 / 12.7 / 19.9 | 3.1 s / 4.9 s |
 | **A row for each node, followed by a cursor** | 2 / 2 / 2 | 0.14 s / 0.53 s |
 
-`experiments/membership_record.py`, three cores; calls are etcd's. With random back-off the single
+`experiments/cluster/membership_record.py`, three cores; calls are etcd's. With random back-off the single
 record did better than expected: its calls grow about as log N. But each one moves the whole list,
 joins go through one at a time, and every change makes everyone read everything again.
 
@@ -35,7 +35,7 @@ case with a shared folder. It sees its neighbours go silent and can say so.
 | A watcher's timeout is the verdict | 20 times | 11 times | 2.1 s |
 | **Three witnesses are asked first** | 0 | 0 | 6.6 s |
 
-`experiments/no_witnesses.py`. Witnesses cost time: about 4 s to find a pause, and more when there
+`experiments/cluster/no_witnesses.py`. Witnesses cost time: about 4 s to find a pause, and more when there
 is no third node. That is acceptable because nothing urgent waits for it. Lookups have their own
 breaker and workers their own timeouts. A node that is marked down accuses only processes that are
 certainly gone, and returns only when most witnesses reach it.

@@ -12,7 +12,7 @@ misfits, in about a second. Figures here are from scans 0 to 99 of `benchmarks/v
 
 | | One candidate, one core | The tilt, on 19 mostly hard scans |
 |---|---|---|
-| A solve with TV and non-negativity (`experiments/tilt_by_solving.py`) | 0.1 to 1.5 s | 3 within 0.2°; 12 at an end of the range |
+| A solve with TV and non-negativity (`experiments/scans/tilt_by_solving.py`) | 0.1 to 1.5 s | 3 within 0.2°; 12 at an end of the range |
 | The disagreement of views on the line of frequencies that they share | 5 ms for every axis at once | 7 within 0.2° |
 
 The second is the misfit of the best unconstrained volume, and was chosen. I expected the solve to

@@ -9,7 +9,7 @@ in every worker, and single-precision FINUFFT refuses the accuracy that we need 
 
 ## Options
 
-`python experiments/plane_libraries.py`, in ms for each plane on one core of a shared Zen 4 machine;
+`python experiments/solver/plane_libraries.py`, in ms for each plane on one core of a shared Zen 4 machine;
 repeated runs differed by up to twofold. Every library transforms in place, skips the empty columns and
 has padded rows.
 

@@ -9,7 +9,7 @@ misses had to become small.
 ## Options
 
 The exchange's bytes as a share of the exact solve's, then drift, at 256 pixels
-(`python -m experiments.near_or_blended`):
+(`python -m experiments.iteration.near_or_blended`):
 
 | Scan | Hits in place | Two results blended | **Hits in place, and 4-bit differences** |
 |---|---|---|---|

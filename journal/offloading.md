@@ -31,7 +31,7 @@ access would be a crash.
 | Never store them: iterate in batches of planes that fit | Not built. It was the plan until the z transform became an FFT, which costs as much for half the planes as for all |
 | **Store them in bands of rows, with direct I/O, and exchange a group of planes at a time** | 0.5–0.6 CPU s and 1.0–1.4 s |
 
-(`experiments/paging_planes.py`, on two cores of a busy machine.) The spectra and sinograms of the
+(`experiments/iteration/paging_planes.py`, on two cores of a busy machine.) The spectra and sinograms of the
 set-up have the same two access patterns, and use the same code.
 
 A band on disk is several windows of rows, and a group's short transfers go to the kernel in one call
@@ -86,7 +86,7 @@ iterations took 108 s cached, 168 s exact and 310 s with 0.1.0, so three times i
 cores and a disk shared with other work, runs of the cached job took 124 s before and 135 and 186 s after,
 so no gain is shown there.
 
-Ways to move fewer bytes (`python -m experiments.fewer_bytes`, serial solves at 128²). None is in the
+Ways to move fewer bytes (`python -m experiments.iteration.fewer_bytes`, serial solves at 128²). None is in the
 offloaded path, so their savings, of about 43 bytes a voxel, are by count:
 
 | Way | Saves | Measured |

@@ -9,7 +9,7 @@ the unmeasured side from the coarse solve, so half of all views told each voxel 
 ## Options
 
 Balls over a field of 214 columns, seen by 128 with the axis at 20.3, 20 slices, 20,000 photons a
-pixel. Error in the field and seconds on 4 shared cores (`python -m experiments.offset_scans`). The
+pixel. Error in the field and seconds on 4 shared cores (`python -m experiments.solver.offset_scans`). The
 centred scan has a detector of the whole width, and so twice the dose on most of the sample.
 
 | Scan | Centred | Coarse fill | Weights on the data | Shares in the misfit |
@@ -63,7 +63,7 @@ times as fast in these runs.
 Most real scans are here, so they must keep the convolution. At 96 columns the coarse fill stays within
 1.3 times the centred error up to 8%, and we nearly just moved the limit. But the coarse solve doesn't
 grow with the scan, so larger scans are blurred sooner. Error in the written circle at 25°
-(`python -m experiments.off_centre_axes`; seconds on busy shared cores):
+(`python -m experiments.solver.off_centre_axes`; seconds on busy shared cores):
 
 | Columns | Offset | Centred | Coarse fill | Refill | Shares |
 |---|---|---|---|---|---|

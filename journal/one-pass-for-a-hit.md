@@ -90,7 +90,7 @@ A client that has gained nothing spends nothing more than before.
 
 ## Moving the bytes
 
-`experiments/hit_designs.py` takes the designs in turn. Milliseconds for a hit, and for a hit whose result
+`experiments/cache_designs/hit_designs.py` takes the designs in turn. Milliseconds for a hit, and for a hit whose result
 the caller then reads, on a shared Zen 5 while its memory was busy:
 
 | Design | 1 client | 4 clients |

@@ -12,7 +12,7 @@ with `MSG_WAITALL`, and sets the timeout with `SO_RCVTIMEO`, so a buffer is one 
 | Python's timeout | 2.85 GB/s | 0.50 GB/s |
 | **The kernel's** | 2.81 GB/s | 0.99 GB/s |
 
-`experiments/socket_timeouts.py`, over loopback on 32 quiet cores. Alone it makes no difference.
+`experiments/cluster/socket_timeouts.py`, over loopback on 32 quiet cores. Alone it makes no difference.
 
 The kernel's timeout has the resolution of its tick, so the cache's 5 ms deadline cannot use it. The
 frame format and the handshake are therefore free of I/O, and serve blocking sockets, the event loop

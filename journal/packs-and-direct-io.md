@@ -11,7 +11,7 @@ touch of a page is that dear, and the page cache touches fresh pages for every s
 ## Options
 
 One node's 59 MB of real solver state in 768 tiles, on two cores of a shared machine
-(`experiments/save_paths.py`; two phantoms, so two figures where they differ much).
+(`experiments/cluster/save_paths.py`; two phantoms, so two figures where they differ much).
 
 | Step | Option | ms | CPU ms/MB |
 |---|---|---|---|

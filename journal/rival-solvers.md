@@ -3,7 +3,7 @@
 ## The problem
 
 FISTA was chosen because it gives hits. If another method reached the same image in a third of the
-passes, the cache would be speeding up the wrong solver. `experiments/rival_solvers.py` races others,
+passes, the cache would be speeding up the wrong solver. `experiments/solver/rival_solvers.py` races others,
 built from the same operators, to the errors and the faint contrast of 80 default iterations.
 
 ## Iterations to get there

@@ -16,7 +16,7 @@ from the measured pixels. What is left of the outside is fine detail, seen from 
 ## Options
 
 Tissue 2.5 times as wide as a 400-column detector, 100 slices, tilt 20°, on 4 shared cores
-(`python -m experiments.margin_options --size 400`):
+(`python -m experiments.solver.margin_options --size 400`):
 
 | Grid | Coarse solve | Detail error | Seconds |
 |---|---|---|---|

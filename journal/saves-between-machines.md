@@ -10,7 +10,7 @@ planes travelled as differences, saves were also 1.07 of the 4.38 GB that a 512�
 
 ## Compression doesn't pay
 
-`python -m experiments.save_compression`: a 384²×96 chip after 27 iterations, in 4 MiB blocks, on a busy
+`python -m experiments.cluster.save_compression`: a 384²×96 chip after 27 iterations, in 4 MiB blocks, on a busy
 machine. Bytes a voxel, and in brackets CPU ms/MB to compress and to expand. Tissue and plain least
 squares differ by at most 0.6 bytes.
 

@@ -21,7 +21,7 @@ the beam), and finds the same with no beam or 1% of it.
 
 ## Telling a blocked frame from a dark sample
 
-`python -m experiments.lost_frame_thresholds`. The first four columns count scans of 200 with exactly
+`python -m experiments.scans.lost_frame_thresholds`. The first four columns count scans of 200 with exactly
 the right frames left out. The last counts 36 sound scans of a plate that turns edge-on.
 
 | Rule | Sound | Half the beam | A rig sweeps past | 80% of the beam | Plates that lose frames |

@@ -54,7 +54,7 @@ The 42 flats and darks fell from 11.8 to 9.4 s of CPU. That speeds up the benchm
 ## What was rejected
 
 The data term in 16 bits would halve its two exchanges. `--no-cache` would have to round it on any
-number of nodes, so the exact volume itself would move. `python -m experiments.rounded_data_term`
+number of nodes, so the exact volume itself would move. `python -m experiments.job_ends.rounded_data_term`
 gives by how much, over the sample:
 
 | Sample | Spectra rounded | Planes rounded |

@@ -11,7 +11,7 @@ reason: a wrong axis only changes phases, so energy hardly moves.
 
 ## Options
 
-`experiments/sharpness_measures.py` runs 42 searches; a search is right within half a pixel or degree.
+`experiments/scans/sharpness_measures.py` runs 42 searches; a search is right within half a pixel or degree.
 
 | Measure | Seeds from 300, width 224 | From 400, width 384 |
 |---|---|---|

@@ -158,7 +158,7 @@ seeds 1 to 60, through `wrap`, without `iterations`), and 20 for true FISTA:
 | Provoke a restart, with 24 hits at four times the allowance | 1 | 90 | 6.4% | 48.2%, 0.17% |
 
 We took `k⁻²·⁵`, measured over ten calls, since one call's figure is mostly the errors of hits.
-Provoking (`experiments/provoked_restarts.py`) turns small silent errors into large reported ones. Doing it
+Provoking (`experiments/cache_designs/provoked_restarts.py`) turns small silent errors into large reported ones. Doing it
 earlier, where a restart does less harm, more than halved the mean drift of false declarations, but took true
 FISTA to 1.28%. Shrinking the gain gate as `1/√k` after that cut it further, but left more solves silent:
 false restarts are what gives most of these solvers away.

@@ -40,7 +40,7 @@ four threads, and give the same bits.
 
 ## The smallest job
 
-`experiments/timeline/run.sh` on 256²×64, with four cores of a shared machine, in seconds:
+`experiments/job_ends/timeline/run.sh` on 256²×64, with four cores of a shared machine, in seconds:
 
 | Command's imports | Launcher's imports, beside the screening | Submitting | Set-up | Iterations | Writing | Ending |
 |---|---|---|---|---|---|---|
@@ -84,4 +84,4 @@ Particles at 500 photons and 7% off drifted by 0.18%, and by 0.47% without TV.
 
 The guess gained 0.6 s, and only with a centred axis, which real scans don't have. That is within the
 spread of alternating runs. It cost a second path through every step of the set-up, so it went to
-`experiments/solving_on_a_guess/`, which runs at commit a86eac3. The nodes now wait for the examination.
+`experiments/retired_routes/solving_on_a_guess/`, which runs at commit a86eac3. The nodes now wait for the examination.

@@ -29,7 +29,7 @@ over. Each was found by comparing with power iteration, never by a failed recons
 
 ## Result
 
-`python experiments/step_size.py` covers 50 geometries. The estimate over the norm:
+`python experiments/solver/step_size.py` covers 50 geometries. The estimate over the norm:
 
 | Weighting | 0 | 0.25 | 0.5 (default) | 0.75 | 1 |
 |---|---|---|---|---|---|
@@ -64,7 +64,7 @@ data term, and the solve restarts from zero, so the volume doesn't depend on whe
 The share of the last step that the next one continues was at least +0.05 in every iteration of 35
 healthy 96-pixel scans, exact or cached, with TV up to 100 times the default. The trigger is −0.3.
 
-`python -m experiments.step_check` sets the estimate to between 0.3 and 0.8 of the measured norm on six
+`python -m experiments.solver.step_check` sets the estimate to between 0.3 and 0.8 of the measured norm on six
 scans. Exact and cached solves chose the same step in all 60 pairs, with drift of at most 0.21%. They
 could differ at the very edge of stability, so the new step is 1.2 over the norm and not 1: that keeps
 the two candidates close there.

@@ -10,7 +10,7 @@ and synced the file.
 Unless said otherwise, times are from `benchmarks/job_ends.py` on an idle machine of 32 cores: twelve
 imitation machines, a command with 8 cores behind 2.2 Gbit/s, a 0.9 GB scan and a 1.07 GB volume
 (1024²×256), with 4 iterations. They are medians and ranges of three runs in turn.
-`experiments/commands_link/run.sh` switches each part off. The solver still held float32 then, so the
+`experiments/job_ends/commands_link/run.sh` switches each part off. The solver still held float32 then, so the
 16-bit rows were made by rounding just before writing, which counts in their time (the switch `16-bit`,
 at commit 87bc990).
 

@@ -6,7 +6,7 @@ Ranked by [pairs of views](misfit-without-a-solve.md), the tilt was within 0.2°
 tilted scans among varied scans 0 to 199, and nine misses had no warning. The aim is 95%. Ranking
 the same scans without noise or faults sorted the misses into three kinds.
 
-| Kind | Scans | Without noise | Cramér-Rao bound (`experiments/tilt_bound.py`) |
+| Kind | Scans | Without noise | Cramér-Rao bound (`experiments/scans/tilt_bound.py`) |
 |---|---|---|---|
 | Bias: a wide sample, a short detector and a steep tilt | 8, 13, 14, 120 | 0.2° to 0.8° too small | 0.02° or less |
 | Noise that a better method could avoid | 11, 22, 39, 97, 177, 181 and others | within 0.06° | 0.01° to 0.07° |
@@ -30,7 +30,7 @@ follows the energy's size, and not the features' places, is a bias. Most options
 | with weights by depth, and the noise's energy taken out of the denominator | 22 of 27 |
 
 I expected the solve to win, as it is the likelihood. It cured the first kind, but fitted noise
-changes with the tilt, and drew faint scans degrees away. `experiments/tilt_by_solving.py` is the
+changes with the tilt, and drew faint scans degrees away. `experiments/scans/tilt_by_solving.py` is the
 older solve with TV, which fails too. The halves have independent noise, so their product has no
 such term. They were chosen, with both weights and the noise taken out. They average all views of a
 frequency, where a pair takes two, and leave out the air. Rings go with the mean view.

@@ -24,7 +24,7 @@ as the momentum. We call `rho` the anchor. `k/(k+2)` is the value that FISTA's r
 
 ## Options
 
-`python experiments/tv_schemes.py`, 96²×24, 80 iterations. Each cell is the error from the truth,
+`python experiments/solver/tv_schemes.py`, 96²×24, 80 iterations. Each cell is the error from the truth,
 then the last relative step.
 
 | Scheme | Chip, default weight | Chip, 10× | Particles, 40× | Chip, plain least squares |

@@ -26,7 +26,7 @@ The first idea was one test for exposures and monitors alike: if the clearest pa
 the declared scale, drop it. For exposures that is dangerous. People lengthen the exposure of a dark sample until
 its counts look like the flats', which is exactly that coincidence. So exposures are believed.
 
-`python -m experiments.monitor_against_air` gives 200 varied scans a true or a false monitor. 89 have air in view,
+`python -m experiments.scans.monitor_against_air` gives 200 varied scans a true or a false monitor. 89 have air in view,
 and 111 are wide or behind a plate. Counts of wrong scans, with stops in brackets:
 
 | Rule | False −15%, air | False +15%, air | False +5%, air | True −15%, all | True +15%, no air |

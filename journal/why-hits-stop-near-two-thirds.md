@@ -23,7 +23,7 @@ with every stiff mode in it.
 
 ## Options
 
-Drift on a fixed schedule, chip, 96 pixels, default weighting (`python -m experiments.reuse_schemes`):
+Drift on a fixed schedule, chip, 96 pixels, default weighting (`python -m experiments.iteration.reuse_schemes`):
 
 | Scheme | 67% hits | 75% | 80% |
 |---|---|---|---|

@@ -16,7 +16,7 @@ One process lays out an empty, uncompressed volume and records where the voxels 
 write with `pwrite`, with no lock and no format library. HDF5, TIFF and Zarr differ only in which
 file and offset hold slice z. The price is no compression and no Zarr pyramid.
 
-`experiments/volume_writing.py`: 8 processes of 4 threads, seconds until durable, on an idle 32-core
+`experiments/job_ends/volume_writing.py`: 8 processes of 4 threads, seconds until durable, on an idle 32-core
 virtual machine with ext4 (median, with the range of three runs where it is wide).
 
 | Way | 512²×128 | 1024²×256 |

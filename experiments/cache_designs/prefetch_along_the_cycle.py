@@ -21,11 +21,11 @@ from functools import partial
 
 import msgspec
 import numpy as np
-from nearhit.cache.remote.budget import Budget, in_background
 
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.index import Index
 from nearhit.cache.policy.costs import PrefetchSchedule
+from nearhit.cache.remote.budget import Budget, in_background
 from nearhit.cache.remote.fetch import Fetcher
 from nearhit.cache.remote.search import Lookups, Search
 from nearhit.cache.remote.shard_ring import ShardRing

@@ -11,10 +11,10 @@ from contextlib import contextmanager
 from statistics import fmean
 
 import numpy as np
-from nearhit.recon.solve.normal import Normal
 
 from nearhit.cache.remote.deposits import Deposits
 from nearhit.cluster.handle import Cluster
+from nearhit.recon.solve.normal import Normal
 from nearhit.recon.solve.workspace import Workspace
 
 SHARES = (0.0, 0.5, 1.0)

@@ -4,8 +4,8 @@ from collections.abc import Iterator, Sequence
 from contextlib import ExitStack
 
 import numpy as np
-from nearhit.state.offload.copies import Moving, Piece, pieces_of
 
+from nearhit.state.offload.copies import Moving, Piece, pieces_of
 from nearhit.state.offload.pager import Pager
 from nearhit.state.offload.transfers import Transfer
 from nearhit.state.packs import aligned_buffer

@@ -10,13 +10,13 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
-from nearhit.cache.local.packed import PackedEntries
-from nearhit.recon.solve.entries.entry_formats import PackedRows, RoundedRows
 
+from nearhit.cache.local.packed import PackedEntries
 from nearhit.errors import NearhitError
 from nearhit.lamino.scratch import scratch
 from nearhit.recon.comm.exchange import Spread
 from nearhit.recon.comm.stacks import OnDisk
+from nearhit.recon.solve.entries.entry_formats import PackedRows, RoundedRows
 from nearhit.recon.solve.workspace import Workspace
 
 _MOST_FAILURES = 3

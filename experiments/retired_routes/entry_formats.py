@@ -3,8 +3,8 @@
 from typing import Any
 
 import numpy as np
-from nearhit.cache.local.packed import Packing
 
+from nearhit.cache.local.packed import Packing
 from nearhit.lamino.operators import rounded
 from nearhit.lamino.operators.ztransform import ZTransform
 from nearhit.lamino.scratch import scratch

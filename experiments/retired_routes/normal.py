@@ -13,10 +13,9 @@ from functools import partial
 
 import msgspec
 import numpy as np
-from nearhit.cache.keys.row_sketch import RowSketch
-from nearhit.recon.solve.entries.disk_entries import DiskEntries
 
 from nearhit.cache.client import Cache
+from nearhit.cache.keys.row_sketch import RowSketch
 from nearhit.cache.split.near_misses import Stages, Take
 from nearhit.cache.split.operator import SplitOperator
 from nearhit.lamino.geometry import Geometry
@@ -30,6 +29,7 @@ from nearhit.recon.comm.stacks import InMemory, OnDisk, Stack
 from nearhit.recon.job.memory import differences_bytes
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.partition import batches, length, shifted
+from nearhit.recon.solve.entries.disk_entries import DiskEntries
 from nearhit.recon.solve.workspace import Workspace
 
 _COUNTS = (
