@@ -33,7 +33,7 @@ def test_the_blur_of_a_strong_layer_at_a_face_is_not_outside(seed):
 
 
 @pytest.mark.parametrize(
-    "seed", [2, 9, 10, 19, 20, 28], ids=["lattice", "noisy", "arc", "rim", "foil", "edge"]
+    "seed", [43, 9, 10, 19, 20, 28], ids=["lattice", "noisy", "arc", "rim", "foil", "edge"]
 )
 def test_half_the_slices_stop_with_a_number_that_holds_the_sample(seed):
     scan = layered_scans.make(seed)

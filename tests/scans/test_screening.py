@@ -15,7 +15,7 @@ from nearhit.scans import open_scan
 from nearhit.scans.frames import Frames
 from nearhit.scans.mends import Mends
 from nearhit.scans.prepare.preparer import Preparer
-from nearhit.scans.screening import lost_frames
+from nearhit.scans.screening import lost_frames, seams
 from nearhit.scans.screening import screen as screening
 from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
@@ -392,3 +392,10 @@ def test_a_plate_that_only_darkens_as_it_turns_is_left_alone(tmp_path):
     made = scan_with(np.exp(-0.05 / np.cos(np.radians(degrees))))
     made.degrees = degrees
     assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()
+
+
+def test_a_lattice_that_lines_up_in_the_first_view_is_no_seam():
+    rng, angles = np.random.default_rng(0), np.radians(np.arange(120) * 3.0)
+    attenuation = rng.normal(0.5, 0.002, (120, 64))
+    attenuation[::30] += 0.2 * np.cos(2.0 * np.arange(64))
+    assert seams._find_seam(attenuation, angles) is None

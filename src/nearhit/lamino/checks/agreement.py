@@ -76,7 +76,7 @@ class Fit(NamedTuple):
 
     @property
     def shows_axis(self) -> bool:
-        return self.beats(self.second)
+        return self.beats(self.second) and self.agreement - self.second > _BETTER * self.chance
 
     @property
     def axis_error(self) -> float:

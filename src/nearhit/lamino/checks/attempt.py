@@ -12,6 +12,7 @@ _FAIR, _HIGH = 0.15, 0.25  # agreement. A lattice is never clear, and its false 
 _UNBEATABLE, _UNBEATABLE_UNTILTED = 0.6, 0.75  # agreement
 _BROAD, _VAGUE = 0.75, 5.5  # the steepness and the clarity that broad shapes stay under
 _BIAS = 1.5  # over the copy's width: the agreement that its edges may add
+_TO_STOP = 3.0  # times that
 _JAGGED = 0.01  # of the misfit: what comparing other frequencies may change
 _SURE = 20.0  # variances by which a nearby geometry must fit better
 _CENTRAL = 0.2  # of the width
@@ -58,6 +59,11 @@ class Attempt(NamedTuple):
         return self.clarity > _TEXTURED
 
     @property
+    def is_periodic(self) -> bool:
+        """Whether wrong axes agree too, and not by noise."""
+        return not self.is_textured and self.fit.second > _REAL / 2 * self.fit.noise
+
+    @property
     def is_broad(self) -> bool:
         """Whether only a few broad shapes agree."""
         return self.fit.steepness < _BROAD and self.clarity < _VAGUE
@@ -72,16 +78,21 @@ class Attempt(NamedTuple):
         """Whether this fits far better than `other` would, with `caution` times its agreement."""
         rival = other.fit.agreement if other.is_measured else 0.0
         caution *= 1 if self.fit.shows_axis else 1.5  # a lattice's many peaks differ by chance
-        is_higher = self.fit.agreement > other.fit.agreement
-        return self.is_real and is_higher and self.fit.beats(caution * rival)
+        if self.is_real:
+            return self.fit.beats(caution * rival)
+        return self.is_plausible and self.fit.shows_axis and self.fit.beats(2 * caution * rival)
 
-    def improves_on(self, other: "Attempt", width: int) -> bool:
+    def improves_on(self, other: "Attempt", width: float) -> bool:
         """Whether this surely fits better than a geometry nearby, in a copy of this width."""
         agreement = self.fit.agreement
         gain = agreement - other.fit.agreement
         variance = self.fit.noise * self.fit.chance * (1 - agreement**2)
         least = _BIAS / width + _JAGGED * (1 - agreement)
         return gain > least and 2 * gain * agreement > _SURE * variance
+
+    def overrules(self, given: "Attempt", width: int) -> bool:
+        """Like `improves_on`, but by enough to stop a job."""
+        return self.improves_on(given, width / _TO_STOP)
 
     def rules_out_its_axis(self, width: int) -> bool:
         """Views share little about an axis near the edge, so a lattice's false ones may beat it."""

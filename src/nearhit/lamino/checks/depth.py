@@ -22,11 +22,10 @@ from nearhit.lamino.native.fft import fast_length
 
 _HIGHEST = 1.7  # radians a pixel across the sample
 _FADE = 0.4  # radians at each end of an arc
-_SPREAD = 8  # cycles
+_SPREAD, _PEAK = 10, 2.0  # cycles, and times the power
 _DIRECTIONS = 8  # in which a layer's blur is worked out
 _BLURRED = 0.1  # of a layer's energy: depths that get more are too near it to judge
-_CAUTION = 1.5  # on the blur that is left at the others
-_OUTSIDE = 0.06  # of the energy of the slab's strongest depth. True slabs have stayed under 0.02
+_OUTSIDE, _OUTSIDE_A_LATTICE = 0.04, 0.25  # of the energy of the slab's strongest depth
 _SURE = 5.0  # standard deviations
 _PER_MEDIAN = 3.0  # the standard deviation of a product of noises, over its median size
 _FEWEST_RINGS = 3
@@ -42,10 +41,12 @@ class Energy(NamedTuple):
     """The energy of the slab's strongest depth, in the rings that count there."""
     rings: np.ndarray
 
-    def rows_with_structure(self) -> np.ndarray:
+    def rows_with_structure(self, is_cut_lattice: bool) -> np.ndarray:
+        """The detector's edges blur a lattice that they cut by more than is worked out here."""
+        share = _OUTSIDE_A_LATTICE if is_cut_lattice else _OUTSIDE
         nearby = sliding_window_view(np.pad(self.outside, 3), 7).max(axis=1)
         inside = np.maximum(self.inside, self.inside.max() / 2)
-        least = np.maximum(_OUTSIDE * inside, _SURE * np.sqrt(self.variance))
+        least = np.maximum(share * inside, _SURE * np.sqrt(self.variance))
         found = (self.outside > least) & (self.rings >= _FEWEST_RINGS)
         return np.flatnonzero(found & (self.outside > nearby / 3) if found.any() else found)
 
@@ -91,7 +92,8 @@ class Focus:
         blurs = np.add(*(abs(self._by_depth(few, few.weight * half)) for half in halves)) ** 2
         blurs /= blurs[:, :1] + 1e-30
         apart = np.subtract.outer(self._rows, self._rows[held])
-        if (blurs.min(axis=0)[apart].max(axis=1) > _BLURRED).all():
+        worth = self._weight(cycles)
+        if not worth or (blurs.min(axis=0)[apart].max(axis=1) > _BLURRED).all():
             return 0.0
         every = self._samples(radius, _DIRECTIONS * math.ceil(np.pi * cycles / _DIRECTIONS))
         values = self._read(self._moving, every.view, every)
@@ -110,22 +112,25 @@ class Focus:
             energy += both.real
             variance += (_PER_MEDIAN * np.median(abs(both.imag))) ** 2
         judged = blur.max(axis=1) < _BLURRED
-        weight = judged * self._weight(cycles)
-        left_there = _CAUTION * (blur * energy[held]).max(axis=1, initial=0)
+        weight = judged * worth
+        left_there = (blur * energy[held]).max(axis=1, initial=0)
         outside, inside = weight * (energy - left_there), weight * energy[held].max()
         return np.array([outside, weight**2 * variance, inside, judged])
 
     def _weight(self, cycles: float) -> float:
         """Evens out the rings that stand above the noise.
 
-        The window spreads a lattice's peak over the rings nearby, at false depths, so those count
-        no more than the peak's own ring.
+        The window spreads a lattice's peak over the rings just inside it, at false depths. Those
+        don't count.
         """
-        near = np.arange(max(cycles - _SPREAD, cycles * 0.8), cycles + _SPREAD, 0.5)
-        frequencies = (2 * np.pi * near / self._moving.width).astype(np.complex64)
+        radii = 2 * np.pi * (cycles + np.arange(0, _SPREAD, 0.5)[:, None]) / self._moving.width
+        turns = np.linspace(0, 1, _SPREAD) * np.minimum(1.5 * abs(self._sin) / radii, 0.8)
+        rings = (radii * (np.sqrt(1 - turns**2) + 1j * turns / self._sin)).astype(np.complex64)
         spectra = filter(None, [self._moving, self._still])
-        power = float(np.max(sum(each.power_at(frequencies) for each in spectra)))
-        return max(1 - self._moving.noise / power, 0.02) / power
+        power = np.sum([each.power_at(rings).mean(axis=1) for each in spectra], axis=0)
+        if power.max() > _PEAK * power[0]:
+            return 0.0
+        return float(max(1 - self._moving.noise / power[0], 0.02) / power.max())
 
     def _samples(self, radius: float, directions: int) -> "_Samples":
         lateral = np.float32(radius) * unit(np.pi * (np.arange(directions) + 0.5) / directions)

@@ -17,13 +17,17 @@ from nearhit.lamino.checks.examiner import Compare, Depths, Look, Sign
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.order import spans_radians
 from nearhit.lamino.checks.outline import Estimate
-from nearhit.lamino.checks.sampling import Sampling, around_the_arc, is_arc
+from nearhit.lamino.checks.sampling import Sampling, around_the_arc, is_arc, usual_step
 from nearhit.lamino.checks.search import Ask, Search
 
 _SAME = 0.1  # pixels by which a found axis or roll may move things and still be the default one
 _NEAR = 2.0  # columns of the copy between two estimates of one axis
 _SLIGHT = 8.0  # degrees; rods that the detector cuts agree best under a slight tilt, or none
 _SHORT = math.radians(150)  # an arc, whose views are alike under any geometry
+_ENOUGH = 0.5  # agreement of the views, which then need no help from their mean
+_SEAM = (
+    0.04  # of the way that the detector's width turns in a step: the error of a half turn's ends
+)
 _CAUTION = 3.0
 _DEPTH_PARTS = 8
 
@@ -91,7 +95,7 @@ class _Examination:
         # Without the whole shadow, only views that agree can say at which depth something lies.
         shows_depth = not self._is_cut or (views.is_plausible and not self._is_clipped)
         if not finding and axis is not None and given.tilt and given.slab and shows_depth:
-            finding = self._structure_outside(given.slab, axis, roll)
+            finding = self._structure_outside(given.slab, axis, roll, views)
         return Verdict(axis, roll, finding)
 
     def _best(self, stated: Compare) -> tuple[Attempt, Finding | None]:
@@ -118,7 +122,12 @@ class _Examination:
     def _or_the_mean_view(self, views: Attempt, stated: Compare) -> Attempt:
         """Where nothing that moves is clear, the outline of a sample with air around it may be."""
         balance = self._seen["balance"]
-        if not balance or self._is_short or (stated.tilt and is_arc(self._sampling.angles)):
+        if (
+            not balance
+            or self._is_short
+            or views.fit.agreement > _ENOUGH
+            or (stated.tilt and is_arc(self._sampling.angles))
+        ):
             return views
         mean_view, _ = self._search.best(replace(stated, mean_view=True))
         fit = mean_view.fit
@@ -134,8 +143,7 @@ class _Examination:
         is_better = best.improves_on(assumed, width) and (best.is_real or best.task.mean_view)
         if given is None:
             return round(found, 3) if is_better and moved > 2 * _SAME else 0.0, None
-        # To overrule the user, it takes the gain that a far smaller copy would need.
-        if is_better and moved > sampling.close and best.improves_on(assumed, width // 3):
+        if is_better and moved > sampling.close and best.overrules(assumed, width):
             return given, Finding("roll", found, best.misfits_against(assumed))
         return given, None
 
@@ -157,6 +165,9 @@ class _Examination:
 
     def _shown_axis(self, best: Attempt) -> Estimate | None:
         agreed, width = Estimate(best.fit.axis, best.fit.axis_error), self._sampling.shape[1]
+        if self._compares_ends(best):
+            seam = _SEAM * usual_step(self._sampling.scan_angles) * width
+            agreed = Estimate(agreed.axis, math.hypot(agreed.error, seam))
         overlap, balance = (
             Estimate(*seen) if (seen := self._seen.get(sign)) else None
             for sign in ("overlap", "balance")
@@ -172,7 +183,9 @@ class _Examination:
         is_confirmed = _near(agreed.axis, balance.axis) and agreed.error < balance.error
         return agreed if is_confirmed else balance
 
-    def _structure_outside(self, slab: tuple[int, int], axis: float, roll: float) -> Finding | None:
+    def _structure_outside(
+        self, slab: tuple[int, int], axis: float, roll: float, views: Attempt
+    ) -> Finding | None:
         (nz, z_offset), sampling, tilt = slab, self._sampling, self._given.tilt
         if not sampling.is_tall:
             return None
@@ -181,7 +194,8 @@ class _Examination:
         where = tilt, roll, sampling.binned(axis), (low * rows_a_slice, (low + nz) * rows_a_slice)
         parts = self._ask([Depths(*where, part, _DEPTH_PARTS) for part in range(_DEPTH_PARTS)])
         energy = Energy(*np.sum(parts, axis=0).reshape(len(Energy._fields), -1))
-        rows = energy.rows_with_structure() - sampling.shape[0] // 2
+        is_cut_lattice = self._is_cut and views.is_periodic
+        rows = energy.rows_with_structure(is_cut_lattice) - sampling.shape[0] // 2
         if not len(rows):
             return None
         reach = max(abs(rows).max() / rows_a_slice + 1, abs(z_offset) + nz / 2)

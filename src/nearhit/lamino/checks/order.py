@@ -25,8 +25,7 @@ _LEAST_PASS = 8  # views in one pass of an interlaced scan
 _SPARED = 0.03  # of the other steps may exceed the least jump, for each jump after the first
 _JUMP = 1.2  # of the largest squared distance between neighbours in the right order
 _AS_SMOOTH = 0.95  # of the mean squared distance between the stated neighbours
-_ALONE = 1.0  # of the larger step beside it, by which a single jump must exceed that
-_TWINS = 3  # pairs that may be of one view taken twice
+_ALONE = 2.0  # times the usual step: the most for the steps beside a jump
 _STANDS_OUT = 1.1  # of the likeness that the closest pairs have by chance
 
 
@@ -118,7 +117,7 @@ def _starts_again(views: np.ndarray, rival: np.ndarray, angles: np.ndarray) -> b
         jumps = stated[back].min() > max(usual, _JUMP * other.max())
         # A lattice flares up in one view as it lines up, which makes two large steps in a row.
         beside = np.maximum(np.roll(stated, 1), np.roll(stated, -1))[back]
-        alone = stated[back].mean() > (1 + _ALONE / math.sqrt(back.sum())) * beside.mean()
+        alone = beside.mean() < _ALONE * np.median(stated)
         if jumps and alone and other.mean() < _AS_SMOOTH * stated[~back].mean():
             return True
     return False
@@ -138,16 +137,20 @@ def _are_shuffled(views: np.ndarray, angles: np.ndarray) -> bool:
     if _jumps_about_on_a_ring(views, angles):
         return True
     first, second = np.triu_indices(count, 1)
-    ranks = np.arange(_TWINS, count // 2)
+    ranks = np.arange(count // 4, count // 2)  # a lattice makes the first few pairs stand out too
     by_chance = np.mean([NormalDist().inv_cdf(1 - (rank + 1) / len(first)) for rank in ranks])
-    pairs = max((each[first, second] for each in scales), key=lambda x: np.sort(x)[~ranks].mean())
-    closest = np.argsort(-pairs)[: count // 2]
-    # A lattice in the right order looks the same again after a multiple of 30 degrees.
-    turned = np.cos(12 * (angles[first] - angles[second])[closest])
-    regular = turned.sum() > _REGULAR * math.sqrt(len(closest) / 2)
-    # A view has two true neighbours, whereas the few that flicker most are all like one another.
-    spread = len(np.union1d(first[closest], second[closest])) > _PAIRED * count
-    return bool(pairs[closest[ranks]].mean() > _STANDS_OUT * by_chance and spread and not regular)
+    stand_out = False
+    for likeness in scales:
+        pairs = likeness[first, second]
+        closest = np.argsort(-pairs)[: count // 2]
+        # A lattice in the right order looks the same again after a multiple of 30 degrees.
+        turned = np.cos(12 * (angles[first] - angles[second])[closest])
+        if turned.sum() > _REGULAR * math.sqrt(len(closest) / 2):
+            return False
+        # A view has two true neighbours, while the few that flicker most are all like one another.
+        if len(np.union1d(first[closest], second[closest])) > _PAIRED * count:
+            stand_out |= bool(pairs[closest[ranks]].mean() > _STANDS_OUT * by_chance)
+    return stand_out
 
 
 def _jumps_about_on_a_ring(views: np.ndarray, angles: np.ndarray) -> bool:

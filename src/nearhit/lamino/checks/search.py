@@ -59,7 +59,7 @@ class Search:
         kept = _highest([own, rolled])
         moved = np.ptp(np.sin(np.radians([near.task.tilt, stated.tilt]))) * self._sampling.width / 2
         is_clear = near.is_real and near.fit.shows_axis
-        is_better = near.improves_on(kept, width) if is_clear else near.outdoes(kept)
+        is_better = near.overrules(kept, width) if is_clear else near.outdoes(kept)
         if moved > self._sampling.close and is_better:
             return near, self._finding(near, own)
         return rolled, None
@@ -74,7 +74,8 @@ class Search:
         return abs(far.task.tilt) > 2 * _LEAST_TILT and far.outdoes(near)
 
     def _finding(self, better: Attempt, own: Attempt) -> Finding:
-        misfits, tilt = better.misfits_against(own), round(better.task.tilt, 2)
+        misfits = better.misfits_against(own) if own.is_measured else None
+        tilt = round(better.task.tilt, 2)
         if better.task.rival is not None:
             return Finding(self._rivals[better.task.rival][0], 0.0, misfits)
         is_level = abs(tilt) < _LEAST_TILT and not self._shows_its_sign(better)

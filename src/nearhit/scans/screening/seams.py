@@ -36,7 +36,10 @@ def _find_seam(attenuation: np.ndarray, angles: np.ndarray) -> tuple[int, int, i
     views = views - views.mean(axis=1, keepdims=True)  # a change of beam is no jump
     steps, turns = np.linalg.norm(np.diff(views, axis=0), axis=1), np.diff(angles)
     for at in np.flatnonzero(steps > _JUMP * np.median(steps)).tolist():
-        near = np.r_[max(at - _AROUND, 0) : at, at + 1 : min(at + 1 + _AROUND, len(steps))]
+        # A lattice flares up as it lines up, which only the steps on both sides tell from a seam.
+        if not _AROUND <= at < len(steps) - _AROUND:
+            continue
+        near = np.r_[at - _AROUND : at, at + 1 : at + 1 + _AROUND]
         usual = max(steps[near].max(), np.median(steps))
         if steps[at] < _JUMP * usual or turns[at] > _CONTINUES * turns[near].max():
             continue
