@@ -19,7 +19,7 @@ SECONDS = []
 
 
 def deal_by_speed(mesh, wanted):
-    """A slow owner puts off more of the planes that are just due, and a fast one does more early."""
+    """A slow owner puts off more of the planes that are just due; a fast one does more early."""
     import numpy as np
 
     from nearhit.cache.split import owners, planner
