@@ -94,6 +94,16 @@ def test_a_declared_solver_is_followed_until_it_is_believed(overhead, told, need
     assert total / (80 * 16) < (0.23 + 0.85 * overhead if needed < 80 else 1.026)
 
 
+@pytest.mark.parametrize("stall", [0.9, 20.0])
+def test_a_first_call_that_stalls_does_not_end_all_trials(stall):
+    client = Client(40, True)
+    total = client.call("first", stall) - stall
+    for _ in range(40):
+        total += sum(client.call(p, 0.05, 0.05) for p in range(16))
+        client.admission.next_iteration()
+    assert total < 0.4 * 40 * 16
+
+
 def test_chunks_that_never_hit_cost_next_to_nothing_while_the_others_gain():
     client, seconds = Client(80, True), np.zeros(30)
     for _ in range(80):

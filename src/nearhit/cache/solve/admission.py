@@ -5,7 +5,8 @@ schedule says, and as many as the loss budget can carry. Once the trials have sh
 will repay its trial, all are tried.
 
 A declared solver is believed only after a dozen calls in a row, and short trials before then are
-wasted. So one location, the scout, is followed from the start.
+wasted. So one location, the scout, is followed from the start. Where chunks move between
+clients, all follow those with the lowest positions.
 """
 
 import math
@@ -26,6 +27,7 @@ _GRACE = 0.02  # seconds: a loss too small to step aside for
 _COSTS_KEPT = 9  # their median is not moved by a call that lost its core
 # A miss that takes so many times the usual, and so many seconds more, has lost its core.
 _OUTLIER, _STALL = 6, 0.001
+_FIRST_COST = 0.5  # of its work, the most that a call is charged until the usual is known
 _SPACING = 8  # iterations between the starts of trials, while the budget is short
 _LASTING = 6  # rounds for which the balance must carry the trials that go on
 _MEMORY = 0.7  # of what the tried locations have gained, from one round to the next
@@ -86,6 +88,7 @@ class Admission:
         self._proven, self._proven_until = False, 0  # whether a trial is expected to be repaid
         self._declared = declared
         self._scout: Location | None = None
+        self._scouted = 0.0  # the share of the positions that stand in for it
         self._invested = 0.0  # seconds that have gone on new memory
         self._stalls = 0.0  # seconds that are reported, but that the budget is not charged
 
@@ -110,7 +113,7 @@ class Admission:
             with self.lock:
                 place = self.place(site, unplaced)
         schedule, streak = place.schedule, place.streak
-        if schedule.paying or place is self._scout:
+        if schedule.paying or (place is self._scout and not self.moving):
             return place
         if self.iteration >= schedule.resume:
             if self.moving:  # every client must choose the same ones
@@ -153,24 +156,26 @@ class Admission:
         self, place: Location, work: float, spent: float, saved: float, hopeless: bool = False
     ) -> None:
         """Count a call that used the cache. Its `work` is 0 if nobody knows what it is worth."""
-        if not saved and spent > _STALL and len(self._costs) == _COSTS_KEPT:
-            usual = min(spent, _STALL + _OUTLIER * self._trial_cost())
-            self._stalls, spent = self._stalls + spent - usual, usual
-        self.budget.record(work, spent, saved)
+        charged = spent
+        if not saved and spent > _STALL:
+            charged = min(spent, _STALL + (_OUTLIER * self._trial_cost() or _FIRST_COST * work))
+            self._stalls += spent - charged
+        self.budget.record(work, charged, saved)
         place.round, schedule = self.round, place.schedule
         if not (self._cost_rule and work):
             return
         warm = saved or schedule.paying or (place.streak > 2 * TRIAL and not hopeless)
-        schedule.record(self.iteration, work, saved - spent, hopeless)
+        schedule.record(self.iteration, work, saved - charged, hopeless)
         if warm:
             calls, hits, gain = self._tried
-            self._tried = [calls + 1, hits + bool(saved), gain + saved - spent]
+            self._tried = [calls + 1, hits + bool(saved), gain + saved - charged]
         if spent > saved and not schedule.paying:
             self._costs.append(spent - saved)
             if self.budget.spent < _GRACE / 4:
                 schedule.resume = 0
             elif not self.can_afford_more:
-                self._starts = self._extensions = self._share = 0.0
+                self._starts = self._extensions = 0.0
+                self._share = min(self._share, self._scouted)
 
     def invest(self, seconds: float) -> None:
         """Count a cost that is paid once, and so says nothing of the calls to come."""
@@ -257,9 +262,14 @@ class Admission:
         lockstep waits for them only once.
         """
         if not (cost := self._trial_cost()):
+            if self.can_afford_more:  # one trial will show it
+                self._starts = max(self._starts, 1.0)
+                self._share = max(self._share, 1 / self._last_calls)
             return
-        if self.budget.balance + self._invested < -_SCOUT_LOSS * self.budget.advance:
+        count, advance = self._last_calls, self.budget.advance
+        if self.budget.balance + self._invested < -_SCOUT_LOSS * advance:
             self._scout = None
+        self._scouted = advance / (LONG_TRIAL * cost * count) if self._scout else 0.0
         calls, hits, gain = self._tried
         left = self._announced - self.iteration - TRIAL if self._announced else SHORT_SOLVE / 2
         if hits > (0.5 if self._declared else 1.5) and gain * left > _REPAID * TRIAL * cost * calls:
@@ -268,9 +278,9 @@ class Admission:
         if self._proven and self.can_afford_more:
             self._starts = self._extensions = self._share = math.inf
             return
-        count, free = self._last_calls, self.budget.balance / cost - self._promised
+        free = self.budget.balance / cost - self._promised
         self._starts, self._extensions = free / TRIAL, free / _LASTING
-        self._share = free / _LASTING / count
+        self._share = max(free / _LASTING / count, self._scouted)
         if free < LONG_TRIAL * count:
             few = max(min(free / LONG_TRIAL, count / _SPACING), min(self._starts, 1.0))
             self._starts = 0.0 if self.iteration % _SPACING else few
