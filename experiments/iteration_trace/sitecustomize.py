@@ -4,6 +4,7 @@ Each worker writes $TRACE/RANK.json when it has iterated. `summary.py` reads tho
 
 With $WITHOUT, one of the `CHANGES` is undone in every other run of three iterations. Machines that
 share a host change speed within minutes, so only such runs within one job can be compared.
+$BANDS likewise lists ways to cut a node's rows, which take turns.
 """
 
 import importlib.machinery
@@ -39,6 +40,39 @@ def deal_by_speed(mesh, wanted):
     planner.evened_hits = by_speed if wanted else owners.evened_hits
 
 
+class HeldRows:
+    """The held inputs in one array, so that their bands can change."""
+
+    def __init__(self, shape, cuts):
+        import numpy as np
+
+        self.array, self.cuts = np.zeros(shape, np.uint8), cuts
+
+    def bands(self, order=None, **_):
+        return (self.array[:, self.cuts[band]] for band in order or range(len(self.cuts)))
+
+
+def cut_again(solver, done, way):
+    """`way` is a number of inner bands, or 0 for one band in all, and with `u` unbinds threads."""
+    import numpy as np
+
+    from nearhit.recon.partition import shifted, split
+
+    local, solve = solver._workspace.local, solver.solves[0]
+    if done == 0:
+        solve.entries.held_rows = HeldRows(solve.entries.held_rows.shape, local.cuts)
+    count, mesh, bands = local.cuts[-1].stop, local.mesh, int(way.rstrip("u"))
+    first, stop = int(mesh.rank > 0), count - (mesh.rank < mesh.size - 1)
+    inner = [shifted(band, first) for band in split(stop - first, bands or 1)]
+    cuts = [slice(0, first), *inner, slice(stop, count)] if bands else [slice(0, count)]
+    local.cuts[:] = [cut for cut in cuts if cut.start < cut.stop]
+    if coming := solve._coming:
+        coming._added = np.zeros((len(local.cuts), len(coming.planes)), bool)
+    threads = [thread for thread in threading.enumerate() if thread.name.startswith("solver")]
+    for core, thread in enumerate(threads):
+        os.sched_setaffinity(thread.native_id, range(len(threads)) if "u" in way else [core])
+
+
 def alternate(solver, done):
     from nearhit.recon.solve import solves
 
@@ -49,6 +83,10 @@ def alternate(solver, done):
         leader = solve.fista._leader
         run = type(leader).run.__get__(leader)
         leader.run = lambda *task, later, run=run: run(*task, later and without != "leading")
+    if ways := os.environ.get("BANDS", "").split():
+        solves.MOST_LATE = 0
+        solver._begin()
+        cut_again(solver, done, ways[done // 3 % len(ways)])
     if os.environ.get("WITHOUT") == "equal quotas" and done:
         deal_by_speed(solver._workspace.mesh, bool(without))
     if os.environ.get("WITHOUT") == "normal priority":  # needs root

@@ -5,6 +5,7 @@ RIG/gate            the leader waits at this iteration, so a short job outlasts 
 RIG/traps/NAME      one trap: step, action, and optionally node, role and times
 """
 
+import dataclasses
 import errno
 import functools
 import json
@@ -258,7 +259,16 @@ def _act_wide(note):
         on_import(module)(lambda found: getattr(found, name) and setattr(found, name, value))
 
     set_to(16, "nearhit.lamino.operators.planes", "_LEAST_ROUGH")
-    set_to(1, "nearhit.recon.solve.node_rows", "_LEAST_BAND")
+
+    @on_import("nearhit.recon.solve.node_rows")
+    def _(module):
+        @around(module.NodeRows, "_cuts")
+        def _(cuts, self):
+            budget = self.budget
+            if not budget.window:
+                self.budget = dataclasses.replace(budget, window=1, band_rows=4)
+            found, self.budget = cuts(self), budget
+            return found
 
     @on_import("nearhit.recon.solve.misses")
     def _(module):

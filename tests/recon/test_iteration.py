@@ -18,7 +18,7 @@ from nearhit.cache.split import planner
 from nearhit.lamino.operators.planes import Planes, from_pieces
 from nearhit.recon.comm.mesh import MeshBroken
 from nearhit.recon.comm.trip import ANSWER, Trip
-from nearhit.recon.solve import node_rows, solves
+from nearhit.recon.solve import solves
 from nearhit.recon.solve.misses import Misses
 from tests.recon.jobs import distance
 from tests.recon.team import WAYS, on_team
@@ -31,9 +31,7 @@ every_way = pytest.mark.parametrize("way", WAYS)
 between_machines = pytest.mark.parametrize("way", ["streamed", "offloaded and streamed"])
 
 
-@pytest.fixture(autouse=True)
-def as_in_a_large_job(monkeypatch, one_blas_thread):
-    monkeypatch.setattr(node_rows, "_LEAST_BAND", 1)
+pytestmark = pytest.mark.usefixtures("one_blas_thread")
 
 
 def exact(trial, weight=1.0):

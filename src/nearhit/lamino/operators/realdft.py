@@ -15,6 +15,7 @@ from nearhit.parallel import parallel_map, split, threads_of
 _GROUP = 128  # columns that are transformed together, as in `realdft.h`
 _TASKS_PER_THREAD = 6
 _LEAST_VOXELS = 1 << 17  # in a task, so that handing it to a thread is a small part of its time
+_ALL = slice(None)
 
 
 class RealDft:
@@ -57,7 +58,7 @@ class RealDft:
     ) -> None:
         """Write `out[wanted]`, and leave the rest alone."""
         wanted = np.ascontiguousarray(wanted, np.int32)
-        self._each_box(self._native.dft_forward, self._forward, rows, out, pool, wanted)
+        self._each_box(self._native.dft_forward, self._forward, rows, out, pool, _ALL, wanted)
 
     def adjoint(self, planes: Any, out: np.ndarray) -> None:
         """Write the transpose of `forward`, over all frequencies, to `out`."""
@@ -71,20 +72,30 @@ class RealDft:
         step: float,
         total: object = None,
         pool: Executor | None = None,
+        only: slice = _ALL,
     ) -> None:
         """The gradient step: `rows -= step * (adjoint(planes) - data_term)`.
 
         With a port `total`, the bracket is only a change, which the port turns into the gradient.
-        Narrow rows are left for TV to step.
+        Narrow rows are left for TV to step. `only` is the range of rows to work on.
         """
         call = self._native.dft_adjoint
-        self._each_box(call, self._adjoint, rows, planes, pool, data_term, total, step)
+        self._each_box(call, self._adjoint, rows, planes, pool, only, data_term, total, step)
 
     def _each_box(
-        self, call: Any, tables: tuple, rows: Any, planes: Any, pool: Executor | None, *more: Any
+        self,
+        call: Any,
+        tables: tuple,
+        rows: Any,
+        planes: Any,
+        pool: Executor | None,
+        only: slice,
+        *more: Any,
     ) -> None:
         count, samples, n = (rows[0] if isinstance(rows, tuple) else rows).shape
         n = rows[4] if isinstance(rows, tuple) and len(rows) > 4 else n
+        first, stop, _ = only.indices(count)
+        count = stop - first
         tasks = min(_TASKS_PER_THREAD * threads_of(pool), count * samples * n // _LEAST_VOXELS)
         groups = math.ceil(n / _GROUP)
         ys = split(count, max(min(count, tasks), 1))
@@ -92,7 +103,7 @@ class RealDft:
 
         def run(box: tuple[slice, slice]) -> None:
             y, x = box
-            bounds = y.start, y.stop, x.start * _GROUP, min(x.stop * _GROUP, n)
+            bounds = first + y.start, first + y.stop, x.start * _GROUP, min(x.stop * _GROUP, n)
             call((tables, scratch("work", self._work), rows, planes, bounds), *more)
 
         parallel_map(run, product(ys, xs), pool if tasks > 1 else None)

@@ -4,10 +4,12 @@
     x = prox(v)                           TV and non-negativity, in `tv`
     ahead = x + momentum (x - x_old)
 
-A step passes over the state once, a band of rows at a time. TV follows one band behind the gradient
-step, since it needs the next row's, and a `Follower` follows TV. The three run side by side, so
-that threads find work while one of them ends a band. The two boundary rows take their gradient step
-first and their TV last, so the neighbours' rows have the whole pass to arrive.
+A step is the gradient step, TV and then a `Follower`'s work. The two boundary rows take their
+gradient step first, so that the neighbours' rows arrive while the others take theirs.
+
+A state on disk is passed over once, a band of rows at a time. TV then follows one band behind the
+gradient step, since it needs the next row's, and comes to the boundary rows last. The three run
+side by side, so that threads find work while one of them ends a band.
 
 A `Domain` says where the rows live. `serial` has one for a single process, and `recon` one for a
 node of a job.
@@ -16,7 +18,7 @@ node of a job.
 import math
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Executor
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from typing import Any, NamedTuple, Protocol, TypeVar
 
@@ -189,23 +191,29 @@ class Fista:
         if follower:
             follower.start([turn.stepping for turn in turns if turn.stepping is not None])
 
+        def descent(rows: slice) -> Callable[..., None]:
+            part, total = next(planes)
+            data = None if gradient.data_term is None else gradient.data_term[rows]
+            return partial(
+                domain.z.descend, part, data, state.lines(rows), size, total, domain.pool
+            )
+
         def descend(bands: list[int]) -> None:
-            for rows in (cuts[band] for band in bands):
-                part, total = next(planes)
-                data = None if gradient.data_term is None else gradient.data_term[rows]
-                domain.z.descend(part, data, state.lines(rows), size, total, domain.pool)
+            for band in bands:
+                descent(cuts[band])()
 
         with self._trailer as trailer, self._leader as leader:
             for number, (descending, stepping) in enumerate(domain.stream(turns, views)):
                 with domain.timed("descend"):
-                    if not number:
+                    if len(cuts) == 1:
+                        self._descend_whole(descent(cuts[0]), wave)
+                    elif not number:
                         descend(descending)
+                        wave.send_edges(wave.edges(), domain.pool)
                     following = turns[number + 1] if number + 1 < len(turns) else _Turn([], None)
                     task, held = partial(descend, following.descending), views(following)
                     leader.run(task, domain.holding(held), later=bool(following.descending))
                 with domain.timed("tv"):
-                    if not number:
-                        wave.send_edges()
                     if stepping is None:
                         continue
                     rows = cuts[stepping]
@@ -217,6 +225,20 @@ class Fista:
                         trailer.run(task, domain.holding(state.views(rows)), later=not last)
         next(planes, None)  # lets it finish
         return Sums(*sums.tolist())
+
+    def _descend_whole(self, descend: Callable[..., None], wave: "_Wave") -> None:
+        """The only band. Its boundary rows go first, and are swapped while the rest follow."""
+        count = self.state.shape[0]
+        first = int(BEFORE in wave.sides)
+        stop = max(count - (AFTER in wave.sides), first)
+        for rows in slice(0, first), slice(stop, count):
+            if rows.start < rows.stop:
+                descend(rows)
+        edges = wave.edges()
+        with self._leader as leader:
+            if first < stop:
+                leader.run(partial(descend, slice(first, stop)), nullcontext(), later=bool(edges))
+            wave.send_edges(edges, None)
 
     def _compare_steps(self, rows: slice, beta: float) -> tuple[float, float]:
         """The step is read from the momentum, which a narrow volume's rounding doesn't reach."""
@@ -238,13 +260,16 @@ class _Wave:
         self._front: Front | None = None
         self._stepped = 0
 
-    def send_edges(self) -> None:
+    def edges(self) -> dict[int, np.ndarray]:
+        """The trial row for each neighbour. Those rows must have taken their gradient step."""
         rows = {side: 0 if side == BEFORE else self._count - 1 for side in self.sides}
         for side, row in rows.items():
             self._known[row] = self._prox.trial(row, self._solve.before, self._row(f"edge{side}"))
+        return {side: self._known[row] for side, row in rows.items()}
+
+    def send_edges(self, edges: dict[int, np.ndarray], pool: Executor | None) -> None:
         if halos := self._halos:
-            pool = self._solve.domain.pool if len(self._solve.domain.cuts) > 1 else None
-            parallel_map(lambda side: halos.send(side, self._known[rows[side]]), rows, pool)
+            parallel_map(lambda side: halos.send(side, edges[side]), edges, pool)
 
     def step(self, rows: slice, reader: object) -> tuple[float, float]:
         prox, known, first = self._prox, self._known, self._front

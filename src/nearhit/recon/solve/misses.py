@@ -32,8 +32,9 @@ from nearhit.recon.comm.trip import Layout, Trip
 from nearhit.recon.job.memory import STREAMED_COPIES
 from nearhit.recon.partition import length
 from nearhit.recon.solve.entries import Entries
-from nearhit.recon.solve.node_rows import BANDS
 from nearhit.recon.solve.workspace import Workspace
+
+_LEAST_MESSAGE = 128 << 10
 
 Lines = Callable[[slice], Any]
 """Gives some rows of the input as the z transform takes them."""
@@ -82,8 +83,8 @@ class Misses:
         self._make(rows, lines, next(self._held), block)
         self._unsent.append((rows, block))
         self._rows_left -= length(rows)
-        waiting = sum(length(rows) for rows, _ in self._unsent)
-        if not self._rows_left or 2 * BANDS * waiting > length(self._workspace.rows):
+        waiting = sum(block.nbytes for _, block in self._unsent)
+        if not self._rows_left or waiting >= _LEAST_MESSAGE * self._workspace.mesh.size:
             self.trip.send(self._unsent)
             self._unsent = []
         if not self._rows_left:

@@ -18,9 +18,6 @@ from nearhit.recon.partition import Partition, batches, length, shifted, split
 from nearhit.recon.solve.phases import PhaseTimer
 from nearhit.state.offload.pager import Pager
 
-BANDS = 4
-"""In memory: few enough to keep messages long, and enough for sending to overlap the pass."""
-_LEAST_BAND = 1 << 21  # voxels
 _TASKS_PER_THREAD = 4
 
 
@@ -88,13 +85,10 @@ class NodeRows:
         return self._timer.timed(phase)
 
     def _cuts(self) -> list[slice]:
-        count, g, mesh = length(self.rows), self.geometry, self.mesh
+        """In memory, bands cost more than their overlap gains. See journal/bands.md."""
+        count, mesh = length(self.rows), self.mesh
         first, stop = int(mesh.rank > 0), count - (mesh.rank < mesh.size - 1)
-        if self.budget.window:
-            inner = batches(stop - first, self.budget.band_rows)
-        else:
-            bands = min(count * g.nz * g.n // _LEAST_BAND, BANDS, stop - first)
-            inner = split(stop - first, bands) if bands > 1 else []
+        inner = batches(stop - first, self.budget.band_rows) if self.budget.window else []
         if not inner:
             return [slice(0, count)]
         cuts = [slice(0, first), *(shifted(band, first) for band in inner), slice(stop, count)]
