@@ -83,7 +83,11 @@ print("went on", flush=True)
 
 @pytest.mark.parametrize(
     ("thread", "seconds", "said", "status"),
-    [("prefetch_0", "100", "stalled", 1), ("own disk", "4", "went on", 0)],
+    [
+        ("prefetch_0", "100", "stalled", 1),
+        ("rows_0", "100", "stalled", 1),
+        ("own disk", "4", "went on", 0),
+    ],
 )
 def test_a_worker_ends_if_the_solve_stays_in_disk_wait(tmp_path, thread, seconds, said, status):
     os.mkfifo(disk := tmp_path / "disk")

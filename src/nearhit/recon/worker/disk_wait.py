@@ -11,7 +11,9 @@ from pathlib import Path
 from nearhit.recon.job.file_waits import READERS, modules_by_thread, threads_by_id
 
 STALL_SECONDS = 60.0
-_SOLVING = ("MainThread", "solver", "halo", "prefetch", "write-behind")
+_SOLVING = (
+    "MainThread", "solver", "rows", "descent", "follower", "halo", "prefetch", "write-behind"
+)  # fmt: skip
 """Not the threads that save: they turn to other disks, and the solve goes on."""
 _SHARED_FILES = (*READERS, "nearhit.cluster.registry.")
 """Every node would wait for the scan, the volume or the registry, so leaving would gain nothing."""
