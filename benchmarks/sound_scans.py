@@ -75,7 +75,7 @@ def run(seed: int) -> tuple[list[str], list[str], list[float]]:
     ratios = np.array(found)[:, 0, visible] / best[visible]
     faults = [f"erased: {ratios.round(2).tolist()} of the best"] * bool((ratios < KEPT).any())
     faults += ["asked for the thickness of a sample that fits"] * (
-        "slices" in answers and "wide" not in scan.kinds
+        "slices" in answers and not {"wide", "axis near the edge"} & set(scan.kinds)
     )
     return (
         list(answers),

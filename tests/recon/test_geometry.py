@@ -151,6 +151,13 @@ def test_a_wide_sample_needs_its_thickness(tmp_path, kind, radius, count):
         assert np.median(read(report.volumes[0])) == pytest.approx(0.02, rel=0.1)
 
 
+@pytest.mark.parametrize("cut", [{"axis": 30, "height": 64}, {"height": 30}], ids=["side", "rows"])
+def test_so_does_a_sample_that_leaves_the_detector_anywhere(tmp_path, cut):
+    disc = projector.shapes(projector.Kind.CYLINDER, [0, 0, 0], [42, 42, 8], 0.015)
+    with pytest.raises(NearhitError, match="show its thickness"):
+        solve(write(tmp_path / "scan.h5", disc, **cut))
+
+
 def test_all_slices_show_a_wide_samples_structure_and_rows_choose_among_them(tmp_path):
     sample = balls(150, middle=9, count=400)
     scan = write(tmp_path / "scan.h5", sample)

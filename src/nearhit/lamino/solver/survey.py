@@ -35,11 +35,6 @@ class Survey(msgspec.Struct, frozen=True):
     cut_at: tuple[str, ...] = ()
     """The detector's edges that cut the shadow: left, right, top or bottom."""
 
-    @property
-    def is_wide(self) -> bool:
-        """Whether the sample reaches past both sides of the detector."""
-        return {"left", "right"} <= set(self.cut_at)
-
     def is_cut_near(self, width: int, axis: float) -> bool:
         """Whether the edge that is nearer to the axis cuts the shadow."""
         return ("left" if 2 * axis < width else "right") in self.cut_at

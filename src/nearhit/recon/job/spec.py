@@ -99,16 +99,16 @@ class JobSpec(msgspec.Struct, frozen=True):
         )
 
     def check_thickness_is_known(self) -> None:
-        """An even layer with no edge in view casts the same shadow from any depth."""
+        """Under a tilt, only the whole outline of an even layer shows how thick it is."""
         asked = self.request
         if not asked or asked.slab or self.settled or self.problem.direct:
             return
-        if asked.checks and asked.tilt and self.survey.is_wide:
+        if asked.checks and asked.tilt and self.survey.cut_at:
             raise NearhitError(
-                "the sample is wider than the detector, so the scan doesn't show its thickness, "
-                "which its density depends on. Pass the thickness in pixels of the volume as "
-                "--slices N (or --lamino-start-row and --lamino-end-row, if it is not centred), or "
-                "--slices all for its structure without absolute density. "
+                "the sample is wider than the detector's view, so the scan doesn't show its "
+                "thickness, which its density depends on. Pass the thickness in pixels of the "
+                "volume as --slices N (or --lamino-start-row and --lamino-end-row, if it is not "
+                "centred), or --slices all for its structure without absolute density. "
                 "--reconstruction-type fbp shows in which slices the structure lies"
             )
 
