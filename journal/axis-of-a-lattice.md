@@ -1,5 +1,8 @@
 # The axis of a lattice, and mistakes that the views agree with
 
+Partly retired. An axis that the scan doesn't show is now [asked for](checking-the-tilt.md), which replaces
+"Specks under the noise". That entry also has today's rule for a lattice.
+
 ## The problem
 
 Without `--rotation-axis`, regular samples got a false axis and exit code 0. A lattice puts its power in

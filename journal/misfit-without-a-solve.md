@@ -1,5 +1,8 @@
 # Judging a geometry without solving
 
+Partly retired. "The slab" is replaced by [Asking for the slab](asking-for-the-slab.md), and the fallback to
+the middle column by [Checking the tilt](checking-the-tilt.md). The misfit stands.
+
 ## The problem
 
 A wrong sign of tilt, a wrong axis or too thin a slab gave a wrong volume and exit code 0. The

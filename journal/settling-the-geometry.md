@@ -1,5 +1,8 @@
 # Settling the geometry on the nodes
 
+Partly retired. The sections on finding or widening a slab are replaced by [Asking for the slab](asking-for-the-slab.md),
+and the fallback to the middle column by [Checking the tilt](checking-the-tilt.md). Settling once, on the nodes, stands.
+
 ## The problem
 
 The command used to fix the whole geometry before any node started, and the job's id, the staged

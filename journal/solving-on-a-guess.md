@@ -1,5 +1,7 @@
 # The time outside the iterations
 
+Solving on a guess is [retired](#retired). The refill and the smaller things stand.
+
 ## The problem
 
 At 512²×128 on 32 cores, 3.3 s of the job lay outside its iterations. A timeline from the command's
