@@ -92,6 +92,14 @@ def test_an_axis_that_noise_or_a_lattice_hides_is_right_or_asked_for(seed):
     assert verdict(scan.attenuation(), scan.degrees, Given(scan.tilt, scan.axis)).finding is None
 
 
+@pytest.mark.parametrize("seed", [72007, 111809, 112509, 116841, 133593])
+def test_the_ends_of_an_untilted_half_turn_give_no_false_axis_or_tilt(seed):
+    scan = layered_scans.make(seed)
+    found = verdict(scan.attenuation(), scan.degrees, Given(0))
+    assert found.finding.cause == "no axis" if found.finding else abs(found.axis - scan.axis) < 0.5
+    assert verdict(scan.attenuation(), scan.degrees, Given(0, scan.axis)).finding is None
+
+
 @pytest.mark.parametrize("seed", [2, 48, 80, 106, 126])
 def test_a_wrong_axis_stops_a_very_noisy_or_periodic_scan(seed):
     scan = varied_scans.make(seed)

@@ -45,9 +45,14 @@ class Attempt(NamedTuple):
         return self.strength > _SOME
 
     @property
+    def is_distinct(self) -> bool:
+        """Whether one axis stands out from all the others, as none does for a perfect lattice."""
+        return self.clarity > _CLEAR
+
+    @property
     def is_real(self) -> bool:
         """Whether the views agree more than they could by chance, under any of the geometries."""
-        return self.strength > _REAL and (self.clarity > _CLEAR or self.fit.agreement > _HIGH)
+        return self.strength > _REAL and (self.is_distinct or self.fit.agreement > _HIGH)
 
     @property
     def is_plausible(self) -> bool:

@@ -165,14 +165,15 @@ class _Examination:
 
     def _shown_axis(self, best: Attempt) -> Estimate | None:
         agreed, width = Estimate(best.fit.axis, best.fit.axis_error), self._sampling.shape[1]
+        is_shown = best.fit.shows_axis
         if self._compares_ends(best):
             seam = _SEAM * usual_step(self._sampling.scan_angles) * width
             agreed = Estimate(agreed.axis, math.hypot(agreed.error, seam))
+            is_shown &= best.is_distinct  # in one pair of views, a lattice's false axis may lead
         overlap, balance = (
             Estimate(*seen) if (seen := self._seen.get(sign)) else None
             for sign in ("overlap", "balance")
         )
-        is_shown = best.fit.shows_axis
         if self._is_clipped:
             is_shown &= best.is_textured and bool(best.task.tilt) and is_central(agreed.axis, width)
         # The spectra's window fades out most of what views share about an axis near the edge.
@@ -180,8 +181,8 @@ class _Examination:
             return overlap
         if is_shown or not balance:
             return agreed if is_shown else None
-        is_confirmed = _near(agreed.axis, balance.axis) and agreed.error < balance.error
-        return agreed if is_confirmed else balance
+        is_confirmed = abs(agreed.axis - balance.axis) < 2 * balance.error
+        return agreed if is_confirmed and agreed.error < balance.error else balance
 
     def _structure_outside(
         self, slab: tuple[int, int], axis: float, roll: float, views: Attempt

@@ -70,7 +70,8 @@ class Search:
             return far.outdoes(near)
         # Untilted views agree on some lines under any tilt, but equally under both of its signs.
         if self._shows_its_sign(far):
-            return far.fit.agreement > near.fit.agreement
+            is_slight = abs(far.task.tilt) < _LEAST_TILT
+            return far.outdoes(near) if is_slight else far.fit.agreement > near.fit.agreement
         return abs(far.task.tilt) > 2 * _LEAST_TILT and far.outdoes(near)
 
     def _finding(self, better: Attempt, own: Attempt) -> Finding:
