@@ -1,6 +1,7 @@
 import numpy as np
 import pytest
 
+from benchmarks import layered_scans
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.lipschitz import lipschitz
@@ -28,7 +29,8 @@ def test_cut_rows_matter_only_when_tilted():
 
 
 def test_a_sample_cut_on_one_side_is_wide():
-    assert surveyed(axis=50.5, sample_width=0.9).grid == 160
+    found = surveyed(axis=50.5, sample_width=0.9)
+    assert (found.grid, found.is_wide) == (160, True)
 
 
 def test_noise_is_measured_through_the_sample():
@@ -61,3 +63,11 @@ def test_the_default_tv_weight_follows_the_scale_of_the_data_and_removes_noise()
     scaled = solve(scan * 1000, survey.DEFAULT_TV_WEIGHT) / 1000
     assert np.linalg.norm(scaled - volume) < 1e-3 * np.linalg.norm(volume)
     assert np.linalg.norm(volume - truth) < 0.75 * np.linalg.norm(solve(scan, 0) - truth)
+
+
+@pytest.mark.parametrize("seed", [50000, 72084])
+def test_noise_at_the_edge_of_one_view_makes_no_sample_wide(seed):
+    frames = layered_scans.make(seed).attenuation()
+    found = survey.survey(frames[np.arange(16) * len(frames) // 16], 20)
+    assert found.cut_at
+    assert not found.is_wide

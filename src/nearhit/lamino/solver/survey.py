@@ -34,6 +34,13 @@ class Survey(msgspec.Struct, frozen=True):
     """The attenuation through the thickest parts of the sample."""
     cut_at: tuple[str, ...] = ()
     """The detector's edges that cut the shadow: left, right, top or bottom."""
+    is_barely_cut: bool = False
+    """Whether only one edge of one view cuts it, as noise alone may seem to."""
+
+    @property
+    def is_wide(self) -> bool:
+        """Whether the shadow surely leaves the detector."""
+        return bool(self.cut_at) and not self.is_barely_cut
 
     def is_cut_near(self, width: int, axis: float) -> bool:
         """Whether the edge that is nearer to the axis cuts the shadow."""
@@ -51,14 +58,16 @@ def survey(projections: np.ndarray, tilt: float) -> Survey:
     if tilt:  # untilted, what is above or below the rows casts no shadow on them
         rims |= {"top": projections[:, 0], "bottom": projections[:, -1]}
 
-    def is_cut(rim: np.ndarray) -> bool:
-        return any(
-            np.abs(part.mean(axis=1)).max() > _AIR * peak + 4.5 * noise / math.sqrt(part.shape[1])
+    def views_cut(rim: np.ndarray) -> int:
+        shaded = [
+            np.abs(part.mean(axis=1)) > _AIR * peak + 4.5 * noise / math.sqrt(part.shape[1])
             for part in np.array_split(rim, min(_RIM_PARTS, rim.shape[1]), axis=1)
-        )
+        ]
+        return int(np.any(shaded, axis=0).sum())
 
-    cut_at = tuple(edge for edge, rim in rims.items() if is_cut(rim))
-    return Survey(wide_grid(width, tilt) if cut_at else None, noise, peak, cut_at)
+    cuts = {edge: views for edge, rim in rims.items() if (views := views_cut(rim))}
+    grid = wide_grid(width, tilt) if cuts else None
+    return Survey(grid, noise, peak, tuple(cuts), sum(cuts.values()) == 1)
 
 
 def choose_grid(

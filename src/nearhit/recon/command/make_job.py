@@ -54,7 +54,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     is_open = options.slices is None and (window or rows == (0, -1))
     slab = None if is_open else (nz, z_offset)
     given = None if options.rotation_axis is None else axis, roll, slab
-    if window and is_open and found.cut_at and not direct:
+    if window and is_open and found.is_wide and not direct:
         slab = window  # only the user can say where such a sample's faces are
     columns = scan.column(0), scan.column(1)
     request = Request(

@@ -103,7 +103,7 @@ class JobSpec(msgspec.Struct, frozen=True):
         asked = self.request
         if not asked or asked.slab or self.settled or self.problem.direct:
             return
-        if asked.checks and asked.tilt and self.survey.cut_at:
+        if asked.checks and asked.tilt and self.survey.is_wide:
             raise NearhitError(
                 "the sample is wider than the detector's view, so the scan doesn't show its "
                 "thickness, which its density depends on. Pass the thickness in pixels of the "
