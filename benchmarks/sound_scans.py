@@ -6,8 +6,9 @@ Each of `layered_scans` goes through `nearhit.reconstruct` with default settings
 are answered as a user would: the axis with the true one, and the thickness both with the true one
 and with `all`. Any other stop is a fault.
 
-A part's share is how much of its true contrast the volume has, by least squares on all parts. It is
-held against its share with the true slab and axis and no checks. The whole depth blurs a thin layer
+A part's share is how much of its true contrast the volume has, by least squares on all parts. Each
+slice's broad shading is taken out first, since the plain part's outweighs a faint layer. The share
+is held against that with the true slab and axis and no checks. The whole depth blurs a thin layer
 at a face to about half of that, so a part counts as erased under a fifth. Parts that noise and TV
 hide in the true slab too don't count: there the share must be 0.2, and 5 standard errors. The exit
 status is 1 after any fault.
@@ -22,12 +23,14 @@ from multiprocessing import Queue
 
 import h5py
 import numpy as np
+from scipy import ndimage
 
 import nearhit
 from benchmarks import layered_scans
 
 QUESTIONS = {"rotation_axis": "doesn't show where its rotation", "slices": "show its thickness"}
 KEPT, VISIBLE, SURE = 0.2, 0.2, 5
+_SHADING = 3.0  # pixels: the Gaussian that is subtracted from each slice
 _TILE = 8  # pixels, beyond which a volume's errors are taken as independent
 
 
@@ -38,14 +41,20 @@ def shares(scan: layered_scans.LayeredScan, path: str) -> np.ndarray:
     nz, n = scan.shapes.shape[1], volume.shape[1]
     volume = volume[len(volume) // 2 - nz // 2 :][:nz]
     y, x = np.mgrid[:n, :n]
+    table = np.array([volume, *scan.parts(n, nz)], float)
     seen = np.hypot(y - n // 2, x - n // 2) < 0.3 * min(n, scan.data.shape[2])
-    table = np.array([volume, *scan.parts(n, nz)], float)[:, :, seen]
-    volume, *parts = (table - table.mean(axis=2, keepdims=True)).reshape(len(table), -1)
+    seen &= ndimage.binary_erosion(table[1, 0] >= table[1].max(), iterations=2)
+
+    def blurred(slices: np.ndarray) -> np.ndarray:
+        return ndimage.gaussian_filter(slices * seen, _SHADING, axes=(-2, -1))[..., seen]
+
+    table = table[..., seen] - blurred(table) / blurred(np.ones((n, n)))
+    volume, *parts = np.delete(table, 1, axis=0).reshape(len(table) - 1, -1)
     solver = np.linalg.pinv(np.transpose(parts), 1e-6)
     found = solver @ volume
     tiles = np.tile((y // _TILE * n + x // _TILE)[seen], nz)
     pulls = [np.bincount(tiles, row * (volume - found @ parts)) for row in solver]
-    return np.array([found, np.linalg.norm(pulls, axis=1)])[:, 1:]
+    return np.array([found, np.linalg.norm(pulls, axis=1)])
 
 
 def run(seed: int) -> tuple[list[str], list[str], list[float]]:
