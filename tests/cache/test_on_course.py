@@ -90,3 +90,10 @@ def test_a_faint_plate_without_tv_or_weighting_keeps_its_faint_features():
     )
     for outcome in Trial(case).on_both_routes():
         assert outcome.contrast < 0.05, outcome
+
+
+def test_a_solve_that_ends_unsettled_does_not_ring_up_to_the_cap():
+    """Its steps stay as long as the cap. Without the ceiling: 0.21% drift or more, and 6%."""
+    for outcome in Trial(Case("particles", 96, width=2.5, tilt=45, seed=10)).on_both_routes():
+        assert outcome.hits > 0.3
+        assert outcome.drift < 0.0015 and outcome.contrast < 0.04, outcome

@@ -137,12 +137,13 @@ class ReusePolicy:
         path.count_smooth_steps(travel)
         self._check_declaration(path, done, travel, again, searching)
         each, gates = path.each, self._gates_of(path)
-        single, blend, rounding = self._allowances(path, iteration, travel, size, pace)
+        single, blend, cap, rounding = self._allowances(path, iteration, travel, size, pace)
         unit = self._norm if gates.lag else path.slope
         gain = each.ratio(path.gain, unit)
         # Where nothing has been measured, no error exceeds the norm, but any may exceed the slope.
         gain = each.where(each.isfinite(gain), gain, 1.0 if gates.lag else 1e6)
-        load = gates.load(each, fit, gain, self.trust * each.where(fit.several, blend, single))
+        allowance = self.trust * each.where(fit.several, blend, single)
+        load = gates.load(each, fit, gain, allowance, cap)
         passed = ((load <= 1) & (not searching)) | identical
         audited = self._choose_audits(path, passed, load)
         reuse = passed ^ audited
@@ -247,7 +248,7 @@ class ReusePolicy:
     def _allowances(
         self, path: SolverPath, iteration: int, travel: Each, size: Each, pace: float
     ) -> list[Each]:
-        """For one entry, for a blend, and for the rounding of a near miss."""
+        """For one entry and for a blend, the cap on the first, and a near miss's rounding."""
         each, gates = path.each, self._gates_of(path)
         where, fmin, ratio = each.where, each.fmin, each.ratio
         step, progress, turn = (self._pooled(path, row) for row in travel[:3])
@@ -275,7 +276,8 @@ class ReusePolicy:
         # Rounding is noise, not lag, and the next message makes up for it: no path is too bent.
         rounding = _ROUNDING[gates.lag] * (caps[0] if gates.lag else size / fading)
         rounding = where(moving, fmin(rounding, _ROUNDING[gates.lag] * step), rounding)
-        return [*(where(steady, allowance * share, 0.0) for allowance in capped), rounding]
+        allowances = [where(steady, allowance * share, 0.0) for allowance in capped]
+        return [*allowances, caps[0], rounding]
 
     def _choose_audits(self, path: SolverPath, passed: Each, load: Each) -> Each:
         """Those of the `passed` with the highest loads, as many as are due."""
