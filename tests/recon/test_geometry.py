@@ -171,6 +171,17 @@ def test_all_slices_show_a_wide_samples_structure_and_rows_choose_among_them(tmp
     np.testing.assert_allclose(read(out), volume[40:44], atol=1e-6)
 
 
+def test_all_slices_keep_a_faint_grain_beside_a_layer_that_needs_the_sheets_mass(tmp_path):
+    """Fringes make a coating's pores negative. A floor at zero would empty the other slices."""
+    sheet = projector.shapes(projector.Kind.BOX, [0, 0, 0], [400, 400, 12], 0.006)
+    coating = balls(120, middle=9, count=900)
+    coating[::2, projector.DENSITY] *= -1
+    grain = projector.shapes(projector.Kind.ELLIPSOID, [0, -1, -8], 3.5, 0.003)
+    scan = write(tmp_path / "scan.h5", np.r_[sheet, coating, grain])
+    near = read(solve(scan, slices="all", rotation_axis=48, iterations=40).volumes[0])[23]
+    assert near[47:50, 47:50].mean() - np.median(near[40:57, 40:57]) > 0.001
+
+
 @pytest.mark.parametrize(
     ("name", "first", "stop"),
     [("v.h5", 38, 43), ("v.zarr", 10, 41), ("v.tiff", 44, 70), ("v.zarr", 2, 9), ("v.h5", 70, 80)],

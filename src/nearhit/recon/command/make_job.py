@@ -60,11 +60,13 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     request = Request(
         options.lamino_angle, *given[:2], slab, not options.no_checks, columns, window
     )
+    # Such a scan doesn't show each slice's level, and a floor at zero can then erase a faint layer.
+    has_no_level = options.slices == "all" and options.lamino_angle and found.is_wide
     problem = Problem(
         geometry,
         options.tv_weight,
         options.iterations,
-        not options.allow_negative,
+        not (options.allow_negative or has_no_level),
         None if options.no_cache else tolerance,
     )
     if direct:
