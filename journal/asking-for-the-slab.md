@@ -1,0 +1,60 @@
+# Asking for the slab
+
+This replaces the slab finder of [Settling the geometry](settling-the-geometry.md) and
+[Judging a geometry without solving](misfit-without-a-solve.md), which is in `experiments/scans/finding_the_slab`.
+
+## The problem
+
+Of 30 sound scans made by someone else and given only their tilt, 11 stopped and 6 were wrong with exit
+status 0. The slab came from where structure was in focus, so anything under its threshold became exact
+zeros: three of a chip's four metal layers, faint grains, and the wiring under a lattice. Our own 200
+scans had not shown it, since their samples are about equally strong at every depth.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Tune the finder | Its entry records many rounds of that. Any threshold erases what lies under it, and a plain layer has no focus at all |
+| Always solve the whole depth | The chip's three weak layers correlate 0.93 to 0.97 with the truth. But a wide plain sheet read 0.29 of its density |
+| **The whole depth, or ask where the scan can't show the thickness** | No threshold decides what is in the volume. The price is a question, and more slices to solve |
+
+The checks went from 2,800 lines to about 1,900, although they now [check the tilt](checking-the-tilt.md) too.
+The question doesn't say where structure was seen, which would need the finder. It points to the
+filtered backprojection instead.
+
+## When to ask
+
+| Rule | Result |
+|---|---|
+| The shadow is cut at both sides | A disc that left the view at one side, or at the top and bottom, had 0.55 to 0.85 of its density, with exit status 0 |
+| It is cut at any edge | Noise alone seemed to cut two faint samples at 25 photons a pixel (layered scans 50000 and 72084) |
+| **At any edge, and more than once in 16 views** | Neither of those is asked |
+
+The wider grid still follows the first sign of a cut, since that is part of a saved job's id.
+
+## Checking slices that the user gives
+
+One test is left, and it can only stop a run: does structure come into focus outside the slab? It works
+out what a layer inside would leave at each depth, by the same sums, and doesn't believe a frequency there.
+Lattices refused their true slab twice over. Plain means turned a fine one into a moiré in the binned copy,
+so that is now filtered. And the window spread its peaks to false depths, so the rings beside a peak don't count.
+
+## Measuring "erased"
+
+`benchmarks/layered_scans.py` makes samples from voxels, with parts down to a tenth of the strongest.
+`benchmarks/sound_scans.py` holds each part's contrast against a solve with the true slab and axis.
+Its measure changed twice, each time after it had reported faults:
+
+- With a limit of half, 17 of scans 0 to 199 failed, nearly all for a thin layer at a face. The whole
+  depth blurs such a layer to about half. The limit became a fifth, and parts under 5 standard errors no longer count.
+- Scans 70001 and 70020 then got negative shares, with a standard error of 1.5
+  in the second. The missing cone shades the plain part at its faces, and the fit gave that shading to the
+  faint part. With each slice's broad shading taken out, they keep 0.75 and 0.34 of their best.
+
+RESULTS
+
+## What remains
+
+The whole depth is not as good as the true slab. The faces of a flat disc in full view had half of its
+density, and the blur spreads over several slices. That is the missing cone, which only a given thickness
+fills. The manual says so.

@@ -1,0 +1,52 @@
+# Checking the tilt, and asking for the axis
+
+This replaces the fallback to the middle column in [Judging a geometry without solving](misfit-without-a-solve.md)
+and [The axis of a lattice](axis-of-a-lattice.md).
+
+## The problem
+
+A scan taken at 30° ran at 20° with exit status 0, and its correlation with the truth fell from 0.94 to 0.21.
+An axis that the scan didn't show became the middle column, printed as if measured. And a sound lattice
+at 25 photons a pixel was refused for the order of its frames.
+
+## The tilt
+
+These were weighed from earlier measurements, and only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| A small solve for each tilt | 0.1 to 1.5 s each, and it [lost to the views' agreement](misfit-without-a-solve.md) |
+| The trial's two half volumes | Best for faint scans, but each tilt costs three backprojections |
+| **Climb the views' agreement from the given tilt, and from the best of a coarse sweep** | A candidate takes milliseconds. The sweep is skipped if the views already agree well |
+
+That scan now stops with misfits of 0.28 against 0.98, and is told 30.01°. Given 27°, it stops too. A tilt must
+gain three times as much to stop a run as a roll must to be used. [Rates](../docs/performance/geometry.md).
+
+Each measurement is a task that gives the same numbers on any node. The first eight nodes hold the
+small copy and share the tasks, and the leader only chooses the next ones.
+
+## The axis
+
+An axis is used only where its peak clearly leads the next, or the outline shows it. Otherwise the run
+asks. That retired the search for specks (`experiments/scans/specks_under_the_noise.py`), whose only
+use was to decide when the middle column was safe.
+
+## Lattices and the order of frames
+
+A lattice flares up in the few views that line up with it. That passed for a seam between runs of frames,
+and for pairs of views that stand out as shuffled ones do. A seam now needs ordinary steps on both
+sides, and the closest few pairs are left out.
+
+## Untilted half turns
+
+Only their two ends face each other, so everything rests on one pair of views. Layered scan 72007, a wide
+lattice, got an axis 10 columns off. We then examined 332 such scans from seeds 100000 on, rich in lattices:
+
+| Fault | Scans | Change |
+|---|---|---|
+| A lattice's false peak leads | 72007 only | The peak must be 6.5 times the scatter among other axes. About 20 right axes of 220 are asked for instead |
+| A noisy peak replaced a right centre of mass, and was 1.3 to 1.9 columns off. Twice the true axis was refused | 4 | It must lie within two of that estimate's standard errors, not within 2 columns |
+| A tilt of −3.5° was invented, with misfits of 0.47 against 0.52 | 1 | Under 4°, a tilt must fit far better |
+
+The false peak was at 4.1 times the scatter, as were several true ones, so no lower limit parts them. One noisy
+scan, whose centre of mass is itself 1.1 columns off, is not mended.
