@@ -1,8 +1,9 @@
 """An mpi4py FISTA for a stack of radial scans, timed with and without a split operator.
 
-mpirun -n 4 python -m mpi4py examples/mpi_split.py [SIZE]
+mpirun -n 4 python -m mpi4py examples/mpi_split.py [SIZE [ista]]
 
-Each rank holds some rows of every slice, and the transform needs whole slices.
+Each rank holds some rows of every slice, and the transform needs whole slices. With `ista`
+there is no momentum, and in place of the declaration the operator blends its results.
 """
 
 import sys
@@ -16,6 +17,8 @@ import nearhit
 
 N = int(sys.argv[1]) if len(sys.argv) > 1 else 192
 SLICES, ITERATIONS = 12, 100
+ISTA = sys.argv[2:] == ["ista"]
+OPTIONS = {"blend": True} if ISTA else {"solver": "plain-fista"}
 world = MPI.COMM_WORLD
 N, rows = N - N % world.size, N // world.size
 mine = slice(world.rank * rows, (world.rank + 1) * rows)
@@ -48,7 +51,7 @@ def fista(apply):
         ahead -= apply(ahead)
         ahead += data_term
         new = np.maximum(ahead, 0)
-        x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
+        x, ahead = new, new + np.float32(0 if ISTA else i / (i + 3)) * (new - x)
     return x
 
 
@@ -61,7 +64,7 @@ between = time.perf_counter()
 with nearhit.connect(
     None, job="radial", geometry={"n": N}, tolerance=0.1, iterations=ITERATIONS
 ) as cache:
-    volume = fista(cache.split_operator("normal", world, solver="plain-fista").wrap(normal))
+    volume = fista(cache.split_operator("normal", world, **OPTIONS).wrap(normal))
     stats = cache.stats()
 ended = time.perf_counter()
 
