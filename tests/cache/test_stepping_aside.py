@@ -94,6 +94,15 @@ def test_a_declared_solver_is_followed_until_it_is_believed(overhead, told, need
     assert total / (80 * 16) < (0.23 + 0.85 * overhead if needed < 80 else 1.026)
 
 
+def test_repeated_inputs_are_found_at_once_although_the_first_locations_have_none():
+    client, total = Client(0, False, warming=1, declared=True), 0.0
+    for _ in range(8):
+        total += sum(client.call(p, 0.2) for p in range(40))
+        total += sum(client.call(p, 0.2, hit) for p in range(40, 80) for hit in (None, 0.1, 0.1))
+        client.admission.next_iteration()
+    assert total < 0.8 * 8 * 160
+
+
 @pytest.mark.parametrize("stall", [0.9, 20.0])
 def test_a_first_call_that_stalls_does_not_end_all_trials(stall):
     client = Client(40, True)

@@ -252,7 +252,9 @@ class Admission:
                 budget.round_work, budget.work / max(calls, 1) * len(self.places)
             )
             free = budget.balance / cost - self._promised
-            self._starts = 0.0 if self._declared and free < LONG_TRIAL * calls else free / TRIAL
+            # Once a location has come again this early, even a short trial can hit on a repeat.
+            wasted = self._declared and not self.round and free < LONG_TRIAL * calls
+            self._starts = 0.0 if wasted else free / TRIAL
 
     def _plan_trials(self) -> None:
         """Decide how many trials the next round may start, and how many older ones may go on.
