@@ -151,6 +151,13 @@ def test_a_wide_sample_needs_its_thickness(tmp_path, kind, radius, count):
         assert np.median(read(report.volumes[0])) == pytest.approx(0.02, rel=0.1)
 
 
+@pytest.mark.parametrize("cut", [{"axis": 30, "height": 64}, {"height": 30}], ids=["side", "rows"])
+def test_so_does_a_sample_that_leaves_the_detector_anywhere(tmp_path, cut):
+    disc = projector.shapes(projector.Kind.CYLINDER, [0, 0, 0], [42, 42, 8], 0.015)
+    with pytest.raises(NearhitError, match="show its thickness"):
+        solve(write(tmp_path / "scan.h5", disc, **cut))
+
+
 def test_all_slices_show_a_wide_samples_structure_and_rows_choose_among_them(tmp_path):
     sample = balls(150, middle=9, count=400)
     scan = write(tmp_path / "scan.h5", sample)
@@ -162,6 +169,17 @@ def test_all_slices_show_a_wide_samples_structure_and_rows_choose_among_them(tmp
     out = tmp_path / "rows.h5"
     subprocess.check_call(command("recon", scan, "--lamino-angle", 25, "--out", out, *words))
     np.testing.assert_allclose(read(out), volume[40:44], atol=1e-6)
+
+
+def test_all_slices_keep_a_faint_grain_beside_a_layer_that_needs_the_sheets_mass(tmp_path):
+    """Fringes make a coating's pores negative. A floor at zero would empty the other slices."""
+    sheet = projector.shapes(projector.Kind.BOX, [0, 0, 0], [400, 400, 12], 0.006)
+    coating = balls(120, middle=9, count=900)
+    coating[::2, projector.DENSITY] *= -1
+    grain = projector.shapes(projector.Kind.ELLIPSOID, [0, -1, -8], 3.5, 0.003)
+    scan = write(tmp_path / "scan.h5", np.r_[sheet, coating, grain])
+    near = read(solve(scan, slices="all", rotation_axis=48, iterations=40).volumes[0])[23]
+    assert near[47:50, 47:50].mean() - np.median(near[40:57, 40:57]) > 0.001
 
 
 @pytest.mark.parametrize(
