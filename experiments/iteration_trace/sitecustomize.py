@@ -4,7 +4,7 @@ Each worker writes $TRACE/RANK.json when it has iterated. `summary.py` reads tho
 
 With $WITHOUT, one of the `CHANGES` is undone in every other run of three iterations. Machines that
 share a host change speed within minutes, so only such runs within one job can be compared.
-$BANDS likewise lists ways to cut a node's rows, which take turns.
+$BANDS likewise lists ways to cut a node's rows, which take turns. $NO_HITS holds for a whole job.
 """
 
 import importlib.machinery
@@ -73,6 +73,19 @@ def cut_again(solver, done, way):
         os.sched_setaffinity(thread.native_id, range(len(threads)) if "u" in way else [core])
 
 
+def never_hit(solver):
+    """Leaves only the rounding and the narrow state."""
+    solver._begin()
+    policy = solver.solves[0].planner._policy
+    decide = policy.decide
+
+    def missing(*arguments):
+        decision = decide(*arguments)
+        return decision._replace(reuse=decision.reuse & False, load=decision.load + 9)
+
+    policy.decide = missing
+
+
 def alternate(solver, done):
     from nearhit.recon.solve import solves
 
@@ -83,6 +96,8 @@ def alternate(solver, done):
         leader = solve.fista._leader
         run = type(leader).run.__get__(leader)
         leader.run = lambda *task, later, run=run: run(*task, later and without != "leading")
+    if os.environ.get("NO_HITS") and not done:
+        never_hit(solver)
     if ways := os.environ.get("BANDS", "").split():
         solves.MOST_LATE = 0
         solver._begin()
