@@ -271,8 +271,8 @@ class MemoryNeeds:
 
     @property
     def _stack(self) -> int:
-        """A refill's planes are whole."""
-        return max(self.first_misses, self.planes * bool(self.fill))
+        """Codes may be as wide as the entries, and a refill's planes are whole."""
+        return max((1 + self.cached) * self.first_misses, self.planes * bool(self.fill))
 
     @property
     def _shared(self) -> int:
@@ -280,7 +280,7 @@ class MemoryNeeds:
         return self.volume * (self.saves and self.wide is not None)
 
     def _iterating(self, cores: int) -> int:
-        """With the data term. Even if that is on disk, a step that reads it holds most of it."""
+        """With the data term. Even if that is on disk, a step that reads it holds it."""
         arrays = self._changing + self.kernels + self.fill + self.volume
         return self.fixed + arrays + self._stack + cores * (self.row_thread + self.plane_thread)
 

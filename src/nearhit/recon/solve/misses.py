@@ -140,7 +140,7 @@ class NearMisses(Misses):
     def __init__(self, workspace: Workspace, plan: Plan, entries: Entries) -> None:
         super().__init__(workspace, plan.missed)
         self.plan, self._entries = plan, entries
-        self._use_bits(plan.bits)
+        self._use_bits(Bits(*(min(bits, entries.held.bits) for bits in plan.bits)))
         self._slots = slots_of(plan.missed, workspace.geometry.planes)
         self._update = entries.held.update(plan.missed, plan.fresh)
         self._added = np.zeros((len(workspace.local.cuts), len(plan.missed)), bool)
