@@ -134,7 +134,10 @@ def watch(epoch):
         alternate(self, arguments[0])
         with open("/proc/stat") as file:
             ticks = list(map(int, file.readline().split()[1:9]))
-        bits = [getattr(getattr(s._coming, "plan", None), "bits", None) for s in self.solves]
+        bits = [
+            getattr(getattr(vars(s).get("_coming"), "plan", None), "bits", None)
+            for s in self.solves
+        ]
         share = [getattr(getattr(s, "planner", None), "contrast", None) for s in self.solves]
         EVENTS.append(("step", time.time(), time.process_time(), [ticks, bits, share]))
         return step(self, *arguments, **options)

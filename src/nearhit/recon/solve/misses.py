@@ -2,12 +2,12 @@
 
 The planes that are computed for an iteration take one of two routes:
 
-- **Streamed.** Each band is transformed and sent from within the step that makes it, and answers
-  are taken in as they come. This is for nodes that talk over sockets and have the room.
-- **Stacked.** All are made after that step, in a stack in memory or on disk, which then goes
-  through the exchange.
+- **Streamed.** They are planned early and sent by the step that makes them, before its sum, and
+  answers are taken in as they come. This is for cached solves over sockets that have the room.
+- **Stacked.** They are made after that sum, in a stack in memory or on disk, which then goes
+  through the exchange in groups.
 
-On either, `Misses` are whole planes in the exact solve and `NearMisses` with the cache.
+`Misses` are whole planes in the exact solve and `NearMisses` with the cache.
 """
 
 import threading
@@ -64,16 +64,14 @@ class Misses:
         size = len(self.planes) * max(map(length, layout.spans)) * row
         return w.is_streaming and STREAMED_COPIES * size <= room
 
-    def stream(self) -> None:
-        """Collective. Begin to stream. The step calls `start`, then `send` for each band."""
+    def stream(self, order: list[int]) -> None:
+        """Collective. Begin to stream. The step then calls `send` for each band, in this order."""
         w, back = self._workspace, self._answered
         assert isinstance(w.exchange, SocketExchange)
         local = np.empty((len(self.planes), length(w.rows), *back.tail), back.dtype)
         self.answers = InMemory(Spread(local, back.spans), w.local.cuts)
         work, target = partial(at, self.planes, self._work), None if back == self._sent else back
         self.trip = w.exchange.start(self._owners, self._sent, work, target, list(local))
-
-    def start(self, order: list[int]) -> None:
         self._held, self._rows_left = self._held_bands(order), length(self._workspace.rows)
 
     def send(self, rows: slice, lines: Lines) -> None:

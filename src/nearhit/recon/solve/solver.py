@@ -75,7 +75,7 @@ class Solver:
         for solve in self._stepping:
             if sums and not w.is_streaming:
                 w.mesh.barrier()  # others may still be reading the last solve's shared planes
-            sums.append(solve.step(done, shortening, is_last=done + 1 == iterations))
+            sums.append(solve.step(done, shortening))
         self._at = done + 1, iterations
         return np.array(sums)
 
@@ -163,9 +163,10 @@ class Solver:
         w = self._workspace
         if self.solves:
             return
-        kind = Solve if w.spec.problem.tolerance is None else CachedSolve
+        cached = partial(CachedSolve, room=w.budget.streams // max(len(self.states), 1))
+        kind = Solve if w.spec.problem.tolerance is None else cached
         self.solves = [
-            kind(w, state, self.data_term, weight, w.budget.streams // len(self.states))
+            kind(w, state, self.data_term, weight)
             for state, weight in zip(self.states, self._weights, strict=True)
         ]
         self._judged = False

@@ -33,27 +33,23 @@ MOST_LATE = 0.1
 class Solve:
     """The exact solve. It is also its own step's `fista.Follower`.
 
-    `room` is the memory that it may use for streamed planes. All but `__init__` is collective.
+    All but `__init__` is collective.
     """
 
     def __init__(
-        self, workspace: Workspace, state: State, data_term: np.ndarray, weight: float, room: int
+        self, workspace: Workspace, state: State, data_term: np.ndarray, weight: float
     ) -> None:
         w, norm = workspace, workspace.operator.lipschitz
-        self._workspace, self.state, self._data_term, self._room = w, state, data_term, room
+        self._workspace, self.state, self._data_term = w, state, data_term
         threshold = tv_threshold(w.geometry, w.spec.survey, norm, weight)
         self.fista = Fista(w.local, state, 1 / norm, threshold, w.spec.problem.nonnegative)
-        self._coming: Any = None  # the misses of the coming step, once they are under way
         self._halos: Halos | None = None
 
-    def step(self, done: int, shortening: float, is_last: bool) -> Sums:
+    def step(self, done: int, shortening: float) -> Sums:
         """Take the step that follows `done` others."""
         w = self._workspace
         self._halos = self._halos or Halos(w.mesh, w.couriers, self.fista)
         gradient, bits = self._gradient(done)
-        self._coming = None if is_last else self._next_misses()
-        if self._coming and self._coming.can_stream(self._room):
-            self._coming.stream()
         self._halos.begin(bits)
         sums = self.fista.step(done, gradient, shortening, self._halos, self)
         self._halos.end()
@@ -68,29 +64,21 @@ class Solve:
 
     def drain(self) -> None:
         """Wait for the planes that are under way, before the solve is given up."""
-        self._finish(self._coming)
 
     def start(self, order: list[int]) -> None:
-        if self._coming and self._coming.trip:
-            self._coming.start(order)
+        pass
 
     def reader(self, start: int) -> object:
         return None
 
     def finished(self, band: int) -> None:
-        if self._coming and self._coming.trip:
-            self._coming.send(self._workspace.local.cuts[band], self.state.lines)
-
-    def _next_misses(self) -> Misses | None:
-        return Misses(self._workspace)
+        pass
 
     def _gradient(self, done: int) -> tuple[Gradient, int]:
         """Also gives the bits of the step's halos."""
-        used = [self._coming or Misses(self._workspace)] if done else []
+        used = [Misses(self._workspace)] if done else []
         for misses in used:
-            self._finish(misses)
-            if not misses.trip:
-                misses.stack(self.state.lines, self._inputs)
+            misses.stack(self.state.lines, self._inputs)
 
         def bands(order: list[int]) -> Iterator[tuple[Any, object]]:
             return ((results, None) for _, results in self._results(used, order))
@@ -113,20 +101,18 @@ class Solve:
     def _inputs(self, rows: slice) -> list[np.ndarray]:
         return self.state.views(rows)[:1]
 
-    def _finish(self, misses: Misses | None) -> None:
-        exchange = self._workspace.exchange
-        if misses and misses.trip and isinstance(exchange, SocketExchange):
-            with self._workspace.timer.timed("planes"):
-                exchange.finish(misses.trip)
-
 
 class CachedSolve(Solve):
-    """A solve that computes only the planes that miss, as differences from their entries."""
+    """A solve that computes only the planes that miss, as differences from their entries.
+
+    `room` is the memory that it may use for streamed planes.
+    """
 
     def __init__(
         self, workspace: Workspace, state: State, data_term: np.ndarray, weight: float, room: int
     ) -> None:
-        super().__init__(workspace, state, data_term, weight, room)
+        super().__init__(workspace, state, data_term, weight)
+        self._room = room
         w, g, problem = workspace, workspace.geometry, workspace.spec.problem
         assert problem.tolerance is not None
         damped = weight >= DAMPING_TV_WEIGHT
@@ -140,6 +126,7 @@ class CachedSolve(Solve):
         self._keys: np.ndarray | None = None  # of the rows of `ahead`, for each z
         self._contrast = np.zeros(4)
         self._verdict = Verdict(None, np.zeros(0, bool))
+        self._coming: NearMisses | None = None  # planned for the coming step
         self._used: list[NearMisses] = []  # by the last step
         self._overdue: list[NearMisses] = []
         self._near_misses = 0
@@ -158,10 +145,10 @@ class CachedSolve(Solve):
             bypassed=planes * self.from_zero,
         )
 
-    def step(self, done: int, shortening: float, is_last: bool) -> Sums:
+    def step(self, done: int, shortening: float) -> Sums:
         if not done:
             self.planner.start_from_zero(2 * self._sketch.size)
-        return super().step(done, shortening, is_last)
+        return super().step(done, shortening)
 
     def measure(self) -> np.ndarray:
         w, answers = self._workspace, np.zeros((3, self._workspace.geometry.planes))
@@ -189,7 +176,10 @@ class CachedSolve(Solve):
             self._finish(misses)
 
     def start(self, order: list[int]) -> None:
-        super().start(order)
+        w, plan = self._workspace, self.planner.early
+        self._coming = NearMisses(w, plan, self.entries) if plan and plan.missed.size else None
+        if self._coming and self._coming.can_stream(self._room):
+            self._coming.stream(order)
         self._keys = np.zeros((self.state.shape[1], self._sketch.size), np.float32)
         self._contrast = np.zeros(4)
 
@@ -198,14 +188,10 @@ class CachedSolve(Solve):
         return self._sketch.reader(self._workspace.rows.start + start, self._keys)
 
     def finished(self, band: int) -> None:
-        super().finished(band)
-        self._add_contrast(self._workspace.local.cuts[band])
-
-    def _next_misses(self) -> Misses | None:
-        plan = self.planner.early
-        return (
-            NearMisses(self._workspace, plan, self.entries) if plan and plan.missed.size else None
-        )
+        rows = self._workspace.local.cuts[band]
+        if self._coming and self._coming.trip:
+            self._coming.send(rows, self.state.lines)
+        self._add_contrast(rows)
 
     def _gradient(self, done: int) -> tuple[Gradient, int]:
         entries, used = self.entries, self._answered()
@@ -248,6 +234,12 @@ class CachedSolve(Solve):
                     early.trip.wait_for_own_work()
                 w.pool.submit(int).result()  # answers can still come until a thread is free
         return used
+
+    def _finish(self, misses: NearMisses | None) -> None:
+        exchange = self._workspace.exchange
+        if misses and misses.trip and isinstance(exchange, SocketExchange):
+            with self._workspace.timer.timed("planes"):
+                exchange.finish(misses.trip)
 
     def _read_keys(self) -> np.ndarray:
         """For a state that no step of this solve has written."""
