@@ -51,10 +51,34 @@ Its measure changed twice, each time after it had reported faults:
   in the second. The missing cone shades the plain part at its faces, and the fit gave that shading to the
   faint part. With each slice's broad shading taken out, they keep 0.75 and 0.34 of their best.
 
-RESULTS
+| Scans | Result |
+|---|---|
+| 72000 to 72199 | The older measure reported three, and the new one only 72007, a [false axis](checking-the-tilt.md#untilted-half-turns). One needless question |
+| 74000 to 74055, after those were mended | One film erased under `--slices all`: see below |
+| 75000 to 75199, after that too | No part erased, and no other stop. 664 parts kept at least 0.55 of their best |
+
+## No floor at zero under `--slices all`
+
+In scan 74006, phase fringes make a coating's pores negative. To keep them at zero or more, the solve moved
+the wide foil's mass into the coating, which no view can contradict. The slices behind it became zeros, with
+their film. Such a scan doesn't show each slice's level, so the floor is a guess there, and it is now left out.
+
+| | With the floor | Without |
+|---|---|---|
+| That film's correlation with the truth | 0.14 | 0.73 |
+| Error of the structure on 24 other wide scans | | from 4% less to 49% more; mostly 3% to 20% more |
+
+The floor does help, mainly against noise around sparse parts. We chose the route that erases nothing.
+`--slices N` keeps the floor for any N.
 
 ## What remains
 
 The whole depth is not as good as the true slab. The faces of a flat disc in full view had half of its
 density, and the blur spreads over several slices. That is the missing cone, which only a given thickness
 fills. The manual says so.
+
+Too few slices are noticed less often than before, when the outline was fitted too. Half the slices gave a
+wrong volume without a stop on 16 of 53 scans, against 1 missed in 90 then, on samples that had no faint layers.
+Six of the 16 had their rim in view, so a test of the outline that only stops could catch some of them.
+
+With the true slab the floor stays, and strong fringes can still empty a plain layer: in scan 74006 the foil's middle is zero.
