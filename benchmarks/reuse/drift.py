@@ -79,6 +79,8 @@ HARD_CASES = [
     Case("tissue", width=3, contrast=0.03, plate=1.25, dose=1e3),
     Case("tissue", width=3, contrast=0.05, plate=1.25, tv=0.3, weighting=0),
     Case("tissue", width=3, contrast=0.5, plate=1.25, dose=1e5),
+    Case("chip", width=3, contrast=0.05, plate=1.25, dose=1e3),
+    Case("chip", width=3, contrast=0.07, plate=1.25, dose=4e3),
     # Noise as strong as the structure, and TV under which a faint feature hardly moves the dual.
     *(
         Case("tissue", width=3, contrast=contrast, plate=1.25, dose=dose)

@@ -97,3 +97,11 @@ def test_a_solve_that_ends_unsettled_does_not_ring_up_to_the_cap():
     for outcome in Trial(Case("particles", 96, width=2.5, tilt=45, seed=10)).on_both_routes():
         assert outcome.hits > 0.3
         assert outcome.drift < 0.0015 and outcome.contrast < 0.04, outcome
+
+
+@pytest.mark.parametrize(("contrast", "dose", "seed"), [(0.05, 1e3, 7), (0.07, 2e3, 7)])
+def test_a_faint_and_noisy_plate_keeps_room_in_the_contrast(contrast, dose, seed):
+    """A narrow state put the first 12% off, and hits the second 6 to 9%."""
+    case = Case("chip", width=3, contrast=contrast, plate=1.25, dose=dose, seed=seed)
+    outcome = Trial(case).in_recon(streamed=True)[0]
+    assert outcome.contrast < 0.045, outcome

@@ -26,6 +26,7 @@ from nearhit.cache.split.owners import MOST_LOAD, evened_hits
 
 _MARGIN = 0.9  # of the tolerance, for an extrapolated key
 _FIRST_LATE = 10  # the iteration from which answers may be late
+_FAINT, _FAINTEST = 0.5, 0.05  # shares of the cap
 _LONGEST_UNDAMPED = 16
 """Iterations between fresh starts of an undamped solve. A sum of differences keeps single
 precision's errors, and momentum amplifies an error that lasts."""
@@ -151,7 +152,7 @@ class Planner:
         return self._policy.report()
 
     def _decide(self, iteration: int, travel: np.ndarray, fit: Fit) -> tuple[Decision, Plan]:
-        size = fit.norm * self.contrast * self._cap
+        size = fit.norm * _steepened(self.contrast) * self._cap
         self._path.has_reused = False  # or a short step could pass for a restart, and end all reuse
         decision = self._policy.decide(self._path, iteration, travel, size, fit)
         reuse = decision.reuse
@@ -185,6 +186,11 @@ class Planner:
 
     def _is_ordinary(self, decision: Decision) -> bool:
         return decision.pooled and rounding.is_ordinary(self._cap, self.contrast)
+
+
+def _steepened(contrast: float) -> float:
+    """The share of the cap for this `share_of_cap`, which noise raises in a faint sample."""
+    return min(contrast, max(contrast * contrast / _FAINT, _FAINTEST))
 
 
 def _fit(norm: np.ndarray, distance: np.ndarray, radius: float) -> Fit:

@@ -3,6 +3,7 @@
 `journal/small-state.md` has the measurements.
 """
 
+import math
 from collections.abc import Sequence
 
 from nearhit.lamino.geometry import Geometry
@@ -33,9 +34,13 @@ def is_too_noisy(survey: Survey, tv_weights: Sequence[float]) -> bool:
     return max(tv_weights, default=0.0) * survey.noise > _NOISIEST * survey.peak
 
 
-def must_widen(contrast: float, steps: int) -> bool:
-    """Given the `share_of_cap` that is measured after so many steps."""
-    return steps >= _BLURRED_STEPS and contrast < _FAINTEST
+def must_widen(contrast: float, steps: int, survey: Survey, tv_weights: Sequence[float]) -> bool:
+    """Given the `share_of_cap` that is measured after so many steps.
+
+    The dual's rounding grows with TV's strength, so stronger TV needs more contrast.
+    """
+    strength = max(tv_weights) * survey.noise / (_USUAL_NOISE * survey.peak or math.inf)
+    return steps >= _BLURRED_STEPS and contrast < _FAINTEST * max(strength, 1.0) ** _STEEPNESS
 
 
 def cap_share(tv_weight: float, geometry: Geometry, survey: Survey) -> float:

@@ -85,7 +85,9 @@ class Solver:
         sums = [Sums(*each) for each in total[: mine.size].reshape(-1, _SUMS).tolist()]
         done, iterations = self._at
         cached = [solve for solve in self._stepping if isinstance(solve, CachedSolve)]
-        faint = any(error_limits.must_widen(solve.planner.contrast, done) for solve in cached)
+        contrast = min((solve.planner.contrast for solve in cached), default=1.0)
+        spec = self._workspace.spec
+        faint = error_limits.must_widen(contrast, done, spec.survey, spec.problem.tv_weights)
         if self.narrow and faint and done < iterations:
             with self._workspace.timer.timed("widen"):
                 self._widen()
