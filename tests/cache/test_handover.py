@@ -3,6 +3,7 @@
 import time
 from contextlib import ExitStack
 
+import numpy as np
 import pytest
 
 import nearhit
@@ -93,3 +94,14 @@ def test_a_paused_index_costs_only_hits(solve, cluster, monkeypatch):
         for member in cluster.members():
             stack.enter_context(paused(member.pids.cache))
         assert solve(1)[1] == 0
+
+
+def test_a_scale_may_be_a_numpy_number_when_other_nodes_are_asked(cluster):
+    x, job = np.ones(1000, np.float32), {"job": "scale", "geometry": {}, "tolerance": 0.1}
+    with (
+        nearhit.connect(cluster, node="node0", **job) as maker,
+        nearhit.connect(cluster, node="node1", **job) as taker,
+    ):
+        maker.operator("f").put(x, 2 * x, scale=np.linalg.norm(x))
+        assert maker.flush()
+        eventually(lambda: taker.operator("f").lookup(x, scale=np.linalg.norm(x)) is not None)

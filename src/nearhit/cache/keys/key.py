@@ -149,7 +149,7 @@ def distance(one: np.ndarray | bytes, other: np.ndarray | bytes) -> float:
 
 def accepted_distance(reach: float, norm: float) -> float:
     """The distance between keys that vouches for inputs of this norm being within `reach`."""
-    return MARGIN * reach - 2 * ROUNDING * norm
+    return float(MARGIN * reach - 2 * ROUNDING * norm)
 
 
 def as_floats(x: np.ndarray) -> np.ndarray:
