@@ -1,5 +1,7 @@
 # One pass for a hit
 
+[cheap-calls.md](cheap-calls.md) replaces "Sharing that never started" and "Left".
+
 ## The problem
 
 With 4 MB results that take 2 ms, two clients of the replay ran at 0.97 times the uncached speed

@@ -1,5 +1,7 @@
 # Probing together
 
+Its budgets were replaced by those of [cheap-calls.md](cheap-calls.md).
+
 ## The problem
 
 Each client kept its own losses to 1.5%, yet ten of them in lockstep took 1.04 to 1.09 times the

@@ -1,5 +1,7 @@
 # A default for solvers that we know nothing about
 
+[cheap-calls.md](cheap-calls.md) replaces "One cost model".
+
 ## The problem
 
 The gates were tuned on FISTA, which bears errors of several steps. Used as the docs said, they made

@@ -1,5 +1,7 @@
 # When to step aside
 
+Replaced by [cheap-calls.md](cheap-calls.md).
+
 ## The problem
 
 A key and a stored copy of a 4 MB result cost about half of a 2 ms recompute, and several times that

@@ -38,3 +38,12 @@ after its caller's clock in 330 of 16 million calls.
 
 A large result was allowed its further 5 ms a piece twice, "once to fetch it, and again to verify it". The
 promise allows it once.
+
+## Hits that still come late
+
+In seed 104 of a campaign on an overloaded virtual machine, a hit took 8.9 ms, with no wait for a core. In the same few milliseconds another client,
+a separate process, had a miss of 9.2 ms, also with no wait. The only other client was not running. So the whole machine most likely stood still. If that happens
+before the first look or after the last, the cache can't know, and the kernel counts no wait. The record can't say which of the two it was.
+
+The hit after 24 ms on 1,000 machines had the same mark: only 6 ms of it were spent waiting for the core. That run recorded nothing more, so this is the likely cause and no proof.
+`benchmarks/cache/lateness.py` now keeps, for each slow call, the stolen time, garbage collection, page faults and what else ran. The campaign's rule was not loosened.

@@ -41,7 +41,7 @@ class Fit(NamedTuple):
 class Gates:
     """The constants of the rule. The defaults are for a solver known to be plain FISTA.
 
-    `docs/tolerance.md` says how they were measured.
+    `journal/closed-loop.md` says how they were measured.
     """
 
     depth: int = 2  # entries in a blend
