@@ -55,7 +55,7 @@ class NodeRows:
             yield item
 
     def holding(self, views: list[np.ndarray]) -> AbstractContextManager[None]:
-        return self._pager.using(views)
+        return self._pager.using(views, beside=True)
 
     def allreduce(self, values: np.ndarray) -> np.ndarray:
         return self.mesh.allreduce(values)

@@ -108,9 +108,12 @@ class Pager:
 
     @contextmanager
     def using(
-        self, views: Iterable[np.ndarray], upcoming: Iterable[np.ndarray] = ()
+        self, views: Iterable[np.ndarray], upcoming: Iterable[np.ndarray] = (), beside: bool = False
     ) -> Iterator[None]:
-        """Bracket work on `views`, while `upcoming` is read in the background. Thread-safe."""
+        """Bracket work on `views`, while `upcoming` is read in the background. Thread-safe.
+
+        Work `beside` a `stream` leaves in memory what that has yet to come to.
+        """
         if not self._mappings:
             yield
             return
@@ -119,6 +122,7 @@ class Pager:
                 self._release(self._abandoned.pop())
         used, ahead = self._spans(views), self._spans(upcoming)
         with self._lock:
+            later = [(m, m.wanted.intersection(pages)) for m, pages in used if beside]
             self._claim(used)
             reading: set[Future[None]] = set()
             for mapping, pages in used:
@@ -127,6 +131,8 @@ class Pager:
                 for page in pages:
                     mapping.pins[page] += 1
                 mapping.wanted.difference_update(pages)
+            for mapping, wanted in later:
+                mapping.wanted |= wanted
             self._claim(ahead)
         try:
             for future in reading:
