@@ -321,7 +321,10 @@ class MemoryNeeds:
     def _band(self) -> int:
         """What a pass holds in memory for each row of a band."""
         passed = self.solver + self.totals + self.volume * (not self.cached)
-        return int(_WINDOWS * passed + _BAND_BUFFERS * (self.held + self.first_misses)) // self.rows
+        stacks = (
+            self.held + (1 + self.cached) * self.first_misses
+        )  # the answers, and the next misses
+        return int(_WINDOWS * passed + _BAND_BUFFERS * stacks) // self.rows
 
     @property
     def _least_band(self) -> int:

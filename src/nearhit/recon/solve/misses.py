@@ -4,8 +4,8 @@ The planes that are computed for an iteration take one of two routes:
 
 - **Streamed.** They are planned early and sent by the step that makes them, before its sum, and
   answers are taken in as they come. This is for cached solves over sockets that have the room.
-- **Stacked.** They are made after that sum, in a stack in memory or on disk, which then goes
-  through the exchange in groups.
+- **Stacked.** They are made in a stack in memory or on disk, which goes through the exchange in
+  groups after that sum. An offloaded solve fills it within the step, to read its state only once.
 
 `Misses` are whole planes in the exact solve and `NearMisses` with the cache.
 """
@@ -50,6 +50,8 @@ class Misses:
         self._owners = workspace.partition.owner_of(self.planes)
         self._sent = self._answered = Layout(workspace.partition.rows, (2, g.n), np.float32)
         self._unsent: list[tuple[slice, np.ndarray]] = []
+        self._blocks: Iterator[np.ndarray] = iter(())
+        self.has_begun = False
         own = self.planes[self._owners == workspace.mesh.rank].tolist()
         self._following = dict(zip(own, own[threads_of(workspace.pool) :], strict=False))
 
@@ -65,46 +67,61 @@ class Misses:
         return w.is_streaming and STREAMED_COPIES * size <= room
 
     def stream(self, order: list[int]) -> None:
-        """Collective. Begin to stream. The step then calls `send` for each band, in this order."""
+        """Collective. Begin to stream. The step then calls `make` for each band, in this order."""
         w, back = self._workspace, self._answered
         assert isinstance(w.exchange, SocketExchange)
         local = np.empty((len(self.planes), length(w.rows), *back.tail), back.dtype)
         self.answers = InMemory(Spread(local, back.spans), w.local.cuts)
         work, target = partial(at, self.planes, self._work), None if back == self._sent else back
         self.trip = w.exchange.start(self._owners, self._sent, work, target, list(local))
-        self._held, self._rows_left = self._held_bands(order), length(self._workspace.rows)
+        self._begin(order)
 
-    def send(self, rows: slice, lines: Lines) -> None:
-        """Thin bands wait for one another, since a message costs as much as many kilobytes."""
-        assert self.trip
-        block = np.empty((len(self.planes), length(rows), *self._sent.tail), self._sent.dtype)
+    def begin_stack(self, order: list[int] | None, room: int) -> None:
+        """The same for the stacked route, with `room` bytes in memory. `exchange` then ends it."""
+        w, layout = self._workspace, self._sent
+        self.answers = w.stacks.of_rows(len(self.planes), layout.tail, layout.dtype, room)
+        self._blocks = self.answers.bands(read=False, write=True, order=order)
+        self._begin(order)
+
+    def make(self, rows: slice, lines: Lines) -> None:
+        """Thin bands are sent together, since a message costs as much as many kilobytes."""
+        shape, dtype = (len(self.planes), length(rows), *self._sent.tail), self._sent.dtype
+        block = np.empty(shape, dtype) if self.trip else next(self._blocks)
         self._make(rows, lines, next(self._held), block)
-        self._unsent.append((rows, block))
         self._rows_left -= length(rows)
-        waiting = sum(block.nbytes for _, block in self._unsent)
-        if not self._rows_left or waiting >= _LEAST_MESSAGE * self._workspace.mesh.size:
-            self.trip.send(self._unsent)
-            self._unsent = []
-        if not self._rows_left:
-            next(self._held, None)  # lets it finish writing
+        if self.trip:
+            self._unsent.append((rows, block))
+            waiting = sum(block.nbytes for _, block in self._unsent)
+            if not self._rows_left or waiting >= _LEAST_MESSAGE * self._workspace.mesh.size:
+                self.trip.send(self._unsent)
+                self._unsent = []
+        if not self._rows_left:  # let them finish writing
+            next(self._held, None)
+            next(self._blocks, None)
+
+    def exchange(self) -> None:
+        """Collective. Once every band of the stack has been made."""
+        w = self._workspace
+        with w.timer.timed("planes"):
+            w.stacks.each_plane(self.answers, self._work, self.answers, self.planes)
 
     def stack(self, lines: Lines, views: Callable[[slice], list[np.ndarray]]) -> Stack:
         """Collective. The whole stacked route. `views` gives what must be in memory for `lines`."""
-        w, layout = self._workspace, self._sent
-        cuts = w.local.cuts
-        self.answers = w.stacks.of_rows(len(self.planes), layout.tail, layout.dtype, w.budget.stack)
-        blocks, held = self.answers.bands(read=False, write=True), self._held_bands(None)
+        w = self._workspace
+        self.begin_stack(None, w.budget.stack)
         with w.timer.timed("forward"):
-            for rows, block in zip(w.local.stream(cuts, views), blocks, strict=True):
-                self._make(rows, lines, next(held), block)
-            next(held, None)
-        with w.timer.timed("planes"):
-            w.stacks.each_plane(self.answers, self._work, self.answers, self.planes)
+            for rows in w.local.stream(w.local.cuts, views):
+                self.make(rows, lines)
+        self.exchange()
         return self.answers
 
     def results(self, band: int, block: np.ndarray, earlier: Any) -> Any:
         """What the z transform takes, given this band of the `answers`."""
         return block
+
+    def _begin(self, order: list[int] | None) -> None:
+        self._held, self._rows_left = self._held_bands(order), length(self._workspace.rows)
+        self.has_begun = True
 
     def _held_bands(self, order: list[int] | None) -> Iterator[Any]:
         return repeat(None)
@@ -150,9 +167,9 @@ class NearMisses(Misses):
         """The planes whose answers some band still lacks."""
         return self.planes[~self._added.all(0)]
 
-    def stack(self, lines: Lines, views: Callable[[slice], list[np.ndarray]]) -> Stack:
+    def begin_stack(self, order: list[int] | None, room: int) -> None:
         self._use_bits(Bits(self._bits.answers, self._bits.answers))  # answers take their place
-        return super().stack(lines, views)
+        super().begin_stack(order, room)
 
     def results(self, band: int, block: np.ndarray, earlier: Any) -> Port:
         new = ~self._added[band] & (self.trip.arrived if self.trip else True)

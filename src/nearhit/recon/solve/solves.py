@@ -167,8 +167,9 @@ class CachedSolve(Solve):
         if done == iterations:
             self.planner.finish(total)
             return
-        with self._workspace.timer.timed("cache"):
-            early = self._workspace.is_streaming and self._room > 0 and done + 1 < iterations
+        w = self._workspace
+        with w.timer.timed("cache"):
+            early = w.is_streaming and bool(self._room or w.budget.window) and done + 1 < iterations
             self._verdict = self.planner.judge(total, done, early)
 
     def drain(self) -> None:
@@ -180,6 +181,10 @@ class CachedSolve(Solve):
         self._coming = NearMisses(w, plan, self.entries) if plan and plan.missed.size else None
         if self._coming and self._coming.can_stream(self._room):
             self._coming.stream(order)
+        elif self._coming and w.budget.window:
+            w.stacks.release()  # this step still reads the last stack, and the next one reads this
+            self._coming.begin_stack(order, self._room // 2)
+            w.stacks.release()
         self._keys = np.zeros((self.state.shape[1], self._sketch.size), np.float32)
         self._contrast = np.zeros(4)
 
@@ -189,8 +194,8 @@ class CachedSolve(Solve):
 
     def finished(self, band: int) -> None:
         rows = self._workspace.local.cuts[band]
-        if self._coming and self._coming.trip:
-            self._coming.send(rows, self.state.lines)
+        if self._coming and self._coming.has_begun:
+            self._coming.make(rows, self.state.lines)
         self._add_contrast(rows)
 
     def _gradient(self, done: int) -> tuple[Gradient, int]:
@@ -218,8 +223,10 @@ class CachedSolve(Solve):
         w, early, (more, may_be_late) = self._workspace, self._coming, self._verdict
         for misses in self._overdue:
             self._finish(misses)
-        if early and not early.trip:
+        if early and not early.has_begun:
             early.stack(self.state.lines, self._inputs)
+        elif early and not early.trip:
+            early.exchange()
         used = [early] if early else []
         if more:
             if early and not early.trip:
