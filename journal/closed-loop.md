@@ -1,5 +1,7 @@
 # Keeping a solve on course
 
+`ringing-at-the-cap.md` adds a ceiling to these gates.
+
 ## The problem
 
 Gates set by the solver's step have a cliff. Stale results make FISTA oscillate, oscillation

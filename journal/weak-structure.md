@@ -1,5 +1,7 @@
 # Drift on weak structure and on few angles
 
+`ringing-at-the-cap.md` lowers the cap for faint samples further, and mends the noisy chip below.
+
 ## The problem
 
 A wide, uniform plate with 5% structure drifted 4.2% over the sample, against a limit of 2%, while its
