@@ -53,7 +53,8 @@ motion a low one, so it stops the first and spares the second. Unlike a tighter 
 shrink with the step, so it leaves settled solves alone.
 
 On 20 fresh seeds at 256 pixels the worst was 5.9% streamed and 5.7% stacked, and on 30 at 128 pixels
-3.9% and 5.7%. Seed 429 gives 6.8% stacked. A chip of 512²×128 keeps its 63% hits, and ordinary scans of
+3.9% and 5.7%. Seed 429 gives 6.8% stacked, and seed 2223 gives 7.0% with the latest answers.
+A chip of 512²×128 keeps its 63% hits, and ordinary scans of
 128 pixels lose up to a point. Small, steep scans pay: this one falls from 58% to 53% at 128 pixels, and
 from 54% to 37% at 64.
 
