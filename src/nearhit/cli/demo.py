@@ -6,100 +6,140 @@ from typing import TYPE_CHECKING, Annotated, Any
 from typer import Option
 
 if TYPE_CHECKING:
+    from nearhit.lamino.simulation.scan import Simulator
     from nearhit.recon.job.run_report import RunReport
 
 _TILT = 30.0
+_SIZES = {896: (16, 14), 768: (8, 10), 640: (4, 6), 512: (1, 3), 320: (1, 0)}
+"""Each size, with the cores and the GiB that a machine must have. See `journal/demo.md`."""
+_RUNS: dict[str, dict[str, Any]] = {
+    "fbp": {"reconstruction_type": "fbp"},  # first, so that both solves find the files in memory
+    "exact": {"no_cache": True},
+    "cached": {},
+}
 
 
 def demo(
     folder: Annotated[Path, Option(help="Where to put the files.")] = Path("nearhit-demo"),
-    size: Annotated[int, Option(help="Detector width in pixels.")] = 512,
+    size: Annotated[
+        int | None, Option(help="Detector width in pixels.", show_default="sized to the machine")
+    ] = None,
     nodes: Annotated[int | None, Option(min=1, show_default="sized to the machine")] = None,
 ) -> None:
     """Simulate a scan, solve it on a local cluster with and without the cache, and compare."""
-    from nearhit import outputs
     from nearhit.cli.progress import progress_bar
-    from nearhit.errors import NearhitError
+    from nearhit.cluster.resources import machine_cores, machine_memory
     from nearhit.lamino.simulation.scan import Simulation, Simulator
     from nearhit.lamino.simulation.scan_file import write_scan
     from nearhit.recon.api import reconstruct
-    from nearhit.scans.volumes.drift import measure_drift
-    from nearhit.scans.volumes.writing import open_volume
 
-    thickness = max(2 * (3 * size // 64), 8)  # laminography is for flat samples
-    simulator = Simulator(Simulation(phantom="chip", size=size, slices=thickness, tilt=_TILT))
-    try:
-        folder.mkdir(parents=True, exist_ok=True)
-    except OSError as error:
-        raise NearhitError(f"cannot make the folder {folder}: {error.strerror}") from None
+    cores, memory = machine_cores(), machine_memory()
+    width = size_for(cores, memory) if size is None else size
+    slices = max(2 * (width // 32), 8)  # laminography is for flat samples
+    simulator = Simulator(Simulation(size=width, slices=slices, tilt=_TILT, angles=width // 2))
     scan, picture = folder / "demo-scan.h5", folder / "demo.png"
-    volumes = {name: folder / f"demo-{name}.h5" for name in ("exact", "cached")}
-    outputs.refuse_another_kind(scan, "simulated scan", "--folder")
-    outputs.check(picture, "picture", "--folder")
-    for path in volumes.values():
-        outputs.refuse_another_kind(path, "h5 volume", "--folder")
-        outputs.check(path.with_suffix(".json"), "report", "--folder")
-    print(f"Simulating a {size} x {size} x {simulator.slices} chip, tilted by {_TILT:g} degrees")
+    volumes = {name: folder / f"demo-{name}.h5" for name in _RUNS}
+    _check_outputs(folder, scan, picture, list(volumes.values()))
+    print(
+        f"Simulating {width // 2} views of a {width} x {width} x {slices} chip, "
+        f"tilted by {_TILT:g} degrees"
+    )
+    if size is None:
+        print(
+            f"That size is chosen for {cores} {'core' if cores == 1 else 'cores'} and "
+            f"{memory / 2**30:.0f} GiB. Smaller scans gain less from the cache"
+        )
     write_scan(simulator, scan)
 
     runs = {}
     for name, path in volumes.items():
         with progress_bar(f"{name}: ") as watcher:
-            runs[name] = reconstruct(
+            run = reconstruct(
                 scan,
                 lamino_angle=_TILT,
-                slices=simulator.slices,
+                slices=slices,
                 out=path,
-                no_cache=name == "exact",
                 nodes=nodes,
                 overwrite=True,
                 report=path.with_suffix(".json"),
                 progress=watcher,
+                **_RUNS[name],
             )
-    with open_volume(volumes["exact"]) as reference, open_volume(volumes["cached"]) as volume:
-        drift = measure_drift(volume, reference)
-        layers = [slice(z, z + 1) for z in range(simulator.slices)]
-        busiest = max(layers, key=lambda layer: float(reference[layer].std()))
-        _draw(reference[busiest][0], volume[busiest][0], picture)
-    exact, cached = runs["exact"], runs["cached"]
-    assert exact and cached
-    print(f"Without the cache  {exact.seconds:6.1f} s")
-    print(f"With the cache     {cached.seconds:6.1f} s, {_compared(cached.seconds, exact.seconds)}")
-    print(*_savings(cached), sep="\n")
-    print(f"Drift              {drift.whole:8.2%}, the relative distance between the two volumes")
-    print(f"Picture            {picture}")
+        if run is None:
+            return  # this rank has only lent its machine
+        runs[name] = run
+    _compare(simulator, runs, picture)
 
 
-def _compared(cached: float, exact: float) -> str:
-    return f"{abs(1 - cached / exact):.0%} {'less' if cached < exact else 'more'} time"
+def size_for(cores: int, memory: int) -> int:
+    """A detector width that keeps this machine busy for about a minute. `memory` is in bytes."""
+    fitting = (size for size, (c, gib) in _SIZES.items() if cores >= c and memory >= gib << 30)
+    return max(fitting)
 
 
-def _savings(run: "RunReport") -> list[str]:
+def _check_outputs(folder: Path, scan: Path, picture: Path, volumes: list[Path]) -> None:
+    from nearhit import outputs
+    from nearhit.errors import NearhitError
+
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise NearhitError(f"cannot make the folder {folder}: {error.strerror}") from None
+    outputs.refuse_another_kind(scan, "simulated scan", "--folder")
+    outputs.check(picture, "picture", "--folder")
+    for path in volumes:
+        outputs.refuse_another_kind(path, "h5 volume", "--folder")
+        outputs.check(path.with_suffix(".json"), "report", "--folder")
+
+
+def _compare(simulator: "Simulator", runs: dict[str, "RunReport"], picture: Path) -> None:
+    from concurrent.futures import ThreadPoolExecutor
+    from contextlib import ExitStack
+
+    from nearhit import outputs
+    from nearhit.cli.demo_picture import draw
+    from nearhit.cluster.resources import machine_cores
+    from nearhit.scans.volumes.drift import measure_drift
+    from nearhit.scans.volumes.writing import open_volume
+
+    with ThreadPoolExecutor(machine_cores()) as pool:
+        truth = simulator.truth(pool)
+    seconds = {name: run.seconds for name, run in runs.items()}
+    gain = f"{seconds['exact'] / seconds['cached']:.2f} times as fast"
+    with ExitStack() as stack:
+        volumes = {
+            name: stack.enter_context(open_volume(Path(run.volumes[0])))
+            for name, run in runs.items()
+        }
+        errors = {name: measure_drift(volume, truth).whole for name, volume in volumes.items()}
+        drift = measure_drift(volumes["cached"], volumes["exact"]).whole
+        scores = {
+            name: f"{seconds[name]:.1f} s, {errors[name]:.0%} from the truth" for name in runs
+        }
+        columns = {
+            "The truth\n" + " × ".join(map(str, truth.shape[::-1])) + " voxels": truth,
+            f"Filtered backprojection\n{scores['fbp']}": volumes["fbp"],
+            f"Iterative, with the cache\n{scores['cached']}": volumes["cached"],
+        }
+        change = f"What the cache changes: {drift:.2%}\nWithout it, {seconds['exact']:.1f} s"
+        png = draw(columns, volumes["exact"], change)
+    outputs.write(picture, png, "picture", "--folder")
+
+    labels = "Filtered backprojection", "Iterative, without the cache", "Iterative, with the cache"
+    print(f"\n{'':28}  Seconds  From the truth")
+    for name, label in zip(_RUNS, labels, strict=True):
+        print(f"{label:28}  {seconds[name]:7.1f}  {errors[name]:14.1%}")
+    print(f"\nGain     {gain} with the cache, from the scan's file to the volume's")
+    print(f"Hits     {_hits(runs['cached'])}")
+    print(f"Drift    {drift:.2%}, the relative distance between the two iterative volumes")
+    print(f"Picture  {picture}")
+
+
+def _hits(run: "RunReport") -> str:
     from nearhit.recon.job.memory import size_text
 
     hits, plane_bytes = run.hits_local + run.hits_remote, 8 * int(str(run.parameters["grid"])) ** 2
-    lines = [
-        f"Hits               {run.hit_rate:8.0%}, {hits:,} of {run.lookups + run.bypassed:,} "
-        "plane transforms",
-        f"Bytes saved      {size_text(hits * plane_bytes):>10} of planes that were reused, "
-        "not computed and exchanged",
-    ]
-    if run.near_misses:
-        lines.append(f"Near misses        {run.near_miss_rate:8.0%}, sent as small differences")
-    return lines
-
-
-def _draw(exact: Any, cached: Any, picture: Path) -> None:
-    from matplotlib.figure import Figure
-
-    top = float(exact.max())
-    panels = [
-        ("Without the cache", exact, "gray", 0, top),
-        ("With the cache", cached, "gray", 0, top),
-        ("Difference, on a scale 100 times finer", cached - exact, "RdBu", -top / 100, top / 100),
-    ]
-    figure = Figure(figsize=(14, 4.4), layout="constrained")
-    for axes, (title, image, colours, low, high) in zip(figure.subplots(1, 3), panels, strict=True):
-        figure.colorbar(axes.imshow(image, colours, vmin=low, vmax=high), shrink=0.85)
-        axes.set(title=title, xticks=[], yticks=[])
-    figure.savefig(picture, dpi=110)
+    return (
+        f"{run.hit_rate:.0%}: {hits:,} of {run.lookups + run.bypassed:,} planes were reused, "
+        f"{size_text(hits * plane_bytes)} in all"
+    )
