@@ -17,9 +17,9 @@ STEPS, HITS = 4.0, 24
 usual = reuse.ReusePolicy._allowances
 
 
-def provoking(policy, path, iteration, travel, size):
+def provoking(policy, path, iteration, travel, size, pace):
     """Widen the allowances for the first hits whose steps are far under the cap."""
-    allowances, gates = usual(policy, path, iteration, travel, size), policy._gates_of(path)
+    allowances, gates = usual(policy, path, iteration, travel, size, pace), policy._gates_of(path)
     path.provoked = getattr(path, "provoked", 0)
     if gates.lag and path.provoked < HITS and STEPS * path.step < gates.blend_stride * size:
         path.provoked += bool(path.reused)
