@@ -4,6 +4,8 @@
 
 An owner with fewer misses than the mean refreshes planes whose load is over `early`, and one with
 more keeps those whose load is under `late`. A round is one plane for each of four threads.
+
+It runs at commit a86eac3, as `experiments/even_misses.py`.
 """
 
 import sys

@@ -4,6 +4,8 @@ python -m experiments.iteration.fewer_bytes
 
 Each rounding is applied to the state of a serial solve after every step. The last lines say how far
 the dual can be compressed without loss, and how well an iteration's misses can be foreseen.
+
+It runs at commit a86eac3, as `experiments/fewer_bytes.py`.
 """
 
 import time

@@ -5,6 +5,8 @@
 Each core has a process with 32 rows. It prints the milliseconds in which all finish. It needs `cc`.
 Narrow tiles are separate volumes of 128 columns, with no rims in x, so they show the most that such
 tiles could gain. So does leaving out the data term, which a miss would then have to read.
+
+It runs at commit a86eac3, as `experiments/fused_step.py`.
 """
 
 import ctypes

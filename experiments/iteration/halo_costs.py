@@ -4,6 +4,8 @@
 
 Packing is tried on the middle trial rows of exact solves. Times are one thread's CPU seconds,
 scaled to a node of 2048³ on 64: one row of 2048², or 32 such rows. Needs `numcodecs`.
+
+It runs at commit a86eac3, as `experiments/halo_costs.py`.
 """
 
 import time

@@ -5,6 +5,8 @@
 Two nodes, each one thread with 32 rows, take the solver's own step over a link that is only a
 delay. The link's rate is set so that a whole row takes so many times as long as a step with no
 link. A tenth of each row is zero. Each cell is the step's time, in the same unit.
+
+It runs at commit a86eac3, as `experiments/halo_designs.py`.
 """
 
 import time

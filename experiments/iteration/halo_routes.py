@@ -5,6 +5,8 @@
 One process on each imitation machine swaps rows of 1 MiB over the workers' own mesh. With a
 sixteenth of the rate, that takes as long as a row of 2048² at 2 Gbit/s. A step is the longer of
 the swap and `--work` seconds of sleep, which stands for the gradient step and TV.
+
+It runs at commit a86eac3, as `experiments/halo_routes.py`.
 """
 
 import argparse

@@ -1,6 +1,8 @@
 """The plane exchange's bytes with blends of two whole results, and with near misses.
 
 python -m experiments.iteration.near_or_blended [SIZE]
+
+It runs at commit a86eac3, as `experiments/near_or_blended.py`.
 """
 
 import sys

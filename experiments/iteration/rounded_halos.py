@@ -5,6 +5,8 @@
 Each scan of `benchmarks.reuse.drift` is solved through the cache, with a boundary every few rows.
 `seam` is the error in the rows beside boundaries over that in the others, and `apart` the largest
 gap between a row of the dual and its copy, where a dual has length 1 at most.
+
+It runs at commit a86eac3, as `experiments/rounded_halos.py`.
 """
 
 import argparse

@@ -4,6 +4,8 @@ They are rounded as on disk, and as in shared memory, where the convolution's wo
 No guard is applied. The last column is the least contrast that a guard would see after five steps.
 
 python -m experiments.iteration.sixteen_bits
+
+It runs at commit a86eac3, as `experiments/sixteen_bits.py`.
 """
 
 import numpy as np

@@ -4,6 +4,8 @@
 
 There is a node for every four cores. Each takes the solver's step in bands, which odd and even
 nodes cut differently. It prints the milliseconds in which all finish.
+
+It runs at commit a86eac3, as `experiments/staggered_bands.py`.
 """
 
 import multiprocessing

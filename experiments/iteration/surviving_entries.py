@@ -6,6 +6,8 @@ A solve goes back from the iteration of a fault to that of its last save, and on
 cache is cold, or has the entries as they were at the fault. "Undisturbed" is the same iterations
 without a fault, which no way of keeping entries can beat. The figures are the planes computed from
 the save on, and the bytes sent if misses travel as differences, both in whole iterations.
+
+It runs at commit a86eac3, as `experiments/surviving_entries.py`.
 """
 
 from itertools import product

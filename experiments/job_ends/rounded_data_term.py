@@ -1,6 +1,8 @@
 """How far the exact volume moves if the data term's spectra or planes travel in 16 bits.
 
 python -m experiments.job_ends.rounded_data_term
+
+It runs at commit a86eac3, as `experiments/rounded_data_term.py`.
 """
 
 import numpy as np

@@ -2,6 +2,8 @@
 
 That depends on the disks, the links and the cores that are free to work them. So the job tries each
 share for an iteration, keeps the fastest, and now and then tries its neighbours again.
+
+It runs at a86eac3, in `nearhit.recon.solve.entries`.
 """
 
 import time

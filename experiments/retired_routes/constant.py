@@ -1,4 +1,7 @@
-"""Passes over an offloaded array that no longer changes, from its copies where it has them."""
+"""Passes over an offloaded array that no longer changes, from its copies where it has them.
+
+It runs at a86eac3, in `nearhit.state.offload`.
+"""
 
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack

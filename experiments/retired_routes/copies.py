@@ -2,6 +2,8 @@
 
 The disk still gets every write. A copy that is late, lost or changed therefore costs one read of
 the disk, and an array's content never depends on another node.
+
+It runs at a86eac3, in `nearhit.state.offload`.
 """
 
 import threading

@@ -3,6 +3,8 @@
 One connection between two machines can be several times slower than all of a machine's together.
 A message on a detour is cut into equal parts. One goes straight, and each of the others through a
 different node. That nearly doubles its bytes, so it is used only where it has proved faster.
+
+It runs at a86eac3, in `nearhit.recon.comm`.
 """
 
 import time

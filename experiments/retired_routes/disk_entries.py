@@ -3,6 +3,8 @@
 A hit costs nothing until the gradient step reads it, and it is verified then. A miss is made, sent
 through the exchange and sealed in its entry's place. Pieces that have copies on cache-only nodes
 are read from there: see `borrowed_memory`.
+
+It runs at a86eac3, in `nearhit.recon.solve.entries`.
 """
 
 import math

@@ -1,4 +1,7 @@
-"""How the planes of entries on disk become rows of bytes, and back. A row may have spare bytes."""
+"""How the planes of entries on disk become rows of bytes, and back. A row may have spare bytes.
+
+It runs at a86eac3, in `nearhit.recon.solve.entries`.
+"""
 
 from typing import Any
 

@@ -1,4 +1,7 @@
-"""How fast each node of a team works on rows, so that a slow one can be given fewer."""
+"""How fast each node of a team works on rows, so that a slow one can be given fewer.
+
+It runs at a86eac3, in `nearhit.recon.solve`.
+"""
 
 import statistics
 import time

@@ -4,6 +4,8 @@ The cache decides from sketches of each node's own rows, before any plane exists
 forward z transform, both exchanges and the convolution. Between machines, a miss travels as a
 difference from its entry if there is memory for that. On one machine, memory sets the pace, so
 misses and entries are rounded to 16 bits if the sample can bear that.
+
+It runs at a86eac3, in `nearhit.recon.solve`.
 """
 
 import copy

@@ -1,4 +1,7 @@
-"""Results that the caller keeps out of memory, as bytes: their rounding, checksums and keys."""
+"""Results that the caller keeps out of memory, as bytes: their rounding, checksums and keys.
+
+It runs at a86eac3, in `nearhit.cache.local`.
+"""
 
 import numpy as np
 from xxhash import xxh3_64_intdigest

@@ -6,6 +6,8 @@ All are built from nearhit's operators and run in one process. Every iteration a
 operator once. Each rival runs until it matches the errors of 80 default iterations (see
 `benchmarks.truth.Errors.matches`), at the best of a few TV weights, chosen with hindsight.
 Seconds leave out set-up and judging.
+
+It runs at commit a86eac3, as `experiments/rival_solvers.py`.
 """
 
 import math

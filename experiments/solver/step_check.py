@@ -1,6 +1,8 @@
 """Whether exact and cached solves agree when the estimated norm is near the edge of stability.
 
 python -m experiments.solver.step_check
+
+It runs at commit a86eac3, as `experiments/step_check.py`.
 """
 
 from benchmarks.reuse.trials import Case, Trial, on_each_core

@@ -7,6 +7,8 @@ remote-only: a piece that has a copy is not written to the disk. This is its bes
     every copy, and has no way to recover a lost one.
 late-is-a-miss: if the solver waits over 5 ms for each 4 MB of a band of entries, the hits
     are computed after all. The benchmark then finds the volumes to differ.
+
+It runs at commit a86eac3, as `experiments/entry_places/designs.py`.
 """
 
 import os

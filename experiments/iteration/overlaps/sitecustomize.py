@@ -4,6 +4,8 @@
         python -m benchmarks.main_job --gbit 2 --quick
 
 They are for timing only: `one_vote` and `one_sum` are not safe as they stand.
+
+It runs at commit a86eac3, as `experiments/overlaps/sitecustomize.py`.
 """
 
 import inspect

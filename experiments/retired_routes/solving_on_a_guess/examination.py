@@ -3,6 +3,8 @@
 The job either stops with what is wrong, or goes on with the axis, roll and slab that were settled.
 If the slab was given, the nodes meanwhile set up and solve on a guess, and begin again if it proves
 wrong. Nothing is stored from a guess.
+
+It runs at a86eac3, in `nearhit.recon.worker`.
 """
 
 import threading

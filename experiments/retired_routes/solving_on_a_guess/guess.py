@@ -1,4 +1,7 @@
-"""Solving with a geometry that the examination of the scan has yet to confirm."""
+"""Solving with a geometry that the examination of the scan has yet to confirm.
+
+It runs at a86eac3, in `nearhit.recon.start`.
+"""
 
 from collections.abc import Callable
 from enum import IntEnum

@@ -1,0 +1,147 @@
+# The journal
+
+Each entry records one decision: the problem, the options with their figures, and what failed. Figures and names are
+those of the day. [The manual](../docs/architecture.md) describes today's product, and
+[experiments](../experiments/README.md) holds the designs that lost.
+
+**A decision stands unless the last column says otherwise.**
+
+## The solver
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [baseline](baseline.md) | The plain first version, against which the others are timed | |
+| [rival-solvers](rival-solvers.md) | FISTA, after a race with uncached solvers | |
+| [tv-and-momentum](tv-and-momentum.md) | One dual step of TV an iteration | |
+| [weighting-and-tv-weight](weighting-and-tv-weight.md) | The default weights of the misfit and of TV | |
+| [step-size](step-size.md) | Estimate the operator's norm, and measure it only when in doubt | |
+| [native-fft](native-fft.md) | Our own FFT and gridding for the planes | |
+| [fewer-planes](fewer-planes.md) | A short detector period, so that z is a plain FFT | |
+| [samples-wider-than-the-detector](samples-wider-than-the-detector.md) | A slightly wider grid, with a margin from a coarse solve | |
+| [offset-scans](offset-scans.md) | Solve the whole field of a scan whose axis is off the middle | |
+| [fbp-and-previews](fbp-and-previews.md) | Filtered backprojection is a job of no iterations | |
+| [gpu-not-shipped](gpu-not-shipped.md) | The solver stays on the CPU | |
+| [phantoms-from-shapes](phantoms-from-shapes.md) | Simulate scans from exact chords, not with the solver's operator | |
+
+## When a result may be reused
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [key-and-tolerance](key-and-tolerance.md) | A key is a linear sketch, compared by distance | |
+| [closed-loop](closed-loop.md) | Gates that close when the solver's steps wobble | |
+| [why-hits-stop-near-two-thirds](why-hits-stop-near-two-thirds.md) | The solver's stability limits hits, so don't chase more | |
+| [weak-structure](weak-structure.md) | Measure errors against the structure, not the whole input | |
+| [solvers-we-know-nothing-about](solvers-we-know-nothing-about.md) | Cautious gates, unless a solver is declared and behaves so | Its cost model, by [cheap-calls](cheap-calls.md) |
+
+## An iteration of `recon`
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [deciding-before-data-moves](deciding-before-data-moves.md) | Decide on hits from sketches, before any plane is made | Its routes, by [one-path](one-path.md) |
+| [near-misses](near-misses.md) | A miss travels as a few bits of difference | Its routes, by [one-path](one-path.md) |
+| [hits-left-in-place](hits-left-in-place.md) | Verify a result where it lies, and don't copy it | In `recon`, by [small-state](small-state.md). It stands for users' split operators |
+| [bytes-in-memory](bytes-in-memory.md) | Count bytes, not arithmetic | Its 16-bit route, by [one-path](one-path.md) |
+| [exchange](exchange.md) | How planes move in shared memory and over sockets | Its halos, by [halos](halos.md); its routes, by [one-path](one-path.md) |
+| [halos](halos.md) | Neighbours swap one rounded row | Its detours, by [one-path](one-path.md) |
+| [between-two-steps](between-two-steps.md) | Even out the misses among the planes' owners | Its verdict on pipelines, by [deciding-early](deciding-early.md) |
+| [slow-machines](slow-machines.md) | Fewer rows for slow machines | Wholly, by [one-path](one-path.md) |
+
+## State larger than memory
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [offloading](offloading.md) | Page the state in bands of rows, by direct I/O | Its routes, by [one-path](one-path.md) |
+| [entries-on-disk](entries-on-disk.md) | A separate table for entries on disk | Wholly, by [one-path](one-path.md) |
+| [entries-on-other-nodes](entries-on-other-nodes.md) | Cache-only nodes hold copies for an offloaded job | Wholly, by [one-path](one-path.md) |
+
+## The start and the end of a job
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [solving-on-a-guess](solving-on-a-guess.md) | Start to solve while the scan is examined, and smaller savings | The guess, by [one-path](one-path.md) |
+| [set-up-between-machines](set-up-between-machines.md) | Overlap the set-up's work with its sending | |
+| [digest-on-the-nodes](digest-on-the-nodes.md) | The nodes digest the scan, and the command doesn't read it all | |
+| [the-commands-link](the-commands-link.md) | Frames and voxels pass the command packed, and are written directly | |
+| [writing-by-offset](writing-by-offset.md) | Each node writes its rows into one file | Its way of writing large volumes, by [the-commands-link](the-commands-link.md) |
+| [fencing-the-output](fencing-the-output.md) | Each epoch writes a volume of its own | |
+| [zarr-pyramid](zarr-pyramid.md) | Coarse levels that don't depend on the number of nodes | |
+| [demo](demo.md) | A flat scan, sized to the machine | |
+
+## Reading a scan
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [what-files-declare](what-files-declare.md) | Read every declaration, and stop if they disagree | |
+| [screening-scans](screening-scans.md) | Find lost frames and a changing beam from a few rows of each frame | |
+| [bad-pixels-and-stripes](bad-pixels-and-stripes.md) | Clean frames without harming the sample | |
+
+## Checking the geometry
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [misfit-without-a-solve](misfit-without-a-solve.md) | Compare geometries by how well pairs of views agree | Its slab, by [asking-for-the-slab](asking-for-the-slab.md); its fallback axis, by [checking-the-tilt](checking-the-tilt.md) |
+| [settling-the-geometry](settling-the-geometry.md) | The first leader settles the geometry, once | Its slab, by [asking-for-the-slab](asking-for-the-slab.md); its fallback axis, by [checking-the-tilt](checking-the-tilt.md) |
+| [axis-of-a-lattice](axis-of-a-lattice.md) | Play down a lattice's frequencies when looking for the axis | Its search for specks, by [checking-the-tilt](checking-the-tilt.md) |
+| [asking-for-the-slab](asking-for-the-slab.md) | The user gives the sample's thickness | |
+| [checking-the-tilt](checking-the-tilt.md) | Check the given tilt, and ask for an axis that the scan doesn't show | |
+| [tilt-from-two-halves](tilt-from-two-halves.md) | How `try_lamino` finds the tilt of small and faint scans | |
+| [sharpness-of-trial-slices](sharpness-of-trial-slices.md) | Rank trial slices by how sparse their gradients are | |
+
+## The cache in users' solvers
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [cheap-calls](cheap-calls.md) | One loss budget and one probe schedule decide which calls use the cache | |
+| [stepping-aside](stepping-aside.md) | The first rule for when reuse pays | Wholly, by [cheap-calls](cheap-calls.md) |
+| [probing-together](probing-together.md) | Clients in lockstep probe in the same rounds | Its budgets, by [cheap-calls](cheap-calls.md) |
+| [one-pass-for-a-hit](one-pass-for-a-hit.md) | A hit reads its input once and its result once | |
+| [arena-and-checksum](arena-and-checksum.md) | Each client owns its memory, and verifies as it copies | |
+| [evicting-by-the-cycle](evicting-by-the-cycle.md) | Keep a stable subset, where LRU would keep nothing useful | |
+| [the-last-look-at-the-clock](the-last-look-at-the-clock.md) | Check the deadline last, and undo a late hit | |
+| [what-the-cache-keeps-in-c](what-the-cache-keeps-in-c.md) | C only where a measurement asks for it | Its limit of 800 lines was dropped |
+| [split-operator-for-users](split-operator-for-users.md) | An adapter for MPI solvers that owns the exchange | |
+| [the-load-replay](the-load-replay.md) | A workload that is hard to flatter | |
+
+## The cache across nodes
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [when-a-fetch-pays](when-a-fetch-pays.md) | Ask another node only if that beats recomputing | Its rules, by [not-waiting-for-the-network](not-waiting-for-the-network.md). Prefetching was retired |
+| [not-waiting-for-the-network](not-waiting-for-the-network.md) | Measured round trips decide who waits, and requests follow a grid | |
+| [partitioning-one-large-scope](partitioning-one-large-scope.md) | A fixed grid spreads keys over the shards | |
+| [hot-shard](hot-shard.md) | Mirror a busy scope's keys in its clients | |
+| [sharing-a-node-among-jobs](sharing-a-node-among-jobs.md) | Equal quotas, from a referee that may die | |
+
+## Saving
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [packs-and-direct-io](packs-and-direct-io.md) | A save is one pack, written directly to two disks | |
+| [saves-between-machines](saves-between-machines.md) | Spread a save over partners, and don't compress it | When to save, and giving way, by [less-to-redo](less-to-redo.md) |
+| [less-to-redo](less-to-redo.md) | Save so that a crash costs a bounded share of the job | |
+| [finding-copies-by-asking](finding-copies-by-asking.md) | Ask the disks what they hold, and don't record it | |
+
+## Failures
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [recovery-without-a-coordinator](recovery-without-a-coordinator.md) | Any worker may start the next epoch | Its turns and probes, by [many-peers](many-peers.md) |
+| [silence-and-starvation](silence-and-starvation.md) | Count silence only while we could have heard | Its pulses and probes, by [many-peers](many-peers.md) |
+| [quiet-failures](quiet-failures.md) | Any thread's error, or a standstill, ends the epoch | |
+| [jobs-that-nobody-watches](jobs-that-nobody-watches.md) | Agents look after jobs that have no worker or command | |
+| [fault-testing](fault-testing.md) | Record system calls, and hold the job at a gate | |
+| [promises-from-outside](promises-from-outside.md) | Check the promises again with only what a user has | |
+
+## Clusters and their machines
+
+| Entry | Decision | Replaced |
+|---|---|---|
+| [membership-without-heartbeats](membership-without-heartbeats.md) | A row for each node, and neighbours that watch each other | |
+| [one-small-transport](one-small-transport.md) | Timeouts in the kernel, and a handshake of one round trip | |
+| [many-peers](many-peers.md) | Workers talk over our own mesh, on epoll | |
+| [forking-nodes-from-one-launcher](forking-nodes-from-one-launcher.md) | Import once, then fork every node | |
+| [which-tasks-work-together](which-tasks-work-together.md) | A roll call finds the tasks that run one command | |
+| [admitting-jobs](admitting-jobs.md) | Jobs queue for memory and disk | |
+| [nfs-visibility](nfs-visibility.md) | How to see another machine's new files on NFS | |
+| [limits-and-names](limits-and-names.md) | Heed `ulimit`, and take names that are not UTF-8 | |
+| [other-pythons-and-compilers](other-pythons-and-compilers.md) | Build with older GCC, clang and conda-forge's Python | |
