@@ -92,6 +92,11 @@ def test_a_misspelt_format_lists_the_formats(scan, tmp_path):
     assert "zarr" in recon(scan, tmp_path / "v", "--save-format", "tif", code=2)
 
 
+def test_a_misspelt_option_in_python_names_the_nearest(scan, tmp_path):
+    with pytest.raises(nearhit.NearhitError, match="no option `slice`; try `slices`"):
+        nearhit.reconstruct(scan, lamino_angle=TILT, out=tmp_path / "v.h5", slice=8)
+
+
 def test_trials_go_beside_an_output_with_a_tilde(scan, tmp_path, monkeypatch):
     monkeypatch.setenv("HOME", str(tmp_path))
     recon(scan, "~/v.h5", "--reconstruction-type", "try")

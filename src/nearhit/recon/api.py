@@ -1,5 +1,6 @@
 """`nearhit.reconstruct`: what the `recon` command does."""
 
+import difflib
 import os
 import time
 from collections.abc import Callable
@@ -68,6 +69,10 @@ def run(
 
 
 def parse_options(given: dict[str, Any]) -> Options:
+    for name in sorted(given.keys() - Options.__struct_fields__):
+        known = *Options.__struct_fields__, *ScanSource.__struct_fields__
+        hint = "".join(f"; try `{near}`" for near in difflib.get_close_matches(name, known, 1))
+        raise NearhitError(f"there is no option `{name}`{hint}")
     try:
         return msgspec.convert({name: _plain(name, given[name]) for name in given}, Options)
     except msgspec.ValidationError as error:
