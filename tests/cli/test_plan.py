@@ -22,6 +22,13 @@ def test_a_scan_gives_its_shape_after_ranges_and_binning(tmp_path):
     assert part == plan("--shape", 16, 16, 32, "--stripes") != plan(scan)
 
 
+def test_without_nodes_it_plans_for_those_that_recon_starts_here(monkeypatch):
+    monkeypatch.setattr("nearhit.cluster.resources.machine_cores", lambda: 12)
+    words = ["plan", "--lamino-angle", "20", "--shape", "16", "40", "64"]
+    assert "each of 3 nodes with 4 cores" in CliRunner().invoke(app, words).stdout
+    assert "each of 5 nodes with 8 cores" in CliRunner().invoke(app, [*words, "--nodes=5"]).stdout
+
+
 @pytest.mark.parametrize(
     "words, message",
     [

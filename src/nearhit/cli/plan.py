@@ -19,13 +19,19 @@ _MOST = 1 << 16
 @with_scan_options
 def plan(
     lamino_angle: Annotated[float, Option(metavar="DEG", help="Tilt; 0 is plain tomography.")],
-    nodes: Annotated[int, Option(min=1, max=_MOST, help="Nodes to solve on.")],
+    nodes: Annotated[
+        int | None,
+        Option(min=1, max=_MOST, help="Nodes to solve on.", show_default="as recon starts here"),
+    ] = None,
     source: ScanSource | None = None,
     shape: Annotated[
         tuple[int, int, int] | None,
         Option(metavar="ANGLES ROWS COLUMNS", help="In place of a scan: its shape, after binning."),
     ] = None,
-    cores: Annotated[int, Option(min=1, max=_MOST, help="Cores of each node.")] = 8,
+    cores: Annotated[
+        int | None,
+        Option(min=1, max=_MOST, help="Cores of each node.", show_default="8, if --nodes is given"),
+    ] = None,
     slices: Annotated[
         str, Option(metavar="N|all", help="Thickness of the volume, as for recon.")
     ] = "all",
@@ -47,11 +53,15 @@ def plan(
         raise NearhitError(f"--slices must be 1 to {_MOST} or all, not {slices}")
     stripes = stripes or bool(source and source.remove_stripe_method != "none")
 
-    from nearhit.cluster.resources import parse_size
+    from nearhit.cluster.resources import default_nodes, machine_cores, parse_size, share_cores
     from nearhit.lamino.geometry import make_geometry
     from nearhit.lamino.solver.survey import wide_grid
     from nearhit.recon.job.memory import MemoryNeeds, size_text
 
+    if nodes is None:
+        nodes = default_nodes()
+        cores = cores or max(share_cores(machine_cores(), nodes))
+    cores = cores or 8
     grid = None if fits else wide_grid(width, lamino_angle)
     geometry = make_geometry(angles, lamino_angle, height, width, slices=thickness, grid=grid)
     if geometry.planes > _MOST:

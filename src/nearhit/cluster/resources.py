@@ -73,6 +73,11 @@ def _group_limits(files: dict[str, list[str]]) -> Iterator[list[int]]:
                     yield [int(word) for path in paths for word in path.read_text().split()]
 
 
+def default_nodes() -> int:
+    """How many nodes a private cluster has: one for four cores, from 2 to 8."""
+    return min(max(machine_cores() // 4, 2), 8)
+
+
 def share_cores(cores: int, nodes: int) -> list[int]:
     """Whole cores for each node, as evenly as possible and at least one."""
     return [max(1, (cores + nodes - 1 - index) // nodes) for index in range(nodes)]

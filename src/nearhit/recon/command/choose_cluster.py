@@ -10,13 +10,10 @@ from pathlib import Path
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local, ranks
 from nearhit.cluster.launch.tasks import Ranks
-from nearhit.cluster.resources import machine_cores
+from nearhit.cluster.resources import default_nodes
 from nearhit.errors import NearhitError
 from nearhit.recon.job.options import Options
 from nearhit.state.ledger import list_jobs
-
-_CORES_PER_NODE = 4
-_MOST_NODES = 8
 
 
 @contextmanager
@@ -42,7 +39,7 @@ def cluster_for(options: Options, place: Ranks) -> Iterator[Callable[[], Cluster
         with joining():
             yield None
         return
-    nodes = options.nodes or min(max(machine_cores() // _CORES_PER_NODE, 2), _MOST_NODES)
+    nodes = options.nodes or default_nodes()
     empty = False
     try:
         with ExitStack() as stack:
