@@ -28,7 +28,7 @@ Speed against no cache, in three alternating runs with a86eac3 on 32 AMD EPYC co
 |---|---|---|---|
 | 4 clients, 4 MB FFTs | 0.97–0.98 (two runs) | 1.15–1.17 | 1.35 |
 | The same with `copy=False` | 0.99 | 1.18–1.26 | 1.5 |
-| The 16-client replay | 0.94–1.02 | 1.13–1.14 | 1.3 |
+| The 16-client replay | 0.98–1.12 | 1.39–1.43 | 1.3 |
 | A declared MPI FISTA, alone | 1.25–1.45 | 1.33–1.53 | 1.3 |
 | The same through a cluster | 1.27–1.39 | 1.39–1.61 | 1.3 |
 | Moving chunks: a cluster against private caches | 1.03–1.21 | 1.51–1.83 | 1.2 |
@@ -82,7 +82,7 @@ It stays, since few chunks a client is the case of large clusters. With hundreds
 
 - **Short trials of a declared solver were wasted.** A declaration is believed only after a dozen calls in a row, and the advance was gone by then. One location is now followed from the start.
 - **That rule then held the replay at 1.13.** Its gain comes first from inputs that repeat within an iteration. Four of 16 clients saw none in their few first trials, and waited
-  for iteration 4 or 8 with their whole budget unspent. Trials now go on once any location has come twice.
+  for iteration 4 or 8 with their whole budget unspent. Trials now go on once any location has come twice, which alone took it to 1.41.
 - **A first call that lost its core** used up the advance before the cost of a trial was known, and nothing was tried again. Such a call is now charged half its work at most.
 
 ## Where nothing can be gained
@@ -94,11 +94,12 @@ Time over no cache, in three alternating runs. The aim was 1.03, and is met only
 | Inputs never repeat | 10 | 1.01–1.04 | 1.01–1.03 |
 | | 64, on 32 cores | 1.05–1.12 | 1.04–1.05 |
 | Every chunk moves, and half the nodes are slow | 10 | 1.04–1.05 | 1.03–1.05 |
-| | 64 | 1.04–1.05 | **1.06** |
+| | 64 | 1.04–1.05 | 1.06, then 1.03–1.04 |
 | Every chunk moves, and all nodes are slow | 10 | 1.03–1.07 | 1.02–1.05 |
 
 A bypassed call costs 1% of a 2 ms call, and the budget allows each client 1.5%. The rest is lockstep. Where chunks move, all clients try the same locations, so that a trial survives a move.
-The number that land on one client then varies, and the job waits for the client with the most. That is the likely cause of the row that got worse.
+The number that land on one client then varies, and the job waits for the client with the most. That made one row worse, until notes were kept for chunks of over 5 ms in place of 1 ms.
+Only that row was timed again. Moving chunks of 1 to 5 ms now get no notes, and whether they could have gained was not measured.
 
 ## Chunks that move
 
@@ -110,7 +111,7 @@ The gates judge an input by the path that led to it, so another client's entries
 | Prefetch along the cycle | 1.08 against 1.13 (`prefetch_along_the_cycle.py`) |
 | **A note after each call, with the path, the lessons and the entries** | 53 to 57% remote hits, over shared memory or sockets |
 
-A note costs about a millisecond, so notes are left only while the share of moving calls times the compute time exceeds that. The 16-client replay, where a fifth of the chunks move, is under it.
+A hit through a note took up to 1.8 ms, so notes are left only while the share of moving calls times the compute time exceeds 5 ms. The 16-client replay, where a fifth of the chunks move, is under it.
 Clients give up on notes together if none arrives for three iterations.
 
 ## Blends in split operators stay

@@ -17,7 +17,9 @@ from nearhit.cache.policy.solver_path import PathState
 from nearhit.cache.solve.inputs import Input
 from nearhit.cache.solve.locations import InputSequence, Location
 
-_COST = 0.001  # seconds to leave a note and ask for one, with a margin, on a fast network
+# Seconds that moving chunks must be worth, per call. A hit through a note takes up to 2 ms, and in
+# lockstep a trial costs about twice its own time.
+_COST = 0.005
 # Where no note arrives in so many iterations, as on a slow network, all clients give up on them,
 # and try again together at multiples of so many.
 _PATIENCE, _RETRY = 3, 16
