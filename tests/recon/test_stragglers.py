@@ -66,3 +66,10 @@ def test_a_delay_that_late_answers_move_between_iterations_is_still_lasting():
 
 def test_one_long_delay_does_not_make_a_slight_one_seem_worth_a_restart():
     assert first_dropped(lambda n: (3, 5 if n == 30 else 0.35)) is None
+
+
+def test_a_link_that_is_slow_from_the_start_is_not_taken_for_the_usual_pace():
+    judge, lateness, stepping = Stragglers(0), np.zeros(NODES), np.full(NODES, 0.4)
+    lateness[[5, 9]] = 9, 5  # the second waits for the first
+    *_, found = (judge.judge(10, lateness, stepping, ITERATIONS - n) for n in range(6))
+    assert (found.rank, found.has_slow_link, found.usual) == (5, True, 1)

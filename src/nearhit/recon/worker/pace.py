@@ -44,7 +44,7 @@ class Pace:
             delay = f"{found.delay:.1f} s"
             reason = f"node {name} was left behind: its {cause} delayed each iteration by {delay}"
             rate = sent[found.rank] / seconds if found.has_slow_link else np.inf
-            self._saving.regroup(name, reason, rate)
+            self._saving.regroup(name, reason, rate, found.usual)
 
     def _seconds_stepping(self) -> float:
         return sum(self._workspace.timer.seconds.get(phase, 0.0) for phase in _STEP)

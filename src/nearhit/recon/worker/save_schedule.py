@@ -39,19 +39,19 @@ class Schedule:
         self._redone = MOST_REDONE if machines > 1 else MOST_REDONE_ON_ONE_MACHINE
         self._last, self._set_up = now, 0.0
         self._seconds: deque[float] = deque(maxlen=9)
-        self._best_pace = math.inf
+        self.best_pace = math.inf
 
     def note_iteration(self, now: float) -> None:
         if self._set_up:
             self._seconds.append(now - self._last)
-            self._best_pace = min(self._best_pace, median(self._seconds))
+            self.best_pace = min(self.best_pace, median(self._seconds))
         else:
             self._set_up = max(now - self._last, 1e-9)
         self._last = now
 
     def seconds_to_redo(self, iteration: int, saved: int | None) -> float:
         """The work since the save of iteration `saved`, on a team without a slow node."""
-        pace = self._best_pace if self._seconds else 0.0
+        pace = self.best_pace if self._seconds else 0.0
         return (iteration - (saved or 0)) * pace + self._set_up * (saved is None)
 
     def is_due_at_the_end(self, iterations: int, gap: float) -> bool:

@@ -112,16 +112,20 @@ class Saving:
                 self._in_background(lambda: self._saver.repair(manifest))
         return manifest
 
-    def regroup(self, without: str, reason: str, rate: float = math.inf) -> None:
+    def regroup(
+        self, without: str, reason: str, rate: float = math.inf, pace: float = math.inf
+    ) -> None:
         """Leader, from any thread: go on without this node, from a save that `decide` orders next.
 
         The team stops for that save, since whatever it did meanwhile would be lost. But if the
         node's tiles would take longer, at its `rate` in bytes a second, than doing again all since
-        the last save, it goes back to that one. A node that the team has had to take back stays.
+        the last save, it goes back to that one. An iteration without the node takes at most `pace`
+        seconds. A node that the team has had to take back stays.
         """
         node = self._saver.team[self._mesh.names.index(without)]
         if node.life not in self._left_out:
             self._regrouping = node, reason, rate
+            self._schedule.best_pace = min(self._schedule.best_pace, pace)
 
     def decide(self, iteration: int, urgent: bool) -> Order:
         """The leader's choice after `iteration`."""

@@ -23,6 +23,8 @@ _PATIENCE = 0.2
 _MARGIN = 1.2
 _SLOW_CORES = 1.5
 """A node whose step takes this many times the median's is short of cores, not of a link."""
+_STEPS = 2.0
+"""An iteration takes at least this many times as long as the median node's step."""
 
 
 class Straggler(NamedTuple):
@@ -30,6 +32,8 @@ class Straggler(NamedTuple):
     delay: float
     """The seconds that it adds to an iteration."""
     has_slow_link: bool
+    usual: float
+    """The seconds of an iteration without it."""
 
 
 class Stragglers:
@@ -59,10 +63,13 @@ class Stragglers:
         delays = late[:, last] - (others.max(1) if others.size else late.min(1))
         lasting, now = float(np.median(delays[recent])), np.median(times[recent])
         usual = min(max(now - lasting, 0.1 * now), np.median(times[-self._warm :]))
+        steps = np.median(steps[recent], 0)
+        has_slow_link = bool(steps[last] < _SLOW_CORES * np.median(steps))
+        if has_slow_link:  # it makes others late too, so all of its own lateness counts
+            usual = min(usual, max(now - np.median(late[recent, last]), _STEPS * np.median(steps)))
         cost = _REGROUPING * usual + _REGROUPING_SECONDS
         if lasting < _LEAST_SHARE * now or delays.clip(0).sum() < self._patience * cost:
             return None
         if left * (lasting - usual / (nodes - 1)) < _MARGIN * cost:
             return None
-        steps = np.median(steps[recent], 0)
-        return Straggler(last, lasting, bool(steps[last] < _SLOW_CORES * np.median(steps)))
+        return Straggler(last, lasting, has_slow_link, float(usual))
