@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from nearhit.state import steps
 from nearhit.state.disks import peers, protocol
+from nearhit.state.disks.store import PackStore
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.saves.saver import available
 from nearhit.wire import WireError, WireTimeout
@@ -421,6 +422,13 @@ def test_a_stalled_save_says_what_it_waits_for_and_can_be_cancelled(stalled, mon
     saver.close()
     with pytest.raises(SaveDelayed, match="cancelled"):
         future.result(30)
+
+
+def test_a_save_says_that_it_waits_for_disks_while_they_delete_older_ones(rig, monkeypatch):
+    savers, waits = rig.new_epoch(), []
+    monkeypatch.setattr(PackStore, "collect", lambda *_: waits.append(savers[0].waiting_for))
+    rig.save(savers, 1)
+    assert set(waits) == {"the nodes' disks to delete older saves"}
 
 
 def test_a_commit_waits_for_a_running_repair_and_a_late_repair_does_no_harm(rig, hooks):

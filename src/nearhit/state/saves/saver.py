@@ -194,7 +194,8 @@ class Saver:
                 raise SaveDelayed(f"the registry doesn't answer: {error}") from None
             self._saved = saved
             self._reached("commit.swapped", iteration)
-            self._collect(iteration, frozenset(contents.pack for contents in packs))
+            with self._waiting("the nodes' disks to delete older saves"):
+                self._collect(iteration, frozenset(contents.pack for contents in packs))
             self._reached("commit.collected", iteration)
         return manifest
 
