@@ -184,6 +184,13 @@ def test_a_disk_that_fills_is_reported_and_the_rows_can_be_written_later(spec, m
     np.testing.assert_array_equal(read_independently(spec)[0], VOLUME)
 
 
+def test_a_full_disk_is_named_without_the_details_that_hdf5_adds(spec):
+    told = "Unable to create file (time = Wed\n, errno = 28, buf = 0x55cc0200ea08)"
+    plain = pytest.raises(NearhitError, match=r": No space left on device$")
+    with plain, staging.explained(spec):
+        raise OSError(errno.ENOSPC, told)
+
+
 def test_rows_past_two_to_the_31_voxels(tmp_path, monkeypatch):
     monkeypatch.setattr("nearhit.libc.allocate", lambda *_: None)
     spec = VolumeSpec(str(tmp_path / "huge.h5"), "h5", (9, 16384, 16384))

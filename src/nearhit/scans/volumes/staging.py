@@ -80,7 +80,8 @@ def explained(spec: VolumeSpec) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise NearhitError(f"cannot write {spec.path}: {error.strerror or error}") from None
+        cause = os.strerror(error.errno) if error.errno else error  # HDF5 words it at length
+        raise NearhitError(f"cannot write {spec.path}: {cause}") from None
 
 
 def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
