@@ -30,7 +30,8 @@ those of the day. [The manual](../docs/architecture.md) describes today's produc
 | [key-and-tolerance](key-and-tolerance.md) | A key is a linear sketch, compared by distance | |
 | [closed-loop](closed-loop.md) | Gates that close when the solver's steps wobble | |
 | [why-hits-stop-near-two-thirds](why-hits-stop-near-two-thirds.md) | The solver's stability limits hits, so don't chase more | |
-| [weak-structure](weak-structure.md) | Measure errors against the structure, not the whole input | |
+| [weak-structure](weak-structure.md) | Measure errors against the structure, not the whole input | Its cap for faint samples, by [ringing-at-the-cap](ringing-at-the-cap.md) |
+| [ringing-at-the-cap](ringing-at-the-cap.md) | A ceiling on the error that a hit leaves in the gradient | |
 | [solvers-we-know-nothing-about](solvers-we-know-nothing-about.md) | Cautious gates, unless a solver is declared and behaves so | Its cost model, by [cheap-calls](cheap-calls.md) |
 
 ## An iteration of `recon`
