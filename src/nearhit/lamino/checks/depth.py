@@ -25,7 +25,8 @@ _FADE = 0.4  # radians at each end of an arc
 _SPREAD, _PEAK = 10, 2.0  # cycles, and times the power
 _DIRECTIONS = 8  # in which a layer's blur is worked out
 _BLURRED = 0.1  # of a layer's energy: depths that get more are too near it to judge
-_OUTSIDE, _OUTSIDE_A_LATTICE = 0.04, 0.25  # of the energy of the slab's strongest depth
+# Of the energy of the slab's strongest depth:
+_OUTSIDE, _OUTSIDE_A_LATTICE, _OUTSIDE_IF_FAINT = 0.04, 0.25, 0.4
 _SURE = 5.0  # standard deviations
 _PER_MEDIAN = 3.0  # the standard deviation of a product of noises, over its median size
 _FEWEST_RINGS = 3
@@ -41,9 +42,13 @@ class Energy(NamedTuple):
     """The energy of the slab's strongest depth, in the rings that count there."""
     rings: np.ndarray
 
-    def rows_with_structure(self, is_cut_lattice: bool) -> np.ndarray:
-        """The detector's edges blur a lattice that they cut by more than is worked out here."""
+    def rows_with_structure(self, is_cut_lattice: bool, is_cut_and_faint: bool) -> np.ndarray:
+        """The detector's edges blur what they cut by more than is worked out here.
+
+        That matters for a lattice, and most where the views barely agree.
+        """
         share = _OUTSIDE_A_LATTICE if is_cut_lattice else _OUTSIDE
+        share = _OUTSIDE_IF_FAINT if is_cut_and_faint else share
         nearby = sliding_window_view(np.pad(self.outside, 3), 7).max(axis=1)
         inside = np.maximum(self.inside, self.inside.max() / 2)
         least = np.maximum(share * inside, _SURE * np.sqrt(self.variance))
@@ -73,16 +78,27 @@ class Focus:
         self._origin = pivot - complex(moving.width // 2, moving.height // 2)
         self._rows = np.arange(moving.height) - moving.height // 2
         self._length = fast_length(3 * moving.height)
+        rings = range(math.ceil(FEWEST_CYCLES), int(_HIGHEST * moving.width / (2 * np.pi)))
+        self._rings = [ring + 0.5 for ring in rings]
 
     def energy(self, low: float, high: float, part: int, parts: int) -> Energy:
         """One of `parts` shares of the sums, for a slab between these rows from the pivot's."""
         nearest = np.clip(round((low + high) / 2), self._rows[0], self._rows[-1])
         held = ((self._rows >= low) & (self._rows <= high)) | (self._rows == nearest)
-        rings = range(math.ceil(FEWEST_CYCLES), int(_HIGHEST * self._moving.width / (2 * np.pi)))
         sums = np.zeros((len(Energy._fields), len(held)))
-        for ring in rings[part::parts]:
-            sums += self._ring(ring + 0.5, held)
+        for cycles in self._rings[part::parts]:
+            sums += self._ring(cycles, held)
         return Energy(*sums)
+
+    def strength(self) -> float:
+        """The energy of the strongest depth, in standard deviations of noise."""
+        energy, variance = np.zeros(len(self._rows)), 1e-60
+        for cycles in self._rings:
+            if worth := self._weight(cycles):
+                squares, alone = self._squares(cycles)
+                energy += worth * (squares.sum(axis=0) - alone.sum())
+                variance += worth**2 * 2 * (alone @ alone)
+        return float(energy.max() / math.sqrt(variance))
 
     def _ring(self, cycles: float, held: np.ndarray) -> np.ndarray | float:
         radius = 2 * np.pi * cycles / self._moving.width
@@ -95,10 +111,7 @@ class Focus:
         worth = self._weight(cycles)
         if not worth or (blurs.min(axis=0)[apart].max(axis=1) > _BLURRED).all():
             return 0.0
-        every = self._samples(radius, _DIRECTIONS * math.ceil(np.pi * cycles / _DIRECTIONS))
-        values = self._read(self._moving, every.view, every)
-        alone = np.bincount(every.direction, abs(values) ** 2, every.directions)
-        squares = abs(self._by_depth(every, values)[:, self._rows]) ** 2
+        squares, alone = self._squares(cycles)
         energy, variance = squares.sum(axis=0) - alone.sum(), 2 * (alone @ alone)
         # Over an arc the blur depends on the direction, and wiring has only two.
         shares = squares[:, held].reshape(_DIRECTIONS, -1).sum(axis=1) + 1e-30
@@ -108,7 +121,7 @@ class Focus:
             # the two halves of a turn that measure each frequency.
             still = self._read(self._still, 0, few)
             one, other = (self._by_depth(few, still * half) for half in halves)
-            both = 4 * every.directions * np.mean(one * other.conj(), axis=0)[self._rows]
+            both = 4 * len(alone) * np.mean(one * other.conj(), axis=0)[self._rows]
             energy += both.real
             variance += (_PER_MEDIAN * np.median(abs(both.imag))) ** 2
         judged = blur.max(axis=1) < _BLURRED
@@ -116,6 +129,14 @@ class Focus:
         left_there = (blur * energy[held]).max(axis=1, initial=0)
         outside, inside = weight * (energy - left_there), weight * energy[held].max()
         return np.array([outside, weight**2 * variance, inside, judged])
+
+    def _squares(self, cycles: float) -> tuple[np.ndarray, np.ndarray]:
+        """A ring's `[direction, row]` squared sums, and what the views add to them one by one."""
+        radius = 2 * np.pi * cycles / self._moving.width
+        every = self._samples(radius, _DIRECTIONS * math.ceil(np.pi * cycles / _DIRECTIONS))
+        values = self._read(self._moving, every.view, every)
+        alone = np.bincount(every.direction, abs(values) ** 2, every.directions)
+        return abs(self._by_depth(every, values)[:, self._rows]) ** 2, alone
 
     def _weight(self, cycles: float) -> float:
         """Evens out the rings that stand above the noise.

@@ -13,12 +13,14 @@ from msgspec.structs import replace
 
 from nearhit.lamino.checks.attempt import Attempt, is_central
 from nearhit.lamino.checks.depth import Energy
-from nearhit.lamino.checks.examiner import Compare, Depths, Look, Sign
+from nearhit.lamino.checks.examiner import Compare, Depths, Look, Outline, Sign
+from nearhit.lamino.checks.faint_tilt import rounder_tilt, sharper_tilt
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.order import spans_radians
 from nearhit.lamino.checks.outline import Estimate
 from nearhit.lamino.checks.sampling import Sampling, around_the_arc, is_arc, usual_step
 from nearhit.lamino.checks.search import Ask, Search
+from nearhit.lamino.checks.shadow import Plate
 
 _SAME = 0.1  # pixels by which a found axis or roll may move things and still be the default one
 _NEAR = 2.0  # columns of the copy between two estimates of one axis
@@ -30,6 +32,9 @@ _SEAM = (
 )
 _CAUTION = 3.0
 _DEPTH_PARTS = 8
+
+_Where = tuple[float, float, float]
+"""A tilt and a roll in degrees, and an axis in columns of the copy."""
 
 
 class Given(NamedTuple):
@@ -92,10 +97,12 @@ class _Examination:
             wrong_axis,
         ]
         finding = next(filter(None, findings), None)
-        # Without the whole shadow, only views that agree can say at which depth something lies.
-        shows_depth = not self._is_cut or (views.is_plausible and not self._is_clipped)
-        if not finding and axis is not None and given.tilt and given.slab and shows_depth:
-            finding = self._structure_outside(given.slab, axis, roll, views)
+        if not finding and axis is not None and given.tilt and sampling.is_tall:
+            where = given.tilt, roll, sampling.binned(axis)
+            if not views.is_plausible:
+                self._look("end", "broad")
+                finding = self._faint_tilt(where)
+            finding = finding or self._thicker(where, views)
         return Verdict(axis, roll, finding)
 
     def _best(self, stated: Compare) -> tuple[Attempt, Finding | None]:
@@ -184,23 +191,54 @@ class _Examination:
         is_confirmed = abs(agreed.axis - balance.axis) < 2 * balance.error
         return agreed if is_confirmed and agreed.error < balance.error else balance
 
-    def _structure_outside(
-        self, slab: tuple[int, int], axis: float, roll: float, views: Attempt
-    ) -> Finding | None:
-        (nz, z_offset), sampling, tilt = slab, self._sampling, self._given.tilt
-        if not sampling.is_tall:
+    def _faint_tilt(self, where: _Where) -> Finding | None:
+        if self._is_short or self._is_clipped:
             return None
-        rows_a_slice = math.cos(math.radians(tilt)) / sampling.factor
-        low = z_offset - nz // 2 - 0.5
-        where = tilt, roll, sampling.binned(axis), (low * rows_a_slice, (low + nz) * rows_a_slice)
-        parts = self._ask([Depths(*where, part, _DEPTH_PARTS) for part in range(_DEPTH_PARTS)])
-        energy = Energy(*np.sum(parts, axis=0).reshape(len(Energy._fields), -1))
-        is_cut_lattice = self._is_cut and views.is_periodic
-        rows = energy.rows_with_structure(is_cut_lattice) - sampling.shape[0] // 2
-        if not len(rows):
+        tilt, roll, axis = where
+
+        def outline(tilt: float, plate: bool) -> Outline:
+            return Outline(tilt, roll, axis, self._slab_rows(tilt), plate)
+
+        better = None
+        if self._seen["end"] and self._given.slab and self._given.nonnegative:
+            better = rounder_tilt(tilt, outline, self._ask)
+        elif not (self._seen["end"] or self._seen["broad"]):  # outlines focus under wrong tilts
+            better = sharper_tilt(*where, self._ask)
+        return None if better is None else Finding("tilt", round(better, 1))
+
+    def _thicker(self, where: _Where, views: Attempt) -> Finding | None:
+        """Whether the sample's structure or its outline passes the given slab."""
+        given, sampling = self._given, self._sampling
+        if not given.slab:
             return None
-        reach = max(abs(rows).max() / rows_a_slice + 1, abs(z_offset) + nz / 2)
+        rows = self._slab_rows(given.tilt)
+        outlines = [Outline(*where, rows, plate) for plate in (False, True)]
+        depths = [Depths(*where, rows, part, _DEPTH_PARTS) for part in range(_DEPTH_PARTS)]
+        # An outline that the detector cuts comes into focus at false depths.
+        is_faint = self._is_cut and not views.is_plausible
+        is_cut_outline = self._is_clipped or (is_faint and self._seen["broad"])
+        rings, fitted, *parts = self._ask([*outlines, *([] if is_cut_outline else depths)])
+        reaches = []
+        if parts:
+            energy = Energy(*np.sum(parts, axis=0).reshape(len(Energy._fields), -1))
+            found = energy.rows_with_structure(self._is_cut and views.is_periodic, is_faint)
+            reaches += abs(found - sampling.shape[0] // 2).tolist()
+        if fitted and given.nonnegative:
+            plate = Plate(*fitted)
+            reaches += [plate.reach] * (plate.passes_the_slab and plate.beats(*rings))
+        if not reaches:
+            return None
+        nz, z_offset = given.slab
+        reach = max(max(reaches) * nz / (rows[1] - rows[0]) + 1, abs(z_offset) + nz / 2)
         return Finding("slab", 2 * math.ceil(reach))
+
+    def _slab_rows(self, tilt: float) -> tuple[float, float]:
+        """Where the given slab's faces cross the axis, in rows of the copy from the pivot's."""
+        assert self._given.slab
+        nz, z_offset = self._given.slab
+        rows_a_slice = math.cos(math.radians(tilt)) / self._sampling.factor
+        low = z_offset - nz // 2 - 0.5
+        return low * rows_a_slice, (low + nz) * rows_a_slice
 
 
 def _near(axis: float, other: float) -> bool:

@@ -22,8 +22,14 @@ from nearhit.lamino.checks.agreement import (
     stripes,
 )
 from nearhit.lamino.checks.depth import Focus
-from nearhit.lamino.checks.levels import is_negative, shows_only_edges, shows_only_rods
+from nearhit.lamino.checks.levels import (
+    is_negative,
+    shows_broad_shapes,
+    shows_only_edges,
+    shows_only_rods,
+)
 from nearhit.lamino.checks.sampling import Sampling, is_arc
+from nearhit.lamino.checks.shadow import Shadow
 from nearhit.lamino.checks.spectra import Spectra
 from nearhit.lamino.solver.survey import SURVEY_FRAMES, survey
 from nearhit.parallel import parallel_map
@@ -31,7 +37,17 @@ from nearhit.parallel import parallel_map
 PAIRS = 24_000
 
 Sign = Literal[
-    "overlap", "balance", "negative", "degrees", "order", "cut", "cut sides", "edges", "rods"
+    "overlap",
+    "balance",
+    "negative",
+    "degrees",
+    "order",
+    "cut",
+    "cut sides",
+    "edges",
+    "rods",
+    "end",
+    "broad",
 ]
 
 
@@ -59,13 +75,31 @@ class Depths(msgspec.Struct, frozen=True, tag=True):
     parts: int
 
 
+class Outline(msgspec.Struct, frozen=True, tag=True):
+    """Gives `Shadow.rings` or `Shadow.plate`, if the shadow can judge a slab between these rows."""
+
+    tilt: float
+    roll: float
+    axis: float
+    rows: tuple[float, float]
+    plate: bool
+
+
+class Sharpness(msgspec.Struct, frozen=True, tag=True):
+    """Gives `Focus.strength`."""
+
+    tilt: float
+    roll: float
+    axis: float
+
+
 class Look(msgspec.Struct, frozen=True, tag=True):
     """Gives an `outline.Estimate` or a 1, if the views show what is looked for."""
 
     at: Sign
 
 
-Task = Compare | Depths | Look
+Task = Compare | Depths | Outline | Sharpness | Look
 
 
 class Examiner:
@@ -116,6 +150,14 @@ class Examiner:
             curve = self.curve(task.tilt, task.roll, task.pairs, task.rival, task.mean_view)
             return [*curve.fit, curve.at(task.axis)]
         where = math.radians(task.tilt), math.radians(task.roll), complex(task.axis, self._row)
+        if isinstance(task, Outline):
+            shadow = Shadow(self._views, self._sampling.angles, *where)
+            if not shadow.can_judge(*task.rows):
+                return []
+            fit = shadow.plate(*task.rows) if task.plate else [shadow.rings(*task.rows)]
+            return list(map(float, fit))
+        if isinstance(task, Sharpness):
+            return [Focus(self._moving, None, self._sampling.angles, *where).strength()]
         still = None if self._cut_at or is_arc(self._sampling.angles) else self._still
         focus = Focus(self._moving, still, self._sampling.angles, *where)
         return list(np.ravel(focus.energy(*task.rows, task.part, task.parts)).tolist())
@@ -131,6 +173,10 @@ class Examiner:
                 return [1.0] * bool(self._cut_at)
             case "cut sides":
                 return [1.0] * bool(self._cut_at & {"left", "right"})
+            case "end":
+                return [1.0] * bool(Shadow(views, sampling.angles, 0.0, 0.0, 0j).ends)
+            case "broad":
+                return [1.0] * shows_broad_shapes(views)
             case "edges":
                 return [1.0] * shows_only_edges(views)
             case "rods":

@@ -48,9 +48,9 @@ _MESSAGES: dict[Cause, str] = {
     "A wrong --lamino-angle, or frames out of the order of their angles, can hide the axis too",
     "roll": "the scan fits another lean of the axis much better{figures}; "
     "pass --rotation-axis-roll {value:.2f}, or leave the option out",
-    "slab": "the sample has structure outside the slices to be solved, which would give false "
-    "features; pass its whole thickness (--slices {value:.0f} holds what was seen), "
-    "or --slices all",
+    "slab": "the sample reaches outside the slices to be solved, which would give false features; "
+    "pass its whole thickness (--slices {value:.0f} holds what was seen), or --slices all. "
+    "If the slices are right, check --lamino-angle",
     "radians": "the angles were read as degrees, but fit the scan much better as radians{figures}; "
     "pass --angle-units radians",
     "degrees": "the angles were read as radians, but fit the scan much better as degrees{figures}; "

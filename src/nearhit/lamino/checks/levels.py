@@ -4,10 +4,13 @@ import math
 
 import numpy as np
 
+from nearhit.lamino.solver.coarse import Cells
+
 _BLOCKS = 16  # across a view; phase fringes cancel within one
 _NEGATIVE_SHARE = 0.25
 _UPRIGHT = 0.08  # of the change across the views: rods change less than this down them
 _REPEATING = 2.0  # the power of the changes between pixels, over that of the pixels
+_BROAD = 0.29  # of a change, what is left in blocks 4 times as wide. Noise leaves a quarter
 _SOME_VIEWS = 24
 _PATCHES = 6  # across a view
 _TEXTURED = 0.6  # 0 if each patch changes in one direction only, and 1 if in all alike
@@ -55,6 +58,17 @@ def shows_only_edges(views: np.ndarray) -> bool:
     products = across * across, down * down, across * down
     xx, yy, xy = (block_means(each, _PATCHES)[0].astype(float) for each in products)
     return bool(4 * np.sum(xx * yy - xy**2) < _TEXTURED * np.sum((xx + yy) ** 2))
+
+
+def shows_broad_shapes(views: np.ndarray) -> bool:
+    """Whether something large moves, such as an outline. It may be too faint to show its edges."""
+
+    def change(blocks: int) -> float:
+        down, across = (Cells(0, n, blocks).overlap(np.arange(n) + 0.5, 1) for n in views.shape[1:])
+        means = down.astype("f4") @ views @ across.T.astype("f4")
+        return float((means - means.mean(axis=(1, 2), keepdims=True)).var(axis=0).mean())
+
+    return change(_BLOCKS // 4) > _BROAD**2 * change(_BLOCKS)
 
 
 def _slopes(views: np.ndarray) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
