@@ -1,11 +1,11 @@
-"""A slab that the user gives is kept, unless structure comes into focus outside it."""
+"""A slab that the user gives is kept, unless the sample's structure or outline passes it."""
 
 import tracemalloc
 
 import numpy as np
 import pytest
 
-from benchmarks import layered_scans, varied_scans
+from benchmarks import layered_scans, plain_scans, varied_scans
 from benchmarks.geometry_checks import right_geometry, verdict
 from nearhit.lamino.checks.examine import Given
 from nearhit.lamino.geometry import make_geometry
@@ -48,6 +48,49 @@ def test_a_weak_layer_apart_from_the_main_one_is_noticed(arc):
     frames = seen(np.r_[balls(40, -4, 4, 250), balls(40, 18, 24, 150, 0.012, seed=1)], degrees)
     assert verdict(frames, degrees, Given(25, slab=(10, 0))).finding.cause == "slab"
     assert verdict(frames, degrees, Given(25, slab=(30, 10))).finding is None
+
+
+@pytest.mark.parametrize(
+    ("scans", "seed"),
+    [(layered_scans, 77037), (varied_scans, 77048), (varied_scans, 77052), (layered_scans, 79)],
+    ids=["binder of grains", "noisy half turn", "one end in view", "faint and wide"],
+)
+def test_half_the_slices_stop_where_what_they_omit_is_plain_or_faint(scans, seed):
+    scan = scans.make(seed)
+    found = finding(scan, 0.5)
+    assert found.cause == "slab"
+    assert finding(scan) is None
+    holding = right_geometry(scan)._replace(slab=(int(found.value), 0))
+    assert verdict(scan.attenuation(), scan.degrees, holding).finding is None
+
+
+@pytest.mark.parametrize(
+    ("name", "arc", "beside"),
+    [
+        ("ball", 360, 0),
+        ("step", 360, 0),
+        ("two discs", 360, 0),
+        ("bevel", 360, 0),
+        ("disc", 180, 9),
+    ],
+)
+def test_an_outline_that_is_no_centred_plate_does_not_overrule_the_true_slices(name, arc, beside):
+    table = np.concatenate(plain_scans.samples(np.random.default_rng(1), 28, 10)[name])
+    table[:, 1] += beside
+    table[:, projector.DENSITY] *= 0.02
+    degrees, slices = TURN * arc / 360, 57 if name == "ball" else 11
+    found = verdict(seen(table, degrees), degrees, Given(25, 50.3, 0, (slices, 0)))
+    assert found.finding is None
+
+
+@pytest.mark.parametrize(
+    ("seed", "share"), [(77028, 2 / 3), (77028, -1), (77048, 2 / 3)], ids=["cells", "sign", "rim"]
+)
+def test_a_wrong_tilt_stops_though_the_views_barely_agree(seed, share):
+    scan = varied_scans.make(seed)
+    given = right_geometry(scan)._replace(tilt=scan.tilt * share)
+    found = verdict(scan.attenuation(), scan.degrees, given).finding
+    assert (found.cause, found.value) == ("tilt", pytest.approx(scan.tilt, abs=1))
 
 
 def test_no_view_shows_the_thickness_of_a_plain_skin():
