@@ -34,10 +34,33 @@ The wider grid still follows the first sign of a cut, since that is part of a sa
 
 ## Checking slices that the user gives
 
-One test is left, and it can only stop a run: does structure come into focus outside the slab? It works
+Two tests can only stop a run. The first asks whether structure comes into focus outside the slab. It works
 out what a layer inside would leave at each depth, by the same sums, and doesn't believe a frequency there.
 Lattices refused their true slab twice over. Plain means turned a fine one into a moiré in the binned copy,
 so that is now filtered. And the window spread its peaks to false depths, so the rings beside a peak don't count.
+
+### The rim
+
+With that test alone, half the slices gave a wrong volume on 16 of 53 scans (77000 to 77059). a86eac3 misses 4 of
+the same, so this was a regression. Of the other 12 it refused 5 as a cut sheet and one as too thin, and it chose
+a wider slab for 6, from its outline fit or its finder's margins.
+
+The second test fits the median view, where an end of the shadow is in view. We tried these on 586 tilted scans,
+and on 500 to 800 plain shapes with their tightest true slab:
+
+| Option | Result |
+|---|---|
+| A plate inside the slab against a thicker plate, as in a86eac3 | Stopped wide sheets, whose upper rim looks like a bevel. With an end in view, it still stopped 9 of 500 plain shapes, mostly steps and pairs of discs |
+| Any rings inside against any rings beyond too | The spare rings fit stripes and fringes: hundreds of true slabs would stop |
+| **Any rings inside against a thicker plate** | Catches 6 of the 16. No further sound scan stops |
+| Least squares in depth for each frequency (`experiments/scans/slab_by_least_squares.py`) | Spare layers gain up to 2.3% with true slabs, and only 2% to 3% on the wide misses |
+| Believing the focus nearer to a face | Catches one more of seven tried. Not kept |
+| **Testing the focus of a wide sample whose views barely agree** | Catches 2 of the 16. It needs 40% of the slab's energy, and no broad shape that moves: without those, three cut outlines stopped |
+
+The median removes grains that the mean keeps. Columns near the axis are left out, since grains there
+hardly move. Over an arc, a sample beside the axis seems higher or lower, so the slab gets that margin.
+The two fits are two more tasks for the examiners. For a 1024²×256 job they add about a quarter to the checks' CPU time:
+0.2 s on a loaded machine, and 0.1 s of waiting on 8 cores.
 
 ## Measuring "erased"
 
@@ -77,8 +100,14 @@ The whole depth is not as good as the true slab. The faces of a flat disc in ful
 density, and the blur spreads over several slices. That is the missing cone, which only a given thickness
 fills. The manual says so.
 
-Too few slices are noticed less often than before, when the outline was fitted too. Half the slices gave a
-wrong volume without a stop on 16 of 53 scans, against 1 missed in 90 then, on samples that had no faint layers.
-Six of the 16 had their rim in view, so a test of the outline that only stops could catch some of them.
+Half the slices still give a wrong volume without a stop on 8 of those 53 scans, and on 6 of 52 fresh ones (82000 to 82059).
+
+- Scan 77025 shows only noise, and 77016, 77022 and 77038 too little: least squares gains under 3.2 standard deviations.
+- Scans 77010, 77018, 77020 and 77032 lose 3 to 5 slices at a face, where a layer at that face leaves its blur too.
+  Our tests can't tell the two apart, but we have not shown that none can. The fresh misses lose 2 to 6.
+
+The checks also stop 26 of 400 sound scans of plain shapes (`benchmarks/plain_scans.py`, 20000 to 20399): 15 for their
+tilt, 8 for their slab and 3 for their roll. The views' agreement and the focus take a bare outline for structure.
+All 26 stopped before the rim was tested too, and they are not mended.
 
 With the true slab the floor stays, and strong fringes can still empty a plain layer: in scan 74006 the foil's middle is zero.

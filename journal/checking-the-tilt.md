@@ -25,6 +25,25 @@ gain three times as much to stop a run as a roll must to be used. [Rates](../doc
 Each measurement is a task that gives the same numbers on any node. The first eight nodes hold the
 small copy and share the tasks, and the leader only chooses the next ones.
 
+### Faint scans
+
+Two thirds of the tilt gave a wrong volume without a stop on 4 of 53 scans (77000 to 77059), and a86eac3 stops none of
+them. We had guessed that they showed only noise. But in scan 77035, whose views agree by 3 standard deviations, the
+structure comes into focus by 22 at the true tilt, and by 6 at two thirds. The focus uses every pair of views, about one axis.
+
+So where the views barely agree and the axis is known, six more tilts are tried, from 0.58 to 1.73 times the sine:
+
+| The scan | Measure | What misled it, and is now left out |
+|---|---|---|
+| No end of the shadow in view | The focus, which must be 2.3 times as strong | Plain outlines focus best under wrong tilts |
+| An end in view, and a slab given | A [plate](asking-for-the-slab.md#the-rim) in the slab, against any rings under the given tilt | A ball passed for a plate at 78° |
+
+All four now stop, and 52 fresh scans (82000 to 82059) leave no wrong volume. The suggested tilt was within 1.1° on 19
+of 22 scans, and 3.8° off at worst. It costs up to 0.4 s of CPU on these small scans, and only on such faint ones.
+
+Three of the 53 still pass, with little harm. Without a slab, a round rim is not used, since a flatter or rounder
+sample casts the same shadow. A scan given no tilt at all is not tried this way: 5 of 53 stay wrong.
+
 ## The axis
 
 An axis is used only where its peak clearly leads the next, or the outline shows it. Otherwise the run
