@@ -21,7 +21,7 @@ from nearhit.lamino.solver.coarse import Cells
 
 _COLUMNS, _ROWS, _STEPS = 40, 48, 500
 _RADII = np.r_[np.linspace(0, 1, 36), 1.05, 1.15, 1.3, 1.6, 2]  # of the farthest column's distance
-_PLATE_RADIUS = 1.2
+_PLATE_RINGS = 38
 _INSIDE, _SPARE = 6, 4  # layers in the slab, and beyond each face
 _BLUR = 0.5  # rows beyond a face that count as inside
 _AIR, _CONTRAST = 0.2, 0.2  # of the median view's range, and of its peak
@@ -68,7 +68,7 @@ class Shadow:
             Cells(at[0] - 0.5, at[-1] + 0.5, min(len(at), most))
             for at, most in ((self._u, _COLUMNS), (v, _ROWS))
         )
-        across, down = cols.overlap(self._u, 1), self._rows.overlap(v, 1)
+        across, down = cols.overlap(self._u, 1).astype("f4"), self._rows.overlap(v, 1).astype("f4")
         blocks = np.array(
             [across @ upright(view[None], pivot.real, roll)[0].T @ down.T for view in views]
         )
@@ -107,7 +107,7 @@ class Shadow:
         layer, height = inner[1] - inner[0], self._rows.stop - self._rows.start
         beyond = np.geomspace(layer, max(height / 3, _INSIDE * layer), _SPARE)
         faces = np.r_[inner[0] - beyond[::-1], inner, inner[-1] + beyond]
-        shadows = self._shadows(faces)[:, _RADII < _PLATE_RADIUS]
+        shadows = self._shadows(faces, _PLATE_RINGS)
         flat = shadows.reshape(-1, len(self._view))
         normal, target = (flat @ flat.T).reshape(2 * shadows.shape[:2]), shadows @ self._view
         depth = np.pad(np.ones(_INSIDE + _SPARE), _SPARE // 2)
@@ -127,18 +127,21 @@ class Shadow:
     def _faces(self, low: float, high: float) -> np.ndarray:
         return np.linspace(low - self._margin, high + self._margin, _INSIDE + 1)
 
-    def _shadows(self, faces: np.ndarray) -> np.ndarray:
-        """`[layer, ring, block]`, each less its mean."""
+    def _shadows(self, faces: np.ndarray, count: int = len(_RADII)) -> np.ndarray:
+        """`[layer, ring, block]` for the first `count` rings, each less its mean."""
         radii = _RADII * abs(self._u).max()
         along = np.linspace(-radii[-1], radii[-1], _STEPS)
         place = np.interp(np.hypot.outer(self._u, along), radii, range(len(radii))).astype("f4")
         rings = np.concatenate(
-            [self._across @ np.maximum(1 - abs(place - ring), 0) for ring in range(len(radii))]
+            [self._across @ np.maximum(1 - abs(place - ring), 0) for ring in range(count)]
         )
         layers = zip((faces[1:] + faces[:-1]) / 2, np.diff(faces), strict=True)
         rays = (self._rows.overlap(middle + along * self._sin, rows) for middle, rows in layers)
-        shadows = np.array([(rings @ each.T).reshape(len(radii), -1) for each in rays])
-        return shadows - shadows.mean(axis=-1, keepdims=True)
+        shadows = np.empty((len(faces) - 1, count, len(self._view)), np.float32)
+        for shadow, ray in zip(shadows, rays, strict=True):
+            shadow[:] = (rings @ ray.T.astype("f4")).reshape(count, -1)
+        shadows -= shadows.mean(axis=-1, keepdims=True)
+        return shadows
 
     def _unexplained(self, fitted: np.ndarray) -> float:
         return max(np.sum((self._view - fitted) ** 2) / (self._view @ self._view + 1e-30), 1e-9)
@@ -151,6 +154,7 @@ def _swing(centres: np.ndarray, angles: np.ndarray) -> float:
 
 def _nonnegative(normal: np.ndarray, target: np.ndarray, steps: int) -> np.ndarray:
     """Non-negative least squares, by ADMM. Importing SciPy's takes 28 MiB for good."""
+    normal = normal.astype(np.float64)
     scale = np.sqrt(np.maximum(normal.diagonal(), 1e-6 * normal.max()) + 1e-30)
     inverse = np.linalg.inv(normal / np.outer(scale, scale) + _PULL * np.eye(len(scale)))
     fitted, state = inverse @ (target / scale), np.zeros(len(scale))
