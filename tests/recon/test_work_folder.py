@@ -18,7 +18,7 @@ from tests.recon.jobs import TILT, command, wait_for
 
 
 def solve(scan, out, **options):
-    options = {"slices": 8, "iterations": 2, "nodes": 2} | options
+    options = {"slices": 16, "iterations": 2, "nodes": 2} | options
     return nearhit.reconstruct(scan, lamino_angle=TILT, out=out, **options)
 
 
