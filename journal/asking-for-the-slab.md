@@ -59,8 +59,8 @@ and on 500 to 800 plain shapes with their tightest true slab:
 
 The median removes grains that the mean keeps. Columns near the axis are left out, since grains there
 hardly move. Over an arc, a sample beside the axis seems higher or lower, so the slab gets that margin.
-The two fits are two more tasks for the examiners. For a 1024²×256 job they add about a quarter to the checks' CPU time:
-0.2 s on a loaded machine, and 0.1 s of waiting on 8 cores.
+The two fits are two more tasks for the examiners. For a 1024²×256 job they add about 0.2 s of CPU on a loaded machine,
+and under 0.3 s of waiting on 8 cores.
 
 ## Measuring "erased"
 
@@ -79,6 +79,7 @@ Its measure changed twice, each time after it had reported faults:
 | 72000 to 72199 | The older measure reported three, and the new one only 72007, a [false axis](checking-the-tilt.md#untilted-half-turns). One needless question |
 | 74000 to 74055, after those were mended | One film erased under `--slices all`: see below |
 | 75000 to 75199, after that too | No part erased, and no other stop. 664 parts kept at least 0.55 of their best |
+| 81000 to 81199, with the test of the rim | The same. 690 parts kept at least 0.44 |
 
 ## No floor at zero under `--slices all`
 
