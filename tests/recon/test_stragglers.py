@@ -73,9 +73,3 @@ def test_a_link_that_is_slow_from_the_start_is_not_taken_for_the_usual_pace():
     lateness[[5, 9]] = 9, 5  # the second waits for the first
     *_, found = (judge.judge(10, lateness, stepping, ITERATIONS - n) for n in range(6))
     assert (found.rank, found.has_slow_link, found.usual) == (5, True, 1)
-
-
-@pytest.mark.parametrize(("delay", "expected"), [(44, 1), (10, None)])
-def test_a_link_goes_at_once_only_if_one_iteration_has_cost_a_regrouping(delay, expected):
-    dropped = first_dropped(lambda n: (4, delay * (n == 1)), slow_cores=False)
-    assert (dropped and dropped[0]) == expected

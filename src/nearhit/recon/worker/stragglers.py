@@ -25,8 +25,6 @@ _SLOW_CORES = 1.5
 """A node whose step takes this many times the median's is short of cores, not of a link."""
 _STEPS = 2.0
 """An iteration takes at least this many times as long as the median node's step."""
-_GRAVE = 3.0
-"""A link that is so many times as late as any other may be judged by one iteration."""
 
 
 class Straggler(NamedTuple):
@@ -42,7 +40,7 @@ class Stragglers:
     """The leader's view of one epoch, before which `left_out` nodes had been dropped."""
 
     def __init__(self, left_out: int) -> None:
-        self._times, self._warm = 2**left_out, -_COLD
+        self._patience, self._warm = _PATIENCE * 2**left_out, -_COLD
         self._history = deque[tuple[float, np.ndarray, np.ndarray]](maxlen=_REMEMBERED)
 
     def judge(
@@ -55,51 +53,23 @@ class Stragglers:
         """
         self._history.append((seconds, lateness, stepping))
         self._warm, nodes = self._warm + 1, len(lateness)
-        if nodes < _LEAST_NODES:
+        if nodes < _LEAST_NODES or self._warm < _LEAST_RECENT:
             return None
         times, late, steps = map(np.array, zip(*self._history, strict=True))
-        if left > _REGROUPING and (found := _grave_link(seconds, lateness, steps, self._times)):
-            return found
-        if self._warm < _LEAST_RECENT:
-            return None
         recent = slice(-min(self._warm, _RECENT), None)
         last = int(np.median(late[recent], 0).argmax())
-        delays = late[:, last] - _of_others(late, last)
+        # Its two neighbours wait for its halos, so they are no measure of the others.
+        others = late[:, abs(np.arange(nodes) - last) > 1]
+        delays = late[:, last] - (others.max(1) if others.size else late.min(1))
         lasting, now = float(np.median(delays[recent])), np.median(times[recent])
         usual = min(max(now - lasting, 0.1 * now), np.median(times[-self._warm :]))
         steps = np.median(steps[recent], 0)
-        if has_slow_link := _has_usual_cores(steps, last):  # its lateness makes others late too
+        has_slow_link = bool(steps[last] < _SLOW_CORES * np.median(steps))
+        if has_slow_link:  # it makes others late too, so all of its own lateness counts
             usual = min(usual, max(now - np.median(late[recent, last]), _STEPS * np.median(steps)))
-        cost = _regrouping(usual)
-        if lasting < _LEAST_SHARE * now or delays.clip(0).sum() < self._times * _PATIENCE * cost:
+        cost = _REGROUPING * usual + _REGROUPING_SECONDS
+        if lasting < _LEAST_SHARE * now or delays.clip(0).sum() < self._patience * cost:
             return None
         if left * (lasting - usual / (nodes - 1)) < _MARGIN * cost:
             return None
         return Straggler(last, lasting, has_slow_link, float(usual))
-
-
-def _grave_link(
-    seconds: float, lateness: np.ndarray, steps: np.ndarray, times: int
-) -> Straggler | None:
-    """One that has cost so many `times` a regrouping in one iteration, such as a cold one."""
-    last, usual = int(lateness.argmax()), _STEPS * float(np.median(steps, 1).min())
-    others = _of_others(lateness, last)
-    delay = min(float(lateness[last] - others), seconds)
-    is_grave = lateness[last] > _GRAVE * others and delay > times * _regrouping(usual)
-    if is_grave and _has_usual_cores(steps[-1], last):
-        return Straggler(last, delay, True, usual)
-    return None
-
-
-def _of_others(lateness: np.ndarray, rank: int) -> np.ndarray:
-    """Its two neighbours wait for its halos, so they are no measure of the others."""
-    others = lateness[..., abs(np.arange(lateness.shape[-1]) - rank) > 1]
-    return np.asarray(others.max(-1) if others.size else lateness.min(-1))
-
-
-def _has_usual_cores(steps: np.ndarray, rank: int) -> bool:
-    return bool(steps[rank] < _SLOW_CORES * np.median(steps))
-
-
-def _regrouping(usual: float) -> float:
-    return _REGROUPING * usual + _REGROUPING_SECONDS
