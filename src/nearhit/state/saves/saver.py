@@ -231,6 +231,7 @@ class Saver:
         """Verify every copy of the last save and restore those that are missing or damaged.
 
         Commits wait meanwhile. If one got in first, only the tiles that it kept are looked at.
+        Earlier epochs' unfinished saves are deleted, since no room is planned for them.
         """
         with self._committing, self._waiting("second copies of the last save"):
             self._reached("repair.started", manifest.iteration)
@@ -238,6 +239,7 @@ class Saver:
             packs = self._packs_of(manifest)
             with suppress(SaveDelayed, StateLost):  # first what is missing, which is more urgent
                 self._copies(refresh=True).ensure_two(packs, verify=False)
+            self._collect(0, frozenset(contents.pack for contents in packs))
             self._copies().ensure_two(packs, verify=True)
             self._repair_failed = False
             self._reached("repair.finished", manifest.iteration)
