@@ -1,41 +1,47 @@
-# Fewer rows for slow machines
+# Leaving a slow machine behind
 
 ## The problem
 
-Every iteration ends in a sum, so it lasts as long as its slowest node. In a trace of 2048³ on 64 machines, the
-gradient step took 7.7 s on the mean node, but the slowest node of each iteration added up to 14.0 s. The same few
-machines were slowest throughout, the worst by 1.6 times.
+Every iteration waits for its slowest node. One link at 200 Mbit/s made every iteration 3.5 times as long, and one machine with a third of
+its cores 1.35 times.
 
 ## Options
 
-We replayed that trace with rows shared out in proportion to several guesses of each node's speed. The figure is
-the sum over iterations of the slowest node's gradient step.
+| Option | Result |
+|---|---|
+| Fewer rows for slow machines, from a probe at the start | It was in a86eac3. On 64 machines the slowest node still took 1.5 times the mean, and on 8 imitation machines the job took 11.2 to 11.6 s without it and 11.2 to 11.3 with it. Retired |
+| Moving rows in mid-job | Replayed on traces of 64 machines, it saves 2 s of 68 (`deciding-early.md`). It needs a second way to move state, and does nothing for a slow link |
+| Fewer planes for a slow owner | A node's link carries as much for its rows as for its planes, so this removes half at most: 13.2 s became 12.5 s |
+| Late answers | They hide a slow owner, but not slow rows, which every plane needs |
+| **Dropping the node** | It is the recovery that exists already, begun at a save. It costs about 30 iterations: the save, the load, a cold cache and fewer nodes |
 
-| Speed is taken from | Seconds | |
-|---|---|---|
-| Nothing: equal rows | 14.0 | |
-| The processor time of reading the scan | 12.4 | known only after the arrays are made |
-| Making the kernels, half a second | 12.2 | the same |
-| The first five iterations | 12.3 | rows would have to move |
-| The whole run, with hindsight | 11.7 | |
+## The rule
 
-Any short measurement gets most of what hindsight would, so moving rows in mid-job can't pay for itself. The rest
-of the gap to 7.7 s is noise from one iteration to the next. A plain loop that adds 1 to an array, run a minute
-earlier, did not pick out the same machines, so the probe is TV itself.
+Each node notes how long after the others' each peer's rows and answers come, and those figures ride on the iteration's sum. The
+leader takes the node whose median over five iterations is the latest. Its delay is measured against the latest of the others, except its
+two neighbours, which wait for its halos. It is dropped once it has cost a fifth of a regrouping, and the iterations that are left would
+repay one. That fifth doubles with each node dropped, so that moving slowness can't thrash.
 
-## What was built
+The team stops for a save and goes on from it. But if the slow link would need longer for the node's tiles than the team would to redo
+the work since the last save, it goes back to that one.
 
-At the start of an epoch, each node times 30 small TV steps on each core, in the thread's own time. A small job
-only counts cores. A node that would take over 1.15 times as long as the median hands tiles to the fastest.
-Smaller differences change nothing: four probes on one busy machine differed by as much. A node takes at most a
-sixteenth more rows, and only if its memory has room, so an offloaded job keeps equal rows.
+## What it costs
 
-Tiles, saves and the exact volume don't depend on who holds which rows.
+SLOWCOSTS
 
-## What is not known
+## What failed
 
-On 64 slower machines with this change, the slowest node still took 1.5 times the mean, and the per-iteration
-slowest added up to 1.8 times the mean, as before. We had no run without it on those machines, and didn't record
-the shares. On 8 imitation machines, one with half the cores, the 512²×128 job took 11.2 to 11.6 s before and
-11.2 to 11.3 s after, in three runs each. So **no gain is established**, and it should go if none can be shown. The probe may be misled by the set-up that runs beside
-it. Planes are still dealt out equally, so a slow node convolves as many as the others.
+Every one of these passed on imitation machines, and failed on real ones.
+
+- **Only rows' lateness was measured.** A slow link delays answers most, and went unseen: 527 s for a job of 138 s.
+- **The save before dropping went through the slow link**, with the data term in it, which the estimate had left out.
+- **The first iteration was taken as the usual one.** It has no planes, so all later ones looked slow, and after a crash two healthy
+  machines were dropped.
+- **A usual iteration was estimated from a single one**, as its time less the delay. One long delay made it look short, and a regrouping
+  cheap. A machine on one core was then dropped for a delay of 0.3 s, and the job took 189 s where bearing it would have taken about 167. An
+  undisturbed cube dropped two machines, and took 208 s in place of 142.
+- **A streak of slow iterations was required.** Late answers move a delay into the next iteration, so streaks broke, and a slow link
+  was still in the team after 12 iterations.
+
+Machines that share a host are sometimes really slow. With the final rule, two of seven undisturbed jobs on 64 still dropped one. In the exact job
+iterations then fell from 11 s to 4.4. The cached slab took 89 s, where others took 68 to 72; we can't say what it would have taken otherwise.

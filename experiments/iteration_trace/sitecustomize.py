@@ -2,8 +2,9 @@
 
 Each worker writes $TRACE/RANK.json when it has iterated. `summary.py` reads those.
 
-With $WITHOUT, one of the `CHANGES` is undone in every other run of three iterations. Machines that
+With $WITHOUT, one of the `CHANGES` is undone in every other run of six iterations. Machines that
 share a host change speed within minutes, so only such runs within one job can be compared.
+The first two iterations of each run pay for the change, and must be left out.
 $BANDS likewise lists ways to cut a node's rows, which take turns. $NO_HITS holds for a whole job.
 """
 
@@ -89,7 +90,7 @@ def never_hit(solver):
 def alternate(solver, done):
     from nearhit.recon.solve import solves
 
-    without = os.environ.get("WITHOUT") if done // 3 % 2 else None
+    without = os.environ.get("WITHOUT") if done // 6 % 2 else None
     solves.MOST_LATE = 0 if without == "late answers" else 0.1
     for solve in solver.solves:
         solve._room = (without != "streaming") * solver._workspace.budget.streams
