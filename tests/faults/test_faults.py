@@ -110,7 +110,8 @@ def test_no_promise_is_broken_with_wide_planes(play, path, setting):
     faults = ("flip_arenas",), ("kill", "worker", "member")
     outcome = play(Scenario(faults, wide_planes=True, clients=0, **setting))
     assert not outcome.violations, summary(outcome.violations)
-    assert outcome.figures[f"runs with {path}"]
+    for taken in (path, "rough convolutions", "rounded halos"):
+        assert outcome.figures[f"runs with {taken}"], taken
     assert outcome.figures["solver hits"] > 0
 
 

@@ -255,10 +255,23 @@ def _act_wide(note):
     """Take the paths of wide planes, with one slow node, and note each one taken."""
     took = functools.cache(lambda path: note("path", name=path))
 
-    def set_to(value, module, name):
-        on_import(module)(lambda found: getattr(found, name) and setattr(found, name, value))
+    @on_import("nearhit.lamino.operators.planes")
+    def _(module):
+        module._LEAST_ROUGH = 16
 
-    set_to(16, "nearhit.lamino.operators.planes", "_LEAST_ROUGH")
+        @around(module.Planes, "convolve")
+        def _(convolve, self, kernel, plane, rough):
+            if rough and self._is_large:
+                took("rough convolutions")
+            convolve(self, kernel, plane, rough)
+
+    @on_import("nearhit.recon.solve.halos")
+    def _(module):
+        @around(module.Halos, "begin")
+        def _(begin, self, bits):
+            if bits != module.WHOLE:
+                took("rounded halos")
+            begin(self, bits)
 
     @on_import("nearhit.recon.solve.node_rows")
     def _(module):
