@@ -269,3 +269,17 @@ def test_an_iterations_planes_are_freed_without_the_cycle_collector(way, toleran
     finally:
         gc.enable()
     assert max(most) <= 8 * nodes
+
+
+@between_machines
+def test_streamed_planes_take_the_place_of_the_first_iterations_stack(way, monkeypatch):
+    """The memory plan has room for only one of them."""
+    kept, stream = [], Misses.stream
+
+    def noting(self, order):
+        kept.append(self._workspace.stacks._memory)
+        stream(self, order)
+
+    monkeypatch.setattr(Misses, "stream", noting)
+    on_team(trial_of(USUAL), way)
+    assert kept and not any(kept)

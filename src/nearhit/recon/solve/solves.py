@@ -180,6 +180,7 @@ class CachedSolve(Solve):
         w, plan = self._workspace, self.planner.early
         self._coming = NearMisses(w, plan, self.entries) if plan and plan.missed.size else None
         if self._coming and self._coming.can_stream(self._room):
+            w.stacks.release()  # the memory plan has room for a stack or a stream
             self._coming.stream(order)
         elif self._coming and w.budget.window:
             w.stacks.release()  # this step still reads the last stack, and the next one reads this
