@@ -1,5 +1,6 @@
 """A slab that the user gives is kept, unless the sample's structure or outline passes it."""
 
+import re
 import tracemalloc
 
 import numpy as np
@@ -35,11 +36,19 @@ def test_the_blur_of_a_strong_layer_at_a_face_is_not_outside(seed):
 @pytest.mark.parametrize(
     "seed", [43, 9, 10, 19, 20, 28], ids=["lattice", "noisy", "arc", "rim", "foil", "edge"]
 )
-def test_half_the_slices_stop_with_a_number_that_holds_the_sample(seed):
+def test_half_the_slices_stop_and_all_of_them_go_on(seed):
     scan = layered_scans.make(seed)
-    found = finding(scan, 0.5)
-    assert (found.cause, found.value) == ("slab", pytest.approx(np.ptp(scan.depth), abs=5))
-    assert finding(scan, (found.value + 0.5) / np.ptp(scan.depth)) is None
+    assert finding(scan, 0.5).cause == "slab"
+    assert finding(scan) is None
+
+
+def test_a_sample_off_centre_is_told_so_and_offered_no_number_of_slices():
+    frames = seen(balls(40, 8, 20, 250), TURN)
+    message = verdict(frames, TURN, Given(25, slab=(14, 0))).finding.message()
+    for words in "too few", "off centre", "fbp", "--lamino-start-row", "--lamino-end-row":
+        assert words in message
+    assert not re.search(r"--slices \d", message)
+    assert verdict(frames, TURN, Given(25, slab=(18, 14))).finding is None
 
 
 @pytest.mark.parametrize("arc", [360, 180])
@@ -57,11 +66,8 @@ def test_a_weak_layer_apart_from_the_main_one_is_noticed(arc):
 )
 def test_half_the_slices_stop_where_what_they_omit_is_plain_or_faint(scans, seed):
     scan = scans.make(seed)
-    found = finding(scan, 0.5)
-    assert found.cause == "slab"
+    assert finding(scan, 0.5).cause == "slab"
     assert finding(scan) is None
-    holding = right_geometry(scan)._replace(slab=(int(found.value), 0))
-    assert verdict(scan.attenuation(), scan.degrees, holding).finding is None
 
 
 @pytest.mark.parametrize(

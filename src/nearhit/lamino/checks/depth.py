@@ -13,7 +13,6 @@ import math
 from typing import NamedTuple
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 
 from nearhit.lamino.checks.agreement import unit
 from nearhit.lamino.checks.sampling import around_the_arc, is_arc, usual_step
@@ -42,18 +41,16 @@ class Energy(NamedTuple):
     """The energy of the slab's strongest depth, in the rings that count there."""
     rings: np.ndarray
 
-    def rows_with_structure(self, is_cut_lattice: bool, is_cut_and_faint: bool) -> np.ndarray:
+    def shows_structure(self, is_cut_lattice: bool, is_cut_and_faint: bool) -> bool:
         """The detector's edges blur what they cut by more than is worked out here.
 
         That matters for a lattice, and most where the views barely agree.
         """
         share = _OUTSIDE_A_LATTICE if is_cut_lattice else _OUTSIDE
         share = _OUTSIDE_IF_FAINT if is_cut_and_faint else share
-        nearby = sliding_window_view(np.pad(self.outside, 3), 7).max(axis=1)
         inside = np.maximum(self.inside, self.inside.max() / 2)
         least = np.maximum(share * inside, _SURE * np.sqrt(self.variance))
-        found = (self.outside > least) & (self.rings >= _FEWEST_RINGS)
-        return np.flatnonzero(found & (self.outside > nearby / 3) if found.any() else found)
+        return bool(np.any((self.outside > least) & (self.rings >= _FEWEST_RINGS)))
 
 
 class Focus:

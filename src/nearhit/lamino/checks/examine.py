@@ -207,8 +207,11 @@ class _Examination:
         return None if better is None else Finding("tilt", round(better, 1))
 
     def _thicker(self, where: _Where, views: Attempt) -> Finding | None:
-        """Whether the sample's structure or its outline passes the given slab."""
-        given, sampling = self._given, self._sampling
+        """Whether the sample's structure or its outline passes the given slab.
+
+        No other slab is suggested: one that holds what was seen may still cut a fainter layer.
+        """
+        given = self._given
         if not given.slab:
             return None
         rows = self._slab_rows(given.tilt)
@@ -218,19 +221,15 @@ class _Examination:
         is_faint = self._is_cut and not views.is_plausible
         is_cut_outline = self._is_clipped or (is_faint and self._seen["broad"])
         rings, fitted, *parts = self._ask([*outlines, *([] if is_cut_outline else depths)])
-        reaches = []
         if parts:
             energy = Energy(*np.sum(parts, axis=0).reshape(len(Energy._fields), -1))
-            found = energy.rows_with_structure(self._is_cut and views.is_periodic, is_faint)
-            reaches += abs(found - sampling.shape[0] // 2).tolist()
+            if energy.shows_structure(self._is_cut and views.is_periodic, is_faint):
+                return Finding("slab")
         if fitted and given.nonnegative:
             plate = Plate(*fitted)
-            reaches += [plate.reach] * (plate.passes_the_slab and plate.beats(*rings))
-        if not reaches:
-            return None
-        nz, z_offset = given.slab
-        reach = max(max(reaches) * nz / (rows[1] - rows[0]) + 1, abs(z_offset) + nz / 2)
-        return Finding("slab", 2 * math.ceil(reach))
+            if plate.passes_the_slab and plate.beats(*rings):
+                return Finding("slab")
+        return None
 
     def _slab_rows(self, tilt: float) -> tuple[float, float]:
         """Where the given slab's faces cross the axis, in rows of the copy from the pivot's."""

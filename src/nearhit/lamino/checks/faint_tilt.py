@@ -16,7 +16,7 @@ from nearhit.lamino.checks.shadow import Plate
 _STEP = 1.2  # the ratio of the sines of the tilts that are tried
 _FAR, _NEAR = _STEP ** np.array([-3, -2, -1, 1, 2, 3]), _STEP ** np.linspace(-0.75, 0.75, 7)
 _MOST_SINE = 0.98
-_NO_PLATE = Plate(unexplained=1, blocks=0, left_out=0, reach=0)
+_NO_PLATE = Plate(unexplained=1, blocks=0, left_out=0)
 _LUCK = 3.0  # the strength that the best depth has in mere noise
 _PROMISING, _BETTER = 1.5, 2.3  # times the given tilt's strength
 

@@ -24,7 +24,7 @@ class Finding(msgspec.Struct, frozen=True):
 
     cause: Cause
     value: float = 0.0
-    """The better tilt or roll in degrees, axis in prepared columns, or number of slices.
+    """The better tilt or roll in degrees, or axis in prepared columns.
 
     For a short turn, the degrees that it lacks.
     """
@@ -48,9 +48,13 @@ _MESSAGES: dict[Cause, str] = {
     "A wrong --lamino-angle, or frames out of the order of their angles, can hide the axis too",
     "roll": "the scan fits another lean of the axis much better{figures}; "
     "pass --rotation-axis-roll {value:.2f}, or leave the option out",
-    "slab": "the sample reaches outside the slices to be solved, which would give false features; "
-    "pass its whole thickness (--slices {value:.0f} holds what was seen), or --slices all. "
-    "If the slices are right, check --lamino-angle",
+    "slab": "the sample reaches outside the slices to be solved, which would give false features: "
+    "they are too few, or the sample lies off centre (--slices N takes the middle N). "
+    "Run --reconstruction-type fbp without slices or rows, and find the first and last slices in "
+    "which anything is sharp, however faint; add any plain layer that you know of. Pass the first "
+    "as --lamino-start-row and one past the last as --lamino-end-row (counted from 0, before "
+    "binning), in place of --slices N. "
+    "Or pass --slices all. If the slices are right, check --lamino-angle",
     "radians": "the angles were read as degrees, but fit the scan much better as radians{figures}; "
     "pass --angle-units radians",
     "degrees": "the angles were read as radians, but fit the scan much better as degrees{figures}; "

@@ -31,7 +31,6 @@ _ROUNDS, _ROUND_STEPS, _RING_STEPS, _PULL = 15, 100, 1000, 0.003
 _GAIN = 100.0  # variances of a block's misfit
 _LEFT_OUT = 0.2  # of the plate's mass
 _UNEXPLAINED = 0.03  # of the median view's variance
-_TRACE = 0.03  # of the plate's mass, at each face
 
 
 class Plate(NamedTuple):
@@ -43,8 +42,6 @@ class Plate(NamedTuple):
     """How many values were fitted."""
     left_out: float
     """The share of its mass that lies outside the slab."""
-    reach: float
-    """How far it extends from the pivot's row, in rows."""
 
     @property
     def passes_the_slab(self) -> bool:
@@ -121,7 +118,6 @@ class Shadow:
             self._unexplained(np.outer(depth, radial).ravel() @ flat),
             len(self._view),
             1 - below[-1 - _SPARE] + below[_SPARE],
-            abs(np.interp([_TRACE, 1 - _TRACE], below, faces)).max(),
         )
 
     def _faces(self, low: float, high: float) -> np.ndarray:
