@@ -45,13 +45,18 @@ those of the day. [The manual](../docs/architecture.md) describes today's produc
 | [exchange](exchange.md) | How planes move in shared memory and over sockets | Its halos, by [halos](halos.md); its routes, by [one-path](one-path.md) |
 | [halos](halos.md) | Neighbours swap one rounded row | Its detours, by [one-path](one-path.md) |
 | [between-two-steps](between-two-steps.md) | Even out the misses among the planes' owners | Its verdict on pipelines, by [deciding-early](deciding-early.md) |
-| [slow-machines](slow-machines.md) | Fewer rows for slow machines | Wholly, by [one-path](one-path.md) |
+| [one-path](one-path.md) | Two routes over one table, one codec and one exchange | |
+| [small-state](small-state.md) | A cached solve keeps 7 bytes a voxel | |
+| [deciding-early](deciding-early.md) | Plan misses an iteration early, and let a tenth be late | Its bands, by [bands](bands.md) |
+| [bands](bands.md) | A state in memory is one band | |
+| [slow-machines](slow-machines.md) | Drop a lasting straggler, and don't move its rows | |
 
 ## State larger than memory
 
 | Entry | Decision | Replaced |
 |---|---|---|
 | [offloading](offloading.md) | Page the state in bands of rows, by direct I/O | Its routes, by [one-path](one-path.md) |
+| [offloading-the-small-state](offloading-the-small-state.md) | One pass over the state, which also makes the next misses | |
 | [entries-on-disk](entries-on-disk.md) | A separate table for entries on disk | Wholly, by [one-path](one-path.md) |
 | [entries-on-other-nodes](entries-on-other-nodes.md) | Cache-only nodes hold copies for an offloaded job | Wholly, by [one-path](one-path.md) |
 

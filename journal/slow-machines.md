@@ -27,7 +27,22 @@ the work since the last save, it goes back to that one.
 
 ## What it costs
 
-SLOWCOSTS
+The slab on 16 machines, from a quarter of the way on. One run each, against 145 s undisturbed.
+
+| Event | Seconds | Dropped after iteration |
+|---|---|---|
+| A third of the cores | 172 | 14 |
+| A link at 200 Mbit/s | 257 | 7, and back to the start |
+
+Neither meets its aim, of 1.1 and 1.3 times. A regrouping alone costs a fifth of so short a job. The link slowed just before the iterations in which
+everything misses, and iterations 2 to 7 took 116 s. The later ones should have taken 2 to 4 s by their bytes, and took 7 to 21,
+probably because TCP backs off behind the narrow link.
+
+A rule that dropped a link after one iteration, if that had cost a whole regrouping and it was three times as late as any other, would have saved
+72 s of this trace. In its one trial on real machines it didn't fire, so it was taken out. Judging a link while an exchange is still under way was not built.
+
+Eight jobs that shared 16 machines dropped seven nodes between them, for delays of 0.1 to 0.6 s that were one another's work. The rule doesn't know
+that a machine is shared.
 
 ## What failed
 
@@ -40,8 +55,10 @@ Every one of these passed on imitation machines, and failed on real ones.
 - **A usual iteration was estimated from a single one**, as its time less the delay. One long delay made it look short, and a regrouping
   cheap. A machine on one core was then dropped for a delay of 0.3 s, and the job took 189 s where bearing it would have taken about 167. An
   undisturbed cube dropped two machines, and took 208 s in place of 142.
+- **A link that was slow from the start set the usual pace**, so redoing eleven iterations seemed dearer than a save through that link.
+  In that run the slow node also seems to have stayed in the team afterwards; its log was lost, and two later runs didn't repeat it.
 - **A streak of slow iterations was required.** Late answers move a delay into the next iteration, so streaks broke, and a slow link
   was still in the team after 12 iterations.
 
-Machines that share a host are sometimes really slow. With the final rule, two of seven undisturbed jobs on 64 still dropped one. In the exact job
+Machines that share a host are sometimes really slow. With medians, three of about ten undisturbed jobs on 64 still dropped one. In the exact job
 iterations then fell from 11 s to 4.4. The cached slab took 89 s, where others took 68 to 72; we can't say what it would have taken otherwise.
