@@ -1,9 +1,10 @@
-"""The journal and the experiments are indexed whole."""
+"""The journal and the experiments are indexed whole, and the files that our text names exist."""
 
 import re
 from pathlib import Path
 
 ROOT = Path(__file__).parent.parent
+FOLDERS = "src", "tests", "docs", "journal", "experiments", "benchmarks"
 
 
 def files(folder, *suffixes):
@@ -23,3 +24,23 @@ def test_every_journal_entry_is_in_the_index():
 def test_every_experiment_or_its_folder_is_in_the_index():
     listed = indexed("experiments")
     assert not [path for path in files("experiments", ".py") if not listed & {path, *path.parents}]
+
+
+def test_links_lead_to_files():
+    pages = [*ROOT.glob("*.md"), *(page for folder in FOLDERS for page in files(folder, ".md"))]
+    links = [
+        page.parent / link
+        for page in pages
+        for link in re.findall(r"\]\(([\w./-]+)[#)]", page.read_text())
+    ]
+    assert links and not [link for link in links if not link.exists()]
+
+
+def test_named_journal_entries_exist():
+    named = {
+        name
+        for folder in FOLDERS
+        for path in files(folder, ".md", ".py", ".c", ".h")
+        for name in re.findall(r"journal/[\w-]+\.md", path.read_text())
+    }
+    assert named and not [name for name in named if not (ROOT / name).exists()]
