@@ -15,7 +15,7 @@ reached the offloaded routes. So the cube took 159 s in memory and 854 s with `-
 |---|---|---|
 | Port near misses to the offloaded routes | A small change | 28 routes become about 40, and the small state and early plans must then be written into each |
 | One route, always through a stack of planes | The least code | No answer can be late, and nothing is sent before the sum. `deciding-early.md` has the timings |
-| One route, always streamed | The same | It needs 3.5 copies of the misses in memory. The first iterations miss everything, and an offloaded job has no room for that. On one machine, shared memory needs no copies |
+| One route, always streamed | The same | It needs about 4 copies of the misses in memory. The first iterations miss everything, and an offloaded job has no room for that. On one machine, shared memory needs no copies |
 | **Two routes over one table, one codec and one exchange** | Each is the other's fallback, iteration by iteration | Two to test |
 
 ## What was built

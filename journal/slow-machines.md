@@ -41,8 +41,8 @@ probably because TCP backs off behind the narrow link.
 A rule that dropped a link after one iteration, if that had cost a whole regrouping and it was three times as late as any other, would have saved
 72 s of this trace. In its one trial on real machines it didn't fire, so it was taken out. Judging a link while an exchange is still under way was not built.
 
-Eight jobs that shared 16 machines dropped seven nodes between them, for delays of 0.1 to 0.6 s that were one another's work. The rule doesn't know
-that a machine is shared.
+Eight jobs that shared 16 machines dropped seven nodes between them, for delays of 0.1 to 0.6 s that were one another's work. So nobody is now
+dropped while another job runs. The mixed jobs were not timed again.
 
 ## What failed
 

@@ -69,5 +69,5 @@ A job may therefore have to widen under `--memory`, so the least memory is still
 
 ## What it gains
 
-By `nearhit plan`, the cube runs at full speed in 3.9 GiB a node, from 6.4. A save is half the size. The gain in time
+By `nearhit plan`, the cube runs at full speed in 4.0 GiB a node, from 6.4. A save is half the size. The gain in time
 can't be had apart from the rewrite around it; `one-path.md` has the sum.

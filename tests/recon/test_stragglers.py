@@ -1,9 +1,13 @@
 """When a slow node is left behind."""
 
+from unittest.mock import MagicMock
+
 import numpy as np
 import pytest
 
+from nearhit.recon.worker.pace import Pace
 from nearhit.recon.worker.stragglers import Stragglers
+from nearhit.recon.worker.team import Team
 
 NODES, USUAL, ITERATIONS = 16, 0.7, 80
 
@@ -73,3 +77,15 @@ def test_a_link_that_is_slow_from_the_start_is_not_taken_for_the_usual_pace():
     lateness[[5, 9]] = 9, 5  # the second waits for the first
     *_, found = (judge.judge(10, lateness, stepping, ITERATIONS - n) for n in range(6))
     assert (found.rank, found.has_slow_link, found.usual) == (5, True, 1)
+
+
+@pytest.mark.parametrize("shared", [False, True])
+def test_nobody_is_dropped_while_another_job_runs(shared):
+    workspace, saving = MagicMock(), MagicMock()
+    workspace.mesh.rank, workspace.mesh.names = 0, [f"node{n}" for n in range(NODES)]
+    pace = Pace(workspace, Team([], [], []), saving, lambda: shared)
+    figures = np.full((3, NODES), 0.4)
+    figures[0, 7] = 3
+    for iteration in range(20):
+        pace.judge(figures.ravel(), 3.5, ITERATIONS - iteration)
+    assert {call.args[0] for call in saving.regroup.mock_calls} == (set() if shared else {"node7"})

@@ -18,8 +18,8 @@ from nearhit.recon.partition import length, split, tile_count
 
 BATCH_BYTES = 4 << 20
 """How much of the scan one thread reads at a time, unless a frame is larger."""
-STREAMED_COPIES = 3.5
-"""Of streamed planes: those on their way, at their owner and answered, and the last answers."""
+STREAMED_COPIES = 4.2
+"""Of streamed planes: on their way, arriving, at their owner and answered, and the last answers."""
 WINDOWS_AHEAD = 2
 
 _PROCESSES = 150 << 20
@@ -49,6 +49,8 @@ _USUAL_MISSES, _USUAL_BITS = 0.5, 3
 _PHASE_SHARE = 0.4
 """Of an offloaded job's room, for bands and planes in turn. The rest holds state."""
 _THREAD_SHARE, _STREAM_SHARE = 0.3, 0.25
+_SLACK = 1.025
+"""For what the allocator keeps, and for small arrays that grow with the large ones."""
 _PADDING = 1.1
 """Thin bands on disk are rounded up to whole pages."""
 _LARGEST_WINDOW = 256 << 20
@@ -281,7 +283,7 @@ class MemoryNeeds:
 
     def _iterating(self, cores: int) -> int:
         """With the data term. Even if that is on disk, a step that reads it holds it."""
-        arrays = self._changing + self.kernels + self.fill + self.volume
+        arrays = int(_SLACK * (self._changing + self.kernels + self.fill + self.volume))
         return self.fixed + arrays + self._stack + cores * (self.row_thread + self.plane_thread)
 
     def _in_memory(self, cores: int) -> int:

@@ -26,7 +26,7 @@ from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.job.spec import JobSpec
-from nearhit.recon.queue.admission import agree_on_budget
+from nearhit.recon.queue.admission import Queue, agree_on_budget
 from nearhit.recon.solve.idleness import Idleness
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
@@ -202,7 +202,7 @@ class Epoch:
         self._progress.state = "solving"
         at_start, solver = msgspec.msgpack.encode(tally), self._solver
         idleness = Idleness(workspace.node.cores)
-        pace = Pace(workspace, self._team, self._saving)
+        pace = Pace(workspace, self._team, self._saving, self._is_shared)
         while iteration < (last := self._spec.problem.iterations + tally.discarded):
             iteration, began = iteration + 1, time.perf_counter()
             self._progress.iterations = self._saving.iterations = last
@@ -230,6 +230,12 @@ class Epoch:
         self._tally = solver.added_to(tally)
         unused, whole = self._mesh.allreduce(np.array(idleness.seconds())).tolist()
         self._tally.idle = unused / whole
+        return True
+
+    def _is_shared(self) -> bool:
+        """Whether another job may be running."""
+        with suppress(RegistryUnavailable):
+            return bool(Queue(self._cluster).holdings(but=self._job))
         return True
 
     def _save(self, iteration: int, order: Order, figures: bytes) -> None:

@@ -1,5 +1,7 @@
 """Measuring who holds each iteration up, and having the team go on without a lasting straggler."""
 
+from collections.abc import Callable
+
 import numpy as np
 
 from nearhit.recon.comm.socket_exchange import SocketExchange
@@ -13,12 +15,18 @@ _STEP = ("descend", "tv", "forward")
 
 
 class Pace:
-    """Only between machines, since nodes that share one are slow together."""
+    """Only between machines, since nodes that share one are slow together.
 
-    def __init__(self, workspace: Workspace, team: Team, saving: Saving) -> None:
+    Nobody is dropped while the cluster `is_shared`, as another job's work would pass for slowness.
+    """
+
+    def __init__(
+        self, workspace: Workspace, team: Team, saving: Saving, is_shared: Callable[[], bool]
+    ) -> None:
+        self._is_shared, self._left_out = is_shared, len(team.left_out)
         self._workspace, self._saving = workspace, saving
         self._is_apart = len({member.host for member in team.members}) > 1
-        self._stragglers = Stragglers(len(team.left_out))
+        self._stragglers = Stragglers(self._left_out)
         self._stepping, self._sent = self._seconds_stepping(), workspace.mesh.bytes_sent
 
     def measure(self) -> np.ndarray:
@@ -39,7 +47,10 @@ class Pace:
         if mesh.rank or not len(total):
             return
         lateness, stepping, sent = total.reshape(3, -1)
-        if found := self._stragglers.judge(seconds, lateness, stepping, left):
+        found = self._stragglers.judge(seconds, lateness, stepping, left)
+        if found and self._is_shared():
+            self._stragglers = Stragglers(self._left_out)
+        elif found:
             name, cause = mesh.names[found.rank], "link" if found.has_slow_link else "work"
             delay = f"{found.delay:.1f} s"
             reason = f"node {name} was left behind: its {cause} delayed each iteration by {delay}"
