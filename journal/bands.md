@@ -42,7 +42,7 @@ Two things followed.
 - The exact solve's planes are no longer streamed. With one band they took 5 s an iteration either way, and streaming
   took fresh memory in every iteration, 15% of all core time.
 - A stack of planes that is too large for memory can't be cut small any more. So the plan counts codes as wide as the entries, and none
-  are sent wider. The cube's memory for full speed went from 3.8 to 3.9 GiB.
+  are sent wider. The cube's memory for full speed went from 3.8 to 3.9 GiB, and is 4.0 with the plan's slack.
 
 ## Wrong guesses
 

@@ -17,11 +17,17 @@ two sets (`experiments/iteration_trace`, with `WITHOUT`). The machines have 4 co
 | Change | An iteration with it, s | Without | Gain by itself | Kept |
 |---|---|---|---|---|
 | Early plans and streaming, in four bands; 1280³ on 16 | 0.818 | 0.948 | 1.16 | |
-STREAMROW
+| Early plans, streaming and late answers, in one band; the slab on 16 | 0.776 | 0.828 | 1.07 | yes |
 | Up to a tenth of the answers late; the slab on 64 | 0.376 | 0.402 | 1.07 | yes |
 | The gradient step a band ahead, on its own thread; 1280³ on 16 | 0.920 | 0.971 | 1.06 | when offloaded |
-QUOTAROW
+| Owners' misses dealt by their measured speed; the slab on 16 | 0.809 | 0.838 | 1.04 | no: one run, within its noise |
 | Solver threads at a lower priority than the links' | | | none | no |
+
+The means gain less than the medians: 1.05 for the second row. With one band, then, streaming earns little more than late answers do by themselves,
+and it stays only because they need it.
+
+Runs of three iterations twice showed streaming to *lose*, by 4 and 13%. The second iteration of a streamed run exchanges its own misses and
+makes the next ones too, and that was half of the samples. The second row has runs of six, less their first two. The first row has that bias.
 
 ## The design
 

@@ -92,3 +92,18 @@ But its own tiles must cross its link, and 0.9 GB at 25 MB/s take 36 s. `python 
 | Going back to the last save, which was of iteration 0 | 1.63 |
 
 So the leader goes back if it knows the link's rate and that is cheaper, and otherwise stops at a save.
+
+## On real machines
+
+The slab on 16 machines, one run each, with the command's start left out. The aim was 1.3.
+
+| Killed at | 25% | 50% | 80% | 97% | Silent at 50% |
+|---|---|---|---|---|---|
+| Time over 117 s undisturbed | 1.25 | 1.37 | 1.38 | 1.27 | 1.35 |
+| Went back to iteration | 0, and read the scan again | 0 | 36 | 63 | 0 |
+
+A restart costs about 20 s before any work is redone: loading, the iterations in which everything misses, and a machine fewer. That leaves 15 s for
+redoing, and a save itself takes 10. Saves so close together would cost every job a fifth.
+
+A power cut of all 16 during a save found a fault. The unfinished save stayed on the disks until the next commit, which on
+disks of 8 GiB never came, and the job then had no room for its volume. A recovery now deletes it, and the repeated cut passed.
