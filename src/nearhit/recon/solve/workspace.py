@@ -88,7 +88,7 @@ class Workspace:
             self.make_kernels()
             if self.spec.problem.tolerance is not None:
                 self.stacks.release()
-            if self.budget.arrays is not None:
+            if self.node.memory or self.budget.arrays is not None:
                 self.pool.renew()
             self.use_threads(self.budget.threads.planes)
             self._is_iterating = True
