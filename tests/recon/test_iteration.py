@@ -66,7 +66,7 @@ def test_a_cached_sweep_keeps_each_weight_on_its_course(way, weights):
     trial = trial_of(USUAL)
     volumes, tally, narrow = on_team(trial, way, tv_weights=weights)
     assert narrow == all(weights)
-    assert "".join(tally.hits).count("1") > 0.1 * len("".join(tally.hits))
+    assert "".join(tally.hits).count("1") > 0.13 * len("".join(tally.hits))
     assert tally.lookups + tally.bypassed == 2 * len("".join(tally.hits))
     for volume, weight in zip(volumes, weights, strict=True):
         assert distance(volume, exact(trial, weight)) < 0.005

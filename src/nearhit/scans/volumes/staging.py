@@ -98,12 +98,22 @@ def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
             probe.write(b"probe")
         levels = pyramid.shapes(spec.shape) if spec.format == "zarr" else [spec.shape]
         needed = 4 * sum(map(math.prod, levels)) + _SPARE_BYTES
-        held = sum(file.stat().st_blocks * 512 for file in _stage(spec).rglob("*"))
+        held = _bytes_in(_stage(spec))
         free = shutil.disk_usage(target.parent).free
     if needed - held > free:
         raise NearhitError(
             f"{target} needs {needed / 1e9:.3g} GB, but its disk has {free / 1e9:.3g} GB free"
         )
+
+
+def _bytes_in(stage: Path) -> int:
+    """A running job's workers may rename and delete there meanwhile."""
+    total = 0
+    for folder, _, names in os.walk(stage):
+        for name in names:
+            with suppress(FileNotFoundError):
+                total += Path(folder, name).stat().st_blocks * 512
+    return total
 
 
 def _check_replaceable(spec: VolumeSpec) -> None:
