@@ -5,8 +5,8 @@ import numpy as np
 import pytest
 from scipy.ndimage import gaussian_filter
 
-from benchmarks import layered_scans, varied_scans
-from benchmarks.geometry_checks import verdict
+from benchmarks import layered_scans, plain_scans, varied_scans
+from benchmarks.geometry_checks import right_geometry, verdict
 from nearhit.lamino.checks.examine import Given
 from nearhit.lamino.checks.sampling import Sampling
 from nearhit.lamino.simulation import projector
@@ -40,6 +40,30 @@ def test_good_scans_go_on_with_their_own_axis(seed):
     found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt))
     assert (found.finding, found.roll) == (None, 0)
     assert found.axis == pytest.approx(scan.axis, abs=0.25)
+
+
+@pytest.mark.parametrize(
+    "seed", [20049, 20201, 20287, 22004], ids=["steeper", "rolled", "untilted", "sideways"]
+)
+def test_a_round_outline_does_not_overrule_the_true_geometry(seed):
+    scan = plain_scans.make(seed)
+    assert verdict(scan.attenuation(), scan.degrees, right_geometry(scan)).finding is None
+
+
+@pytest.mark.parametrize(("scans", "seed"), [(plain_scans, 20002), (varied_scans, 83294)])
+def test_an_outline_still_shows_a_wrong_tilt(scans, seed):
+    scan = scans.make(seed)
+    given = right_geometry(scan)._replace(tilt=scan.tilt * 2 / 3 or 20)
+    found = verdict(scan.attenuation(), scan.degrees, given).finding
+    assert (found.cause, found.value) == ("tilt", pytest.approx(scan.tilt, abs=0.5))
+
+
+@pytest.mark.parametrize(("tilt", "axis"), [(25, None), (-25, 36), (0, None)])
+def test_frames_on_their_side_stop_and_show_no_axis(tilt, axis):
+    frames = seen(balls(30, -8, 8, 150), tilt=tilt).swapaxes(1, 2)
+    found = verdict(frames, TURN, Given(tilt, axis))
+    assert found.axis == axis
+    assert "horizontal rotation axis" in found.finding.message()
 
 
 @pytest.mark.parametrize("tilt, arc, axis", [(20, 360, 61.7), (0, 360, 61.7), (0, 180, 263.4)])

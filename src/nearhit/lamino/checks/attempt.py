@@ -11,6 +11,7 @@ _MEASURED = 0.2  # noise
 _FAIR, _HIGH = 0.15, 0.25  # agreement. A lattice is never clear, and its false peaks are fair
 _UNBEATABLE, _UNBEATABLE_UNTILTED = 0.6, 0.75  # agreement
 _BROAD, _VAGUE = 0.75, 5.5  # the steepness and the clarity that broad shapes stay under
+_COARSE, _SMOOTH = 1.2, 10.0  # those that a round outline stays under
 _BIAS = 1.5  # over the copy's width: the agreement that its edges may add
 _TO_STOP = 3.0  # times that
 _JAGGED = 0.01  # of the misfit: what comparing other frequencies may change
@@ -62,6 +63,11 @@ class Attempt(NamedTuple):
     @property
     def is_textured(self) -> bool:
         return self.clarity > _TEXTURED
+
+    @property
+    def is_smooth(self) -> bool:
+        """Whether what agrees is coarse, and no texture."""
+        return self.fit.steepness < _COARSE and self.clarity < _SMOOTH
 
     @property
     def is_periodic(self) -> bool:

@@ -11,9 +11,10 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from nearhit.lamino.checks.agreement import Fit
 from nearhit.lamino.checks.attempt import Attempt, is_central
 from nearhit.lamino.checks.depth import Energy
-from nearhit.lamino.checks.examiner import Compare, Depths, Look, Outline, Sign
+from nearhit.lamino.checks.examiner import Compare, Depths, Look, Outline, Sideways, Sign
 from nearhit.lamino.checks.faint_tilt import rounder_tilt, sharper_tilt
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.order import spans_radians
@@ -30,7 +31,7 @@ _ENOUGH = 0.5  # agreement of the views, which then need no help from their mean
 _SEAM = (
     0.04  # of the way that the detector's width turns in a step: the error of a half turn's ends
 )
-_CAUTION = 3.0
+_CAUTION, _SIDEWAYS = 3.0, 1.5
 _DEPTH_PARTS = 8
 
 _Where = tuple[float, float, float]
@@ -79,6 +80,8 @@ class _Examination:
         assumed = sampling.binned(sampling.width / 2 if given.axis is None else given.axis)
         stated = Compare(given.tilt, given.roll or 0.0, assumed)
         views, rival = self._best(stated)
+        if (rival or not views.is_plausible) and self._lies_on_its_side(stated):
+            return Verdict(given.axis, given.roll or 0.0, Finding("sideways"))
         if not views.is_plausible or self._compares_ends(views):
             self._look("degrees", "order")
         witness = views
@@ -111,6 +114,9 @@ class _Examination:
         [own], (best, rival) = self._search.tried([stated]), self._search.best(stated)
         self._is_cut = bool(self._seen[cut])
         is_plain = best.is_broad or (self._seen["edges"] and not best.is_textured)
+        if self._is_cut and rival and abs(best.task.tilt) < min(_SLIGHT, abs(stated.tilt) / 2):
+            self._look("end", "broad")  # the flanks of a round outline pass for rods
+            is_plain = is_plain or (self._seen["end"] and self._seen["broad"] and best.is_smooth)
         self._is_clipped = self._is_cut and bool(is_plain or self._seen["rods"])
         if best.task.rival is not None and not self._is_clipped:
             return best, rival
@@ -118,6 +124,16 @@ class _Examination:
             return best, rival
         overwhelms = own.is_measured and best.outdoes(own, _CAUTION)
         return (best, rival) if overwhelms and abs(best.task.tilt) > _SLIGHT else (own, None)
+
+    def _lies_on_its_side(self, stated: Compare) -> bool:
+        """Whether the views agree far better about a horizontal axis."""
+        if self._is_clipped:
+            return False
+        best, _ = self._search.best(stated)
+        tilts = dict.fromkeys([stated.tilt, -stated.tilt])
+        results = filter(None, self._ask([Sideways(tilt) for tilt in tilts]))
+        turned = (Attempt(stated, Fit(*fit), about_assumed) for *fit, about_assumed in results)
+        return any(each.is_distinct and each.outdoes(best, _SIDEWAYS) for each in turned)
 
     def _look(self, *signs: Sign) -> None:
         self._seen |= zip(signs, self._ask([Look(sign) for sign in signs]), strict=True)

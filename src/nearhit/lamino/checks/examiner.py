@@ -28,13 +28,14 @@ from nearhit.lamino.checks.levels import (
     shows_only_edges,
     shows_only_rods,
 )
-from nearhit.lamino.checks.sampling import Sampling, is_arc
+from nearhit.lamino.checks.sampling import Sampling, choose_views, is_arc
 from nearhit.lamino.checks.shadow import Shadow
 from nearhit.lamino.checks.spectra import Spectra
 from nearhit.lamino.solver.survey import SURVEY_FRAMES, survey
 from nearhit.parallel import parallel_map
 
 PAIRS = 24_000
+_SIDEWAYS_VIEWS = 24
 
 Sign = Literal[
     "overlap",
@@ -93,13 +94,19 @@ class Sharpness(msgspec.Struct, frozen=True, tag=True):
     axis: float
 
 
+class Sideways(msgspec.Struct, frozen=True, tag=True):
+    """Like `Compare`, for a few views with their rows and columns swapped, if they are enough."""
+
+    tilt: float
+
+
 class Look(msgspec.Struct, frozen=True, tag=True):
     """Gives an `outline.Estimate` or a 1, if the views show what is looked for."""
 
     at: Sign
 
 
-Task = Compare | Depths | Outline | Sharpness | Look
+Task = Compare | Depths | Outline | Sharpness | Sideways | Look
 
 
 class Examiner:
@@ -146,6 +153,8 @@ class Examiner:
     def _do(self, task: Task) -> list[float]:
         if isinstance(task, Look):
             return self._look(task.at)
+        if isinstance(task, Sideways):
+            return self._sideways(task.tilt)
         if isinstance(task, Compare):
             curve = self.curve(task.tilt, task.roll, task.pairs, task.rival, task.mean_view)
             return [*curve.fit, curve.at(task.axis)]
@@ -161,6 +170,14 @@ class Examiner:
         still = None if self._cut_at or is_arc(self._sampling.angles) else self._still
         focus = Focus(self._moving, still, self._sampling.angles, *where)
         return list(np.ravel(focus.energy(*task.rows, task.part, task.parts)).tolist())
+
+    def _sideways(self, tilt: float) -> list[float]:
+        some = choose_views(self._sampling.angles, _SIDEWAYS_VIEWS)
+        views = self._views[some].swapaxes(1, 2)
+        sampling = Sampling(self._sampling.angles[some], *views.shape[1:])
+        if not sampling.is_enough or sampling.factor > 1:
+            return []
+        return Examiner(sampling, views)._do(Compare(tilt, 0.0, sampling.width / 2))
 
     def _look(self, sign: Sign) -> list[float]:
         views, sampling = self._views, self._sampling

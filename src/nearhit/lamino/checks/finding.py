@@ -10,6 +10,7 @@ Cause = Literal[
     "axis",
     "no axis",
     "roll",
+    "sideways",
     "slab",
     "radians",
     "degrees",
@@ -48,6 +49,9 @@ _MESSAGES: dict[Cause, str] = {
     "A wrong --lamino-angle, or frames out of the order of their angles, can hide the axis too",
     "roll": "the scan fits another lean of the axis much better{figures}; "
     "pass --rotation-axis-roll {value:.2f}, or leave the option out",
+    "sideways": "the scan fits a horizontal rotation axis much better than a vertical one, as if "
+    "the camera lay on its side; save the frames, flats and darks with their rows and columns "
+    "swapped, or turned by 90 degrees",
     "slab": "the sample reaches outside the slices to be solved, which would give false features: "
     "they are too few, or the sample lies off centre (--slices N takes the middle N). "
     "Run --reconstruction-type fbp without slices or rows, and find the first and last slices in "

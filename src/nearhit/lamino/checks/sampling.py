@@ -26,7 +26,7 @@ class Sampling:
         self.shape = height // self.factor, width // self.factor
         self.size = math.prod(self.shape)
         self.scan_angles = angles = np.asarray(angles, np.float64)
-        self.views = _choose(angles, min(_MOST_VIEWS * effort, _VALUES * effort // self.size))
+        self.views = choose_views(angles, min(_MOST_VIEWS * effort, _VALUES * effort // self.size))
         self.angles = angles[self.views]
         self.is_enough = len(self.views) >= _FEWEST_VIEWS and self.shape[1] >= _FEWEST_COLUMNS
         self.is_tall = self.shape[0] >= _FEWEST_ROWS
@@ -99,7 +99,7 @@ def is_arc(angles: np.ndarray) -> bool:
     return 2 * np.pi - around_the_arc(angles)[1][-1] > 4 * usual_step(angles)
 
 
-def _choose(angles: np.ndarray, count: int) -> np.ndarray:
+def choose_views(angles: np.ndarray, count: int) -> np.ndarray:
     """Views spread over the arc, in opposite pairs where there are any, and those at its ends."""
     if len(angles) <= count:
         return np.arange(len(angles))

@@ -20,6 +20,8 @@ _LEAST_TILT, _MOST_TILT, _MOST_ROLL = 4.0, 80.0, 12.0  # degrees, of those that 
 _STRIDE = 2.5  # steps between the candidates that are tried far off
 _ROUGH_PAIRS, _FINALISTS = 3000, 3
 _MOST_STEPS = 16
+_FAR_STEEPER, _FAR_ROLLED = 25.0, 10.0  # degrees, over which real structure stops agreeing
+_GOOD = 0.7  # agreement
 
 
 class Search:
@@ -47,12 +49,14 @@ class Search:
         width = self._sampling.shape[1]
         start, other = (own, own) if own.is_unbeatable else self._far_off(own)
         near = self._climb(start)
+        near = own if self._is_lure(near, own) else near
         if other.strength > start.strength:
             far = self._climb(other)
             if far.task.tilt * stated.tilt < 0 and not self._shows_its_sign(far):
                 far = self._mirrored(far)  # a perfect lattice is its own mirror image
             if far.task.rival is None and far.task.tilt * stated.tilt > 0:
-                near = far if far.improves_on(near, width) else near
+                is_better = far.improves_on(near, width) and not self._is_lure(far, own)
+                near = far if is_better else near
             elif self._replaces(far, _highest([own, near])):
                 return far, self._finding(far, own)
         [rolled] = self.tried([replace(near.task, tilt=stated.tilt)])
@@ -63,6 +67,18 @@ class Search:
         if moved > self._sampling.close and is_better:
             return near, self._finding(near, own)
         return rolled, None
+
+    def _is_lure(self, other: Attempt, own: Attempt) -> bool:
+        """Whether a distant geometry gains no more than a bare outline gives it.
+
+        Over an arc, the mean view is no shadow of anything, so the views less their mean agree
+        only in part under the true geometry. A round outline then prefers a steep tilt or a roll.
+        """
+        agreement = other.fit.agreement
+        is_steep = abs(other.task.tilt) - abs(own.task.tilt) > _FAR_STEEPER and agreement < _GOOD
+        is_rolled = abs(other.task.roll - own.task.roll) > _FAR_ROLLED
+        is_modest = own.is_plausible and agreement < 2 * own.fit.agreement
+        return is_arc(self._sampling.angles) and (is_steep or is_rolled) and is_modest
 
     def _replaces(self, far: Attempt, near: Attempt) -> bool:
         """Whether other angles, the other sign, no tilt or some tilt is right after all."""
