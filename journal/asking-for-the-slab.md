@@ -39,6 +39,11 @@ out what a layer inside would leave at each depth, by the same sums, and doesn't
 Lattices refused their true slab twice over. Plain means turned a fine one into a moiré in the binned copy,
 so that is now filtered. And the window spread its peaks to false depths, so the rings beside a peak don't count.
 
+The error used to suggest the least `--slices N` that held what was seen. A chip 32 slices thick, 18 below the centre, was
+told 60. That gave 74% of its density and cut its weakest layer, with exit status 0. A margin would be one more guess, so
+the number is gone. The error names both causes, too few slices or a sample off centre, and says how to read the rows
+from a backprojection. For that chip it is sharp in slices 61 to 88, of a true 58 to 89: plain faces don't show.
+
 ### The rim
 
 With that test alone, half the slices gave a wrong volume on 16 of 53 scans (77000 to 77059). a86eac3 misses 4 of
@@ -107,8 +112,6 @@ Half the slices still give a wrong volume without a stop on 8 of those 53 scans,
 - Scans 77010, 77018, 77020 and 77032 lose 3 to 5 slices at a face, where a layer at that face leaves its blur too.
   Our tests can't tell the two apart, but we have not shown that none can. The fresh misses lose 2 to 6.
 
-The checks also stop 26 of 400 sound scans of plain shapes (`benchmarks/plain_scans.py`, 20000 to 20399): 15 for their
-tilt, 8 for their slab and 3 for their roll. The views' agreement and the focus take a bare outline for structure.
-All 26 stopped before the rim was tested too, and they are not mended.
+The checks also stop about one in twenty sound scans of [plain shapes](checking-the-tilt.md#bare-outlines).
 
 With the true slab the floor stays, and strong fringes can still empty a plain layer: in scan 74006 the foil's middle is zero.

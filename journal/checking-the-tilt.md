@@ -69,3 +69,34 @@ lattice, got an axis 10 columns off. We then examined 332 such scans from seeds 
 
 The false peak was at 4.1 times the scatter, as were several true ones, so no lower limit parts them. One noisy
 scan, whose centre of mass is itself 1.1 columns off, is not mended.
+
+## Bare outlines
+
+The views' agreement and the focus take a bare outline for structure, and stopped 26 of 400 sound plain shapes
+(`benchmarks/plain_scans.py`, 20000 to 20399). A change had to keep the stops of wrong geometries.
+
+| Change | Sound scans freed | Stops lost |
+|---|---|---|
+| Over an arc, a tilt or roll 10° away must double the agreement | 10 | Several plain shapes at two thirds of their tilt, which had been told the right one. Not kept |
+| **The same, for a tilt only if it is 25° steeper and agrees under 0.7** | 9 | Only on shapes whose true geometry had stopped too |
+| **A cut, coarse outline with an end in view needs overwhelming evidence for no tilt** | 4 | The same. A looser limit lost a faint pillar (83294) |
+| A bare rim needs 10% of the slab's energy outside, not 4% | 5 | 2 of 92 with half the slices. Not kept |
+| The same, only where a plate fits in the slab | 5 | None of those, but 2 of 93 fresh ones, for one freed. Not kept |
+
+| Seeds | Stopped before | Now |
+|---|---|---|
+| 20000 to 20399, which chose the limits | 26 | 13: 8 for their slab, 4 for their tilt, 1 for its roll |
+| 21000 to 21399, looked at once (one has no shadow, and can't be made) | 24 | 18 |
+| 22000 to 22399, which chose none of those limits | 27 | 22 |
+
+So most of the gain doesn't carry over. No verdict changed for the mistakes of scans 77000 to 77059 and 82000 to 82059,
+or for sound scans 76000 to 76199. Our untested guess at the cause over an arc is the mean view that is subtracted.
+
+## Frames on their side
+
+With a horizontal axis no geometry fitted, but the centre of mass still counted as a found axis, and the volume was
+garbage with exit status 0. Sound faint scans need that centre, and their views agree no better. So where the views barely
+agree, or prefer another geometry, 24 of them are compared with rows and columns swapped. If that fits far better, the run stops.
+
+Of those 120 scans, transposed, 41 stopped before, all for another cause. Now 108 stop, and 95 are told this one. The
+other 12 go on; most are too faint for 24 views. Cut plain outlines are not tried, since a tube (22004) passed for one on its side.

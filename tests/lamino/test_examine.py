@@ -147,7 +147,7 @@ def test_a_roll_is_found_and_a_wrong_one_stops(roll):
         (1, -TURN, Given(25, 50.3), "--lamino-angle -25"),
         (1, TURN, Given(65, 50.3), "--lamino-angle 25"),
         (1, TURN, Given(25, 48), "--rotation-axis 50.2"),
-        (1, TURN, Given(25, slab=(12, 0)), "(--slices 2"),
+        (1, TURN, Given(25, slab=(12, 0)), "lies off centre"),
         (1, np.radians(TURN), Given(25), "--angle-units radians"),
         (1, np.degrees(TURN), Given(25), "--angle-units degrees"),
         (-1, TURN, Given(25), "--allow-negative"),

@@ -35,7 +35,7 @@ from nearhit.lamino.solver.survey import SURVEY_FRAMES, survey
 from nearhit.parallel import parallel_map
 
 PAIRS = 24_000
-_SIDEWAYS_VIEWS = 24
+_SIDEWAYS_VIEWS, _SIDEWAYS_PAIRS = 24, 6000  # more would pass the memory of an examination
 
 Sign = Literal[
     "overlap",
@@ -177,7 +177,8 @@ class Examiner:
         sampling = Sampling(self._sampling.angles[some], *views.shape[1:])
         if not sampling.is_enough or sampling.factor > 1:
             return []
-        return Examiner(sampling, views)._do(Compare(tilt, 0.0, sampling.width / 2))
+        turned = Examiner(sampling, views, pairs=_SIDEWAYS_PAIRS)
+        return turned._do(Compare(tilt, 0.0, sampling.width / 2))
 
     def _look(self, sign: Sign) -> list[float]:
         views, sampling = self._views, self._sampling
