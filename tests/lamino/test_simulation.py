@@ -60,9 +60,11 @@ def test_the_command_writes_frames_that_can_be_recomputed_alone(tmp_path):
 def test_the_command_refuses_to_overwrite_or_to_write_nowhere(tmp_path):
     scan = tmp_path / "scan.h5"
     scan.write_text("measured")
-    assert "--overwrite" in simulate(scan).stderr
+    assert "never replaced" in simulate(scan, "--overwrite").stderr
     assert "cannot write" in simulate(tmp_path / "absent" / "scan.h5", "--size", 16).stderr
     assert [path.read_text() for path in tmp_path.iterdir()] == ["measured"]
+    assert simulate(tmp_path / "earlier.h5", "--size", 16).returncode == 0
+    assert "--overwrite" in simulate(tmp_path / "earlier.h5", "--size", 16).stderr
 
 
 @pytest.mark.parametrize(
