@@ -51,7 +51,7 @@ Seconds, in turn with a86eac3 on the same machines. The real machines' figures a
 | The slab on 64 machines | 189, 185 | 72, 89, 68 |
 | Its iterations alone | 71, 73 | 38, 47, 39 |
 | Its writing (`the-commands-link.md`) | 78, 74 | 12, 10, 6 |
-| The cube on 64 | 183 | 142 |
+| The cube on 64 | 183 | 142, and 146 on other machines |
 | The slab on 16, `--memory 2G` | 660 | 250 |
 | 1024²×256 on one machine | 35.2, 31.2, 30.6 | 25.3, 24.5, 25.2 |
 | 256²×64 on 8 nodes | 2.97, 2.76, 3.02 | 2.58, 2.47, 2.54 |
