@@ -191,14 +191,12 @@ INLINE vec step_dual(const State *s, Line line, const Front *f, vec *px_before, 
     return divergence;
 }
 
-/* A narrow line's arithmetic sets the pace, and two loops keep its chains of dependent steps short.
- * A wide line waits for memory, and one loop asks for that evenly. */
+/* Two loops keep the chains of dependent steps short. The dual's step must have only one copy: a
+ * compiler may round two differently, and the result would then depend on the tiles. */
 INLINE void update_line(const State s, Line line, const Front f, double sums[2], const int narrow) {
     const idx n = s.lines.n;
     vec px_before = {0}, change = {0}, size = {0};
-    if (narrow || !f.stores_x) {
-        EACH_VECTOR(n, store(f.fresh + i, step_dual(&s, line, &f, &px_before, i, count, narrow));)
-    }
+    { EACH_VECTOR(n, store(f.fresh + i, step_dual(&s, line, &f, &px_before, i, count, narrow));) }
     if (!f.stores_x) return;
     float units[2] = {narrow ? line.units[0] : 0, narrow ? line.units[1] : 0};
     const Line old = {line.ahead, line.x, line.dual, units};
@@ -207,7 +205,7 @@ INLINE void update_line(const State s, Line line, const Front f, double sums[2],
         prefetch((float *)f.upcoming.ahead + (narrow ? i / 4 : i), 1);
         prefetch((float *)f.upcoming.x + (narrow ? i / 2 : i), 1);
         if (narrow) prefetch((float *)f.upcoming_slope.counts + i / 2 + i / 64, 1);
-        vec divergence = narrow ? load(f.fresh + i) : step_dual(&s, line, &f, &px_before, i, count, 0);
+        vec divergence = load(f.fresh + i);
         vec value = at_least(load_v(&s, old, f.slope, i, count, narrow) + s.weight * divergence, s.floor);
         for (idx lane = count; lane < LANES; lane++) value[lane] = 0;
         vec step = value - load_x(old, i, count, narrow);
