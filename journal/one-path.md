@@ -56,7 +56,8 @@ Seconds, in turn with a86eac3 on the same machines. The real machines' figures a
 | 1024²×256 on one machine | 35.2, 31.2, 30.6 | 25.3, 24.5, 25.2 |
 | 256²×64 on 8 nodes | 2.97, 2.76, 3.02 | 2.58, 2.47, 2.54 |
 
-So over half of the slab's gain is the writing. On one machine the gradient step, TV and the cache's work fell from 13.7 s to 7.2,
+The slab's first run had one band by a patch, before that was committed, so the manual leaves it out.
+Over half of the slab's gain is the writing. On one machine the gradient step, TV and the cache's work fell from 13.7 s to 7.2,
 but the forward transform rose from 2.2 s to 3.2 and the planes from 7.7 to 8.2, since both now code differences.
 
 ## What failed, and wrong guesses
