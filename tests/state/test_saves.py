@@ -17,6 +17,7 @@ from nearhit.state.errors import SaveDelayed
 from nearhit.state.offload.pager import Pager
 from nearhit.state.saves import loading
 from nearhit.state.saves import saver as saver_module
+from nearhit.state.saves.hand_off import hand_off
 from nearhit.state.saves.saver import Saver, available, discard
 from nearhit.state.saves.staging import Snapshots
 from tests.state.rig import JOB, rows_at
@@ -138,7 +139,7 @@ def test_a_job_resumes_on_other_machines_from_the_hand_off_folder(make_rig):
         "tile manifest (saved on n0 and n1)"
     ]
 
-    savers[0].hand_off(manifest)
+    hand_off(rig, rig.ledger.read())
     rig.wipe("n0"), rig.wipe("n1")
     assert available(rig, JOB, rig.ledger.read(), newcomers) == []
     _, resumed = rig.resume()

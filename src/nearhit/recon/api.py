@@ -4,11 +4,13 @@ import difflib
 import os
 import time
 from collections.abc import Callable
+from contextlib import nullcontext
 from typing import Any
 
 import msgspec
 
 from nearhit.cluster import limits
+from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.registry.etcd_url import is_url
 from nearhit.cluster.resources import parse_size
 from nearhit.errors import NearhitError, check_recordable
@@ -52,17 +54,22 @@ def run(
     together = not options.cluster
     places = filter(None, (options.out, options.work_dir, options.cluster))
     check_recordable(*source.files, *(os.path.realpath(at) for at in places if not is_url(at)))
-    with task_group(source, options, options.out, options.work_dir, together=together) as group:
+    stop = StopSignal()
+    with (
+        stop.caught() if together else nullcontext(),  # on a standing cluster the job just goes on
+        task_group(source, options, options.out, options.work_dir, together=together) as group,
+    ):
         while group.place:
-            with cluster_for(options, group.place) as ready:
+            with cluster_for(options, group.place, stop) as ready:
                 if ready:
                     # Imported only now, so that the workers import NumPy at the same time.
                     from nearhit.recon.driver import drive
 
-                    if report := drive(
-                        ready, source, options, watcher, began, group.has_latecomers
-                    ):
-                        return report
+                    with stop.interrupting():
+                        if report := drive(
+                            ready, source, options, watcher, began, stop, group.has_latecomers
+                        ):
+                            return report
             options = msgspec.structs.replace(options, restart=False)
             group.regroup()
     return None

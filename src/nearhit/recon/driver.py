@@ -1,12 +1,10 @@
 """The `recon` command's side of a job: submit it or attach to it, watch it, collect its report."""
 
 import shlex
-import signal
 import socket
-import threading
 import time
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
@@ -14,6 +12,7 @@ import msgspec
 from nearhit import outputs
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
@@ -48,6 +47,7 @@ def drive(
     options: Options,
     watcher: Watcher,
     began: float,
+    stop: StopSignal,
     has_latecomers: Callable[[], bool],
 ) -> RunReport | None:
     """None if the job has been stopped at a save, so that it can take in late tasks."""
@@ -80,6 +80,7 @@ def drive(
             else:
                 endings.cancel(cluster, released[0])
         mends = scan.source.mends or Mends()
+        stop.defer()
         run = _Run(cluster, job, spec, options)
         report = run.finished_unseen()
         if report is None:
@@ -92,7 +93,6 @@ def drive(
             run.check_room(nodes)
             served = Relay(job, spec, scan, stamp)
             server = stack.enter_context(Server(_facing(nodes), cluster.secret, served.answer))
-            stopping = stack.enter_context(_on_sigterm(catch=not options.cluster))
             orders = Orders(Settings(options.save_every, options.nodes), (server.address,))
             watch = Watch(cluster, job, run.ticket(), orders, served, watcher)
             stalls.follow(watch)
@@ -100,7 +100,7 @@ def drive(
             laps.end("submit")
             for notice in [*mends.describe(), *notices]:
                 watcher(Progress(job, options.iterations, notice=notice))
-            if not (report := watch.until_done(stopping, has_latecomers)):
+            if not (report := watch.until_done(stop, has_latecomers)):
                 return None
             if served.report:
                 run.record_done(report)
@@ -284,17 +284,3 @@ def _facing(nodes: list[Member]) -> str:
     with socket.socket(family, socket.SOCK_DGRAM) as probe:
         probe.connect(address)
         return str(probe.getsockname()[0])
-
-
-@contextmanager
-def _on_sigterm(catch: bool) -> Iterator[threading.Event]:
-    """A job whose nodes end with the command saves first. On a standing cluster it just goes on."""
-    received = threading.Event()
-    if not catch or threading.current_thread() is not threading.main_thread():
-        yield received
-        return
-    before = signal.signal(signal.SIGTERM, lambda *_: received.set())
-    try:
-        yield received
-    finally:
-        signal.signal(signal.SIGTERM, before)

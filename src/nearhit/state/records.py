@@ -12,7 +12,7 @@ from nearhit.state.packs import EXTENT_SIZE, Extent, checksum
 
 FORMAT = 1
 
-Status = Literal["running", "done", "failed", "cancelled"]
+Status = Literal["running", "interrupted", "done", "failed", "cancelled"]
 
 
 class Tile(msgspec.Struct, frozen=True, array_like=True):

@@ -11,8 +11,8 @@ import pkgutil
 import signal
 import sys
 import time
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_NAME = 15
@@ -22,6 +22,7 @@ _LONGEST_DELAY = 5.0
 _prctl = ctypes.CDLL(None).prctl
 
 # Parallelism comes from nearhit's own thread pools.
+_STOPPING = (signal.SIGINT, signal.SIGTERM, signal.SIGUSR1)
 ONE_BLAS_THREAD = dict.fromkeys(("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"), "1")
 
 
@@ -38,8 +39,19 @@ def die_with(parent: int) -> None:
 
 def leave_signals_to_parent() -> None:
     """A terminal or a batch system signals every process, but a job must first be able to save."""
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    for number in _STOPPING:
+        signal.signal(number, signal.SIG_IGN)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, _STOPPING)
+
+
+@contextmanager
+def signals_held() -> Iterator[None]:
+    """A process that is started in the block is safe until it calls `leave_signals_to_parent`."""
+    before = signal.pthread_sigmask(signal.SIG_BLOCK, _STOPPING)
+    try:
+        yield
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, before)
 
 
 def name_process(role: str) -> None:

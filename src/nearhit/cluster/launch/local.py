@@ -7,7 +7,7 @@ import signal
 import subprocess
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -49,7 +49,8 @@ class Launch:
     def __init__(self, plan: Plan, lock: BinaryIO | None) -> None:
         self._log = Path(plan.cluster, "cluster.log")
         self._ready = False
-        with open(self._log, "ab") as output:
+        held = nullcontext() if plan.parent is None else children.signals_held()
+        with open(self._log, "ab") as output, held:
             self._process = subprocess.Popen(
                 children.python("nearhit.cluster.launch.process"),
                 stdin=subprocess.PIPE,

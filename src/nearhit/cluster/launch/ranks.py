@@ -20,6 +20,7 @@ import msgspec
 from nearhit.cluster import jobs, resources
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local, networks
+from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.launch.tasks import Ranks
 from nearhit.cluster.options import LOOPBACK, NodeOptions, Programs
 from nearhit.cluster.registry.base import RegistryUnavailable
@@ -29,6 +30,7 @@ from nearhit.wire.server import Server
 DATA_VARIABLE = "NEARHIT_DATA_DIR"
 _ORPHANED = 10.0  # seconds that ranks stay on with neither rank 0's node nor a job
 _LEAVING = 5.0
+_MEETING_AFTER_A_SIGNAL = 30.0  # the nodes may hold an earlier save, which is to be handed off
 _EVERYWHERE = "0.0.0.0"
 T = TypeVar("T")
 
@@ -53,20 +55,21 @@ def cluster_of_ranks(
     interface: str | None = None,
     timeout: float = 120.0,
     programs: Programs | None = None,
+    stop: StopSignal | None = None,
+    deputise: Callable[[Cluster], None] = lambda _: None,
 ) -> Iterator[tuple[Cluster, int]]:
     """Make this rank a node, and yield the cluster and the rank once every node is up.
 
     Rank 0 drives the job inside the block. The others leave it at once, and then keep their nodes
-    up, through SIGTERM too, until rank 0 has left it. SIGUSR1 counts as SIGTERM. `interface` names
+    up, through a `stop` signal too, until rank 0 has left it. If rank 0 is lost, the lowest rank
+    that survives calls `deputise` after the signal, and then ends the cluster. `interface` names
     the network to use in place of the fastest. Call it from the main thread.
     """
     cluster, home = local.open_folder(folder)
     with ExitStack() as stack:
-        # Open MPI 5 kills its ranks just after SIGTERM, but passes SIGUSR1 on and lets them be.
-        # The nodes' processes inherit this setting, since Slurm signals them all.
-        stack.callback(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, signal.SIG_IGN))
+        stop = stop or stack.enter_context(StopSignal().caught())
         lock = stack.enter_context(local.take_over(cluster, home)) if ranks.rank == 0 else None
-        meeting = _Meeting(cluster, ranks, timeout)
+        meeting = _Meeting(cluster, ranks, timeout, stop)
         answers = meeting.convene() if ranks.rank == 0 else meeting.attend()
         address = meeting.choose_network(answers, interface)
         call = answers[0].call
@@ -78,22 +81,23 @@ def cluster_of_ranks(
         except NearhitError as error:
             cluster.registry.post("ranks/failed", call + f"rank {ranks.rank}: {error}".encode())
             raise
-        signal.signal(signal.SIGUSR1, lambda *_: signal.raise_signal(signal.SIGTERM))
         meeting.await_nodes(call)
         if ranks.rank == 0:
             stack.callback(meeting.adjourn, call)
         else:
-            for number in (signal.SIGTERM, signal.SIGINT):
-                stack.callback(signal.signal, number, signal.signal(number, signal.SIG_IGN))
+            ctrl_c = signal.SIGINT
+            stack.callback(signal.signal, ctrl_c, signal.signal(ctrl_c, signal.SIG_IGN))
         yield cluster, ranks.rank
-        if ranks.rank:
-            meeting.await_end(call)
+        if ranks.rank and not meeting.await_end(call):
+            stack.callback(meeting.adjourn, call)
+            deputise(cluster)
 
 
 class _Meeting:
     """One rank's side of what the ranks settle through the registry."""
 
-    def __init__(self, cluster: Cluster, ranks: Ranks, timeout: float) -> None:
+    def __init__(self, cluster: Cluster, ranks: Ranks, timeout: float, stop: StopSignal) -> None:
+        self._stop = stop
         self._cluster = cluster
         self._registry = cluster.registry
         self._ranks = ranks
@@ -167,27 +171,33 @@ class _Meeting:
         if self._ranks.rank == 0:
             self._registry.post("ranks/ready", call)
 
-    def await_end(self, call: bytes) -> None:
-        """If rank 0 dies, the others stay for as long as its job runs."""
-        needed = time.monotonic()
+    def await_end(self, call: bytes) -> bool:
+        """If rank 0 dies, the others stay for as long as its job runs.
+
+        False if this rank has been told to stop, and no lower one is left to stop the job.
+        """
+        needed, lower = time.monotonic(), [_name(rank) for rank in range(self._ranks.rank)]
         while time.monotonic() - needed < _ORPHANED:
             with suppress(RegistryUnavailable):
                 if self._registry.peek("ranks/end") == call:
-                    return
+                    return True
                 view = self._cluster.roster.refresh(max_age=self._cluster.poll_interval)
                 if view.members[_name(self._ranks.rank)].life in view.stopped:
-                    return
+                    return True
             view = self._cluster.roster.view
-            if view.jobs or view.members[_name(0)].up:
+            if self._stop.received and not any(view.members[name].up for name in lower):
+                return False
+            if self._stop.received or view.jobs or view.members[_name(0)].up:
                 needed = time.monotonic()
             time.sleep(0.1 * self._cluster.poll_interval)
+        return True
 
     def adjourn(self, call: bytes) -> None:
         """Let the other ranks go, and give their nodes time to stop using the folder."""
         for job in jobs.active(self._cluster):  # or its workers would take this for a failure
             jobs.deactivate(self._cluster, job)
         self._registry.post("ranks/end", call)
-        others = set(map(_name, range(1, self._ranks.size)))
+        others = set(map(_name, range(self._ranks.rank + 1, self._ranks.size)))
         deadline = time.monotonic() + _LEAVING
         while time.monotonic() < deadline:
             if not any(member.up and member.name in others for member in self._cluster.members()):
@@ -219,6 +229,8 @@ class _Meeting:
                     f"{what} in {self._cluster.spec}; every rank must run the same command and "
                     "see the same folder"
                 )
+            if self._stop.age > _MEETING_AFTER_A_SIGNAL:
+                raise NearhitError(f"stopped while rank {self._ranks.rank} waited for {what}")
             time.sleep(min(0.5, 0.01 + waited / 10))
         return result
 

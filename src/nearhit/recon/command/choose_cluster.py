@@ -1,14 +1,13 @@
 """The cluster that a `recon` command runs on: a standing one, its launcher's ranks, or its own."""
 
-import signal
-import threading
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local, ranks
+from nearhit.cluster.launch.stop_signal import Interrupted, StopSignal
 from nearhit.cluster.launch.tasks import Ranks
 from nearhit.cluster.resources import default_nodes
 from nearhit.errors import NearhitError
@@ -17,10 +16,13 @@ from nearhit.state.ledger import list_jobs
 
 
 @contextmanager
-def cluster_for(options: Options, place: Ranks) -> Iterator[Callable[[], Cluster] | None]:
+def cluster_for(
+    options: Options, place: Ranks, stop: StopSignal
+) -> Iterator[Callable[[], Cluster] | None]:
     """Gives a function that waits for the cluster, so that the caller can work while it starts.
 
-    Gives None on a rank that only lends its machine to rank 0's job.
+    Gives None on a rank that only lends its machine to rank 0's job. If the block ends with
+    `Interrupted`, what earlier commands have saved is handed off before the nodes end.
     """
     if standing := options.cluster:
         yield lambda: Cluster.open(standing)
@@ -34,9 +36,11 @@ def cluster_for(options: Options, place: Ranks) -> Iterator[Callable[[], Cluster
             f"{folder} holds a standing cluster; name it with --cluster, or pass another --work-dir"
         )
     limits = options.memory, options.cache_memory
-    joining = partial(ranks.cluster_of_ranks, folder, place, *limits, interface=options.interface)
+    joining = partial(
+        ranks.cluster_of_ranks, folder, place, *limits, interface=options.interface, stop=stop
+    )
     if place.rank:
-        with joining():
+        with joining(deputise=_stop_jobs):
             yield None
         return
     nodes = options.nodes or default_nodes()
@@ -46,9 +50,12 @@ def cluster_for(options: Options, place: Ranks) -> Iterator[Callable[[], Cluster
             if place.size > 1:
                 cluster, _ = stack.enter_context(joining())
             else:
-                ready = _starting_alone(stack, partial(local.starting, folder, nodes, *limits))
+                ready = stack.enter_context(local.starting(folder, nodes, *limits))
             try:
                 yield (lambda: cluster) if place.size > 1 else ready
+            except Interrupted:
+                _stop_jobs(Cluster.open(folder))
+                raise NearhitError("stopped before the job began") from None
             finally:
                 records = list_jobs(Cluster.open(folder).registry).values()
                 empty = not any(record.needs_state for record in records)
@@ -60,14 +67,8 @@ def cluster_for(options: Options, place: Ranks) -> Iterator[Callable[[], Cluster
             local.remove(folder)
 
 
-def _starting_alone(
-    stack: ExitStack, starting: Callable[[], AbstractContextManager[Callable[[], Cluster]]]
-) -> Callable[[], Cluster]:
-    """As among ranks, SIGUSR1 counts as SIGTERM, and the nodes inherit ignoring it."""
-    is_main = threading.current_thread() is threading.main_thread()
-    if not is_main or signal.getsignal(signal.SIGUSR1) is not signal.SIG_DFL:
-        return stack.enter_context(starting())
-    stack.callback(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, signal.SIG_IGN))
-    ready = stack.enter_context(starting())
-    signal.signal(signal.SIGUSR1, lambda *_: signal.raise_signal(signal.SIGTERM))
-    return ready
+def _stop_jobs(cluster: Cluster) -> None:
+    from nearhit.recon.command.stopping import stop_all  # it would delay the start of the nodes
+
+    if stopped := stop_all(cluster):
+        raise stopped from None

@@ -11,10 +11,12 @@ from nearhit.clock import awake
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch.local import NodesFailed
+from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.recon.command.serving import Relay
+from nearhit.recon.command.stopping import order_stop, stop_job
 from nearhit.recon.job import file_waits
 from nearhit.recon.job.commands import WAITING
 from nearhit.recon.job.file_waits import Stalled
@@ -38,10 +40,6 @@ SILENCE = 120.0
 """How long a job may show no sign of life, not counting time in which the command is paused."""
 
 Watcher = Callable[[Progress], None]
-
-
-class Suspended(NearhitError):
-    """The job was told to stop, and has saved."""
 
 
 class Watch:
@@ -102,34 +100,36 @@ class Watch:
         with suppress(RegistryUnavailable, Fenced):
             self._ledger.set_status(None, "failed", cause)
 
-    def until_done(
-        self, stopping: threading.Event, has_latecomers: Callable[[], bool]
-    ) -> RunReport | None:
+    def until_done(self, stop: StopSignal, has_latecomers: Callable[[], bool]) -> RunReport | None:
         """None once the job has stopped for latecomers, which it does only in its first half."""
-
-        def should_stop() -> bool:
-            early = self._posted and 2 * self._posted.iteration < self._posted.iterations
-            return stopping.is_set() or bool(early and has_latecomers())
-
-        try:
-            return self._wait(should_stop)
-        except Suspended:
-            if stopping.is_set() or not self._posted or self._posted.state != "suspended":
-                raise
+        if report := self._wait(lambda: stop.received or self._has_paused(has_latecomers)):
+            return report
+        if not (stopped := stop_job(self._cluster, self._job)):
+            self._heard_at = awake()
+            return self._wait(lambda: False)
+        if stop.received:
+            raise stopped
         self._tell(notice="more of the launcher's tasks have come, and the job goes on with them")
         return None
 
-    def _wait(self, should_stop: Callable[[], bool]) -> RunReport:
+    def _has_paused(self, has_latecomers: Callable[[], bool]) -> bool:
+        """For latecomers. There is no hurry, so the job takes its time to save."""
+        if not (posted := self._posted):
+            return False
+        if not self._orders.suspend and 2 * posted.iteration < posted.iterations:
+            with suppress(RegistryUnavailable):
+                if has_latecomers():
+                    order_stop(self._job_records)
+                    self._orders.suspend = True
+        return posted.state == "suspended"
+
+    def _wait(self, should_stop: Callable[[], bool]) -> RunReport | None:
         began = time.monotonic()
         while awake() - self._heard_at < SILENCE:
             if self._relay.report:
                 return self._relay.report
-            if should_stop() and not self._orders.suspend:
-                self._orders.suspend = True
-                try:
-                    self.give_orders()
-                except RegistryUnavailable as error:
-                    raise Suspended(f"stopped without a further save, since {error}") from None
+            if should_stop():
+                return None
             with suppress(RegistryUnavailable):
                 if report := self._look():
                     return report
@@ -171,8 +171,8 @@ class Watch:
             endings.cancel(self._cluster, self._job)  # there is nothing to keep
         if record.status in ("failed", "cancelled"):
             raise NearhitError(record.message or f"job {self._job} was {record.status}")
-        if progress and progress.state == "suspended":
-            raise Suspended(_stopped(progress))
+        if record.status == "interrupted":  # by a rank that took this one for lost
+            raise stop_job(self._cluster, self._job) or NearhitError("the job was stopped")
         return None
 
     def _check(self) -> None:
@@ -265,11 +265,3 @@ class StallWatch:
         self._watcher(Progress("", self._iterations, STUCK, notice=cause))
         if self._watch:
             self._watch.fail(cause)
-
-
-def _stopped(progress: Progress) -> str:
-    if progress.saved_iteration is None:
-        return f"stopped with nothing saved ({progress.notice})"
-    return (
-        f"stopped with iteration {progress.saved_iteration} saved; run the command again to resume"
-    )

@@ -35,6 +35,8 @@ class Progress(msgspec.Struct):
     notice: str = ""
     beat: int = 0
     """Rises while the leader lives."""
+    seconds_to_stop: float = 0.0
+    """How long the leader may need for a last save, if it is told to stop."""
 
 
 class Settings(msgspec.Struct, frozen=True):

@@ -47,6 +47,7 @@ from nearhit.state.records import JobRecord
 from nearhit.state.saves.saver import Saver
 
 _BEAT = 0.2
+_RECENT = 10
 
 RECOVERABLE = (
     MeshBroken,
@@ -208,9 +209,11 @@ class Epoch:
             self._progress.iterations = self._saving.iterations = last
             done = iteration - tally.discarded - 1
             mine = solver.step(done, self._spec.problem.iterations, tally.shortening or 1.0)
-            stop = self._leads and self._orders.suspend and iteration < last
+            told = self._leads and self._orders.suspend
             with workspace.timer.timed("agree"):
-                order = self._saving.decide(iteration, stop) if self._leads else Order.NONE
+                order = self._saving.decide(iteration, told) if self._leads else Order.NONE
+            # While an earlier save holds up the last one, the solve goes on.
+            stop = told and iteration < last and (bool(order) or not self._saving.can_save)
             sums, agreed = solver.agree(mine, [order, stop, *pace.measure()])
             if not np.isfinite(sums).all():
                 raise NearhitError(f"the volume stopped being finite in iteration {iteration}")
@@ -246,7 +249,7 @@ class Epoch:
     def _suspend(self) -> None:
         if self._leads:
             self._progress.state = "saving"
-            self._saving.hand_off()
+            self._saving.wait_until_idle()
             self._post("suspended")
         # The command now stops the nodes. Until then this epoch stays alive, so none follows it.
         while not self._mesh.ended.wait(_BEAT):
@@ -283,5 +286,8 @@ class Epoch:
             progress.notice = self._stalls.notice or self._files.notice
             if self._started and not progress.notice:
                 progress.notice = self._saving.notice
+            if self._started and progress.state in ("solving", "saving"):
+                iteration = max(self._tally.iteration_seconds[-_RECENT:], default=0.0)
+                progress.seconds_to_stop = 2 * (iteration + self._saving.patience)
             progress.beat += 1
             self._files.announce(progress)

@@ -74,7 +74,8 @@ class Saving:
         self._idle = threading.Event()
         self._idle.set()
         self._began = awake()
-        self._patience = 10 + state_bytes / _SLOWEST_DISK
+        self.patience = 10 + state_bytes / _SLOWEST_DISK
+        """Seconds after which a save is overdue."""
         machines = len({node.host for node in saver.team})
         self._state_bytes = state_bytes
         self._schedule = Schedule(state_bytes, machines, gathers_volume, self._began)
@@ -92,6 +93,10 @@ class Saving:
     def notice(self) -> str:
         """What the user should know about the saves, if anything."""
         return self._delay or self._guard.problem
+
+    @property
+    def can_save(self) -> bool:
+        return self._saver.can_save
 
     def load(
         self, record: JobRecord, tiles: Callable[[Order], Mapping[str, np.ndarray]], cores: int
@@ -169,7 +174,7 @@ class Saving:
 
     def wait(self) -> bool:
         """Wait for the running save, unless it has been much slower than saves should be."""
-        while awake() < self._began + self._patience and not self._idle.wait(LOOK_SECONDS):
+        while awake() < self._began + self.patience and not self._idle.wait(LOOK_SECONDS):
             self._mesh.check()
         return self._is_idle()
 
@@ -177,7 +182,7 @@ class Saving:
         """Tells the user what an overdue save is waiting for."""
         if self._idle.is_set():
             return True
-        if awake() >= self._began + self._patience:
+        if awake() >= self._began + self.patience:
             self._find_delay()
         return False
 
@@ -220,30 +225,23 @@ class Saving:
         """Collective. A save that is running would wait for the slow node as a partner too."""
         life = self._mesh.share(self._regrouping and self._regrouping[0].life, str)
         self._saver.close()
-        self._wait_until_idle()
+        self.wait_until_idle()
         self._saver.reopen()
         self._mesh.check()
         self._saver.avoid([life])
 
     def _end_after_saving(self, iteration: int) -> None:
         """Collective. If the save fails, the team goes on as it is."""
-        self._wait_until_idle()
+        self.wait_until_idle()
         regrouping, self._regrouping = self._regrouping, None
         if regrouping and iteration in self.saved:
             self._mesh.end(regrouping[1], regrouping[0].name, leave_out=True)
         self._mesh.share(None, None)
 
-    def _wait_until_idle(self) -> None:
+    def wait_until_idle(self) -> None:
         while not self._idle.wait(LOOK_SECONDS):
             self._mesh.check()
         self._mesh.check()
-
-    def hand_off(self) -> None:
-        """Leader: copy the last save to the shared folder, for other machines to resume from."""
-        self.wait()
-        if self.manifest:
-            with self._cancelled_by_the_mesh():
-                self._saver.hand_off(self.manifest)
 
     def _complete(
         self, iteration: int, order: Order, staged: list[Staged] | str, meta: bytes
@@ -270,7 +268,7 @@ class Saving:
         sizes = [(tile.size, tile.name.startswith(CONSTANT)) for tile in parts[0]]
         self._state_bytes = sum(size for size, once in sizes if not once) or self._state_bytes
         self._schedule.cost = self.seconds[-1] * self._state_bytes / sum(size for size, _ in sizes)
-        self._patience = max(4 * self._schedule.cost, 5.0)
+        self.patience = max(4 * self._schedule.cost, 5.0)
 
     def _keep(self, manifest: Manifest) -> None:
         """Leader: this is the last save. From the first one on, a thread guards its copies."""

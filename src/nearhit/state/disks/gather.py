@@ -9,7 +9,7 @@ from nearhit.state.disks.peers import Peers, cause
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore
 from nearhit.state.errors import StateLost
-from nearhit.state.packs import Block, Extent
+from nearhit.state.packs import PAGE, Block, Extent, aligned_buffer, blocks
 from nearhit.wire import NotListening, Unauthenticated, WireError
 
 Source = PackStore | Disk
@@ -65,6 +65,24 @@ class Gatherer:
             raise TimeoutError(f"a holder of {self._pack} is too slow to answer: {problems}")
         raise StateLost(problems or "no node that is up holds it")
 
+    def copy_to(
+        self,
+        target: PackStore,
+        extents: list[Extent],
+        working: Callable[[], None] = lambda: None,
+        unless_intact: bool = False,
+    ) -> None:
+        """Write the pack there, durably. `working` is called as that advances."""
+        if unless_intact and is_intact(target, self._pack, extents, working):
+            return
+        parts, buffer = list(blocks(extents)), aligned_buffer()
+        size = parts[-1].offset + parts[-1].size if parts else PAGE
+        with target.writer(self._pack, size, self._peers.epoch_to_write) as writer:
+            for block in parts:
+                writer.write(block.offset, self.read(block, buffer))
+                working()
+            writer.finish()
+
     def __enter__(self) -> Self:
         return self
 
@@ -96,3 +114,21 @@ class Gatherer:
             return self._stack.enter_context(source.reader(self._pack)).read
         session = self._stack.enter_context(self._peers.session(source))
         return partial(session.read, self._pack, trickle=self._trickle)
+
+
+def is_intact(
+    store: PackStore, pack: str, extents: list[Extent], working: Callable[[], None]
+) -> bool:
+    buffer = aligned_buffer()
+    try:
+        with store.reader(pack) as reader:
+            for block in blocks(extents):
+                reader.read(block.offset, buffer[: block.size])
+                if block.damaged(buffer):
+                    return False
+                working()
+    except WireError:
+        raise
+    except OSError:
+        return False
+    return True

@@ -97,6 +97,12 @@ class Peers:
         self.silent: dict[Disk, float] = {}
         """When disks last failed to answer a broadcast, which for a while then passes them by."""
 
+    @property
+    def epoch_to_write(self) -> int:
+        if self.epoch is None:
+            raise OSError("a change needs an epoch")
+        return self.epoch
+
     def check_open(self) -> None:
         if self._closed:
             raise SaveDelayed("the save was cancelled")

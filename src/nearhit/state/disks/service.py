@@ -4,20 +4,21 @@ import logging
 import shutil
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
-from nearhit.state.disks.gather import Gatherer, Source
+from nearhit.state.disks.gather import Gatherer, Source, is_intact
 from nearhit.state.disks.peers import Peers, cause
 from nearhit.state.disks.protocol import Done, Refused, Request, Working
 from nearhit.state.disks.store import PackStore, handoff_store, runs_in, shared_stores
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger, job_of
-from nearhit.state.packs import BLOCK_SIZE, PAGE, Block, Extent, aligned_buffer, blocks
+from nearhit.state.packs import BLOCK_SIZE, PAGE, Block, aligned_buffer
 from nearhit.wire.connection import Connection
 from nearhit.wire.frames import WireError
 
@@ -94,9 +95,9 @@ class StateService:
                 protocol.send(connection, Done(space=space))
                 return
             case protocol.Put() as put:
-                _take(connection, put, store, _epoch(peers), buffer)
+                _take(connection, put, store, peers.epoch_to_write, buffer)
             case protocol.Restore() as restore:
-                self._restore(connection, restore, store, peers, buffer)
+                self._restore(connection, restore, store, peers)
         protocol.send(connection, Done())
 
     def _relay(
@@ -115,12 +116,14 @@ class StateService:
                 store.fence(peers.epoch)
             match relay.operation:
                 case protocol.Collect(iteration, keep):
-                    store.collect(_epoch(peers), iteration, keep)
+                    store.collect(peers.epoch_to_write, iteration, keep)
                 case protocol.Sweep() if store.folder.exists():
                     self.sweep(peers.run)
                 case protocol.List(verify) if verify:
                     asked = [pack for pack in store.packs() if pack in verify]
-                    return {self._disk: [p for p in asked if _intact(store, p, verify[p], working)]}
+                    return {
+                        self._disk: [p for p in asked if is_intact(store, p, verify[p], working)]
+                    }
             return {self._disk: store.packs()}
 
         def onward() -> dict[str, list[str]]:
@@ -130,12 +133,7 @@ class StateService:
         return mine | theirs
 
     def _restore(
-        self,
-        connection: Connection,
-        restore: protocol.Restore,
-        store: PackStore,
-        peers: Peers,
-        buffer: memoryview,
+        self, connection: Connection, restore: protocol.Restore, store: PackStore, peers: Peers
     ) -> None:
         folder = self._cluster.folder
         target = store
@@ -143,23 +141,15 @@ class StateService:
             if folder is None:
                 raise OSError("its cluster has no shared folder")
             target = handoff_store(folder, peers.run)
-        sources: list[Source] = [store, *restore.sources, *shared_stores(folder, peers.run)]
-        parts = list(blocks(restore.extents))
-        size = parts[-1].offset + parts[-1].size if parts else PAGE
-        with (
-            Gatherer(peers, restore.pack, sources, trickle=not restore.hand_off) as gatherer,
-            target.writer(restore.pack, size, _epoch(peers)) as writer,
-        ):
-            for block in parts:
-                writer.write(block.offset, gatherer.read(block, buffer))
-                protocol.send(connection, Working())
-            writer.finish()
 
+        def sources() -> Iterator[Source]:
+            yield store
+            yield from restore.sources
+            yield from shared_stores(folder, peers.run)
 
-def _epoch(peers: Peers) -> int:
-    if peers.epoch is None:
-        raise OSError("a change needs an epoch")
-    return peers.epoch
+        working = partial(protocol.send, connection, Working())
+        with Gatherer(peers, restore.pack, sources(), trickle=not restore.hand_off) as gatherer:
+            gatherer.copy_to(target, restore.extents, working, unless_intact=restore.hand_off)
 
 
 def _take(
@@ -186,21 +176,3 @@ def _take(
             raise failure
         store.fence(epoch)
         writer.finish()
-
-
-def _intact(
-    store: PackStore, pack: str, extents: list[Extent], working: Callable[[], None]
-) -> bool:
-    buffer = aligned_buffer()
-    try:
-        with store.reader(pack) as reader:
-            for block in blocks(extents):
-                reader.read(block.offset, buffer[: block.size])
-                if block.damaged(buffer):
-                    return False
-                working()
-    except WireError:
-        raise
-    except OSError:
-        return False
-    return True

@@ -10,10 +10,12 @@ A node's agent and its workers use the same folder, so all that a store knows is
 import os
 import re
 import shutil
+import threading
 from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 
+from nearhit.clock import awake
 from nearhit.cluster.disk import nfs
 from nearhit.cluster.disk.files import sync_folder
 from nearhit.state.errors import Fenced
@@ -25,6 +27,9 @@ RUN_NAME = r"[^/]+\.[0-9a-f]+"
 _PARTIAL_NAME = PACK_NAME + r"\.(\d+)-[0-9a-f]+\.part"
 _EPOCH_NAME = r"(\d+)\.epoch"
 _STATE = "state"
+LISTING_SECONDS = 5.0
+_stalled: dict[Path, threading.Thread] = {}
+"""Listings that did not end in time. Their folders are passed by until they do."""
 
 
 def new_pack_name(epoch: int, iteration: int) -> str:
@@ -44,12 +49,39 @@ def shared_stores(cluster_folder: Path | None, run: str) -> list["PackStore"]:
     """Stores inside the cluster's folder, which can be read without a running agent."""
     if cluster_folder is None:
         return []
+    handoff = _in_use([handoff_store(cluster_folder, run)])
+    return handoff + node_stores(cluster_folder, run)
+
+
+def node_stores(cluster_folder: Path, run: str) -> list["PackStore"]:
+    """Those of the shared stores that are nodes' own."""
     nodes = cluster_folder / "nodes"
-    stores = [
-        handoff_store(cluster_folder, run),
-        *(PackStore(nodes / n, run) for n in _names(nodes)),
-    ]
-    return [store for store in stores if _names(store.folder)]
+    return _in_use([PackStore(nodes / name, run) for name in _names(nodes)])
+
+
+def _in_use(stores: list["PackStore"]) -> list["PackStore"]:
+    """Each may be on a disk of its own. One that is dead or stalled holds nothing for now."""
+    found: set[Path] = set()
+
+    def look(folder: Path) -> None:
+        with suppress(OSError):
+            if _names(folder):
+                found.add(folder)
+
+    looks = {
+        store.folder: threading.Thread(target=look, args=(store.folder,), daemon=True)
+        for store in stores
+        if not ((earlier := _stalled.get(store.folder)) and earlier.is_alive())
+    }
+    for thread in looks.values():
+        thread.start()
+    deadline = awake() + LISTING_SECONDS
+    for folder, thread in looks.items():
+        while thread.is_alive() and awake() < deadline:
+            thread.join(0.1)
+        if thread.is_alive():
+            _stalled[folder] = thread
+    return [store for store in stores if store.folder in found]
 
 
 def _names(folder: Path) -> list[str]:

@@ -4,7 +4,9 @@ A disk counts as a copy only for the packs that it reports at the time of asking
 comes back with an empty or an old disk counts for nothing that it has lost.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
@@ -14,7 +16,7 @@ from nearhit.state.disks import protocol
 from nearhit.state.disks.gather import Gatherer, Source
 from nearhit.state.disks.peers import FAN_OUT, STALL_SECONDS, Peers, cause, sync_seconds
 from nearhit.state.disks.protocol import Disk
-from nearhit.state.disks.store import PackStore, shared_stores
+from nearhit.state.disks.store import PackStore, handoff_store, node_stores, shared_stores
 from nearhit.state.errors import SaveDelayed, StateLost
 from nearhit.state.packs import EXTENT_SIZE, Extent, aligned_buffer, blocks, checksum
 from nearhit.state.records import Manifest, PackContents, Saved, decode
@@ -53,10 +55,11 @@ class Copies:
         return list(self._listing()[1].get(pack, ()))
 
     def missing(self, packs: list[PackContents]) -> list[str]:
-        shared = {
-            p for store in shared_stores(self._folder, self._peers.run) for p in store.packs()
-        }
-        return [c.describe() for c in packs if c.pack not in shared and not self.holders(c.pack)]
+        if not (unheld := [contents for contents in packs if not self.holders(contents.pack)]):
+            return []
+        stores = shared_stores(self._folder, self._peers.run)
+        shared = {pack for store in stores for pack in store.packs()}
+        return [contents.describe() for contents in unheld if contents.pack not in shared]
 
     def gatherer(
         self, contents: PackContents, in_order: Callable[[list[Disk]], list[Disk]] = list
@@ -113,22 +116,29 @@ class Copies:
                 self._peers.silent.clear()  # they are needed, so next time they are worth the wait
                 raise error
 
-    def hand_off(self, packs: list[PackContents], present: set[str]) -> None:
-        """Have holders copy into the hand-off folder the packs that are not `present` there."""
+    def hand_off(self, packs: list[PackContents]) -> None:
+        """See to it that the cluster's folder holds the packs.
+
+        It does if two nodes keep them there. Otherwise a holder checks or makes a copy in the
+        hand-off folder, and if none can, this process does.
+        """
+        folder, run = self._folder, self._peers.run
+        assert folder
+        kept = Counter(pack for store in node_stores(folder, run) for pack in store.packs())
 
         def copy(contents: PackContents) -> None:
-            problems: dict[str, str] = {}
-            first = contents.tiles[0].holders[:1]
-            for disk in sorted(self.holders(contents.pack), key=lambda d: d.node not in first):
-                try:
+            first, holders = contents.tiles[0].holders[:1], self.holders(contents.pack)
+            disks = self._placement.disks
+            others = [disks[hash(contents.pack) % len(disks)]] if disks else []
+            for disk in sorted(holders, key=lambda d: d.node not in first) or others:
+                with suppress(OSError):
                     return self._restore(contents, disk, hand_off=True)
-                except OSError as error:
-                    problems[disk.node] = cause(error)
-            why = self._placement.shortfall(problems)
-            raise SaveDelayed(f"{contents.describe()} can't be copied to {self._folder}: {why}")
+            with self.gatherer(contents) as gatherer:
+                gatherer.copy_to(handoff_store(folder, run), contents.extents(), unless_intact=True)
 
-        self._listing()
-        parallel_map(copy, [each for each in packs if each.pack not in present], FAN_OUT)
+        if lacking := [contents for contents in packs if kept[contents.pack] < 2]:
+            self._listing()
+            parallel_map(copy, lacking, FAN_OUT)
 
     def _list(
         self, verify: dict[str, list[Extent]] | None = None

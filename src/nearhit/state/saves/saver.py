@@ -255,15 +255,6 @@ class Saver:
         """Changes whenever a node ends, starts or returns, or its disk is replaced."""
         return {(m.life, m.disk) for m in self._cluster.members() if m.up and not m.cache_only}
 
-    def hand_off(self, manifest: Manifest) -> None:
-        """Copy the last save into the cluster's folder, for nodes that can't reach these disks."""
-        folder = self._cluster.folder
-        if folder is None:
-            return
-        with self._committing, self._waiting(str(folder)):
-            present = {p for store in shared_stores(folder, self._run) for p in store.packs()}
-            self._copies().hand_off(self._packs_of(manifest), present)
-
     def avoid(self, lives: Collection[str]) -> None:
         """From now on these nodes take others' second copies only if no other disk can."""
         if not self._avoided.issuperset(lives):

@@ -1,0 +1,65 @@
+"""SIGTERM and SIGUSR1, for a command whose nodes end with it and whose job must be saved first.
+
+Open MPI 5 kills its ranks just after SIGTERM, but passes SIGUSR1 on and lets them be.
+"""
+
+import signal
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+
+from nearhit.cluster.launch import tasks
+
+
+class Interrupted(BaseException):
+    """Raised in the main thread as Ctrl-C is, but only within `StopSignal.interrupting`."""
+
+
+class StopSignal:
+    """Notes when the process was told to stop."""
+
+    def __init__(self) -> None:
+        self._received_at: float | None = None
+        self._interrupts = False
+
+    @property
+    def received(self) -> bool:
+        return self._received_at is not None
+
+    @property
+    def age(self) -> float:
+        """Seconds since the first signal, or 0 without one."""
+        return 0.0 if self._received_at is None else time.monotonic() - self._received_at
+
+    @contextmanager
+    def caught(self) -> Iterator["StopSignal"]:
+        """Only the main thread can catch signals. A lone program keeps its own use of SIGUSR1."""
+        with ExitStack() as stack:
+            if threading.current_thread() is threading.main_thread():
+                handlers = {signal.SIGTERM: self._note}
+                if tasks.detect() or signal.getsignal(signal.SIGUSR1) is signal.SIG_DFL:
+                    handlers[signal.SIGUSR1] = lambda *_: signal.raise_signal(signal.SIGTERM)
+                for number, handler in handlers.items():
+                    stack.callback(signal.signal, number, signal.signal(number, handler))
+            yield self
+
+    @contextmanager
+    def interrupting(self) -> Iterator[None]:
+        """For work that is not worth finishing after a signal. It lasts until `defer`, at most."""
+        try:
+            self._interrupts = True
+            if self.received:
+                raise Interrupted
+            yield
+        finally:
+            self.defer()
+
+    def defer(self) -> None:
+        self._interrupts = False
+
+    def _note(self, *_: object) -> None:
+        self._received_at = self._received_at or time.monotonic()
+        if self._interrupts:
+            self.defer()
+            raise Interrupted

@@ -1,0 +1,70 @@
+"""Holds a real job in one phase, so that a test can signal it there. No hold depends on timing."""
+
+import time
+from pathlib import Path
+
+from nearhit.recon import driver
+from nearhit.recon.command import stopping
+from nearhit.recon.worker import elector, epoch, finishing, saving
+from nearhit.state.saves.saver import Saver
+from tests.faults.recorder import around
+
+SAVE_EVERY, HELD_AT, ITERATIONS = 5, 12, 22
+
+
+def install(folder):
+    """The file `phase` names the phase. The file `held` appears once the job is in it."""
+    phase, epochs = Path(folder, "phase").read_text(), []
+
+    def hold(until=lambda: False):
+        Path(folder, "held").touch()
+        while not until():
+            time.sleep(0.01)
+
+    def hold_at(owner, name):
+        around(owner, name)(lambda *_, **__: hold())
+
+    def told():
+        return epochs[-1]._orders.suspend
+
+    around(epoch.Epoch, "run")(lambda run, self: epochs.append(self) or run(self))
+
+    @around(saving.Saving, "decide")
+    def _(decide, self, iteration, urgent):
+        self.wait_until_idle()
+        if iteration == HELD_AT and phase in ("solving", "slow save", "stuck"):
+            hold(lambda: phase != "stuck" and told())
+        if iteration == ITERATIONS - 1 and phase == "last iteration":
+            hold(told)
+        return decide(self, iteration, urgent)
+
+    if phase in ("solving", "last iteration", "writing"):
+        stopping.ANSWER_SECONDS = 100.0  # however busy this machine is
+    if phase in ("slow save", "stuck"):
+        around(epoch.Epoch, "_post")(_without_patience)
+    if phase == "slow save":
+
+        @around(Saver, "commit")
+        def _(commit, self, iteration, *arguments):
+            if iteration > HELD_AT:  # it comes as the copy of the one before is being made
+                hold(lambda: any(Path(folder).glob("work/handoff/state/*/*.pack")))
+            return commit(self, iteration, *arguments)
+
+    if phase == "opening":
+        hold_at(driver, "screen")
+    if phase == "electing":
+        hold_at(elector.Elector, "next_epoch")
+    if phase == "loading":
+        hold_at(Saver, "load")
+    if phase in ("writing", "last iteration"):
+
+        @around(finishing.Finishing, "run")
+        def _(_run, self, *__):
+            self.saving.wait_until_idle()
+            hold() if self.workspace.mesh.rank == 0 else time.sleep(3600)
+
+
+def _without_patience(post, self, *arguments):
+    if self._started:
+        self._saving.patience = 0.5
+    return post(self, *arguments)

@@ -1,0 +1,184 @@
+"""From a launcher's signal, in each phase of a real job, to a resume from the work folder alone."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+import pytest
+
+import nearhit
+from nearhit.cluster.handle import Cluster
+from nearhit.state.ledger import list_jobs
+from nearhit.state.saves.saver import available
+from tests.recon.holds import HELD_AT, ITERATIONS, SAVE_EVERY
+from tests.recon.jobs import TILT, command, distance, read, wait_for
+
+RANKS = 3
+BEFORE = HELD_AT - HELD_AT % SAVE_EVERY
+
+
+class Allocation:
+    """One command, started as srun does. Its nodes keep their saves outside the work folder."""
+
+    def __init__(self, scan, folder):
+        self.folder, self.tasks, self._started = folder, [], []
+        self._line = command(
+            "recon", scan, "--lamino-angle", TILT, "--slices", 16, "--no-cache",
+            "--iterations", ITERATIONS, "--save-every", SAVE_EVERY,
+            "--out", folder / "v.h5", "--work-dir", folder / "work",
+        )  # fmt: skip
+        hook = f"from tests.recon.holds import install\ninstall({str(folder)!r})\n"
+        (folder / "sitecustomize.py").write_text(hook)
+
+    def start(self, phase, ranks=RANKS):
+        (self.folder / "phase").write_text(phase)
+        (self.folder / "held").unlink(missing_ok=True)
+        shared = os.environ | {
+            "PYTHONPATH": os.pathsep.join([str(self.folder), str(Path(__file__).parents[2])]),
+            "NEARHIT_DATA_DIR": str(self.folder / "local"),
+            "NEARHIT_RANKS": "all",
+            "SLURM_STEP_NUM_TASKS": str(ranks),
+        }
+        self.tasks = [
+            subprocess.Popen(
+                self._line,
+                env=shared | {"SLURM_PROCID": str(rank)},
+                stdout=subprocess.PIPE,
+                stderr=subprocess.STDOUT,
+                text=True,
+            )
+            for rank in range(ranks)
+        ]
+        self._started += self.tasks
+
+    def hold(self, phase):
+        self.start(phase)
+        wait_for((self.folder / "held").exists, phase)
+
+    def signal(self, number, tasks=None):
+        """Slurm signals every process."""
+        family = []
+        for task in tasks or self.tasks:
+            with suppress(psutil.NoSuchProcess):
+                if task.poll() is None:
+                    family += [root := psutil.Process(task.pid), *root.children(recursive=True)]
+        for process in family:
+            with suppress(psutil.NoSuchProcess):
+                process.send_signal(number)
+
+    def said(self):
+        return "".join(task.communicate(timeout=200)[0] for task in self.tasks)
+
+    def kill(self):
+        self.signal(signal.SIGKILL, self._started)
+        for task in self._started:
+            task.stdout.close()
+            task.wait()
+
+    def is_handed_off(self, iteration):
+        cluster = Cluster.open(self.folder / "work")
+        [(job, record)] = list_jobs(cluster.registry).items()
+        return record.saved.iteration == iteration and not available(cluster, job, record, [])
+
+    def resume_elsewhere(self):
+        """The iteration from which it went on."""
+        shutil.rmtree(self.folder / "local")
+        line = [*self._line, "--nodes", "2", "--report", str(self.folder / "run.json")]
+        ended = subprocess.run(line, capture_output=True, text=True, timeout=200)
+        assert ended.returncode == 0, ended.stderr
+        return json.loads((self.folder / "run.json").read_text())["resumed_from"][-1]
+
+
+@pytest.fixture(scope="module")
+def volume(scan, tmp_path_factory):
+    out = tmp_path_factory.mktemp("whole") / "v.h5"
+    options = {"slices": 16, "iterations": ITERATIONS, "no_cache": True, "nodes": 1}
+    nearhit.reconstruct(scan, lamino_angle=TILT, out=out, **options)
+    return read(out)
+
+
+@pytest.fixture
+def job(scan, tmp_path):
+    yield (allocation := Allocation(scan, tmp_path))
+    allocation.kill()
+
+
+def check_resume(job, volume, iteration):
+    said = job.said()
+    resumed = job.resume_elsewhere()
+    assert resumed == iteration
+    assert said.count(f"stopped with iteration {resumed} saved; run the command again") == 1, said
+    assert distance(read(job.folder / "v.h5"), volume) < 1e-4
+
+
+@pytest.mark.parametrize(
+    ("phase", "number", "saved"),
+    [
+        ("solving", signal.SIGUSR1, HELD_AT + 1),
+        ("slow save", signal.SIGTERM, BEFORE),
+        ("stuck", signal.SIGTERM, BEFORE),
+    ],
+)
+def test_a_signal_during_the_solve(job, volume, phase, number, saved):
+    job.hold(phase)
+    job.signal(number)
+    check_resume(job, volume, saved)
+
+
+@pytest.mark.parametrize("phase", ["opening", "electing", "loading"])
+def test_a_signal_while_a_killed_job_resumes(job, volume, phase):
+    job.hold("stuck")
+    job.kill()
+    job.hold(phase)
+    job.signal(signal.SIGTERM)
+    check_resume(job, volume, BEFORE)
+
+
+@pytest.mark.parametrize(
+    ("phase", "last"),
+    [("last iteration", ITERATIONS), ("writing", ITERATIONS - ITERATIONS % SAVE_EVERY)],
+)
+def test_the_launcher_need_not_wait_for_the_volume(job, volume, phase, last):
+    job.hold(phase)
+    job.signal(signal.SIGTERM)
+    wait_for(lambda: job.is_handed_off(last), "the copy")
+    job.kill()
+    assert job.resume_elsewhere() == last
+    assert distance(read(job.folder / "v.h5"), volume) < 1e-4
+
+
+@pytest.mark.parametrize("lost_first", [True, False])
+def test_the_next_rank_stands_in_for_rank_0(job, volume, lost_first):
+    job.hold("stuck")
+    if lost_first:
+        job.signal(signal.SIGKILL, job.tasks[:1])
+    job.signal(signal.SIGTERM, job.tasks[1:])
+    job.signal(signal.SIGKILL, job.tasks[:1])
+    check_resume(job, volume, BEFORE)
+
+
+def test_a_damaged_copy_in_the_work_folder_is_made_again(job, volume):
+    job.hold("stuck")
+    job.signal(signal.SIGTERM)
+    job.said()
+    for pack in job.folder.glob("work/handoff/state/*/*.pack"):
+        pack.write_bytes(pack.read_bytes()[:4096].ljust(pack.stat().st_size, b"x"))
+    job.hold("opening")
+    job.signal(signal.SIGTERM)
+    check_resume(job, volume, BEFORE)
+
+
+def test_it_does_not_promise_a_resume_if_the_save_is_out_of_reach(job):
+    job.hold("stuck")
+    job.kill()
+    shutil.rmtree(job.folder / "local")
+    job.hold("opening")
+    job.signal(signal.SIGTERM)
+    said = job.said()
+    assert f"the save of iteration {BEFORE} could not be copied" in said
+    assert "again to resume" not in said
