@@ -151,3 +151,11 @@ those of the day. [The manual](../docs/architecture.md) describes today's produc
 | [nfs-visibility](nfs-visibility.md) | How to see another machine's new files on NFS | |
 | [limits-and-names](limits-and-names.md) | Heed `ulimit`, and take names that are not UTF-8 | |
 | [other-pythons-and-compilers](other-pythons-and-compilers.md) | Build with older GCC, clang and conda-forge's Python | |
+
+## Bugs
+
+Each says who found it, how it showed, its cause, the fix, its cost and its test.
+
+| Entry | Bug |
+|---|---|
+| [bug-a-stopped-job-could-not-resume-elsewhere](bug-a-stopped-job-could-not-resume-elsewhere.md) | After SIGTERM or SIGUSR1 the work folder often lacked the save that the record named |
