@@ -17,8 +17,8 @@ from nearhit.cache.mpi import MpiGroup, is_communicator
 from nearhit.cache.operator import Operator
 from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy.counts import Counts
+from nearhit.cache.policy.declaration import gates_for
 from nearhit.cache.policy.gates import Gates
-from nearhit.cache.policy.reuse import gates_for
 from nearhit.cache.split.function import SplitFunction
 from nearhit.cache.split.group import Group, OneNode
 from nearhit.cache.split.operator import SplitOperator

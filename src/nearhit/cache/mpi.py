@@ -58,7 +58,7 @@ class MpiGroup:
             )
 
     def close(self) -> None:
-        self._communicator.free()
+        self._communicator.Free()
 
     def _swap(self, sent: dict[int, np.ndarray], received: dict[int, np.ndarray]) -> None:
         requests = [

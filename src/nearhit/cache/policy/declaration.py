@@ -11,6 +11,7 @@ from collections.abc import Callable
 from itertools import pairwise
 
 from nearhit.cache.policy.each import Each
+from nearhit.cache.policy.gates import CAUTIOUS, CHECKED, Gates
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.errors import NearhitError
 
@@ -28,6 +29,20 @@ _BRAKING = 2.5  # a power of the iteration; at 3, the gradient no longer drives 
 _CONVERGED = 1e-3  # of the step at a restart: the solve has made up for it
 _WITNESSES, _QUORUM = 9, 3  # the paths last followed; one in so many must show a restart
 _SLOWING = 0.6  # of the last step; FISTA slows down before it turns back, and a search does not
+
+
+def gates_for(solver: str | None, fista: Gates | None, known: bool = False) -> Gates:
+    """The gates for an operator that is declared, or `known`, to be used by `solver`.
+
+    `fista` replaces the usual gates for plain FISTA.
+    """
+    if solver not in (None, PLAIN_FISTA):
+        raise NearhitError(
+            f"solver={solver!r} is not known. Give {PLAIN_FISTA!r} for FISTA with a fixed step and "
+            "number of iterations and no restarts, and leave it out for any other solver. "
+            "For `operator`, 'unchecked' makes the tolerance the only gate"
+        )
+    return (fista or (Gates() if known else CHECKED)) if solver else CAUTIOUS
 
 
 def _has_restarted(recent: list[tuple[float, bool]], within: int, after: int, share: float) -> bool:

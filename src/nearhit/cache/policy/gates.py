@@ -110,7 +110,8 @@ def fit_blends(gram: np.ndarray, radius: float, linear: bool) -> Fit:
     used = np.array([length <= radius for length in apart]).T
     cross, among = gram[..., 0, 1:], gram[..., 1:, 1:]
     # The ridge is the size of the keys' rounding. It also gives unused entries a weight of zero.
-    ridge = np.multiply.outer(1e-13 * own + 1e-100, np.eye(depth))
+    largest = np.where(used, among.diagonal(0, -2, -1), 0.0).max(-1)  # the input itself may be zero
+    ridge = np.multiply.outer(1e-13 * np.maximum(own, largest) + 1e-100, np.eye(depth))
     system = np.where(used[..., None] & used[..., None, :], among, 0.0) + ridge
     weights = np.linalg.solve(system, np.where(used, cross, 0.0)[..., None])[..., 0]
     explained = (weights * (2 * cross - (among @ weights[..., None])[..., 0])).sum(-1)

@@ -27,11 +27,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from nearhit.cache.keys.key import ROUNDING
-from nearhit.cache.policy.declaration import PLAIN_FISTA, DeclarationCheck, nears_a_restart
+from nearhit.cache.policy.declaration import DeclarationCheck, nears_a_restart
 from nearhit.cache.policy.each import ONE, Each
-from nearhit.cache.policy.gates import CAUTIOUS, CHECKED, Fit, Gates
+from nearhit.cache.policy.gates import CAUTIOUS, Fit, Gates
 from nearhit.cache.policy.solver_path import SolverPath
-from nearhit.errors import NearhitError
 
 AUDIT_SHARE = 0.01
 _AUDIT_ALARM = 2.0  # times the error that the gain gate allows
@@ -49,20 +48,6 @@ _BEFORE_A_RESTART = 0.1  # of the allowance: about what a solver of unknown kind
 # In FISTA, a chunk's step counts as this share of the others', up to this share of its own size.
 _BESIDE, _SLOW = 0.3, 1e-3
 _DOUBTFUL = 0.1  # of full trust
-
-
-def gates_for(solver: str | None, fista: Gates | None, known: bool = False) -> Gates:
-    """The gates for an operator that is declared, or `known`, to be used by `solver`.
-
-    `fista` replaces the usual gates for plain FISTA.
-    """
-    if solver not in (None, PLAIN_FISTA):
-        raise NearhitError(
-            f"solver={solver!r} is not known. Give {PLAIN_FISTA!r} for FISTA with a fixed step and "
-            "number of iterations and no restarts, and leave it out for any other solver. "
-            "For `operator`, 'unchecked' makes the tolerance the only gate"
-        )
-    return (fista or (Gates() if known else CHECKED)) if solver else CAUTIOUS
 
 
 class Decision(NamedTuple):
