@@ -25,6 +25,7 @@ if TYPE_CHECKING:
 
 _VIEWS_PER_TASK = 12
 _RADII = 64
+_WIDENING = 1.2  # of each outer cell over the one before
 _LAYER_STEPS = 3
 _SHORTEST_RAY = 0.1  # of the longest: grazing rays are not trusted more than this
 _LEAST_SEEN = 0.02  # of the best-seen voxel: bounds the step of those that few rays cross
@@ -74,26 +75,40 @@ class Cells:
 
 
 class Projector:
-    """From a volume on `lateral` x `lateral` x `depth` to views [angle, col, row]."""
+    """From a volume on `centres` x `centres` x `depth` to views [angle, col, row].
 
-    def __init__(self, lateral: Cells, depth: Cells, cols: Cells, rows: Cells, tilt: float) -> None:
+    Around the `lateral` cells, ever wider ones go on until they are `far` from the axis.
+    """
+
+    def __init__(
+        self, lateral: Cells, depth: Cells, cols: Cells, rows: Cells, tilt: float, far: float = 0
+    ) -> None:
         self.lateral, self.depth, self.cols, self.rows = lateral, depth, cols, rows
+        self.widths, self.centres = np.full(lateral.count, lateral.size), lateral.centres
+        while self.centres[-1] + lateral.size / 2 < far:
+            width = _WIDENING * self.widths[-1]
+            step = (self.widths[-1] + width) / 2
+            self.widths = np.r_[width, self.widths, width]
+            self.centres = np.r_[self.centres[0] - step, self.centres, self.centres[-1] + step]
         # Rays are summed over sub-cells, which keeps a uniform slab's shadow free of ripples.
         parts = (np.arange(8) - 3.5) / 8
-        along = np.add.outer(lateral.centres, parts * lateral.size) * math.sin(tilt)
+        along = (self.centres[:, None] + np.outer(self.widths, parts)) * math.sin(tilt)
         landing = np.add.outer(along, depth.centres * math.cos(tilt))
         share = rows.overlap(landing, depth.size * math.cos(tilt)).mean(axis=2)
-        length = lateral.size / math.cos(tilt)
+        length = np.repeat(self.widths, depth.count)[:, None] / math.cos(tilt)
         self._rays = np.ascontiguousarray(share.reshape(rows.count, -1).T * length, np.float32)
 
     def turn(self, angles: np.ndarray) -> sparse.csr_array:
         """Bilinear resampling from [y * x] to [angle * col * along the beam]."""
         from scipy import sparse  # slow to import, and only wide samples need it
 
-        n = self.lateral.count
-        beam = np.add.outer(self.cols.centres, 1j * self.lateral.centres)
-        points = np.multiply.outer(np.exp(1j * angles), beam / self.lateral.size).ravel()
-        x, y = (part.astype(np.float32) + (n - 1) / 2 for part in (points.real, points.imag))
+        n = len(self.centres)
+        beam = np.add.outer(self.cols.centres, 1j * self.centres)
+        points = np.multiply.outer(np.exp(1j * angles), beam).ravel()
+        x, y = (
+            np.interp(part, self.centres, np.arange(n), -1, -1).astype(np.float32)
+            for part in (points.real, points.imag)
+        )
         inside = (np.minimum(x, y) >= 0) & (np.maximum(x, y) < n - 1)
         (x, left), (y, low) = np.modf(x[inside]), np.modf(y[inside])
         weights = np.stack([(1 - y) * (1 - x), (1 - y) * x, y * (1 - x), y * x], axis=1)
@@ -117,15 +132,19 @@ def fit(
     iterations: int,
     pool: Executor | None,
     counted: np.ndarray | bool = True,
+    outline_first: bool = False,
 ) -> np.ndarray:
     """The volume that explains `views`, by FISTA with SIRT's scaling, from a fitted disc.
 
     It is kept non-negative unless the views are not. The work is cut in the same places whatever
     the pool, so the result does not depend on it. Only the `counted` `[col, row]` are fitted.
+
+    Tilted views leave open how a wide sample's density varies with depth, and a start of the wrong
+    outline is mended at that cost. With `outline_first`, all layers at first change together.
     """
     parts = [slice(a, a + _VIEWS_PER_TASK) for a in range(0, len(angles), _VIEWS_PER_TASK)]
     turns = parallel_map(lambda part: projector.turn(angles[part]), parts, pool)
-    ones = np.ones((projector.lateral.count**2, projector.depth.count), np.float32)
+    ones = np.ones((len(projector.centres) ** 2, projector.depth.count), np.float32)
     lengths = np.concatenate(parallel_map(lambda turn: projector.forward(turn, ones), turns, pool))
     if not lengths.any():
         raise NearhitError("None of the chosen slices is seen by the chosen detector rows.")
@@ -139,14 +158,23 @@ def fit(
 
         return reduce(operator.iadd, parallel_map(share, range(len(parts)), pool))
 
-    seen = gradient(ones, np.zeros_like(views))
-    step = 1 / np.maximum(seen, _LEAST_SEEN * seen.max())
     floor = 0 if views.min() >= -_NEGATIVE * views.max() else -np.inf
-    volume = ahead = _best_disc(projector, views.mean(axis=0))
-    for iteration in range(iterations):
-        previous, volume = volume, np.maximum(ahead - step * gradient(ahead, views), floor)
-        ahead = volume + momentum(iteration) * (volume - previous)
-    return volume
+
+    def descend(volume: np.ndarray, profiles: np.ndarray) -> np.ndarray:
+        """Changes the volume by multiples of each `[profile, layer]`."""
+        seen = gradient(ones * profiles.sum(axis=0), np.zeros_like(views)) @ profiles.T
+        step, ahead = 1 / np.maximum(seen, _LEAST_SEEN * seen.max()), volume
+        for iteration in range(iterations):
+            change = (step * (gradient(ahead, views) @ profiles.T)) @ profiles
+            previous, volume = volume, np.maximum(ahead - change, floor)
+            ahead = volume + momentum(iteration) * (volume - previous)
+        return volume
+
+    volume = _best_disc(projector, views.mean(axis=0))
+    profile = np.abs(volume).max(axis=0, keepdims=True)
+    if outline_first and profile.any():
+        volume = descend(volume, profile / profile.max())
+    return descend(volume, np.eye(projector.depth.count, dtype=np.float32))
 
 
 def _best_disc(projector: Projector, mean_view: np.ndarray) -> np.ndarray:
@@ -155,18 +183,19 @@ def _best_disc(projector: Projector, mean_view: np.ndarray) -> np.ndarray:
     Cut projections leave the density of the centre and the amount of material around it open to
     trade, untilted ones above all. Starting at about the sample's real width settles that.
     """
-    lateral, turn = projector.lateral, projector.turn(np.zeros(1))
-    distance = np.hypot.outer(lateral.centres, lateral.centres).reshape(-1, 1).astype(np.float32)
+    centres, widths, turn = projector.centres, projector.widths, projector.turn(np.zeros(1))
+    distance = np.hypot.outer(centres, centres).reshape(-1, 1).astype(np.float32)
+    width = np.maximum.outer(widths, widths).reshape(-1, 1).astype(np.float32)
     layers = np.ones(projector.depth.count, np.float32)
 
     def disc(radius: float) -> np.ndarray:
-        return np.clip((radius - distance) / lateral.size + 0.5, 0, 1) * layers
+        return np.clip((radius - distance) / width + 0.5, 0, 1) * layers
 
     def likeness(radius: float) -> float:
         shadow = projector.forward(turn, disc(radius))[0]
         return abs(float(np.vdot(shadow, mean_view))) / (float(np.linalg.norm(shadow)) or 1)
 
-    radii = np.geomspace(4 * lateral.size, math.sqrt(2) * lateral.stop, _RADII)
+    radii = np.geomspace(4 * widths.min(), math.sqrt(2) * (centres[-1] + widths[-1] / 2), _RADII)
     shape = disc(max(radii.tolist(), key=likeness))
 
     def by_layer(view: np.ndarray) -> np.ndarray:

@@ -16,6 +16,7 @@ from nearhit.lamino.solver.coarse import Cells, Projector, fit
 from nearhit.parallel import parallel_map
 
 _MOST_MISSING = 0.3  # of a coarse pixel that still counts
+_LEAST_RISE = 0.25  # layers, over the reach: rays that rise less count as level
 
 
 class Group(Protocol):
@@ -37,7 +38,7 @@ class Effort(NamedTuple):
     most_layers: int = 48
     views: int = 49  # odd: untilted, opposite views are the same view
     iterations: int = 40
-    reach: float = 1.5  # detector widths from the axis
+    reach: float = 1.5  # detector widths from the axis, beyond which the cells widen
     fade: float = 4.0  # coarse columns over which the misfit at the detector's edge dies away
 
 
@@ -97,6 +98,9 @@ def solve_coarse(
     lit = math.hypot(abs(u).max(), (abs(v).max() + g.nz * cos / 2) / max(sin, 1e-3))
     reach = max(min(lit, effort.reach * field), g.n / 2) + cell
     lateral = Cells.covering(-reach, reach, cell)
+    # Material that has no cell is piled into some layers. Level rays can't show how far it goes.
+    tilted = g.wide and reach * sin >= _LEAST_RISE * layer
+    far = lit if tilted else 0
     depth = Cells.covering(-(g.nz // 2) - 0.5, g.nz - g.nz // 2 - 0.5, layer)
 
     every = np.array(g.angles)
@@ -111,16 +115,16 @@ def solve_coarse(
     parallel_map(shrink, np.flatnonzero(np.isin(chosen, mine)).tolist(), pool)
     if group:
         views = group.allreduce(views)
-    measuring = Projector(lateral, depth, cols.measured, rows.measured, g.tilt)
+    measuring = Projector(lateral, depth, cols.measured, rows.measured, g.tilt, far)
     counted = True if missing is None else cols.binning @ missing.T @ rows.binning.T < _MOST_MISSING
-    whole = fitted = fit(measuring, every[chosen], views, effort.iterations, pool, counted)
-    edge = np.clip((g.n / 2 - 1 - abs(lateral.centres)) / lateral.size - 0.5, 0, 1).astype("f4")
+    whole = fitted = fit(measuring, every[chosen], views, effort.iterations, pool, counted, tilted)
+    edge = np.clip((g.n / 2 - 1 - abs(measuring.centres)) / lateral.size - 0.5, 0, 1).astype("f4")
     window = np.outer(edge, edge).reshape(-1, 1)
     inside = whole * window
     # Few rays cross the outside, so the fit uses it to mimic detail that lies inside. Taking that
     # from the data would harm the volume.
-    whole = inside + _blurred(whole, lateral.count) * (1 - window)
-    projector = Projector(lateral, depth, cols.cells, rows.cells, g.tilt)
+    whole = inside + _blurred(whole, len(edge)) * (1 - window)
+    projector = Projector(lateral, depth, cols.cells, rows.cells, g.tilt, far)
     return Coarse(inside, whole, projector, rows, cols, fitted)
 
 

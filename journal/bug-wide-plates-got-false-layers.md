@@ -1,0 +1,33 @@
+# A uniform wide plate with its true slices got false layers at slight tilts, or off centre
+
+**Found by** the independent test of scans, run by a model. Slices had 0.03 to 2.5 times the true density at 5°, and ±9% at 20° off centre, with exit status 0.
+
+**Cause.** The coarse solve that fills the margin ended 1.5 detector widths from the axis, but fitted every detector row. Rays that
+cross the plate farther out could only be explained by piling density into some layers. A second cause hid behind it: the fit starts from
+a disc, and mended a wrong outline by changing the layers, since tilted views hardly constrain those.
+
+**Fix.** Around its even cells the coarse volume has cells that widen by a fifth each, out to the last ray. The fit first changes all
+layers together, which finds the outline, and only then each layer. Untilted scans, and tilts under about 0.15°, are as before.
+
+Slice means over the truth, lowest to highest, on 64 columns:
+
+| Tilt, slices | Sample | Before | Wider volume | And the outline first |
+|---|---|---|---|---|
+| 1°, 8 | endless plate | 0.00–6.53 | 0.97–0.98 | 0.97–0.99 |
+| 5°, 8 | endless plate | 0.02–2.15 | 0.99–1.01 | 0.99–1.00 |
+| 10°, 32 | endless plate | 0.11–5.54 | 0.99–1.01 | 0.99–1.01 |
+| 20°, 32 | endless plate | 0.97–1.17 | 0.99–1.01 | 0.99–1.00 |
+| 2°, 32 | square of 4 widths | 1.10–1.70 | 0.88–0.94 | 0.97–1.01 |
+| 5°, 32 | strip, 10 by 1.2 widths | 0.63–1.03 | 0.54–0.76 | 0.96–0.97 |
+| 2°, 32 | the same strip | 0.60–0.93 | 0.32–0.63 | 0.75–0.84 |
+
+**What failed.** Leaving out the rays that pass the volume can't work: at 5° one ray runs 11 thicknesses through the plate, so rays that
+cross the solved grid leave the volume too. More iterations (160, 500) made things worse, as the fit moves on along what the data
+leaves open: a thick disc of 1.4 widths at 20° went from 0.91–1.08 to 0.67–1.41.
+
+**Still open.** Under 5°, the strip reads up to 28% low, and discs up to 12%. With nearly level rays that is the problem of a wide untilted
+sample. At 20° and 45°, single slices of a disc of 1.4 widths are up to 7% off.
+
+**Cost.** The coarse solve, whose size doesn't depend on the scan, takes twice the iterations, on more cells at slight tilts.
+
+**Test.** `tests/lamino/test_plate_density.py`.

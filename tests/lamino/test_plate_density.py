@@ -1,0 +1,52 @@
+"""A uniform plate that is wider than the view gets its true density in every slice."""
+
+import math
+
+import numpy as np
+import pytest
+
+from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.operators.lipschitz import lipschitz
+from nearhit.lamino.simulation import projector
+from nearhit.lamino.solver import margin, serial, survey
+
+HEIGHT, WIDTH, DENSITY = 56, 64, 0.003
+ANGLES = np.arange(81) * 2 * np.pi / 81
+ENDLESS, SQUARE, STRIP = (1e4, 1e4), (128, 128), (320, 38)
+
+pytestmark = pytest.mark.usefixtures("one_blas_thread")
+
+
+def densities(tilt, slices, offset, half_widths):
+    """Each slice's mean over the true one, in the middle half of the field."""
+    half = [*half_widths, slices / 2]
+    plate = projector.shapes(projector.Kind.BOX, [0, 0, offset - 0.5], half, DENSITY)
+    scan = projector.project(plate, ANGLES, math.radians(tilt), HEIGHT, WIDTH)
+    scan += np.random.default_rng(0).normal(0, 0.004, scan.shape)
+    found = survey.survey(scan[::5], tilt)
+    g = make_geometry(ANGLES, tilt, HEIGHT, WIDTH, None, slices, 0.5, found.grid, offset)
+    padded = margin.fill(g, margin.solve_coarse(g, scan), scan)
+    volume = serial.solve(g, padded, survey.tv_threshold(g, found, lipschitz(g), 1))
+    return volume[g.crop, :, g.crop][16:48, :, 16:48].mean(axis=(0, 2)) / DENSITY
+
+
+@pytest.mark.parametrize(
+    ("tilt", "slices", "offset", "half_widths"),
+    [
+        (1, 8, 0, ENDLESS),
+        (-5, 8, 0, ENDLESS),
+        (10, 32, 0, ENDLESS),
+        (20, 32, 0, ENDLESS),
+        (15, 8, -20, ENDLESS),
+        (2, 32, 0, SQUARE),
+        (5, 8, 0, STRIP),
+        (5, 32, 0, STRIP),
+    ],
+)
+def test_a_plate_has_no_false_layers(tilt, slices, offset, half_widths):
+    np.testing.assert_allclose(densities(tilt, slices, offset, half_widths), 1, atol=0.05)
+
+
+@pytest.mark.xfail(strict=True, reason="nearly level rays hardly show how far a strip reaches")
+def test_nor_has_a_thick_strip_under_a_very_slight_tilt():
+    np.testing.assert_allclose(densities(2, 32, 0, STRIP), 1, atol=0.05)
