@@ -17,6 +17,9 @@ from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.operators.planes import Planes
 from nearhit.lamino.operators.spectra import column_shares
 
+_HOLE = 4  # times the usual step
+_STEPS = 4  # like steps near one another, which make a sampling
+
 
 def angle_weights(angles: np.ndarray, turn: float = 2 * np.pi) -> np.ndarray:
     """Each projection's share of π: the arc around it, less any gap in the scan.
@@ -26,12 +29,27 @@ def angle_weights(angles: np.ndarray, turn: float = 2 * np.pi) -> np.ndarray:
     order = np.argsort(angles % turn, kind="stable")
     ordered = angles[order] % turn
     gaps = np.diff(ordered, append=ordered[0] + turn)
-    usual = np.quantile(gaps, 0.9, method="lower")
-    gaps[gaps > 4 * usual] = usual or np.inf
-    gaps = np.minimum(gaps, np.pi)
+    gaps = np.minimum(_without_holes(ordered, gaps, turn), np.pi)
     weights = np.empty(len(angles))
     weights[order] = gaps + np.roll(gaps, 1)
     return weights * (np.pi / weights.sum())
+
+
+def _without_holes(starts: np.ndarray, gaps: np.ndarray, turn: float) -> np.ndarray:
+    """The steps between sorted angles, each hole cut down to the steps around it.
+
+    A hole is far wider than all but two steps near it. A coarsely sampled sector has none.
+    """
+    around, steps = np.r_[starts - turn, starts, starts + turn], np.tile(gaps, 3)
+    closed = gaps.copy()
+    for index in np.flatnonzero(gaps > _HOLE * np.quantile(gaps, 0.9, method="lower")):
+        reach = min(_HOLE * gaps[index], turn / 2)
+        first, stop = np.searchsorted(around, starts[index] + np.array([-reach, reach]))
+        near = np.sort(steps[first:stop])
+        usual = near[-_STEPS:][0]
+        if gaps[index] > _HOLE * usual > 0:
+            closed[index] = usual
+    return closed
 
 
 def ramp(length: int) -> np.ndarray:
