@@ -23,7 +23,11 @@ class Probe:
         self.views: list[int] = order[_spread(len(order), _VIEWS)].tolist()
         self.geometry = msgspec.structs.replace(g, angles=tuple(g.angles[i] for i in self.views))
         """The scan with only those views."""
-        self._rows, self._columns = _spread(g.height, _LINES), _spread(g.width, _LINES)
+        solved = np.arange(g.height)
+        if not g.tilt:  # the other rows have nothing to do with the volume
+            solved = solved[max(-g.row_offset, 0) : g.padded_height - g.row_offset]
+        self._rows, self._columns = solved[_spread(len(solved), _LINES)], _spread(g.width, _LINES)
+        self._label = b"" if len(solved) == g.height else solved[:1].astype("<i4").tobytes()
         self.shape = (len(self.views), len(self._rows), len(self._columns))
         rows, columns = self._rows + g.row_offset, self._columns + g.column_offset
         self._reached = np.outer(
@@ -45,6 +49,18 @@ class Probe:
         return np.stack(
             [measured, np.where(self._reached, seen, 0 if self.geometry.wide else measured)]
         )
+
+    def to_bytes(self, samples: np.ndarray) -> bytes:
+        """Every view's `sample`, and the first row if they don't span the detector."""
+        return samples.tobytes() + self._label
+
+    def from_bytes(self, kept: bytes) -> np.ndarray | None:
+        """None if they are of another lattice."""
+        views, rows, columns = self.shape
+        count = views * 2 * rows * columns
+        if len(kept) != 4 * count + len(self._label):
+            return None
+        return np.frombuffer(kept, np.float32, count).reshape(views, 2, rows, columns)
 
     def misfit(self, samples: np.ndarray, columns: np.ndarray) -> float:
         """From every view's `sample`, and the `[plane, view, column]` of a volume's spectra."""

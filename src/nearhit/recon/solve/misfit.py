@@ -20,7 +20,7 @@ _LEAST_ROUNDED = 128
 def measure_misfit(workspace: Workspace, findings: Findings, volume: Volume) -> float | None:
     """Collective. Only the leader gets the figure.
 
-    A job that nearhit 0.1.0 began has kept no pixels to compare with, and gets None.
+    A job that an earlier release began may not have kept the pixels to compare with, and gets None.
     """
     w, g, probe = workspace, workspace.geometry, Probe(workspace.geometry)
     operator, width = Planes(probe.geometry), piece_width(g.n)
@@ -48,7 +48,6 @@ def measure_misfit(workspace: Workspace, findings: Findings, volume: Volume) -> 
             target = w.stacks.nothing(stack) if isinstance(stack, InMemory) else stack
             w.stacks.each_plane(stack, partial(project, bits), target, chosen)
         columns = w.mesh.allreduce(columns.view(np.float32)).view(np.complex64)
-        if w.mesh.rank or not (kept := findings.samples.get()):
+        if w.mesh.rank or (samples := probe.from_bytes(findings.samples.get() or b"")) is None:
             return None
-        samples = np.frombuffer(kept, np.float32).reshape(views, 2, -1, count)
         return probe.misfit(samples, columns)

@@ -107,7 +107,7 @@ def compute_data_term(
             if workspace.mesh.rank == 0:
                 findings.content.keep(content.tobytes())
         if workspace.mesh.rank == 0:
-            findings.samples.keep(samples.tobytes())
+            findings.samples.keep(Probe(workspace.geometry).to_bytes(samples))
     with workspace.timer.timed("backproject"):
         planes = detector.backproject()
         workspace.local.each_tile(workspace.z.adjoint, planes, [data_term], write=False)
