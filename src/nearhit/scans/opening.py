@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.scans import signed_counts
+from nearhit.scans import signed_counts, unwritten_angles
 from nearhit.scans.frames import Frames, LevelStack
 from nearhit.scans.read import hdf5, hdf5_layout
 from nearhit.scans.read.angle_text import read_angles
@@ -29,6 +29,7 @@ def open_files(source: ScanSource) -> Scan:
             layout = replace(layout, darks=_references(source, "dark", files))
         layout = _as_the_user_says(_with_levels_spread(layout), source)
         scan = Scan(source, signed_counts.unwrapped(layout, source))
+        unwritten_angles.check(scan)
         scan.open_files.push(files.pop_all())
         return scan
 
@@ -55,7 +56,8 @@ def _layout(source: ScanSource, files: ExitStack) -> Layout:
     if _is_tiff(path):
         layout = tiff.read_layout(path, first_angles)
     else:
-        layout = hdf5_layout.read_layout(files.enter_context(hdf5.open_file(path)), source)
+        with hdf5.explaining(path):
+            layout = hdf5_layout.read_layout(files.enter_context(hdf5.open_file(path)), source)
     return replace(layout, angles=angles) if angles else layout
 
 
@@ -66,7 +68,8 @@ def _references(source: ScanSource, role: hdf5_layout.Role, files: ExitStack) ->
 
         return tiff.read_references(path, role)
     file = files.enter_context(hdf5.open_file(path))
-    return hdf5_layout.read_references(file, role, getattr(source, f"{role}_path"), source)
+    with hdf5.explaining(path):
+        return hdf5_layout.read_references(file, role, getattr(source, f"{role}_path"), source)
 
 
 def _with_levels_spread(layout: Layout) -> Layout:

@@ -11,7 +11,7 @@ from nearhit.scans.source import AngleUnits, ScanSource
 _TWO_TURNS_IN_RADIANS = 4 * np.pi + 0.1
 _FEW, _SMALL_SHARE = 3, 0.05  # of angles that the start or the end of a scan may add or lose
 _LONGEST_QUOTE = 100
-_REMEDY = "pass --angles-file FILE, --angles-path DATASET or --angle-step DEGREES"
+REMEDY = "pass --angles-file FILE, --angles-path DATASET or --angle-step DEGREES"
 _COUNT_WORDS = {"index", "idx", "id", "no", "nr", "num", "number", "count", "counter", "step"}
 _TURN_SLACK = 0.05  # of a half turn
 
@@ -68,13 +68,13 @@ def projection_angles(layout: Layout, chosen: range, source: ScanSource) -> Angl
         steps = source.angle_step * np.arange(len(layout.projections))
         stored = AngleList(steps, "degrees", "--angle-step")
     if stored is None:
-        raise NearhitError(f"found no angles for {source.path}; {_REMEDY}")
+        raise NearhitError(f"found no angles for {source.path}; {REMEDY}")
     places = _one_for_each(stored, layout, chosen, source)
     values = stored.values[places]
     finite = values[np.isfinite(values)]
     values = values[chosen.start : chosen.stop]
     if len(bad := np.flatnonzero(~np.isfinite(values))):
-        remedy = _REMEDY
+        remedy = REMEDY
         if stored.lines:
             number, line = stored.lines[places[chosen.start + bad[0]]]
             remedy = f"line {number} reads {quote(line)}"
@@ -83,7 +83,7 @@ def projection_angles(layout: Layout, chosen: range, source: ScanSource) -> Angl
             f"{values[bad[0]]}; {remedy}"
         )
     if np.ptp(values) == 0:
-        raise NearhitError(f"every chosen angle in {stored.origin} is {values[0]:g}; {_REMEDY}")
+        raise NearhitError(f"every chosen angle in {stored.origin} is {values[0]:g}; {REMEDY}")
     if source.angle_units is None and source.angle_step is None:
         _check_not_counted(stored, finite)
     units = source.angle_units or stored.units
@@ -104,7 +104,7 @@ def _check_not_counted(stored: AngleList, values: np.ndarray) -> None:
         raise NearhitError(
             f"the angles in {stored.origin} count from {values[0]:.10g} to {values[-1]:.10g}, like "
             f"the numbers of frames; pass --angle-units degrees if they are angles, "
-            f"or else {_REMEDY}"
+            f"or else {REMEDY}"
         )
 
 
@@ -152,7 +152,7 @@ def _why_miscounted(stored: AngleList, layout: Layout) -> str:
         number, line = stored.heading
         return f"line {number}, {quote(line)}, was taken for a heading"
     if not few:
-        return f"check that they belong to one scan, or {_REMEDY} with one angle for each"
+        return f"check that they belong to one scan, or {REMEDY} with one angle for each"
     dropped = "If any was lost in mid-scan, pass --angles-file FILE with one angle for each"
     if angles > count:
         return (

@@ -13,7 +13,8 @@ import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames, check_shape
-from nearhit.scans.read import hdf5
+from nearhit.scans.read import hdf5, hdf5_values
+from nearhit.scans.read.hdf5_storage import Storage
 from nearhit.scans.source import ScanSource
 
 _SECONDS = dict.fromkeys(["ms", "msec", "millisec", "millisecond"], 1e-3)
@@ -41,14 +42,56 @@ def entry_of(data_path: str) -> str:
     return posixpath.dirname(posixpath.dirname(data_path))
 
 
-def with_beam(frames: Frames, file: h5py.File, detector: str, source: ScanSource) -> Frames:
-    """The frames of an NXtomo stack, with their exposure times and the monitor's readings."""
-    readings = hdf5.optional_numbers(file, f"{entry_of(detector + '/data')}/control/data")
-    return replace(
-        frames,
-        exposures=_exposures(frames, file, f"{detector}/count_time", source),
-        monitor=None if readings is None else _for_each_frame(readings, frames),
-    )
+def detectors(file: h5py.File, data_path: str, key_path: str | None) -> list[str]:
+    """The groups that may describe the detector of these frames, the likeliest first.
+
+    Links may put the frames into several groups, and any one of those may hold a declaration.
+    """
+    data, own = file[data_path], posixpath.dirname(data_path)
+    holders = [own] if file.get(f"{own}/data", data) == data else []
+    holders += [
+        posixpath.dirname(path)
+        for path in hdf5.paths(file)
+        if path.endswith("/data") and any(found == data for _, found in hdf5.datasets(file, [path]))
+    ]
+    instrument = f"{entry_of(data_path).rstrip('/')}/instrument"
+    holders.sort(key=lambda group: ("/instrument/" not in group, not group.startswith(instrument)))
+    if not any("/instrument/" in group for group in holders) and key_path:
+        usual = posixpath.dirname(key_path) if "/instrument/" in key_path else None
+        holders[:0] = [group for group in (usual, f"{instrument}/detector") if group]
+    elif key_path and not _holds_other_frames(file, posixpath.dirname(key_path), data):
+        holders.append(posixpath.dirname(key_path))
+    elif holders and not key_path and not _holds_other_frames(file, f"{instrument}/detector", data):
+        holders.append(f"{instrument}/detector")
+    return list(dict.fromkeys(holders))
+
+
+def _holds_other_frames(file: h5py.File, group: str, data: h5py.Dataset) -> bool:
+    return any(found != data for _, found in hdf5.datasets(file, [f"{group}/data"]))
+
+
+def with_count_time(
+    frames: Frames, file: h5py.File, detectors: list[str], source: ScanSource
+) -> Frames:
+    """The frames of a NeXus detector, with their exposure times."""
+    for path in (f"{detector}/count_time" for detector in detectors):
+        _check_links(file, (path,), source)
+        if _seconds(file, path) is not None:
+            return replace(frames, exposures=_exposures(frames, file, path, source))
+    return frames
+
+
+def with_monitor(frames: Frames, file: h5py.File, detectors: list[str]) -> Frames:
+    """The frames of an NXtomo stack, with the monitor's readings."""
+    for entry in dict.fromkeys(entry_of(f"{detector}/data") for detector in detectors):
+        if (readings := hdf5_values.optional_numbers(file, f"{entry}/control/data")) is not None:
+            return replace(frames, monitor=_for_each_frame(readings, frames))
+    return frames
+
+
+def _check_links(file: h5py.File, paths: tuple[str, ...], source: ScanSource) -> None:
+    for path in () if source.bright_ratio or source.normalised else paths:
+        hdf5.check_link(file, path, _REMEDY)
 
 
 def with_exchange_exposure(
@@ -57,6 +100,7 @@ def with_exchange_exposure(
     """The projections or flats of a Data Exchange file, with their exposure time."""
     if flats and source.bright_ratio:
         return frames
+    _check_links(file, (*_FLAT_TIMES, *_SWITCHES) if flats else (_TIME,), source)
     own = _flats_own_time(file) if flats else None
     if flats and own is None:
         times = _seconds(file, _TIME)  # which may have a value for each projection
@@ -65,9 +109,14 @@ def with_exchange_exposure(
     return replace(frames, exposures=_exposures(frames, file, own or _TIME, source))
 
 
+def times_flats_apart(file: h5py.File, source: ScanSource) -> bool:
+    """Whether a Data Exchange file gives its flats an exposure time of their own."""
+    return not source.bright_ratio and _flats_own_time(file) is not None
+
+
 def _flats_own_time(file: h5py.File) -> str | None:
     """Where the flats' exposure time is, or None if they share the projections'."""
-    switches = {path: word for path in _SWITCHES if (word := hdf5.optional_word(file, path))}
+    switches = {path: word for path in _SWITCHES if (word := hdf5_values.optional_word(file, path))}
     same = [word in _SAME for word in switches.values()]
     if same and all(same):
         return None  # a time for the flats is then left over from another scan
@@ -116,7 +165,7 @@ def _for_each_frame(values: np.ndarray, frames: Frames) -> np.ndarray | None:
 
 def _seconds(file: h5py.File, path: str) -> np.ndarray | None:
     """Exposure times. Those that were not recorded are NaN, or if all were not, None."""
-    times = hdf5.optional_numbers(file, path)
+    times = hdf5_values.optional_numbers(file, path)
     if times is None or not (recorded := np.isfinite(times) & (times > 0)).any():
         return None
     units = hdf5.units(file[path]).lower()
@@ -130,10 +179,13 @@ def level_in_place_of(frames: h5py.Dataset | None, file: h5py.File, role: str) -
     Their dataset is then absent, or is one frame of zeros, which the writer made in any case.
     """
     group = f"/process/acquisition/{role}_fields"
+    places = f"{group}/{role}_field_value", f"{_DETECTOR}/{role}_field_value"
+    for path in places if frames is None else ():
+        hdf5.check_link(file, path, f"pass --{role}-file-name")
     levels = {
         path: float(found[0])
-        for path in (f"{group}/{role}_field_value", f"{_DETECTOR}/{role}_field_value")
-        if (found := hdf5.optional_numbers(file, path)) is not None and len(found) == 1
+        for path in places
+        if (found := hdf5_values.optional_numbers(file, path)) is not None and len(found) == 1
     }
     positive = [path for path, level in levels.items() if 0 < level < np.inf]
     if frames is None or not frames.size:
@@ -144,7 +196,7 @@ def level_in_place_of(frames: h5py.Dataset | None, file: h5py.File, role: str) -
     if (
         count > 1
         and role == "dark"
-        and hdf5.optional_word(file, f"{group}/dark_field_mode") != "none"
+        and hdf5_values.optional_word(file, f"{group}/dark_field_mode") != "none"
     ):
         raise NearhitError(
             f"the {count} darks in {hdf5.describe(frames)} are zero, but {positive[0]} is "
@@ -159,6 +211,6 @@ def _is_blank(frames: h5py.Dataset) -> bool:
     check_shape(hdf5.describe(frames), *(1, *frames.shape)[-3:])
     if hdf5.was_never_written(frames):
         return True
-    hdf5.check_readable(frames)
-    ends = (frames[at] for at in (0, -1)) if frames.ndim == 3 else [frames[()]]
-    return not any(frame.any() for frame in ends)
+    storage = Storage(frames)
+    ends = [(slice(at, at + 1),) for at in (0, len(frames) - 1)] if frames.ndim == 3 else [()]
+    return not any(storage.read(box).any() for box in ends)

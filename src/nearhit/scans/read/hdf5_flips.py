@@ -12,7 +12,7 @@ import h5py
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.scans.read import hdf5
+from nearhit.scans.read import hdf5, hdf5_values
 from nearhit.scans.read.hdf5_declared import entry_of
 
 _FLAGS = {"up-down": "y_flipped", "left-right": "x_flipped"}
@@ -22,11 +22,26 @@ _LONGEST_CHAIN = 64
 _REMEDY = "pass --flip none, left-right, up-down or both"
 
 
-def flips(file: h5py.File, detector: str) -> tuple[bool, bool]:
+def flips(file: h5py.File, detectors: list[str]) -> tuple[bool, bool]:
     """Whether frames are stored upside down, and whether left to right."""
+    found: dict[str, tuple[bool, str]] = {}
+    for detector in detectors:
+        for way, flipped in _declared(file, detector).items():
+            earlier, other = found.setdefault(way, (flipped, detector))
+            if earlier != flipped:
+                raise NearhitError(
+                    f"{file.filename}:{other} and {detector} disagree on whether the frames have "
+                    f"a {way} flip; {_REMEDY}"
+                )
+    return found.get("up-down", (False,))[0], found.get("left-right", (False,))[0]
+
+
+def _declared(file: h5py.File, detector: str) -> dict[str, bool]:
+    for name in ("transformations", *_FLAGS.values()):
+        hdf5.check_link(file, f"{detector}/{name}", _REMEDY)
     found = _turned(file, detector)
     for way, name in _FLAGS.items():
-        if not (word := hdf5.optional_word(file, f"{detector}/{name}")):
+        if not (word := hdf5_values.optional_word(file, f"{detector}/{name}")):
             continue
         place = f"{file.filename}:{detector}/{name}"
         if word not in _TRUTH:
@@ -36,7 +51,7 @@ def flips(file: h5py.File, detector: str) -> tuple[bool, bool]:
                 f"{place} is {str(_TRUTH[word]).lower()}, but the detector's transformations hold "
                 f"{'a' if found[way] else 'no'} {way} flip; {_REMEDY}"
             )
-    return found.get("up-down", False), found.get("left-right", False)
+    return found
 
 
 def _turned(file: h5py.File, detector: str) -> dict[str, bool]:
@@ -69,9 +84,9 @@ def _turned(file: h5py.File, detector: str) -> dict[str, bool]:
 
 
 def _is_half_turn(dataset: h5py.Dataset) -> bool:
-    if dataset.dtype.kind not in "uif" or not dataset.size or not hdf5.is_list(dataset):
+    if dataset.dtype.kind not in "uif" or not dataset.size or not hdf5_values.is_list(dataset):
         return False
-    angles, units = hdf5.numbers(dataset), hdf5.units(dataset).lower()
+    angles, units = hdf5_values.numbers(dataset), hdf5.units(dataset).lower()
     readings = {"deg": angles, "°": angles, "rad": np.rad2deg(angles)}
     return any(
         np.allclose(degrees % 360, 180, atol=0.1)
@@ -100,5 +115,8 @@ def _transformations(file: h5py.File, detector: str) -> Iterator[tuple[str, h5py
             break
         paths.append(path)
         folder, onward = posixpath.dirname(path), hdf5.text(step.attrs.get("depends_on", "."))
+    for path in paths:
+        if _FLIP_NAME.fullmatch(posixpath.basename(path)):
+            hdf5.check_link(file, path, _REMEDY)
     for path, dataset in hdf5.datasets(file, paths):
         yield posixpath.basename(path), dataset

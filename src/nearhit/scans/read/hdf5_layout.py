@@ -9,7 +9,7 @@ import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames, LevelStack
-from nearhit.scans.read import hdf5, hdf5_declared, hdf5_flips
+from nearhit.scans.read import hdf5, hdf5_declared, hdf5_flips, hdf5_values
 from nearhit.scans.read.angles import names_a_count, units_named
 from nearhit.scans.read.hdf5_stack import Hdf5Stack
 from nearhit.scans.read.layout import AngleList, Layout
@@ -23,41 +23,53 @@ _IMAGE_KEYS = {"projection": 0, "flat": 1, "dark": 2, "invalid": 3, "alignment":
 _MICROMETRES = {"m": 1e6, "cm": 1e4, "mm": 1e3, "um": 1.0, "µm": 1.0, "μm": 1.0, "nm": 1e-3}
 _MICROMETRES |= dict.fromkeys(["micron", "microns", "micrometer", "micrometre"], 1.0)
 _MICROMETRES |= {"meter": 1e6, "metre": 1e6, "millimeter": 1e3, "nanometer": 1e-3}
+_OBLONG = 0.01
 
 
 def read_layout(file: h5py.File, source: ScanSource) -> Layout:
-    data_path, key_path = _locate(file, source.data_path, source.image_key_path)
+    data_path, key_path = _locate(file, _rooted(source.data_path), _rooted(source.image_key_path))
     stack = Hdf5Stack(hdf5.require(file, data_path, "--data-path"))
     keys = _image_keys(file, key_path, stack) if key_path else None
     projections = Frames.of(stack, None if keys is None else np.flatnonzero(keys == 0))
     if not len(projections):
         raise NearhitError(f"{key_path} marks none of the frames in {stack.name} as a projection")
-    detector = _detector(file, data_path, key_path)
-    if keys is None:
+    detectors = hdf5_declared.detectors(file, data_path, key_path)
+    projections = hdf5_declared.with_count_time(projections, file, detectors, source)
+    if in_exchange := projections.exposures is None:
         projections = hdf5_declared.with_exchange_exposure(projections, file, source, flats=False)
-    else:
-        projections = hdf5_declared.with_beam(projections, file, detector, source)
+    if keys is not None:
+        projections = hdf5_declared.with_monitor(projections, file, detectors)
 
     def references(role: Role, other_file: str | None, path: str | None) -> Frames | None:
         if other_file or source.normalised:
             return None
         if path:
             return _named_references(file, role, path, source)
-        if keys is not None:
-            return _keyed_references(role, projections, keys)
-        return _exchange_references(file, role, data_path, source)
+        if keys is None or (keyed := _keyed_references(role, projections, keys)) is None:
+            return _exchange_references(file, role, data_path, source)
+        if role == "flat" and in_exchange and hdf5_declared.times_flats_apart(file, source):
+            return hdf5_declared.with_exchange_exposure(keyed, file, source, flats=True)
+        return keyed
 
     own_angles = source.angles_file is None and source.angle_step is None
+    angles = _angles(file, source, data_path, stack) if own_angles else None
+    notes = ["read the frames in the order that their `axes` declares"] * stack.reordered
+    if angles and angles.negated:
+        notes.append("negated the angles, since their `vector` points down")
     return Layout(
         format="Data Exchange" if keys is None else "NXtomo",
         projections=projections,
         flats=references("flat", source.flat_file_name, source.flat_path),
         darks=references("dark", source.dark_file_name, source.dark_path),
-        angles=_angles(file, source, data_path, stack) if own_angles else None,
-        pixel_size=_pixel_size(file, data_path),
-        flips=(False, False) if source.flip else hdf5_flips.flips(file, detector),
-        notes=("read the frames in the order that their `axes` declares",) * stack.reordered,
+        angles=angles,
+        pixel_size=None if source.pixel_size else _pixel_size(file, data_path, detectors),
+        flips=(False, False) if source.flip else hdf5_flips.flips(file, detectors),
+        notes=tuple(notes),
     )
+
+
+def _rooted(path: str | None) -> str | None:
+    return path and "/" + path.strip("/")
 
 
 def read_references(file: h5py.File, role: Role, path: str | None, source: ScanSource) -> Frames:
@@ -69,8 +81,7 @@ def read_references(file: h5py.File, role: Role, path: str | None, source: ScanS
         data_path, key_path = _locate(file, None, None)
         stack = Hdf5Stack(hdf5.require(file, data_path, f"--{role}-path"))
         if key_path:
-            detector = _detector(file, data_path, key_path)
-            whole = hdf5_declared.with_beam(Frames.of(stack), file, detector, source)
+            whole = _with_beam(Frames.of(stack), file, data_path, key_path, source)
             frames = _keyed_references(role, whole, _image_keys(file, key_path, stack))
     if frames is None:
         raise NearhitError(
@@ -100,33 +111,47 @@ def _exchange_references(
 def _named_references(file: h5py.File, role: Role, path: str, source: ScanSource) -> Frames:
     dataset = hdf5.require(file, path, f"--{role}-path")
     if dataset.size == 1 and dataset.ndim < 2:
-        level = float(hdf5.numbers(dataset)[0])
+        level = float(hdf5_values.numbers(dataset)[0])
         return Frames.of(LevelStack(hdf5.describe(dataset), level))
-    frames = Frames.of(Hdf5Stack(dataset))
-    if role == "dark":
+    stack, path = Hdf5Stack(dataset), "/" + path.strip("/")
+    key_path = _key_of(file, dataset)
+    frames = _with_beam(Frames.of(stack), file, path, key_path, source)
+    if key_path:
+        # Those that were taken as a scan of their own are marked as projections.
+        keys = _image_keys(file, key_path, stack)
+        marked = [np.flatnonzero(keys == _IMAGE_KEYS[kind]) for kind in (role, "projection")]
+        frames = frames.only(next(filter(len, marked), slice(None)))
+    if role == "dark" or frames.exposures is not None:
         return frames
     # Flats that were taken as a scan of their own have the exposure of its projections.
     as_flats = dataset != file.get(_EXCHANGE_DATA)
     return hdf5_declared.with_exchange_exposure(frames, file, source, as_flats)
 
 
-def _detector(file: h5py.File, data_path: str, key_path: str | None) -> str:
-    """The group that describes the detector, also if the frames were named by a link to them."""
-    for path in (key_path, data_path):
-        if path and "/instrument/" in path:
-            return posixpath.dirname(path)
-    instrument = f"{hdf5_declared.entry_of(data_path).rstrip('/')}/instrument"
-    if not isinstance(parts := file.get(instrument), h5py.Group):
-        return posixpath.dirname(data_path)
-    holders = (name for name in parts if parts.get(f"{name}/data") == file[data_path])
-    return f"{instrument}/{next(holders, 'detector')}"
+def _with_beam(
+    frames: Frames, file: h5py.File, path: str, key_path: str | None, source: ScanSource
+) -> Frames:
+    detectors = hdf5_declared.detectors(file, path, key_path)
+    frames = hdf5_declared.with_count_time(frames, file, detectors, source)
+    return hdf5_declared.with_monitor(frames, file, detectors) if key_path else frames
+
+
+def _key_of(file: h5py.File, frames: h5py.Dataset) -> str | None:
+    """The image key that lies beside these frames, and has an entry for each."""
+    for path, key in _keyed_stacks(file).items():
+        if file.get(path) == frames and getattr(file.get(key), "size", None) == len(frames):
+            return key
+    return None
 
 
 def _locate(file: h5py.File, data_path: str | None, key_path: str | None) -> tuple[str, str | None]:
     """The paths of the frames and, if they mix projections with flats, of their image key."""
     if data_path and key_path:
         return data_path, key_path
-    if data_path is None and hdf5.find(file, _EXCHANGE_DATA) is not None:
+    if data_path is None and (frames := hdf5.find(file, _EXCHANGE_DATA)) is not None:
+        if key_path is None and frames.ndim == 3 and (key_path := _key_of(file, frames)):
+            mixed = hdf5_values.numbers(file[key_path]).any()
+            key_path = key_path if mixed else None
         return _EXCHANGE_DATA, key_path
     keyed = _keyed_stacks(file)
     if data_path:
@@ -169,25 +194,14 @@ def _why_no_frames(file: h5py.File, path: str) -> str:
     return f"{file.filename}:{path} is not a stack of frames"
 
 
-def _paths(file: h5py.File) -> list[str]:
-    paths: list[str] = []
-    file.visit_links(lambda name: paths.append("/" + name))
-    for name in file:  # a master file links whole entries from other files
-        if isinstance(file.get(name, getlink=True), h5py.ExternalLink):
-            entry = file.get(name)
-            if isinstance(entry, h5py.Group):
-                entry.visit_links(lambda inner, name=name: paths.append(f"/{name}/{inner}"))
-    return paths
-
-
 def _image_key_paths(file: h5py.File, length: int) -> list[str]:
-    named = [path for path in _paths(file) if posixpath.basename(path) == "image_key"]
+    named = [path for path in hdf5.paths(file) if posixpath.basename(path) == "image_key"]
     return [path for path, key in hdf5.datasets(file, named) if key.shape == (length,)]
 
 
 def _keyed_stacks(file: h5py.File) -> dict[str, str]:
     """Each `data` that has an `image_key` beside it, with that key's path, once for each entry."""
-    paths = _paths(file)
+    paths = hdf5.paths(file)
     known = set(paths)
     groups = [posixpath.dirname(path) for path in paths if path.endswith("/image_key")]
     groups = [group for group in groups if posixpath.join(group, "data") in known]
@@ -202,15 +216,22 @@ def _keyed_stacks(file: h5py.File) -> dict[str, str]:
 
 
 def _suggest(file: h5py.File, dimensions: int) -> str:
-    found = [path for path, data in hdf5.datasets(file, _paths(file)) if data.ndim == dimensions]
+    found = [
+        path for path, data in hdf5.datasets(file, hdf5.paths(file)) if data.ndim == dimensions
+    ]
     return f" (it has {', '.join(found[:8])})" if found else ""
 
 
 def _image_keys(file: h5py.File, path: str, stack: Hdf5Stack) -> np.ndarray:
-    keys = hdf5.numbers(hdf5.require(file, path, "--image-key-path"))
+    keys = hdf5_values.numbers(hdf5.require(file, path, "--image-key-path"))
     if len(keys) != stack.shape[0]:
         raise NearhitError(
             f"{path} has {len(keys)} image keys for the {stack.shape[0]} frames of {stack.name}; "
+            "name another with --image-key-path"
+        )
+    if np.isnan(keys).any():
+        raise NearhitError(
+            f"the image key of frame {np.isnan(keys).argmax()} in {path} was never written; "
             "name another with --image-key-path"
         )
     if len(unknown := np.setdiff1d(keys, list(_IMAGE_KEYS.values()))):
@@ -232,7 +253,19 @@ def _angles(
     origin = hdf5.describe(dataset)
     if stated and units is None and source.angle_units is None:
         raise NearhitError(f"the units of {origin} are {stated!r}; pass --angle-units")
-    return AngleList(hdf5.numbers(dataset), units, origin, path=dataset.file.filename)
+    values, fill = hdf5_values.numbers(dataset), float(dataset.fillvalue)
+    if negated := _points_down(dataset):
+        values, fill = 0 - values, -fill
+    return AngleList(values, units, origin, path=dataset.file.filename, fill=fill, negated=negated)
+
+
+def _points_down(angles: h5py.Dataset) -> bool:
+    """Whether a NeXus rotation is about the reverse of the usual axis: y, or in older files z."""
+    vector = np.ravel(angles.attrs.get("vector", ()))
+    if vector.dtype.kind not in "if" or len(vector) != 3:
+        return False
+    _, y, z = vector.tolist()
+    return bool((y if abs(y) > abs(z) / 20 else z) < -np.abs(vector).max() / 20)
 
 
 def _find_angles(file: h5py.File, data_path: str, frames: int) -> h5py.Dataset | None:
@@ -241,7 +274,7 @@ def _find_angles(file: h5py.File, data_path: str, frames: int) -> h5py.Dataset |
     for path in (f"{group}/theta", f"{hdf5_declared.entry_of(data_path)}/sample/rotation_angle"):
         if (dataset := hdf5.find(file, path)) is not None:
             return dataset
-    paths, data = _paths(file), file[data_path]
+    paths, data = hdf5.paths(file), file[data_path]
     homes = {posixpath.dirname(p) for p in paths if p.endswith("/data") and file.get(p) == data}
     named = [
         path
@@ -256,18 +289,32 @@ def _find_angles(file: h5py.File, data_path: str, frames: int) -> h5py.Dataset |
     return next(iter(found.values()), None)
 
 
-def _pixel_size(file: h5py.File, data_path: str) -> float | None:
+def _pixel_size(file: h5py.File, data_path: str, detectors: list[str]) -> float | None:
     """The pixel's size at the sample, where a file states it with its units."""
-    for path in (
-        f"{hdf5_declared.entry_of(data_path)}/sample/x_pixel_size",
-        f"{posixpath.dirname(data_path)}/x_pixel_size",
-        "/measurement/instrument/detection_system/objective/resolution",
-        "/measurement/instrument/detector/actual_pixel_size_x",
+    groups = f"{hdf5_declared.entry_of(data_path)}/sample", posixpath.dirname(data_path), *detectors
+    places = [f"{group}/{{}}_pixel_size" for group in groups[:2]]
+    places += ["/measurement/instrument/detection_system/objective/resolution"]
+    places += ["/measurement/instrument/detector/actual_pixel_size_{}"]
+    sizes = [[_micrometres(file, place.format(axis)) for axis in "xy"] for place in places]
+    pairs = sizes + [
+        [_micrometres(file, f"{g}/{axis}_pixel_size") for axis in "xy"] for g in groups
+    ]
+    width, height = next(((x, y) for x, y in pairs if x and y), (1, 1))
+    if abs(height / width - 1) > _OBLONG:
+        raise NearhitError(
+            f"{file.filename} declares pixels {width:g} µm wide and {height:g} µm high, but they "
+            "must be square; resample the frames, or pass --pixel-size if the file is wrong"
+        )
+    return next((width for width, _ in sizes if width), None)
+
+
+def _micrometres(file: h5py.File, path: str) -> float | None:
+    dataset = file.get(path)
+    if (
+        not isinstance(dataset, h5py.Dataset)
+        or dataset.size != 1
+        or dataset.dtype.kind not in "uif"
     ):
-        dataset = file.get(path)
-        if isinstance(dataset, h5py.Dataset) and dataset.size == 1 and dataset.dtype.kind in "uif":
-            units = hdf5.units(dataset).lower()
-            size = float(np.ravel(dataset[()])[0]) * _MICROMETRES.get(units, 0.0)
-            if 0 < size < np.inf:
-                return float(f"{size:.7g}")
-    return None
+        return None
+    size = float(np.ravel(dataset[()])[0]) * _MICROMETRES.get(hdf5.units(dataset).lower(), 0.0)
+    return float(f"{size:.7g}") if 0 < size < np.inf else None

@@ -14,7 +14,7 @@ import xxhash
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import BATCH_BYTES, Stack, check_shape, in_threads, read_at, read_lines
 from nearhit.scans.read import hdf5
-from nearhit.scans.read.hdf5_virtual import mapped_along
+from nearhit.scans.read.hdf5_storage import Storage
 
 _USUAL_ORDER = (0, 1, 2)
 
@@ -43,7 +43,8 @@ class Hdf5Stack(Stack):
         self.reordered = self._order != _USUAL_ORDER
         self.shape = self._in_order(dataset.shape)
         check_shape(self.name, *self.shape)
-        self.paths = hdf5.check_readable(dataset)
+        self._storage = Storage(dataset)
+        self.paths = self._storage.paths
         self.dtype = dataset.dtype.newbyteorder("=")
         self._dataset = dataset
         self._file = dataset.file
@@ -86,14 +87,8 @@ class Hdf5Stack(Stack):
     @cached_property
     def _written(self) -> np.ndarray:
         """Which frames are wholly stored or mapped. HDF5 reads the others as its fill value."""
-        dataset = self._dataset
-        if dataset.is_virtual:
-            mapped = mapped_along(dataset, self._order[0])
-            return mapped if dataset.ndim == 3 else np.array([mapped.all()])
-        if (whole := hdf5.has_every_chunk(dataset)) or dataset.ndim == 2:
-            return np.full(self.shape[0], whole)
-        each = np.ceil(np.divide(self.shape, self._in_order(dataset.chunks)))[1:].prod()
-        return self._sum_over_chunks(np.ones(len(self._chunks))) == each
+        written = self._storage.written_along(self._order[0])
+        return written if self._dataset.ndim == 3 else np.array([written.all()])
 
     def _sum_over_chunks(self, values: np.ndarray) -> np.ndarray:
         """For each frame, the sum of the values of the chunks that hold it."""
@@ -113,10 +108,12 @@ class Hdf5Stack(Stack):
         if not self._dataset.id.valid:  # its descriptor may by now be another file's
             raise ValueError(f"{self.name} has been closed")
         if not (written := self._written[first : first + count]).all():
-            virtual = self._dataset.is_virtual
+            virtual, index = self._dataset.is_virtual, first + int(written.argmin())
             fault = "is not wholly mapped to a source" if virtual else "was never written"
+            if short := self._storage.short_source(index):
+                fault = f"lies past the end of {short}"
             raise NearhitError(
-                f"frame {first + int(written.argmin())} of {self.name} {fault}; "
+                f"frame {index} of {self.name} {fault}; "
                 "if it is a projection, leave it out with --start-proj or --end-proj"
             )
 
@@ -144,13 +141,13 @@ class Hdf5Stack(Stack):
     def _read_through_library(self, out: np.ndarray, first: int, rows: slice) -> None:
         try:
             if self._dataset.ndim == 2:
-                self._dataset.read_direct(out[0], np.s_[rows])
+                self._storage.read((rows,), out[0])
             elif self.reordered:
                 box = (slice(first, first + len(out)), rows, slice(None))
-                stored = self._dataset[tuple(box[self._order.index(axis)] for axis in range(3))]
+                stored = self._storage.read(tuple(box[self._order.index(at)] for at in range(3)))
                 out[...] = stored.transpose(self._order)
             else:
-                self._dataset.read_direct(out, np.s_[first : first + len(out), rows])
+                self._storage.read(np.s_[first : first + len(out), rows], out)
         except OSError as error:
             raise NearhitError(
                 f"cannot read frames {first} to {first + len(out) - 1} of {self.name}: {error}"

@@ -22,6 +22,9 @@ class AngleList:
     lines: Sequence[tuple[int, str]] = ()
     heading: tuple[int, str] | None = None
     path: str | None = None
+    fill: float | None = None
+    """What an entry holds if it was never written."""
+    negated: bool = False
 
 
 @dataclass(frozen=True)
