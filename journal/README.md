@@ -158,13 +158,20 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 
 | Entry | Bug |
 |---|---|
+| [bug-a-node-never-rejoined-a-restored-registry](bug-a-node-never-rejoined-a-restored-registry.md) | A node never rejoined a registry that was restored from a backup |
+| [bug-a-node-that-may-not-write-failed-the-job](bug-a-node-that-may-not-write-failed-the-job.md) | A node that saw the output but could not write there failed the job after its last iteration |
+| [bug-a-series-of-scans-under-mpirun-stalled](bug-a-series-of-scans-under-mpirun-stalled.md) | A series of scans under mpirun, with one work folder, stalled for 120 s and failed |
+| [bug-a-small-spare-failed-the-job](bug-a-small-spare-failed-the-job.md) | A spare with too little memory was elected, which failed the job and then had its resume refused |
+| [bug-a-stalled-log-held-up-the-election](bug-a-stalled-log-held-up-the-election.md) | With one node's disk stalled, the crash of another node's worker stopped the job |
 | [bug-a-stopped-job-could-not-resume-elsewhere](bug-a-stopped-job-could-not-resume-elsewhere.md) | After SIGTERM or SIGUSR1 the work folder often lacked the save that the record named |
 | [bug-backprojection-mis-weighed-uneven-angles](bug-backprojection-mis-weighed-uneven-angles.md) | A backprojection took the steps of a coarsely sampled sector for holes |
 | [bug-dropped-nexus-declarations](bug-dropped-nexus-declarations.md) | Declared exposures, flips, image keys and the sense of rotation were dropped |
+| [bug-fewer-ranks-could-not-reach-their-machines-saves](bug-fewer-ranks-could-not-reach-their-machines-saves.md) | Fewer ranks could not reach the saves on their own machine |
 | [bug-hdf5-tracebacks](bug-hdf5-tracebacks.md) | Odd or damaged HDF5 metadata, or over 1,000 source files, ended in a traceback |
 | [bug-misfit-of-a-few-slices](bug-misfit-of-a-few-slices.md) | An untilted run of a few slices reported a misfit near 1 |
 | [bug-missing-mapped-parts](bug-missing-mapped-parts.md) | Missing parts of virtual and external datasets were read as zeros |
 | [bug-oblong-pixels](bug-oblong-pixels.md) | Pixels that were declared oblong were recorded as cubes |
+| [bug-one-dead-disk-stopped-every-recovery](bug-one-dead-disk-stopped-every-recovery.md) | One dead or stalled disk under the cluster's folder stopped every recovery |
 | [bug-unwritten-angles](bug-unwritten-angles.md) | Angles that were never written were used as 0° |
 | [bug-virtual-source-read-as-zeros](bug-virtual-source-read-as-zeros.md) | A source of a virtual dataset that went away during the read was read as zeros |
 | [bug-wide-plates-got-false-layers](bug-wide-plates-got-false-layers.md) | A uniform wide plate with its true slices got false layers at slight tilts, or off centre |

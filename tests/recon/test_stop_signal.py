@@ -56,8 +56,8 @@ class Allocation:
         ]
         self._started += self.tasks
 
-    def hold(self, phase):
-        self.start(phase)
+    def hold(self, phase, ranks=RANKS):
+        self.start(phase, ranks)
         wait_for((self.folder / "held").exists, phase)
 
     def signal(self, number, tasks=None):
@@ -182,3 +182,12 @@ def test_it_does_not_promise_a_resume_if_the_save_is_out_of_reach(job):
     said = job.said()
     assert f"the save of iteration {BEFORE} could not be copied" in said
     assert "again to resume" not in said
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_fewer_ranks_find_the_saves_on_their_machine(job, volume, ranks):
+    job.hold("stuck", ranks=5)
+    job.kill()
+    job.start("none", ranks)
+    assert f"resumed from iteration {BEFORE}" in job.said()
+    assert distance(read(job.folder / "v.h5"), volume) < 1e-4

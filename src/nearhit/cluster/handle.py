@@ -38,8 +38,13 @@ class Cluster:
         self.roster = Roster(registry)
 
     @classmethod
-    def open(cls, place: str | os.PathLike[str], *, create: bool = False) -> Self:
-        """Open a folder or an etcd URL. With `create`, a folder need not hold a cluster yet."""
+    def open(
+        cls, place: str | os.PathLike[str], *, create: bool = False, as_it_is: bool = False
+    ) -> Self:
+        """Open a folder or an etcd URL. With `create`, a folder need not hold a cluster yet.
+
+        A missing registry is made anew, unless the folder is to be left `as_it_is`.
+        """
         spec = os.fspath(place)
         if etcd_url.is_url(spec):
             from nearhit.cluster.registry.etcd_large_values import LargeValueRegistry
@@ -51,7 +56,8 @@ class Cluster:
         nfs.refresh_way_to(folder / cluster_folder.MARKER)
         cluster_folder.prepare(folder, create=create)
         secret = _secret_from(folder / "secret")
-        return cls(str(folder), FolderRegistry(folder / "registry", secret), secret, folder)
+        registry = FolderRegistry(folder / "registry", secret, create=not as_it_is)
+        return cls(str(folder), registry, secret, folder)
 
     @property
     def identity(self) -> str:

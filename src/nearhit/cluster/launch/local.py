@@ -5,6 +5,7 @@ import re
 import select
 import signal
 import subprocess
+import sys
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
@@ -17,6 +18,7 @@ from nearhit.cluster import cluster_folder, data_folder, resources
 from nearhit.cluster.agent import children
 from nearhit.cluster.data_folder import ClusterBusy
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch.local_disks import take_over_saves
 from nearhit.cluster.membership import control, roster
 from nearhit.cluster.options import NodeOptions, Plan, Programs
 from nearhit.cluster.registry import etcd_url
@@ -154,8 +156,11 @@ def starting(
         launcher.wait_until_ready()
         return cluster
 
-    with take_over(cluster, path) as lock, tied_nodes(cluster, wanted, lock) as launcher:
-        yield ready
+    with take_over(cluster, path) as lock:
+        for index, node in enumerate(wanted[:nodes]):  # an earlier run may have had several ranks
+            take_over_saves(cluster, Path(node.data_dir), range(index, sys.maxsize, nodes))
+        with tied_nodes(cluster, wanted, lock) as launcher:
+            yield ready
 
 
 def remove(folder: Place) -> None:

@@ -7,7 +7,7 @@ folder can be taken for this one's.
 
 import os
 import signal
-import socket
+import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -19,15 +19,14 @@ import msgspec
 
 from nearhit.cluster import jobs, resources
 from nearhit.cluster.handle import Cluster
-from nearhit.cluster.launch import local, networks
+from nearhit.cluster.launch import local, local_disks, networks
 from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.launch.tasks import Ranks
 from nearhit.cluster.options import LOOPBACK, NodeOptions, Programs
-from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.errors import NearhitError, check_recordable
+from nearhit.cluster.registry.base import Registry, RegistryUnavailable
+from nearhit.errors import NearhitError
 from nearhit.wire.server import Server
 
-DATA_VARIABLE = "NEARHIT_DATA_DIR"
 _ORPHANED = 10.0  # seconds that ranks stay on with neither rank 0's node nor a job
 _LEAVING = 5.0
 _MEETING_AFTER_A_SIGNAL = 30.0  # the nodes may hold an earlier save, which is to be handed off
@@ -65,12 +64,15 @@ def cluster_of_ranks(
     that survives calls `deputise` after the signal, and then ends the cluster. `interface` names
     the network to use in place of the fastest. Call it from the main thread.
     """
-    cluster, home = local.open_folder(folder)
     with ExitStack() as stack:
         stop = stop or stack.enter_context(StopSignal().caught())
-        lock = stack.enter_context(local.take_over(cluster, home)) if ranks.rank == 0 else None
-        meeting = _Meeting(cluster, ranks, timeout, stop)
-        answers = meeting.convene() if ranks.rank == 0 else meeting.attend()
+        meeting, lock = _Meeting(folder, ranks, timeout, stop), None
+        if ranks.rank == 0:
+            cluster, home = local.open_folder(folder)
+            lock = stack.enter_context(local.take_over(cluster, home))
+            answers = meeting.convene(cluster)
+        else:
+            cluster, answers = meeting.attend()
         address = meeting.choose_network(answers, interface)
         call = answers[0].call
         try:
@@ -96,15 +98,19 @@ def cluster_of_ranks(
 class _Meeting:
     """One rank's side of what the ranks settle through the registry."""
 
-    def __init__(self, cluster: Cluster, ranks: Ranks, timeout: float, stop: StopSignal) -> None:
-        self._stop = stop
-        self._cluster = cluster
-        self._registry = cluster.registry
-        self._ranks = ranks
-        self._timeout = timeout
+    _cluster: Cluster
+
+    def __init__(self, folder: local.Place, ranks: Ranks, timeout: float, stop: StopSignal) -> None:
+        self._folder = Path(folder).expanduser().resolve()
+        self._ranks, self._timeout, self._stop = ranks, timeout, stop
         self._nonce = os.urandom(16)
 
-    def convene(self) -> list[_Answer]:
+    @property
+    def _registry(self) -> Registry:
+        return self._cluster.registry
+
+    def convene(self, cluster: Cluster) -> list[_Answer]:
+        self._cluster = cluster
         self._registry.post("ranks/call", self._nonce)
         answers = [self._answer(self._nonce)]
 
@@ -118,19 +124,28 @@ class _Meeting:
         self._registry.post("ranks/plan", msgspec.msgpack.encode(answers))
         return answers
 
-    def attend(self) -> list[_Answer]:
+    def attend(self) -> tuple[Cluster, list[_Answer]]:
+        """Rank 0 may still be removing the folder of an earlier job, and then makes a new one."""
         answered: set[bytes] = set()
 
         def plan() -> list[_Answer] | None:
-            if (call := self._registry.peek("ranks/call")) and call not in answered:
-                answered.add(call)
+            self._cluster = Cluster.open(self._folder, as_it_is=True)
+            call = self._registry.peek("ranks/call")
+            if call and call not in answered and call != self._registry.peek("ranks/end"):
                 encoded = msgspec.msgpack.encode(self._answer(call))
                 self._registry.post(f"ranks/answer/{self._ranks.rank}", encoded)
+                answered.add(call)
             posted = self._registry.peek("ranks/plan")
             answers = _decode(posted, list[_Answer]) or []
             return answers if any(answer.nonce == self._nonce for answer in answers) else None
 
-        return self._wait(plan, "rank 0")
+        def plan_if_readable() -> list[_Answer] | None:
+            with suppress(NearhitError):
+                return plan()
+            return None
+
+        answers = self._wait(plan_if_readable, "rank 0")
+        return self._cluster, answers
 
     def choose_network(self, answers: list[_Answer], interface: str | None) -> str:
         """This rank's address. Each rank tries every network to a rank on the next machine."""
@@ -226,7 +241,7 @@ class _Meeting:
             if (waited := time.monotonic() - started) > self._timeout:
                 raise NearhitError(
                     f"rank {self._ranks.rank} of {self._ranks.size} waited {self._timeout:g} s for "
-                    f"{what} in {self._cluster.spec}; every rank must run the same command and "
+                    f"{what} in {self._folder}; every rank must run the same command and "
                     "see the same folder"
                 )
             if self._stop.age > _MEETING_AFTER_A_SIGNAL:
@@ -258,10 +273,9 @@ def _node(
     users = Counter(core for answer in here for core in answer.cores)
     share = sum(1 / users[core] for core in me.cores) * me.quota / len(me.cores)
     data_dir = Path(cluster.spec, "nodes", _name(rank))
-    if scratch := os.environ.get(DATA_VARIABLE):  # found again whichever rank the machine gets
-        place = f"{socket.gethostname()}-{here.index(me)}"
-        data_dir = Path(scratch).resolve() / cluster.identity / place
-        check_recordable(str(data_dir))
+    if own := local_disks.folder_for(cluster, index := here.index(me)):
+        data_dir = own
+        local_disks.take_over_saves(cluster, own, range(index + len(here), sys.maxsize, len(here)))
     return NodeOptions(
         name=_name(rank),
         data_dir=str(data_dir),

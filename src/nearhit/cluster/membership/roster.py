@@ -85,9 +85,15 @@ class Roster:
         asked_at = time.monotonic()
         if asked_at - self._read_at < max_age:
             return self.view
-        cursor, rows = self._registry.changes(since := self._cursor)
         with self._lock:
-            if restored := cursor < since == self._cursor:
+            since, restores = self._cursor, self.restores
+        cursor, rows = self._registry.changes(since)
+        if restored := cursor < since:
+            cursor, rows = self._registry.changes(0)
+        with self._lock:
+            if since != self._cursor and (restored or restores != self.restores):
+                return self.view  # another thread has read on, perhaps in another history
+            if restored:
                 self.restores += 1
                 self._nodes, self._marks = {}, {kind: {} for kind in self._marks}
             if restored or cursor > self._cursor:  # or another thread has already read as far

@@ -12,6 +12,7 @@ FORMAT = 1
 _MAGIC = b"nhr"
 _NONCE_SIZE = 12
 _DIGEST_SIZE = 32
+TAG_SIZE = 3
 
 
 class RegistryUnavailable(NearhitError):
@@ -57,8 +58,24 @@ class Registry(Protocol):
     def changes(self, cursor: int) -> tuple[int, dict[str, bytes]]:
         """The next cursor, and the roster's rows that were set since `cursor` (at first 0).
 
-        A lower cursor comes with every row: the registry has been restored from a backup.
+        Later cursors are higher. The next is 0, with no rows, if the registry has never been at
+        `cursor`: it has been restored from a backup, and may have moved on since.
         """
+
+
+class Cursor(NamedTuple):
+    """A place in the roster's history, with a random tag of the write that led there, or 0."""
+
+    position: int
+    tag: int = 0
+
+    @classmethod
+    def of(cls, number: int) -> "Cursor":
+        return cls(*divmod(number, 1 << 8 * TAG_SIZE))
+
+    @property
+    def number(self) -> int:
+        return (self.position << 8 * TAG_SIZE) + self.tag
 
 
 def seal(secret: bytes, key: str, value: bytes) -> bytes:

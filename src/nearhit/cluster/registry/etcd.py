@@ -1,6 +1,7 @@
 """The registry in etcd, through its JSON gateway, for machines that share no file system."""
 
 import http.client
+import itertools
 import random
 import re
 import ssl
@@ -13,12 +14,21 @@ from typing import Any
 import msgspec
 
 from nearhit.cluster.registry import etcd_tls, etcd_url
-from nearhit.cluster.registry.base import Record, RegistryUnavailable, seal, unseal
+from nearhit.cluster.registry.base import (
+    TAG_SIZE,
+    Cursor,
+    Record,
+    RegistryUnavailable,
+    seal,
+    unseal,
+)
 from nearhit.cluster.registry.etcd_url import PASSWORD_VARIABLE, USER_VARIABLE
 from nearhit.errors import NearhitError
 
 _ATTEMPT_TIMEOUT = 2.0  # seconds for one member to answer before the next is asked
 _MAX_OPERATIONS = 100  # etcd allows 128 in a transaction
+_TAGS = 256**TAG_SIZE - 1
+_MARKS = 4096
 _REFUSED = (400, 403)  # the request is wrong or forbidden, so no other member would take it
 _WANTS_LOGIN = re.compile(rb"user name is empty|invalid auth token|revision of auth store is old")
 _CLOSED = (ConnectionResetError, BrokenPipeError, ssl.SSLError, http.client.BadStatusLine)
@@ -54,6 +64,7 @@ class EtcdRegistry:
         self._has_served = False
         random.shuffle(self._members)  # spreads the nodes over the members
         self._current = 0
+        self._tags = itertools.count(random.SystemRandom().randrange(_TAGS))
         self._secret = secret
         self._timeout = timeout
         self._idle: list[tuple[int, http.client.HTTPConnection]] = []
@@ -105,28 +116,38 @@ class EtcdRegistry:
     def publish(self, rows: Mapping[str, bytes]) -> None:
         puts = [_put(self._roster + row, seal(self._secret, row, rows[row])) for row in rows]
         for start in range(0, len(puts), _MAX_OPERATIONS):
-            self._transact(success=[*puts[start : start + _MAX_OPERATIONS], _put(self._head, b"")])
+            tag = next(self._tags) % _TAGS + 1
+            marks = [_put(key, tag.to_bytes(TAG_SIZE)) for key in (self._head, self._mark(tag))]
+            self._transact(success=[*puts[start : start + _MAX_OPERATIONS], *marks])
 
     def withdraw(self, row: str) -> None:
         self._transact(success=[{"request_delete_range": {"key": _text(self._roster + row)}}])
 
     def changes(self, cursor: int) -> tuple[int, dict[str, bytes]]:
         # The head key spares etcd a scan of the roster when nothing has changed.
-        head = {"key": _text(self._head)}
+        head, known = {"key": _text(self._head)}, Cursor.of(cursor)
+        tagged = head | {"target": "VALUE", "value": _text(known.tag.to_bytes(TAG_SIZE))}
         answer, _ = self._transact(
-            compare=[head | {"target": "MOD", "mod_revision": cursor}],
+            compare=[head | {"target": "MOD", "mod_revision": known.position}]
+            + [tagged] * bool(known.tag),
             failure=[
-                {"request_range": _span(self._roster) | {"min_mod_revision": cursor + 1}},
+                {"request_range": _span(self._roster) | {"min_mod_revision": known.position + 1}},
                 {"request_range": head},
+                {"request_range": {"key": _text(self._mark(known.tag))}},
             ],
         )
         if answer.get("succeeded"):
             return cursor, {}
-        latest = max((int(found["mod_revision"]) for found in _found(answer, 1)), default=0)
-        if latest < cursor:  # etcd has been restored from a backup
-            return self.changes(0)
+        latest, mark = _written(answer, 1), _written(answer, 2)
+        vanished = known.tag and mark != known and mark.position <= known.position
+        if latest.position < known.position or vanished:
+            return 0, {}
         sealed = {_name(found, self._roster): found for found in _found(answer)}
-        return latest, {row: self._value(row, found) for row, found in sealed.items()}
+        return latest.number, {row: self._value(row, found) for row, found in sealed.items()}
+
+    def _mark(self, tag: int) -> str:
+        """The key that shows, until a later write takes it, that the write with this tag stands."""
+        return f"{self._head}/{tag % _MARKS}"
 
     def _read(self, part: str, key: str) -> Record | None:
         answer, _ = self._transact(success=[{"request_range": {"key": _text(part + key)}}])
@@ -248,6 +269,13 @@ def _span(prefix: str) -> Json:
 
 def _found(answer: Json, index: int = 0) -> list[Json]:
     return list(answer["responses"][index]["response_range"].get("kvs", ()))
+
+
+def _written(answer: Json, index: int) -> Cursor:
+    """Of the write that last set a key to its tag."""
+    for found in _found(answer, index):
+        return Cursor(int(found["mod_revision"]), int.from_bytes(b64decode(found.get("value", ""))))
+    return Cursor(0)
 
 
 def _name(found: Json, part: str) -> str:

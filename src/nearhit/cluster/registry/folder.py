@@ -22,7 +22,14 @@ import msgspec
 
 from nearhit.cluster.disk import nfs
 from nearhit.cluster.disk.files import claim, draft, make_folder, sync_folder
-from nearhit.cluster.registry.base import Record, RegistryUnavailable, seal, unseal
+from nearhit.cluster.registry.base import (
+    TAG_SIZE,
+    Cursor,
+    Record,
+    RegistryUnavailable,
+    seal,
+    unseal,
+)
 from nearhit.errors import NearhitError
 
 _SUMMARY = "summary-"
@@ -35,7 +42,7 @@ _MARK = "="  # starts every key's file name, which sets keys apart from drafts a
 class FolderRegistry:
     """A `Registry` in a folder. Every call sees what other machines wrote before it began."""
 
-    def __init__(self, folder: str | Path, secret: bytes = b"") -> None:
+    def __init__(self, folder: str | Path, secret: bytes = b"", *, create: bool = True) -> None:
         self.operations = 0
         self._folder = Path(folder)
         self._records = self._folder / "records"
@@ -44,7 +51,7 @@ class FolderRegistry:
         self._secret = secret
         self._synced: dict[str, bytes] = {}
         with self._operation():
-            if not self._roster.is_dir():
+            if create and not self._roster.is_dir():
                 make_folder(self._folder)
                 for part in (self._records, self._posts, self._roster):
                     part.mkdir(exist_ok=True)
@@ -130,27 +137,44 @@ class FolderRegistry:
         """There is nothing to do, since summaries leave out empty rows."""
 
     def changes(self, cursor: int) -> tuple[int, dict[str, bytes]]:
-        rows: dict[str, bytes] = {}
+        known = Cursor.of(cursor)
         with self._operation():
             nfs.refresh(self._roster)
-            for _ in range(_READ_ATTEMPTS):
-                try:
-                    if not (self._roster / str(cursor)).exists():  # new here, or far behind
-                        last = max(_numbers(self._roster, _SUMMARY), default=0)
-                        if last > cursor:
-                            cursor, rows = last, rows | self._rows(f"{_SUMMARY}{last}")
-                        elif cursor:  # the folder has been restored from a backup
-                            return self.changes(0)
-                    while (self._roster / str(cursor + 1)).exists():
-                        rows |= self._rows(str(cursor + 1))
-                        cursor += 1
-                except OSError as error:
-                    if error.errno not in (errno.ENOENT, errno.ESTALE):
-                        raise
-                    nfs.refresh(self._roster)
-                else:
-                    if not cursor or (self._roster / str(cursor)).exists():
-                        break
+            if known.tag and self._tag(known.position) not in (0, known.tag):
+                return 0, {}
+            position, rows = self._since(known.position)
+            if position == known.position:
+                return cursor, rows
+            return Cursor(position, self._tag(position)).number, rows
+
+    def _tag(self, batch: int) -> int:
+        """The end of its checksum, or 0 if it has been freed."""
+        with self._unless_deleted(), open(self._roster / str(batch), "rb", buffering=0) as file:
+            file.seek(-TAG_SIZE, os.SEEK_END)
+            return int.from_bytes(file.read())
+        return 0
+
+    def _since(self, cursor: int) -> tuple[int, dict[str, bytes]]:
+        """The last batch and the rows after batch `cursor`, or 0 if there never was that one."""
+        rows: dict[str, bytes] = {}
+        for _ in range(_READ_ATTEMPTS):
+            try:
+                if not (self._roster / str(cursor)).exists():  # new here, or far behind
+                    last = max(_numbers(self._roster, _SUMMARY), default=0)
+                    if last > cursor:
+                        cursor, rows = last, rows | self._rows(f"{_SUMMARY}{last}")
+                    elif cursor:  # the folder has been restored from a backup
+                        return 0, {}
+                while (self._roster / str(cursor + 1)).exists():
+                    rows |= self._rows(str(cursor + 1))
+                    cursor += 1
+            except OSError as error:
+                if error.errno not in (errno.ENOENT, errno.ESTALE):
+                    raise
+                nfs.refresh(self._roster)
+            else:
+                if not cursor or (self._roster / str(cursor)).exists():
+                    break
         return cursor, rows
 
     def _rows(self, name: str) -> dict[str, bytes]:
@@ -158,7 +182,7 @@ class FolderRegistry:
         return msgspec.msgpack.decode(unseal(self._secret, "roster", sealed), type=dict[str, bytes])
 
     def _summarise(self) -> None:
-        last, rows = self.changes(0)
+        last, rows = self._since(0)
         kept = msgspec.msgpack.encode({row: value for row, value in rows.items() if value})
         with draft(self._roster, seal(self._secret, "roster", kept), durable=True) as source:
             claim(source, self._roster / f"{_SUMMARY}{last}")

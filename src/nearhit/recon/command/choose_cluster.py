@@ -5,6 +5,7 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
+from nearhit.cluster.cluster_folder import marked_standing
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local, ranks
 from nearhit.cluster.launch.stop_signal import Interrupted, StopSignal
@@ -31,7 +32,8 @@ def cluster_for(
     if not out.parent.is_dir():
         raise NearhitError(f"cannot write {out}: the folder {out.parent} does not exist")
     folder = Path(options.work_dir or f"{out}.work").expanduser()
-    if local.is_standing(folder):
+    # Only rank 0 opens the folder yet, since it may still be removing that of an earlier job.
+    if marked_standing(folder) if place.rank else local.is_standing(folder):
         raise NearhitError(
             f"{folder} holds a standing cluster; name it with --cluster, or pass another --work-dir"
         )

@@ -1,6 +1,7 @@
 """Reaching the scan and the output from a node: directly, or through the `recon` command.
 
 A node that shares no file system with the command gets raw frames from it, and sends it rows.
+So does one that sees the output, but may not write there.
 """
 
 import math
@@ -32,7 +33,7 @@ from nearhit.scans.prepare.references import References
 from nearhit.scans.scan import Scan
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
-from nearhit.scans.volumes.staging import Draft
+from nearhit.scans.volumes.staging import Draft, WriteForbidden
 from nearhit.wire import Address
 
 _PROMPT_SECONDS = 1.0
@@ -208,13 +209,15 @@ class Files:
 
     def begin(self, draft: Draft, wanted: VolumeSpec) -> bool:
         if self._sees(draft):
-            return staging.begin(draft, wanted)
+            with suppress(WriteForbidden):
+                return staging.begin(draft, wanted)
         return any(self._commands.ask(asked.Begin(draft, wanted)).content)
 
     def write(self, draft: Draft, write_and_commit: Callable[[VolumeSink], None]) -> None:
         """Repeated if the command changes meanwhile, since its machine may have lost power."""
         if self._sees(draft):
-            return write_and_commit(writing.Writer(draft))
+            with suppress(WriteForbidden):
+                return write_and_commit(writing.Writer(draft))
         while True:
             write_and_commit(relayed := RelayedWriter(self._commands, draft, self._connections))
             if len(relayed.served_by) == 1:
@@ -222,9 +225,10 @@ class Files:
 
     def finish(self, draft: Draft) -> None:
         if self._sees(draft):
-            writing.finish(draft)
-        else:
-            self._commands.ask(asked.Finish(draft))
+            with suppress(WriteForbidden):
+                return writing.finish(draft)
+        self._commands.ask(asked.Finish(draft))
+        return None
 
     def _sees(self, draft: Draft) -> bool:
         spec, run = draft.spec, draft.run

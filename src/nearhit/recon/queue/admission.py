@@ -122,12 +122,13 @@ class Queue:
     def _reserve(self, ticket: Ticket, others: list[Holding]) -> Reservation | str:
         """The reservation, or what is lacking. A job never offloads to make room for others."""
         nodes = capacity.solving_nodes(self._cluster)
-        if not (team := nodes[: ticket.nodes]):
+        if not nodes:
             return "a node that is up"
         ledger = Ledger(self._cluster.registry, ticket.job)
         spec = read_spec(ledger.spec())
         if record := ledger.read():
             spec = as_solved(self._cluster.registry, spec, record)
+        team = capacity.team_for(spec, nodes, ticket.nodes)
         needs = capacity.needs_of(spec, team)
         left, node = capacity.memory_left(team, nodes, [other.reservation for other in others])
         if others and left < needs.memory:

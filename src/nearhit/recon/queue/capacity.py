@@ -73,10 +73,46 @@ def solving_nodes(cluster: Cluster) -> list[Member]:
 
 
 def needs_of(spec: JobSpec, team: list[Member]) -> MemoryNeeds:
+    return _needs(spec, len(team), max(node.cores for node in team))
+
+
+def fits(spec: JobSpec, team: list[Member]) -> bool:
+    return needs_of(spec, team).least_memory <= memory_left(team, team)[0]
+
+
+def team_for(spec: JobSpec, nodes: list[Member], most: int) -> list[Member]:
+    """The largest team of at most `most` that has the memory, preferring earlier `nodes`.
+
+    If none has, it is simply the first `most`. Each node needs more as the team shrinks, and as its
+    largest node has more cores.
+    """
+    if not (first := nodes[:most]) or fits(spec, first):
+        return first
+    for size in range(len(first), 0, -1):
+        for cores in sorted({node.cores for node in nodes}, reverse=True):
+            if len(able := [node for node in nodes if node.cores <= cores]) >= size:
+                team = _with_room(able, _needs(spec, size, cores).least_memory)[:size]
+                if len(team) == size and fits(spec, team):
+                    return team
+    return first
+
+
+def _with_room(nodes: list[Member], least: int) -> list[Member]:
+    """Those that have `least` bytes, beside the earlier ones on their machine."""
+    hosts: dict[str, list[Member]] = {}
+    for node in nodes:
+        sharing = [*hosts.get(node.host, []), node]
+        if memory_left(sharing, sharing)[0] >= least:
+            hosts[node.host] = sharing
+    names = {node.name for sharing in hosts.values() for node in sharing}
+    return [node for node in nodes if node.name in names]
+
+
+def _needs(spec: JobSpec, nodes: int, cores: int) -> MemoryNeeds:
     return MemoryNeeds.of(
         spec.problem.geometry,
-        len(team),
-        max(node.cores for node in team),
+        nodes,
+        cores,
         0 if spec.problem.direct else len(spec.problem.tv_weights),
         spec.problem.tolerance is not None,
         spec.source.remove_stripe_method != "none",
@@ -153,8 +189,11 @@ def disk_use(
 def check_nodes(
     cluster: Cluster, spec: JobSpec, team: list[Member], others: Sequence[Holding], resumes: bool
 ) -> None:
-    """Refuse now a job that these nodes could not hold even after the `others` have ended."""
-    needs, nodes = needs_of(spec, team), solving_nodes(cluster)
+    """Refuse now a job that no team of this size or less could hold, even after the `others`."""
+    nodes = solving_nodes(cluster)
+    names = {node.name for node in team}
+    team = team_for(spec, [*team, *(node for node in nodes if node.name not in names)], len(team))
+    needs = needs_of(spec, team)
     limit, tightest = memory_left(team, nodes)
     budget_within(needs, limit, tightest)
     if not resumes:  # or else its own files take up the space

@@ -180,7 +180,7 @@ class Election:
     """One worker's decisions, from leaving an epoch (or starting) until it joins the next.
 
     `left` is the epoch that it has left. A team has at most `most` workers, and `fits` says whether
-    some nodes have the memory for the job.
+    some nodes have the memory for the job. `team_for` picks as many as can, up to a number.
     """
 
     def __init__(
@@ -191,9 +191,10 @@ class Election:
         left: Join | None,
         now: float,
         fits: Callable[[list[Member]], bool] = lambda _: True,
+        team_for: Callable[[list[Member], int], list[Member]] = lambda nodes, most: nodes[:most],
     ) -> None:
         self._name, self._endpoint, self._most = name, endpoint, most
-        self._left, self._fits = left, fits
+        self._left, self._fits, self._team_for = left, fits, team_for
         self._began = self._now = now
         self._last: Instruction | None = None
         self._candidates: list[str] = []
@@ -294,7 +295,9 @@ class Election:
     def _on_spares_counted(self, probed: Probed) -> Instruction:
         self._room = min(self._most, probed.wanted or self._most)
         ready = {worker.node.name: worker.unreached for worker in probed.workers if worker.endpoint}
-        size, possible = len(self._team.members), min(len(fully_connected(ready)), self._room)
+        connected = fully_connected(ready)
+        nodes = [worker.node for worker in probed.workers if worker.node.name in connected]
+        size, possible = len(self._team.members), len(self._team_for(nodes, self._room))
         if 2 * size >= possible:
             return self._look_again()
         reason = f"the job ran on {size} of {possible} nodes, and took on the others"
@@ -391,7 +394,9 @@ class Election:
         ranks = {node.name: rank for rank, node in enumerate(self._team.members)}
         found = [worker for worker in free if worker.node.name in connected]
         found.sort(key=lambda w: (w.node.life in left_out, w.node.name not in ranks))
-        del found[min(self._most, self._probed.wanted or self._most) :]
+        most = min(self._most, self._probed.wanted or self._most)
+        able = {node.name for node in self._team_for([worker.node for worker in found], most)}
+        found = [worker for worker in found if worker.node.name in able]
         while len(found) > 2 and found[-1].node.life in left_out:
             rest = [worker.node for worker in found[:-1]]
             if 2 * len(rest) < min(len(connected), self._probed.wanted or self._most):

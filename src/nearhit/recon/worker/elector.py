@@ -55,8 +55,10 @@ class Elector:
     def next_epoch(self, on_step: Callable[[], None]) -> Join | None:
         """Wait, as a spare if need be, for a new epoch with this worker. None if the job ends."""
         machine = Election(
-            self._name, self._listener.endpoint, self._most, self._joined, awake(), self._fits
-        )
+            self._name, self._listener.endpoint, self._most, self._joined, awake(),
+            lambda team: capacity.fits(self._as_solved(), team),
+            lambda nodes, most: capacity.team_for(self._as_solved(), nodes, most),
+        )  # fmt: skip
         event: Event = None
         while not isinstance(instruction := machine.handle(event, awake()), Join | Leave):
             on_step()
@@ -168,12 +170,11 @@ class Elector:
             seats: Seats = [(node, None) for node in nodes if node.name in unreached]
             self._retrying = self._listener.start(retry(seats))
 
-    def _fits(self, team: list[Member]) -> bool:
-        spec = self._spec
+    def _as_solved(self) -> JobSpec:
         with suppress(RegistryUnavailable):  # the proposal will then fail as well
             if record := self._ledger.read():
-                spec = as_solved(self._cluster.registry, spec, record)
-        return capacity.needs_of(spec, team).least_memory <= capacity.memory_left(team, team)[0]
+                return as_solved(self._cluster.registry, self._spec, record)
+        return self._spec
 
     def _fail(self, epoch: int, message: str) -> None:
         with suppress(Fenced):

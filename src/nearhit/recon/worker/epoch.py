@@ -27,6 +27,7 @@ from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.admission import Queue, agree_on_budget
+from nearhit.recon.queue.capacity import team_for
 from nearhit.recon.solve.idleness import Idleness
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
@@ -103,6 +104,7 @@ class Epoch:
         with ExitStack() as stack:
             stack.push(self._end_on_failure)
             scratch = Path(self._node.data_dir) / "scratch" / self._job
+            self._shed_small_nodes()
             budget = agree_on_budget(self._cluster, self._job, self._spec, self._team.members, mesh)
             self._workspace = workspace = Workspace(
                 self._spec, budget, mesh, self._team.members, scratch
@@ -141,6 +143,13 @@ class Epoch:
                 self._finish()
             else:
                 self._suspend()
+
+    def _shed_small_nodes(self) -> None:
+        """The examination may have found that the job needs more than this team was chosen for."""
+        team = self._team.members
+        if len(team_for(self._spec, team, len(team))) < len(team):
+            self._mesh.end("some nodes have too little memory for the geometry that was found")
+            self._mesh.check()
 
     def _end_on_failure(self, _: object, error: BaseException | None, __: object) -> None:
         if error is not None:

@@ -1,10 +1,8 @@
 """The worker process: it serves one job, epoch after epoch, until the job ends."""
 
-import faulthandler
 import gc
 import logging
 import math
-import os
 import random
 import resource
 import sys
@@ -30,6 +28,7 @@ from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import read_spec
 from nearhit.recon.queue.admission import Queue
+from nearhit.recon.worker import worker_log
 from nearhit.recon.worker.disk_wait import STALL_SECONDS, DiskWaits
 from nearhit.recon.worker.elector import Elector
 from nearhit.recon.worker.epoch import RECOVERABLE, Epoch
@@ -152,7 +151,7 @@ def replaced_if_stuck(
                 on_stalled_disk()
                 while waits.stalled(awake()):
                     time.sleep(1.0)
-                os._exit(1)
+                worker_log.end_process(1)
         deadline = awake() + LEAVING
         while not left.wait(0.1):
             if awake() > deadline:
@@ -192,18 +191,22 @@ class BetweenEpochs:
 
 def _start_afresh(reason: str) -> None:
     log.error("%s; starting afresh", reason)
-    faulthandler.dump_traceback()
-    os._exit(1)
+    worker_log.end_process(1, with_stacks=True)
 
 
 def main() -> None:
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    worker_log.start()
     # A thread that returns from native code or a socket should not wait long for the interpreter.
     sys.setswitchinterval(0.0005)
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))  # two connections for each peer
-    if line := sys.stdin.readline():
-        serve(msgspec.json.decode(line, type=jobs.Assignment))
+    try:
+        if line := sys.stdin.readline():
+            serve(msgspec.json.decode(line, type=jobs.Assignment))
+    except Exception:
+        log.exception("the worker failed")
+        worker_log.end_process(1)
+    worker_log.end_process(0)
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@ once `RUN` is gone, and it can't publish: the next epoch first moves its volume 
 of those two renames succeeds.
 """
 
+import errno
 import math
 import os
 import re
@@ -31,9 +32,14 @@ from nearhit.scans.volumes.reading import open_volume
 from nearhit.scans.volumes.spec import VolumeSpec
 
 _SPARE_BYTES = 1 << 20
+_FORBIDDEN = (errno.EACCES, errno.EPERM, errno.EROFS)
 _VOLUME, _LAYOUT = "volume", "layout"
 _REPLACEABLE = re.compile(r"recon_[0-9]+\.tiff|\.z(group|attrs|metadata)|\.DS_Store|\.(_|nfs).*")
 """In a volume's folder: its own files, and the litter of file browsers and of NFS."""
+
+
+class WriteForbidden(NearhitError):
+    """This process may not write there, though another user or another machine might."""
 
 
 class Layout(msgspec.Struct, frozen=True):
@@ -81,7 +87,8 @@ def explained(spec: VolumeSpec) -> Iterator[None]:
         yield
     except OSError as error:
         cause = os.strerror(error.errno) if error.errno else error  # HDF5 words it at length
-        raise NearhitError(f"cannot write {spec.path}: {cause}") from None
+        kind = WriteForbidden if error.errno in _FORBIDDEN else NearhitError
+        raise kind(f"cannot write {spec.path}: {cause}") from None
 
 
 def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
@@ -155,9 +162,9 @@ def prepare(spec: VolumeSpec, run: str) -> None:
 
 
 def is_prepared(spec: VolumeSpec, run: str) -> bool:
-    """Whether this process sees the folder that the command made, and so can write there."""
+    """Whether this process sees the folder that the command made."""
     nfs.refresh_way_to(folder := _stage(spec) / run)
-    return folder.exists()
+    return os.path.exists(folder)
 
 
 def is_published(spec: VolumeSpec, run: str) -> bool:
