@@ -100,13 +100,10 @@ class OperatorEntries:
 
     def read(self, entry: Entry, deadline: float, copy: bool) -> np.ndarray | None:
         """The entry's payload, verified. It is read-only unless it is a `copy` or a tensor's."""
-        copy = copy or any(
-            part.kind == "tensor" for part in read_metadata(entry.metadata).form.parts
-        )
         out = self.space_for(entry, copy)
         if not self.context.store.read(entry, out, deadline, self.usage):
             return None
-        return out if copy else read_only(out)
+        return self.as_given(entry, out, copy)
 
     def count_hits(self, hits: Hits, sign: int = 1) -> None:
         """Count hits, before the last look at the clock. Hold `lock`."""
@@ -129,5 +126,14 @@ class OperatorEntries:
     def space_for(self, entry: Entry, copy: bool) -> np.ndarray:
         """Where to read the entry to. Reading it to where it already lies only verifies it."""
         metadata = read_metadata(entry.metadata)
-        pinned = None if copy else self.context.store.pin(entry)
+        pinned = None if copy or _has_tensor(entry) else self.context.store.pin(entry)
         return metadata.empty() if pinned is None else metadata.over(pinned)
+
+    def as_given(self, entry: Entry, out: np.ndarray, copy: bool) -> np.ndarray:
+        """What was read to `space_for`, as the caller may have it."""
+        return out if copy or _has_tensor(entry) else read_only(out)
+
+
+def _has_tensor(entry: Entry) -> bool:
+    """A tensor can't be made read-only, so it is always a copy."""
+    return any(part.kind == "tensor" for part in read_metadata(entry.metadata).form.parts)

@@ -97,7 +97,9 @@ def in_memory_order(array: np.ndarray) -> np.ndarray:
 
 def stacked(inputs: Any) -> np.ndarray | None:
     """Many small inputs of one shape and type as one array, so that they can share each pass."""
-    if len(inputs) < 4 or not 0 < as_array(inputs[0], "the input").size < _SMALL:
+    if len(inputs) < 4 or (type(inputs) is not np.ndarray and tuple in map(type, inputs)):
+        return None
+    if not 0 < as_array(inputs[0], "the input").size < _SMALL:
         return None
     if type(inputs) is np.ndarray:
         plain = inputs.ndim > 1 and not axis_order(inputs[0])

@@ -4,6 +4,8 @@ import dataclasses
 import enum
 import hashlib
 from collections import OrderedDict, defaultdict
+from numbers import Number
+from types import MemberDescriptorType
 from typing import Any
 
 import msgspec
@@ -12,6 +14,8 @@ import numpy as np
 from nearhit.errors import NearhitError
 
 _SINGLE = frozenset({type(None), bool, int, float, str, bytes})
+_MORE_THAN_ATTRIBUTES = (type, list, tuple, dict, set, frozenset, str, bytes, Number, np.ndarray)
+_BOOKKEEPING = frozenset({"_fields", "_field_defaults", "_abc_impl", "_is_protocol"})
 _encoder = msgspec.msgpack.Encoder(order="deterministic")
 
 
@@ -28,14 +32,19 @@ def _plain(value: Any) -> Any:
     """All that `value` holds, in types that MessagePack keeps whole.
 
     A subclass of an array, a number or a container may carry a unit or a mask that its values
-    don't show, so it is refused. A record counts with its class's name and its fields' names.
+    don't show, so it is refused. A record counts with its class's name and all its attributes.
     """
     kind, module = type(value), type(value).__module__
     if kind in _SINGLE:
         return value
     if kind in (list, tuple):
         return [each if type(each) in _SINGLE else _plain(each) for each in value]
-    if kind in (dict, OrderedDict, defaultdict):
+    if kind is OrderedDict:
+        return "ordered", _plain(list(value.items())), _plain(vars(value))
+    if kind is defaultdict:
+        missing = value.default_factory and [_plain(value.default_factory())]
+        return "default", _plain(dict(value)), missing
+    if kind is dict:
         if all(type(name) is str for name in value):
             return {name: _plain(each) for name, each in value.items()}
         return "dict", sorted(map(digest, value.items()))
@@ -49,8 +58,8 @@ def _plain(value: Any) -> Any:
         return _plain_array(value)
     if isinstance(value, enum.Enum):
         return kind.__qualname__, value.name, _plain(value.value)
-    if names := _fields(value):
-        return kind.__qualname__, {name: _plain(getattr(value, name)) for name in names}
+    if (state := record_state(value)) is not None:
+        return kind.__qualname__, _plain(state)
     if module in ("builtins", "datetime", "decimal", "uuid"):
         return value  # the encoder takes it whole, or refuses it
     raise TypeError(
@@ -69,10 +78,28 @@ def _plain_array(value: np.ndarray | np.generic) -> Any:
     return "array", str(dtype.descr) if dtype.names else dtype.str, value.shape, value.tobytes()
 
 
-def _fields(value: Any) -> tuple[str, ...]:
-    """The names of a record's fields, or none."""
-    if dataclasses.is_dataclass(value) and not isinstance(value, type):
-        return tuple(field.name for field in dataclasses.fields(value))
-    if isinstance(value, msgspec.Struct):
-        return value.__struct_fields__
-    return getattr(value, "_fields", ()) if isinstance(value, tuple) else ()
+def record_state(value: Any) -> dict[str, Any] | None:
+    """All that a dataclass, `Struct` or named tuple holds. None for anything else.
+
+    Beside its fields, that is what was assigned to it later, and the constants of its class.
+    """
+    if dataclasses.is_dataclass(value) and not isinstance(value, _MORE_THAN_ATTRIBUTES):
+        names = [field.name for field in dataclasses.fields(value)]
+    elif isinstance(value, msgspec.Struct):
+        names = list(value.__struct_fields__)
+    elif isinstance(value, tuple) and hasattr(value, "_fields"):
+        names = list(value._fields)
+    else:
+        return None
+    for kind in type(value).__mro__[:-1]:
+        names += [name for name, each in vars(kind).items() if _holds_data(name, each)]
+    names += getattr(value, "__dict__", ())
+    return {name: getattr(value, name) for name in sorted(names) if hasattr(value, name)}
+
+
+def _holds_data(name: str, attribute: Any) -> bool:
+    """Whether a class's attribute is a slot or a constant, rather than code or bookkeeping."""
+    if (name.startswith("__") and name.endswith("__")) or name in _BOOKKEEPING:
+        return False
+    is_code = callable(attribute) or hasattr(attribute, "__get__")
+    return isinstance(attribute, MemberDescriptorType) or not is_code

@@ -39,6 +39,8 @@ static inline uint64_t checksum_end(const Checksum *checksum, uint64_t size)
 #define BYTES 16
 #if defined(__x86_64__)
 #include <immintrin.h>
+/* The loop is chosen by an address, and only the widest could fuse. All must give the same bits. */
+#define ROUND_NOW(product) __asm__("" : "+v"(product))
 #define MULTIPLY(a, b) (words) _mm_mul_epu32((__m128i)(a), (__m128i)(b))
 #define STREAM(to, value) _mm_stream_si128((__m128i *)(to), (__m128i)(value))
 #include "stripes.h"
@@ -63,6 +65,7 @@ static inline uint64_t checksum_end(const Checksum *checksum, uint64_t size)
      : __builtin_cpu_supports("avx2") ? avx2_stripes : baseline_stripes)
 #define finish_stores _mm_sfence
 #else
+#define ROUND_NOW(product)
 #define MULTIPLY(a, b) (((a) & 0xffffffffu) * (b))
 #define STREAM(to, value) (*(words *)(to) = (value))
 #define whole_stripes baseline_stripes

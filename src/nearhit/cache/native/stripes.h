@@ -1,5 +1,6 @@
 /* The loop over whole stripes, for one width of vector. The includer defines NAME, TARGET, BYTES,
- * MULTIPLY (low halves of two vectors of words, widened) and STREAM (a store past the caches).
+ * MULTIPLY (low halves of two vectors of words, widened), STREAM (a store past the caches)
+ * and ROUND_NOW (keeps a product from being fused with the next sum).
  * Compilers split vectors wider than the CPU's badly, so each width is compiled by itself. */
 
 TARGET static void NAME(Checksum *checksum, const char *from, size_t size, Action action,
@@ -23,11 +24,13 @@ TARGET static void NAME(Checksum *checksum, const char *from, size_t size, Actio
                 continue;
             if (action == SINGLES) {
                 singles term = (singles)value * (float)weight;
+                ROUND_NOW(term);
                 if (base)
                     term += *(const singles *)(base + at);
                 value = (words)term;
             } else if (action == DOUBLES) {
                 doubles term = (doubles)value * weight;
+                ROUND_NOW(term);
                 if (base)
                     term += *(const doubles *)(base + at);
                 value = (words)term;

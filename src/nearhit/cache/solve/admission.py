@@ -99,9 +99,10 @@ class Admission:
         microseconds. So its way through here is short, and takes no lock.
         """
         place = self.places.get(site)
-        if not self.told and place and self.calls >= min(len(self.places), MAX_LOCATIONS // 8):
-            with self.lock:  # every location has been called
-                self._next_round()
+        if not self.told and place and self._all_were_called():
+            with self.lock:
+                if not self.told and self._all_were_called():  # or another thread came first
+                    self._next_round()
         self.calls += 1
         if place is None:
             if self.told and not (
@@ -129,6 +130,8 @@ class Admission:
             elif self._extensions > 0:
                 self._extensions -= 1
                 return place
+        if place.approximated == self.round:  # this call may repeat that one
+            return place
         self.counts.bypassed += 1
         self.squared_steps += place.squared_step
         place.bypassed += 1
@@ -212,6 +215,9 @@ class Admission:
             "seconds_spent": self.budget.spent + self._stalls,
             "stepped_aside": self._why_aside(),
         }
+
+    def _all_were_called(self) -> bool:
+        return self.calls >= min(len(self.places), MAX_LOCATIONS // 8)
 
     def _why_aside(self) -> str | None:
         """Why most calls of the last round bypassed the cache, if they did."""

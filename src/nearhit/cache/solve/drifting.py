@@ -41,7 +41,7 @@ class Drifting:
         self._layout = x.dtype, x.shape, x.strides
         self.seconds = deadline_for(0.0, [x])
         """That a lookup of such an input may take."""
-        self._entries, self._store, self._metadata = entries, entries.context.store, metadata
+        self._entries, self._store, self.metadata = entries, entries.context.store, metadata
         self._copy: list[np.ndarray] = []  # the cache's only reference to the last private result
         self._in_place: tuple[np.ndarray, np.ndarray] | None = None  # writeable, and read-only
 
@@ -58,7 +58,7 @@ class Drifting:
             return entries.read(entry, deadline, copy)
         if not copy:
             if self._in_place is None and (pinned := store.pin(entry)) is not None:
-                self._in_place = pinned, read_only(self._metadata.over(pinned))
+                self._in_place = pinned, read_only(self.metadata.over(pinned))
             if self._in_place is None:
                 return entries.read(entry, deadline, False)
             pinned, given = self._in_place

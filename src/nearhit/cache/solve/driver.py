@@ -7,7 +7,6 @@ which the caller hands back to `tell` with the result that it has computed.
 import logging
 import time
 from dataclasses import dataclass
-from itertools import compress
 from typing import Any
 
 import numpy as np
@@ -25,7 +24,7 @@ from nearhit.cache.solve.handover import Handover
 from nearhit.cache.solve.inputs import Input, RawInput
 from nearhit.cache.solve.judge import Judge, Miss
 from nearhit.cache.solve.keeping import Keeper, Result
-from nearhit.cache.solve.locations import Location, Offer
+from nearhit.cache.solve.locations import Answer, Location, Offer
 from nearhit.cache.solve.offers import EXACT_FIT, Offers
 
 log = logging.getLogger("nearhit.cache")
@@ -45,6 +44,7 @@ class Hit:
     due: float
     place: Location
     used: list[Entry]
+    answer: Answer | None
     worth: float = 0.0
     since: float = 0.0  # by `perf_counter`: its time from then on has yet to be counted
 
@@ -65,7 +65,7 @@ class Driver:
             self._context,
             self._counts,
             self._lock,
-            self.keeper.release,
+            self.keeper.abandon,
             self._warn_aside,
             gates.lag,
         )
@@ -125,7 +125,8 @@ class Driver:
         """Undo a late hit. The policy still counts it as reused, which errs safely."""
         self._entries.withdraw([hit.used])
         with self._lock:
-            hit.place.answer = None
+            if hit.answer:
+                hit.answer.offer = None
             self.admission.budget.record(0.0, time.perf_counter() - hit.since, -hit.worth)
 
     def _may_want(self, miss: Miss) -> bool:
@@ -180,9 +181,9 @@ class Driver:
         place, x = miss.place, miss.x
         with self._lock:
             place.entries.append(entry)
-            offer = Offer([entry], [metadata], EXACT_FIT, True)
-            self._offers.remember(place, x, offer, self.admission.round)
-            if miss.lag and miss.decision and (change := miss.decision.path.change) is not None:
+            self._remember(place, x.scope, x.encoded, Offer([entry], [metadata], EXACT_FIT, True))
+            change = miss.decision.path.change if miss.lag and miss.decision else None
+            if change is not None and change.any():  # another thread may have moved the path on
                 drift = SlowDrift(x.encoded.key, change, miss.lag)
                 place.drifting = Drifting(
                     self._entries, drift, x.request.arrays[0], entry, metadata
@@ -246,42 +247,63 @@ class Driver:
     ) -> Hit | None:
         if encoded is None or encoded.exact:
             return None
-        now, sequence = self.admission.round, place.sequences[-1]
+        now, entry = self.admission.round, drifting.entry
         with self._lock:
+            sequence = place.sequences[-1]
             again = self.admission.told and sequence.round == now
             if not drifting.drift.continues(encoded.key, encoded.radius, again):
                 return None
+            if again and place.approximated != now:  # its first call was computed
+                return None
         if (stored := drifting.read(deadline, copy)) is None:
             return None
-        sequence.round, entry = now, drifting.entry
-        return Hit(stored, drifting.form, deadline + entry.grace, place, [entry])
+        with self._lock:
+            sequence.round, offer = now, Offer([entry], [drifting.metadata], EXACT_FIT, False)
+            answer = self._remember(place, entry.scope, encoded, offer)
+        return Hit(stored, drifting.form, deadline + entry.grace, place, [entry], answer)
+
+    def _remember(
+        self, place: Location, scope: bytes, encoded: Encoded, offer: Offer | None
+    ) -> Answer | None:
+        """Hold the lock. Unless iterations are marked, a second call begins the next one."""
+        if not self.admission.told:
+            return None
+        return self._offers.remember(place, scope, encoded, offer, self.admission.round)
 
     def _look_up(self, place: Location, x: Input, deadline: float, copy: bool) -> Hit | Miss:
         admission, offers, handover = self.admission, self._offers, self._handover
         now, iteration = admission.round, admission.iteration
-        if offer := offers.repeated(place, x, now) if admission.told else None:
+        with self._lock:
+            answer = offers.repeated(place, x, now)
+        if answer:
             self._sees_repeats = True
-            if (stored := offers.read(place, x, offer, deadline, copy)) is None:
+            if (offer := answer.offer) is None:
+                return Miss(place, x, promising=True)
+            if (stored := offers.read(x, offer, deadline, copy)) is None:
+                answer.offer = None
                 return Miss(place, x, offer, promising=True)
-        elif admission.told and place.repeats_a_miss(x, now):
-            self._sees_repeats = True
-            return Miss(place, x, promising=True)
         else:
             if admission.told:
                 handover.take(place, x, iteration, now, deadline)
             searching = self._context.store.in_cluster and not handover.active
             offer = offers.find(place, x, deadline, "paying" if searching else "local")
             with self._lock:
-                miss, place.answer = self._judge.decide(place, x, offer), None
+                miss = self._judge.decide(place, x, offer)
+                offer = offers.as_returned(place, offer)
                 if doubt := self._policy.doubt:
                     self.warn("less is reused, since %s", doubt)
             reuse = miss.decision and miss.decision.reuse
-            stored = offers.read(place, x, offer, deadline, copy) if reuse else None
+            stored = offers.read(x, offer, deadline, copy) if reuse else None
+            with self._lock:
+                answer = self._remember(
+                    place, x.scope, x.encoded, None if stored is None else offer
+                )
             if stored is None:
+                if miss.is_audit:
+                    miss.offer = offers.for_audit(x, offer, deadline)
                 return miss
-            offers.remember(place, x, offer, now)
             if searching and not self._context.store.owns(offer.entries[0]):
                 self.keeper.borrow(place, offer.entries[0])
             handover.leave(place, x)
-        used = list(compress(offer.entries, offer.fit.used.tolist()))
-        return Hit(stored, offer.described[0].form, deadline + used[0].grace, place, used)
+        used = offer.used
+        return Hit(stored, offer.described[0].form, deadline + used[0].grace, place, used, answer)

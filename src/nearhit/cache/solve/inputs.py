@@ -9,7 +9,7 @@ import numpy as np
 from nearhit.cache.keys.key import Encoded, Sketch, as_floats, fingerprint
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.operator_entries import OperatorEntries
-from nearhit.cache.values import in_memory_order
+from nearhit.cache.values import as_array, in_memory_order, take_apart
 from nearhit.errors import NearhitError
 
 
@@ -30,6 +30,18 @@ class RawInput:
     scale: float | None = None
     identity: tuple[bytes, ...] = ()
     """All else that must be equal for calls to have comparable results."""
+
+    @classmethod
+    def of(cls, x: object, location: Hashable, scale: float | None) -> "RawInput":
+        """For `lookup` and `put`."""
+        if type(x) is not tuple:
+            return cls([as_array(x, "the input")], location, scale)
+        arrays, form = take_apart(x, "the input")
+        return cls(arrays, location, scale, (digest(form),))
+
+    def copy_arrays(self) -> None:
+        """Before they are overwritten."""
+        self.arrays = [x.copy("K") for x in self.arrays]
 
 
 @dataclass(slots=True)
@@ -71,11 +83,20 @@ class Input:
     def has_digest(self) -> bool:
         return bool(self._digest)
 
+    def has_changed(self) -> bool:
+        """Whether its arrays have been written to since their digest was taken."""
+        return self.has_digest and self.digest_of(self.request.arrays) != self._digest
+
     def is_still(self, request: RawInput, entries: OperatorEntries) -> bool:
-        """Whether a request for one array is this one again. That takes no second key."""
-        scope = entries.scope(request.arrays[0], request.location, self.encoded.exact)
-        same = (scope, request.scale) == (self.scope, self.request.scale)
-        return same and self.digest_of(request.arrays) == self._digest
+        """Whether a request is this one again. That takes no second key."""
+        own = self.request
+        if (request.scale, request.identity) != (own.scale, own.identity):
+            return False
+        # The identity of a tuple has its layout.
+        alike = request.identity or self.scope == entries.scope(
+            request.arrays[0], request.location, self.encoded.exact
+        )
+        return bool(alike) and self.digest_of(request.arrays) == self._digest
 
     def digest_of(self, arrays: list[np.ndarray]) -> bytes:
         return self.sketch.digest(*map(in_memory_order, arrays))

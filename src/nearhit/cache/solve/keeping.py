@@ -64,17 +64,22 @@ class Keeper:
         with self._lock:
             if self._declared.per_location and all(e.id != entry.id for e in place.entries):
                 while len(place.entries) >= self._most(place):
-                    self._context.store.supersede(place.entries.popleft())
+                    self._offers.retire(place, place.entries.popleft())
                 place.entries.append(entry)
 
     def _most(self, place: Location) -> int:
         return UNPLACED_HISTORY if place.unplaced else self._offers.depth
 
-    def release(self, place: Location, kept: int = 0) -> None:
+    def release(self, place: Location, kept: int) -> None:
         """Free all but the location's latest results. Hold the lock."""
-        place.answer = place.drifting = None
+        place.drifting = None
         while len(place.entries) > kept:
-            self._context.store.supersede(place.entries.popleft())
+            self._offers.retire(place, place.entries.popleft())
+
+    def abandon(self, place: Location) -> None:
+        """Free all that the location holds. Hold the lock."""
+        self._offers.forget(place)
+        self.release(place, 0)
 
     def _products(
         self,
@@ -87,8 +92,10 @@ class Keeper:
     ) -> energy.Products:
         """What `energy` needs of a new result `y`, whose key and norm are `gauged`."""
         store, (key, size) = self._context.store, gauged
-        if x.encoded.exact or not self.needs_input(place):
+        if x.encoded.exact or not self.needs_input(place) or x.has_changed():
             return ()
+        with self._lock:
+            known = list(place.entries)
         given = values.arranged(x.request.arrays, form)
         place.symmetric = are_alike(given, y)
         own = energy.product(given, y) if place.symmetric else 0.0
@@ -104,7 +111,7 @@ class Keeper:
             if (pinned := store.pin(entry)) is not None:
                 stored = theirs.over(pinned)
             elif (
-                entry not in place.entries
+                entry not in known
                 or (stored := self._entries.read(entry, deadline_for(time.monotonic(), [y]), False))
                 is None
             ):
@@ -123,6 +130,8 @@ class Keeper:
         keys = b"".join(metadata.result_key or unknown for metadata in offer.described) or unknown
         stored = np.frombuffer(keys, np.float32).reshape(-1, len(key))
         squares = compare_results(key, stored, offer.fit.weights, offer.fit.nearest)
+        if offer.audit_key is not None:
+            squares = [distance(key, offer.audit_key) ** 2, *squares[1:]]
         if exact:  # the norm of a digest says nothing of the operator's
             decision = decision._replace(fit=offer.fit._replace(norm=0 * offer.fit.norm))
         with self._lock:

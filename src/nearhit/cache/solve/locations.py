@@ -3,6 +3,7 @@
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import compress
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -27,17 +28,19 @@ class Offer(NamedTuple):
     described: list[Metadata]
     fit: Fit
     identical: bool
+    corrects: bool = False  # whether the blend is to get the correction of `energy`
+    audit_key: np.ndarray | None = None  # of that blend, where it was made only to be audited
+
+    @property
+    def used(self) -> list[Entry]:
+        return list(compress(self.entries, self.fit.used.tolist()))
 
 
 @dataclass(slots=True)
 class Answer:
-    """How the last call was answered, so that one which repeats it gets the same bits."""
+    """How an input was answered in this round, so that a repeat of it gets the same bits."""
 
-    round: int
-    scope: bytes
-    key: bytes
-    radius: float
-    offer: Offer
+    offer: Offer | None = None  # None if it was computed and not stored
     repeats: int = 0
 
 
@@ -65,7 +68,10 @@ class Location:
     seconds: tuple[float, ...] = ()  # of its last two computations
 
     entries: deque[Entry] = field(default_factory=deque)  # its latest results, oldest first
-    answer: Answer | None = None
+    answers: dict[tuple[bytes, bytes, float], Answer] = field(default_factory=dict)
+    answered: int = -1  # the round of those
+    approximated: int = -1  # the last round in which one was not exact
+    held: list[Entry] = field(default_factory=list)  # replaced, but part of such an answer
     drifting: Drifting | None = None
     note: int | None = None  # the id under which its history was last passed on
 
@@ -80,13 +86,6 @@ class Location:
     def corrects_energy(self) -> bool:
         """Whether blends must suit a line search, as they must until a declaration is believed."""
         return self.symmetric and not self.bears_lag
-
-    def repeats_a_miss(self, x: Input, now: int) -> bool:
-        """Whether the last call was in round `now`, had this key, and left no result behind."""
-        if self.answer or not self.sequences or (last := self.sequences[-1]).round != now:
-            return False
-        key = last.path.last
-        return last.scope == x.scope and key is not None and np.array_equal(key, x.encoded.key)
 
     def sequence_of(self, x: Input) -> InputSequence:
         """The sequence that an input continues, or a new one."""

@@ -1,11 +1,13 @@
 """Finds the entries that could answer a call in a solve, and reads their blend."""
 
 import math
+from collections import deque
 from itertools import compress
 
 import numpy as np
 
 from nearhit.cache import values
+from nearhit.cache.keys.key import Encoded
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.index import within
 from nearhit.cache.local.metadata import Metadata, read_metadata
@@ -20,7 +22,8 @@ from nearhit.cache.solve.locations import Answer, Location, Offer
 from nearhit.cache.store import Reach
 
 _BLENDABLE = frozenset(np.dtype(code).str for code in "fdFD")
-_MOST_REPEATS = round(1 / AUDIT_SHARE)  # of an answer, before the policy is asked again
+_MOST_REPEATS = round(1 / AUDIT_SHARE)  # of an exact answer, before the policy is asked again
+_MOST_ANSWERS = 4096  # of one location in one round
 # The fits of no entry, and of one whose input is the same.
 _NO_FIT = fit_blends(np.zeros((2, 2)), 0.0, linear=False)
 EXACT_FIT = fit_blends(np.ones((2, 2)), 0.0, linear=False)
@@ -42,38 +45,64 @@ class Offers:
         self.depth = max(declared.gates.depth, CAUTIOUS.depth) if self._blends else 1
         """The most entries in an offer."""
 
-    def repeated(self, place: Location, x: Input, now: int) -> Offer | None:
-        """How the last call was answered, if it was in round `now` and had the same input.
+    def repeated(self, place: Location, x: Input, now: int) -> Answer | None:
+        """How this input was answered, if it has come before in round `now`. Hold the lock.
 
         Such a call is no step of the solver's, and the solver expects the same answer.
         """
-        answer, encoded = place.answer, x.encoded
-        if answer is None or answer.round != now or answer.repeats >= _MOST_REPEATS:
+        if place.answered != now:
+            self.forget(place)
+        if (answer := place.answers.get(_question(x.scope, x.encoded))) is None:
             return None
-        if (answer.scope, answer.radius, answer.key) != (
-            x.scope,
-            encoded.radius,
-            encoded.key.tobytes(),
-        ):
-            return None
-        if answer.offer.identical and not _is_input_of(x, answer.offer.described[0]):
-            return None
-        answer.repeats += 1
-        return answer.offer
+        if answer.offer and answer.offer.identical:
+            if answer.repeats >= _MOST_REPEATS or not _is_input_of(x, answer.offer.described[0]):
+                return None
+            answer.repeats += 1
+        return answer
 
-    def remember(self, place: Location, x: Input, offer: Offer, now: int) -> None:
-        place.answer = Answer(now, x.scope, x.encoded.key.tobytes(), x.encoded.radius, offer)
+    def remember(
+        self, place: Location, scope: bytes, encoded: Encoded, offer: Offer | None, now: int
+    ) -> Answer:
+        """Hold the lock."""
+        if place.answered != now or len(place.answers) >= _MOST_ANSWERS:
+            self.forget(place)
+        place.answered = now
+        if offer and not offer.identical:
+            place.approximated = now
+        answer = place.answers[_question(scope, encoded)] = Answer(offer)
+        return answer
+
+    def retire(self, place: Location, entry: Entry) -> None:
+        """Free an entry, as soon as no repeated call can need it. Hold the lock."""
+        offers = (answer.offer for answer in place.answers.values())
+        if place.approximated == place.answered and any(
+            each is entry
+            for offer in offers
+            if offer and not offer.identical
+            for each in offer.used
+        ):
+            place.held.append(entry)
+        else:
+            self._store.supersede(entry)
+
+    def forget(self, place: Location) -> None:
+        """Drop a round's answers, and what was kept only for them. Hold the lock."""
+        place.answers.clear()
+        while place.held:
+            self._store.supersede(place.held.pop())
 
     def find(self, place: Location, x: Input, deadline: float, reach: Reach) -> Offer:
         """Among the location's own entries if any is near, and otherwise as far as `reach`."""
         store, usage, (key, _, radius, exact) = self._store, self._entries.usage, x.encoded
+        earlier = []
         if self._per_location and place.round < 0 and not place.entries:
             # Its results will replace any that were put before the solve began.
-            place.entries += store.find(
-                x.scope, key, math.inf, self.depth, deadline, usage, "local"
-            )
+            earlier = store.find(x.scope, key, math.inf, self.depth, deadline, usage, "local")
+        with self._entries.lock:
+            place.entries = place.entries or deque(earlier)
+            known = list(place.entries)
         own, handed = list[Entry](), list[Entry]()
-        for entry in place.entries:
+        for entry in known:
             if entry.scope == x.scope and (entry.stored or not store.owns(entry)):
                 (own if store.owns(entry) else handed).append(entry)
         if handed:
@@ -97,18 +126,13 @@ class Offers:
         gram = np.array([[product(one, other) for other in keys] for one in keys])
         return Offer(entries, described, fit_blends(gram, radius, blendable), False)
 
-    def read(
-        self, place: Location, x: Input, offer: Offer, deadline: float, copy: bool
-    ) -> np.ndarray | None:
+    def read(self, x: Input, offer: Offer, deadline: float, copy: bool) -> np.ndarray | None:
         """The offer's result as it is stored, verified as it is copied or blended."""
         used = offer.fit.used.tolist()
         entries, described = list(compress(offer.entries, used)), offer.described[0]
         weights = list(compress(offer.fit.weights.tolist(), used))
         products = [(each.input_digest, each.products) for each in compress(offer.described, used)]
-        corrected = (
-            place.corrects_energy and not offer.identical and any(each for _, each in products)
-        )
-        if corrected:
+        if offer.corrects:
             given = values.arranged(x.request.arrays, described.form)
             if not math.isfinite(blend_energy := energy.blend_energy(products, weights)):
                 return None
@@ -117,13 +141,31 @@ class Offers:
         out = described.empty()
         if not self._store.blend(entries, weights, out, deadline, self._entries.usage):
             return None
-        if corrected:
+        if offer.corrects:
             if not are_alike(given, out):
                 return None
             alone = len(x.request.arrays) == 1
             norm = x.encoded.norm if alone else _length(given)
             energy.correct(out, given, norm, blend_energy)
         return out
+
+    def as_returned(self, place: Location, offer: Offer) -> Offer:
+        """The offer, saying whether a hit on it would now be corrected."""
+        if offer.identical or not (offer.entries and place.corrects_energy):
+            return offer
+        used = compress(offer.described, offer.fit.used.tolist())
+        return offer._replace(corrects=any(each.products for each in used))
+
+    def for_audit(self, x: Input, offer: Offer, deadline: float) -> Offer:
+        """The offer with the key of what a hit would return, if its entries' keys don't give it."""
+        if not offer.corrects or (blend := self.read(x, offer, deadline, True)) is None:
+            return offer
+        self._store.withdraw(offer.used[:1])
+        return offer._replace(audit_key=self._entries.context.gauge.of(blend)[0])
+
+
+def _question(scope: bytes, encoded: Encoded) -> tuple[bytes, bytes, float]:
+    return scope, encoded.key.tobytes(), encoded.radius
 
 
 def _is_input_of(x: Input, metadata: Metadata) -> bool:

@@ -57,6 +57,8 @@ class NearMisses:
         self._scratch = threading.local()
         self.largest = np.zeros(layout.locations)
         """The largest norm of each location's input since it last travelled whole."""
+        self.too_extreme = np.zeros(layout.locations, bool)
+        """Where the last result was too small or too large for codes."""
         results.keys[...] = 0
 
     def send(

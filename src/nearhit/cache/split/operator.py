@@ -42,6 +42,8 @@ class _Measurements(NamedTuple):
     missed: np.ndarray
     squares: np.ndarray  # `compare_results` of the missed locations
     seconds: np.ndarray  # computing, and in the cache
+    hit_share: float
+    bits: int | None  # of its misses, if they travelled as differences
 
 
 class SplitOperator:
@@ -140,7 +142,9 @@ class SplitOperator:
         solve, count = self._streams[stream], len(out)
         if solve.watch:
             solve.watch.count_call()
-        if keys is not None and stages and not solve.near:
+        if not stages:  # this call renews results, but not the inputs that differences start from
+            solve.near = None
+        elif keys is not None and not solve.near:
             self._start_near_misses(solve, out, stages)
         decision = None if keys is None else self._decide(solve, keys)
         if keys is None or decision is None:
@@ -149,7 +153,11 @@ class SplitOperator:
             return
 
         if solve.near and stages:
-            done = solve.by_differences(solve.near, decision, keys, out, stages, pool)
+            try:
+                done = solve.by_differences(solve.near, decision, keys, out, stages, pool)
+            except BaseException:  # inputs, results and keys may now be out of step
+                solve.near, solve.results.keys[...] = None, 0
+                raise
             self.counts.near_misses += len(done.measured)
         else:
             done = solve.by_computing(decision, keys, out, compute, pool)
@@ -160,7 +168,10 @@ class SplitOperator:
         self.counts.hits_local += int(hit.sum())
         spent = self._key_seconds + time.perf_counter() - started - computing
         seconds = np.array([computing, spent])
-        self._unsummed = _Measurements(solve, decision, measured, squares, seconds)
+        bits = solve.bits[-1] if solve.near else None
+        self._unsummed = _Measurements(
+            solve, decision, measured, squares, seconds, float(hit.mean()), bits
+        )
 
     def next_iteration(self) -> None:
         self._payoff.next_round()
@@ -252,13 +263,13 @@ class SplitOperator:
 
     def _account(self, last: _Measurements, computing: float, spent: float) -> None:
         """Count one call's seconds, which are means over the nodes."""
-        missed, payoff = 1 - float(last.stream.hits[-1].mean()), self._payoff
+        missed, payoff = 1 - last.hit_share, self._payoff
         if missed >= 0.5:
             # What differences have saved of the journey is added back.
-            saved = 1 - last.stream.bits[-1] / rounding.WHOLE if last.stream.near else 0.0
+            saved = 1 - last.bits / rounding.WHOLE if last.bits else 0.0
             whole = computing / missed + saved * (self._travelling or 0) * self._layout.locations
             payoff.recompute = min(payoff.recompute or math.inf, whole)
-        gain = payoff.recompute - computing if last.stream.near else payoff.recompute * (1 - missed)
+        gain = payoff.recompute - computing if last.bits else payoff.recompute * (1 - missed)
         payoff.record(spent, gain, hopeless=not last.decision.fit.used.any())
 
     def _start_blending(self) -> None:

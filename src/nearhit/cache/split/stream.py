@@ -17,9 +17,12 @@ from nearhit.cache.policy import rounding
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.policy.solver_watch import SolverWatch
-from nearhit.cache.split.group import Group, any_node
+from nearhit.cache.split.group import Group, any_node, sums
 from nearhit.cache.split.near_misses import NearMisses, Stages, Work
 from nearhit.cache.split.results import SplitResults
+
+# Codes take tiny differences for zero, and single precision must hold the squares of differences.
+_SMALLEST, _LARGEST = 1e-12, 1e17
 
 
 class Outcome(NamedTuple):
@@ -83,6 +86,7 @@ class Stream:
         allowed, ordinary = decision.allowed_rounding, rounding.is_ordinary(1.0, self.contrast)
         width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped, ordinary)
         shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
+        shrunk |= near.too_extreme | (fit.norm < _SMALLEST)
         missing, shrunk, widths = any_node(
             self.group, ~reuse, shrunk, np.equal(rounding.WIDTHS, width)
         )
@@ -110,13 +114,15 @@ class Stream:
             damaged, squares = near.send(sent, bits, out, stages._replace(exchange=exchange), pool)
         computing = time.perf_counter() - began
         verify()
-        whole |= any_node(self.group, damaged | unverified)[0]
+        whole |= self._unsound(near, sent, squares, damaged | unverified)
         missing |= whole
         sent, squares = sent[~whole[sent]], squares[:, ~whole[sent]]
         began = time.perf_counter()
         if whole.any():
-            bits_whole = rounding.both_ways(rounding.WHOLE)
-            near.send(np.flatnonzero(whole), bits_whole, out, stages, pool, fresh=True)
+            places, bits_whole = np.flatnonzero(whole), rounding.both_ways(rounding.WHOLE)
+            _, sizes = near.send(places, bits_whole, out, stages, pool, fresh=True)
+            if near.too_extreme[places].any():  # it may be back in range
+                self._unsound(near, places, sizes, damaged)
         computing += time.perf_counter() - began
         near.largest = np.where(whole, fit.norm, np.maximum(near.largest, fit.norm))
         self.results.keys[missing, 0] = keys[missing]
@@ -124,3 +130,13 @@ class Stream:
         if self.watch and decision.pooled and len(sent):
             self.path.has_reused = True  # coarse rounding can upset a solver as a hit can
         return Outcome(~missing, sent, squares, computing)
+
+    def _unsound(
+        self, near: NearMisses, sent: np.ndarray, squares: np.ndarray, damaged: np.ndarray
+    ) -> np.ndarray:
+        """Collective. Where any node found damage, or a result is beyond the range of codes."""
+        sizes, damaged = sums(self.group, squares[2], damaged.astype(float))
+        near.too_extreme[sent] = ~((sizes > _SMALLEST**2) & (sizes < _LARGEST**2))
+        unsound: np.ndarray = damaged > 0
+        unsound[sent] |= near.too_extreme[sent]
+        return unsound

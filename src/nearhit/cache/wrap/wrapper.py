@@ -78,6 +78,8 @@ class Wrapper:
         return reusing
 
     def _compute(self, call: Arguments, miss: Miss | None) -> Any:
+        if miss and self._driver.keeper.needs_input(miss.place) and call.overwrites_input():
+            miss.x.request.copy_arrays()
         began = time.perf_counter()
         returned = call.compute()
         seconds = time.perf_counter() - began
@@ -89,11 +91,8 @@ class Wrapper:
         return call.private(returned)
 
     def _tell(self, miss: Miss, call: Arguments, returned: Any, seconds: float) -> None:
-        def input_changed() -> bool:
-            return miss.x.has_digest and miss.x.digest_of(call.request.arrays) != miss.x.digest()
-
         result = call.result(returned)
-        if result is None or call.wrote_to_arguments(result[0], input_changed):
+        if result is None or call.wrote_to_arguments(result[0], miss.x.has_changed):
             self._driver.warn("it has effects beyond its result, so it is not cached")
             result = None
         self._driver.tell(miss, result, seconds)

@@ -1,0 +1,123 @@
+"""`lookup` and `put` that go straight to the store, without gates or a cost rule."""
+
+from collections.abc import Hashable, Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any
+
+import numpy as np
+
+from nearhit.cache import values
+from nearhit.cache.local.entry import PIECE, Entry
+from nearhit.cache.local.metadata import Metadata, read_metadata
+from nearhit.cache.operator_entries import Hits, OperatorEntries, deadline_for
+from nearhit.cache.solve.inputs import Input, RawInput
+from nearhit.cache.solve.keeping import Result
+
+
+class Direct:
+    """One operator's ungated calls. The caller takes the last look at the clock."""
+
+    def __init__(self, entries: OperatorEntries) -> None:
+        self._entries, self._store, self._usage = entries, entries.context.store, entries.usage
+
+    def put(self, request: RawInput, result: Result) -> bool:
+        if (x := self._to_put(request)) is None:
+            return False
+        y = values.joined(result[0])
+        metadata = Metadata(y.dtype.str, y.shape, b"", x.digest(), result[1])
+        return self._entries.put(x.scope, x.encoded.key, y, metadata) is not None
+
+    @contextmanager
+    def putting(self, request: RawInput, like: Metadata) -> Iterator[np.ndarray]:
+        if (x := self._to_put(request)) is None:
+            yield like.empty()
+            return
+        metadata = Metadata(like.dtype, like.shape, b"", x.digest())
+        with self._entries.putting(x.scope, x.encoded.key, metadata) as draft:
+            yield metadata.over(draft.payload)
+
+    def look_up(self, started: float, request: RawInput, copy: bool) -> tuple[Any, Hits, float]:
+        """The result or None, the hit, and when it is due."""
+        deadline = deadline_for(started, request.arrays, len(request.arrays) > 1)
+        near: list[Entry] = []
+        if x := Input.of(request, self._entries):
+            key, _, radius, _ = x.encoded
+            near = self._store.find(x.scope, key, radius, 1, deadline, self._usage)
+        for entry in near:
+            if (out := self._entries.read(entry, deadline, copy)) is not None:
+                self._count(1, 1, hits := [[entry]])
+                return _as_put(entry, out), hits, deadline + entry.grace
+        self._count(1, len(near), [])
+        return None, [], deadline
+
+    def look_up_many(
+        self,
+        started: float,
+        xs: Sequence[Any] | np.ndarray,
+        locations: Sequence[Hashable],
+        scale: float | None,
+        copy: bool,
+    ) -> tuple[list[Any], Hits, float]:
+        deadline, asked, scopes, keys, radii = self._ask(started, xs, locations, scale)
+        results: list[Any] = [None] * len(xs)
+        store, usage = self._store, self._usage
+        hits: Hits = []
+        near: dict[int, Entry] = {}
+        if asked:
+            answers = store.find_many(scopes, keys, radii, 1, deadline, usage=usage)
+            near = {i: entries[0] for i, entries in zip(asked, answers, strict=True) if entries}
+        if near:
+            outs = [self._entries.space_for(entry, copy) for entry in near.values()]
+            verified = store.read_many(list(near.values()), outs, deadline, usage=usage)
+            for (i, entry), out, good in zip(near.items(), outs, verified, strict=True):
+                if good:
+                    results[i] = _as_put(entry, self._entries.as_given(entry, out, copy))
+                    hits.append([entry])
+        self._count(len(xs), len(near), hits)
+        grace = max([entry.grace for (entry,) in hits if entry.size > PIECE], default=0.0)
+        return results, hits, deadline + grace
+
+    def _to_put(self, request: RawInput) -> Input | None:
+        """Also frees what the location has left behind, so that the new result replaces it."""
+        x = Input.of(request, self._entries)
+        if x and request.location is not None and self._entries.declared.per_location:
+            self._store.drop_outdated(x.scope)
+        return x
+
+    def _ask(
+        self,
+        started: float,
+        xs: Sequence[Any] | np.ndarray,
+        locations: Sequence[Hashable],
+        scale: float | None,
+    ) -> tuple[float, Sequence[int], list[bytes], np.ndarray, list[float]]:
+        """The deadline, and the numbers, scopes, keys and radii of the inputs that are finite."""
+        context, scope = self._entries.context, self._entries.scope
+        if (stack := values.stacked(xs)) is not None and (
+            alike := context.sketch.encode_alike(stack, context.tolerance, scale)
+        ):
+            first = stack[0]
+            known = {location: scope(first, location, False) for location in set(locations)}
+            deadline = deadline_for(started, [first], times=len(xs))
+            return deadline, range(len(xs)), [known[each] for each in locations], *alike
+        requests = [RawInput.of(*each, scale) for each in zip(xs, locations, strict=True)]
+        keyed = {i: x for i, each in enumerate(requests) if (x := Input.of(each, self._entries))}
+        arrays = [array for each in requests for array in each.arrays]
+        return (
+            deadline_for(started, arrays, len(arrays) > len(xs)),
+            list(keyed),
+            [x.scope for x in keyed.values()],
+            np.array([x.encoded.key for x in keyed.values()]),
+            [x.encoded.radius for x in keyed.values()],
+        )
+
+    def _count(self, lookups: int, near: int, hits: Hits) -> None:
+        counts = self._entries.counts
+        with self._entries.lock:
+            counts.lookups += lookups
+            counts.near += near
+            self._entries.count_hits(hits)
+
+
+def _as_put(entry: Entry, stored: np.ndarray) -> Any:
+    return values.rebuilt(stored, read_metadata(entry.metadata).form)

@@ -1,0 +1,258 @@
+"""A call returns what the user's function would have, however it is called."""
+
+import dataclasses
+from collections import OrderedDict, defaultdict, namedtuple
+
+import msgspec
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit.cache.keys.scope import digest
+from nearhit.cache.policy import energy
+from nearhit.cache.split.near_misses import Stages
+
+SHAPE = 1, 8, 256
+GAINS = (1 / (1 + np.arange(2048) / 4)).reshape(SHAPE).astype(np.float32)
+DATA = GAINS**1.75 * np.random.default_rng(0).random(SHAPE, np.float32)
+X = np.arange(1.0, 7.0)
+STEADY = {}
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    for module in ("operator_entries", "reader", "split.results"):
+        monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
+
+
+def connect(**options):
+    options = {"tolerance": 0.1, "cost_rule": False, "memory": 1 << 24} | options
+    return nearhit.connect(None, job="j", geometry={}, **options)
+
+
+def distance(a, b):
+    return np.linalg.norm((a - b).astype(float)) / np.linalg.norm(b.astype(float))
+
+
+def descend(apply, cache, iterations=150):
+    """The worst error of a result in a gradient descent."""
+    x, worst = np.zeros_like(DATA), 0.0
+    for i in range(iterations):
+        y = apply(x)
+        worst = max(worst, distance(y, GAINS * x)) if i else 0.0
+        x = x - y + DATA
+        cache.next_iteration()
+    return worst
+
+
+@pytest.mark.parametrize("way", ["out", "tensor", "scratch"])
+def test_a_function_that_overwrites_its_input_does_not_spoil_later_blends(way):
+    torch = pytest.importorskip("torch") if way == "tensor" else None
+
+    def normal(x, out=None):
+        y = GAINS * np.asarray(x)
+        np.asarray(x)[...] = y
+        return y if out is None else out
+
+    def apply(x):
+        work = torch.tensor(x) if torch else x.copy()
+        return np.asarray(wrapped(work) if way == "scratch" else wrapped(work, out=work))
+
+    with connect(iterations=150) as cache:
+        wrapped = cache.operator("n", linear=True, **STEADY).wrap(normal)
+        assert descend(apply, cache) < 0.01
+        assert cache.stats()["hits_local"] > 30
+
+
+def test_an_audit_sees_the_result_that_a_hit_would_have_returned(monkeypatch):
+    monkeypatch.setattr(energy, "correct", lambda blend, *_: np.multiply(blend, 1.5, out=blend))
+    start, heading = np.random.default_rng(1).random((2, *SHAPE))
+    with connect() as cache:
+        wrapped = cache.operator("n", linear=True, **STEADY).wrap(lambda x: GAINS * x)
+        for i in range(200):
+            wrapped(start + 1e-3 * i * heading)
+        assert cache.stats()["operators"]["n"]["audit_error_max"] == pytest.approx(0.5, abs=0.01)
+
+
+@dataclasses.dataclass
+class Initialised:
+    degrees: dataclasses.InitVar[float]
+    size: int = 4
+
+    def __post_init__(self, degrees):
+        self.tilt = degrees
+
+
+def assigned(kind):
+    def make(tilt):
+        record = kind(4)
+        record.tilt = tilt
+        return record
+
+    return make
+
+
+Sized = dataclasses.make_dataclass("Sized", ["size"], slots=True)
+RECORDS = {
+    "InitVar": Initialised,
+    "slot": assigned(type("Slotted", (Sized,), {"__slots__": ["tilt"]})),
+    "named tuple": assigned(type("Scan", (namedtuple("Scan", "size"),), {})),
+    "Struct": assigned(msgspec.defstruct("Scan", ["size"], dict=True)),
+    "constant": lambda tilt: type("Scan", (Sized,), {"tilt": tilt})(4),
+}
+
+
+@pytest.mark.parametrize("make", RECORDS.values(), ids=RECORDS)
+def test_a_record_counts_with_all_that_it_holds(make):
+    assert digest(make(20)) == digest(make(20)) != digest(make(45))
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(lambda x, scan: x * scan.tilt)
+        assert [wrapped(X, make(tilt))[0] for tilt in (20, 45, 45)] == [20, 45, 45]
+        assert cache.stats()["hits_local"] == 1
+
+
+def test_a_mappings_order_and_default_count_where_they_are_part_of_it():
+    assert digest(OrderedDict(a=1, b=2)) != digest(OrderedDict(b=2, a=1))
+    assert digest(defaultdict(lambda: 20)) != digest(defaultdict(lambda: 45))
+
+
+def test_a_record_that_is_also_a_list_is_refused():
+    with pytest.raises(nearhit.NearhitError, match="plain data"):
+        digest(dataclasses.make_dataclass("Angles", ["size"], bases=(list,))(4))
+
+
+class Projector:
+    def forward(self, x):
+        return x
+
+    def __call__(self, x, location=0):
+        return x * (1 + location)
+
+
+def hidden(function):
+    return lambda *args, **kwargs: function(*args, **kwargs)
+
+
+@pytest.mark.parametrize(
+    ("function", "keywords", "factor"),
+    [
+        (Projector(), {}, 4),
+        (hidden(Projector()), {}, 4),
+        (hidden(Projector()), {"scale": 2.0}, 4),
+        (hidden(lambda x, scale=1: scale * x), {"scale": 2.0}, 2),
+        (hidden(lambda x, location, scale: location * scale * x), {"scale": 2.0}, 6),
+        (hidden(np.negative), {"scale": 2.0}, -1),
+        (lambda x, **options: options.get("location", 0) * x, {}, 3),
+        (lambda x, p, out: np.multiply(x, p, out=out), {"out": np.empty(6)}, 3),
+    ],
+)
+def test_a_function_gets_the_keywords_that_it_takes(function, keywords, factor):
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(function)
+        for _ in range(3):
+            np.testing.assert_array_equal(wrapped(X, location=3, **keywords), factor * X)
+        assert cache.stats()["hits_local"] > 0
+
+
+def test_an_error_about_a_location_is_not_taken_for_a_refusal_of_the_keyword():
+    with connect() as cache, pytest.raises(TypeError, match="unsupported operand"):
+        cache.operator("f").wrap(hidden(Projector()))(X, location="left")
+
+
+@pytest.mark.parametrize("placed", [False, True])
+def test_a_module_inside_another_gets_its_location(placed):
+    torch = pytest.importorskip("torch")
+    forward = (lambda _, x, location=0: x * (1 + location)) if placed else (lambda _, x: 4 * x)
+    module, x = type("Scaling", (torch.nn.Module,), {"forward": forward})(), torch.ones(3)
+    with connect() as cache:
+        for name, each in {"alone": module, "inside": torch.nn.DataParallel(module)}.items():
+            assert torch.equal(cache.operator(name).wrap(each)(x, location=3), 4 * x)
+
+
+@pytest.mark.parametrize("iterations", [None, 5])
+@pytest.mark.parametrize("y", [(X.astype("f"), np.array([2**60 + 1])), (X, 1j * X), (X, 1.5), 3])
+def test_a_lookup_returns_what_was_put(y, iterations):
+    with connect(iterations=iterations) as cache:
+        op = cache.operator("f")
+        assert op.put(X, y)
+        for found in (op.lookup(X), *op.lookup_many([X], copy=False)):
+            assert repr(found) == repr(y)
+
+
+@pytest.mark.parametrize("iterations", [None, 5])
+def test_a_tensor_that_was_put_comes_back_as_a_private_tensor(iterations):
+    torch = pytest.importorskip("torch")
+    x = torch.tensor(X)
+    with connect(iterations=iterations) as cache:
+        op = cache.operator("f")
+        op.put(x, 2 * x)
+        op.lookup(x, copy=False).zero_()
+        op.lookup_many([x], copy=False)[0].zero_()
+        assert torch.equal(op.lookup(x), 2 * x)
+
+
+@pytest.mark.parametrize("iterations", [None, 5])
+def test_the_members_of_a_tuple_input_keep_their_types_and_shapes(iterations):
+    one, other = ((X, np.full(6, 2**60 + i)) for i in (0, 1))
+    with connect(iterations=iterations, tolerance=0) as cache:
+        op = cache.operator("f")
+        assert op.put(one, 1) and op.put((X, 1.5), 2)
+        assert op.lookup_many([one, other, (X, 1.5), (X, 2.5)]) == [1, None, 2, None]
+
+
+@pytest.mark.parametrize("between", [0, 1, 5])
+def test_a_call_that_is_repeated_within_an_iteration_gets_the_same_bits(between):
+    kept, calls = [], iter(range(1000))
+
+    def apply(x):
+        y = wrapped(x, location=0)
+        if not between or next(calls) % 13 == 12:
+            for i in range(between):
+                wrapped((2 + i) * x, location=0)
+            kept.append(wrapped(x, location=0))  # so that each has another address
+            np.testing.assert_array_equal(kept[-1], y)
+        return y
+
+    with connect(iterations=150) as cache:
+        wrapped = cache.operator("n", linear=True, **STEADY).wrap(lambda x: GAINS * x)
+        assert descend(apply, cache) > 1e-6
+        assert cache.stats()["store"]["entries"] <= 6
+
+
+@pytest.mark.parametrize("size", [1e-30, 1e25])
+def test_near_misses_keep_results_of_any_size(size):
+    with connect(iterations=150) as cache:
+        split = cache.split_operator("n", None, **STEADY)
+        wrapped = split.wrap(lambda x, _: np.float32(size) * (GAINS[0] * x))
+        assert descend(lambda x: wrapped(x) / np.float32(size), cache) < 1e-3
+
+
+@pytest.mark.parametrize("mishap", ["no stages", "no stages at first", "exception"])
+def test_near_misses_stay_right_after_a_call_that_took_another_way(mishap):
+    out, calls, failures = np.zeros_like(DATA), iter(range(1000)), [KeyError()]
+
+    def exchange(locations, source, work, target):
+        for p in locations:
+            work(p, source[p].copy(), target[p])
+
+    def apply(x):
+        def operate(p, whole):
+            if mishap == "exception" and call == 31 and failures:
+                raise failures.pop()
+            whole *= GAINS[p]
+
+        def compute(missed):
+            out[missed] = (GAINS * x)[missed]
+
+        call, stages = next(calls), Stages(lambda _, take: take(slice(None), x), exchange, operate)
+        stages = None if call == {"no stages": 31, "no stages at first": 1}.get(mishap) else stages
+        try:
+            op.apply(op.keys_of(x), out, compute, stages=stages)
+        except KeyError:
+            op.apply(op.keys_of(x), out, compute, stages=stages)
+        return out.copy()
+
+    with connect(iterations=60) as cache:
+        op = cache.split_operator("n", None, locations=1, rows=(0, 8), shape=SHAPE[1:], **STEADY)
+        assert descend(apply, cache, 60) < 2e-5
+        assert cache.stats()["near_misses"] > 20
