@@ -10,7 +10,7 @@ import pytest
 import nearhit
 from nearhit import NearhitError
 from nearhit.recon import driver
-from nearhit.recon.command import same_scan
+from nearhit.recon.command import same_request
 from nearhit.scans import frames, open_scan
 from nearhit.scans import scan as scans
 from nearhit.scans.screening import screen as screening
@@ -44,7 +44,7 @@ def interrupted(scan, tmp_path):
 
 
 def test_an_untouched_scan_resumes_without_being_read(interrupted, monkeypatch):
-    monkeypatch.setattr(same_scan, "content", None)
+    monkeypatch.setattr(same_request, "content", None)
     assert solve(interrupted).resumed_from
 
 

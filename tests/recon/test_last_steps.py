@@ -73,7 +73,7 @@ def test_the_parts_of_an_ended_epoch_go_from_every_node(scan, tmp_path, monkeypa
         assert len(listed) == 2
         wait_for(lambda: left() == listed, "the old parts to go", 30)
         run = nearhit.reconstruct(
-            scan, lamino_angle=TILT, out=tmp_path / "v.h5", nodes=1, **options
+            scan, lamino_angle=TILT, out=tmp_path / "v.h5", nodes=1, overwrite=True, **options
         )
         wait_for(lambda: left() == [run.volumes[0].partition(":")[2]], "the first run's to go", 30)
 
@@ -81,9 +81,10 @@ def test_the_parts_of_an_ended_epoch_go_from_every_node(scan, tmp_path, monkeypa
 def test_finished_parts_outlast_their_jobs_record(tmp_path):
     registry, parts = Cluster.open(tmp_path, create=True).registry, Parts(str(tmp_path))
     run = (ledger := Ledger(registry, "job")).create(b"").run
-    parts.declare(run, 0, ["part"])
-    parts.folder("job").mkdir(parents=True)
-    (part := parts.folder("job") / "part").touch()
+    parts.declare(run, 0)
+    with parts.naming(run, 0, ["part"]):
+        parts.folder("job").mkdir(parents=True)
+        (part := parts.folder("job") / "part").touch()
     for change in (
         lambda: None,
         lambda: ledger.set_status(0, "done"),

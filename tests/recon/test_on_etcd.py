@@ -35,7 +35,8 @@ def test_records_may_grow_with_angles_iterations_and_planes(tmp_path, monkeypatc
         assert len(Ledger(cluster.registry, job).spec()) > 3 << 19
         assert read(out).max() > 0
 
+        record = Ledger(cluster.registry, job).read()
         long = RunReport(hits=[f"{number:0500b}" for number in range(10_000)])
         assert len(msgspec.json.encode(long)) > 3 << 19
-        JobRecords(cluster.registry, job).report.post(long)
-        assert JobRecords(Cluster.open(etcd.url).registry, job).report.peek() == long
+        JobRecords(cluster.registry, job).report(record).post(long)
+        assert JobRecords(Cluster.open(etcd.url).registry, job).report(record).peek() == long

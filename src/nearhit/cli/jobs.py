@@ -62,5 +62,8 @@ def cancel(cluster: _Place, job: _Job) -> None:
     from nearhit.cluster.handle import Cluster
     from nearhit.recon.queue import endings
 
-    endings.cancel(Cluster.open(cluster), job)
+    endings.cancel(handle := Cluster.open(cluster), job)
     print(f"cancelled {job}")
+    if left := endings.delete_saves_of_down_nodes(handle, job):
+        print("These nodes are down. Unless they return, delete their saves yourself:")
+        print(*left, sep="\n")

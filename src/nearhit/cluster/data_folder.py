@@ -57,6 +57,14 @@ def in_use(path: Path, patience: float = 0.0) -> bool:
     return False
 
 
+def holds_disk(path: Path, disk: str) -> bool:
+    """Whether this is that node's data folder, and not another machine's of the same name."""
+    try:
+        return msgspec.json.decode((path / "disk.json").read_bytes(), type=_Label).disk == disk
+    except (OSError, msgspec.DecodeError):
+        return False
+
+
 class DataFolder:
     """Makes the folder if need be, and keeps other nodes out of it."""
 

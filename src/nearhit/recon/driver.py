@@ -1,6 +1,5 @@
 """The `recon` command's side of a job: submit it or attach to it, watch it, collect its report."""
 
-import shlex
 import socket
 import time
 from collections.abc import Callable
@@ -10,15 +9,14 @@ from pathlib import Path
 import msgspec
 
 from nearhit import outputs
-from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
+from nearhit.recon.command import rivals
 from nearhit.recon.command.make_job import make_job
-from nearhit.recon.command.released import released_job
-from nearhit.recon.command.same_scan import job_for_content
+from nearhit.recon.command.same_request import Asked, named
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.watching import StallWatch, Watch, Watcher
 from nearhit.recon.job.findings import as_solved
@@ -35,9 +33,13 @@ from nearhit.scans.mends import Mends
 from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes import staging
+from nearhit.scans.volumes.reading import open_volume
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.state.disks.store import shared_stores
 from nearhit.state.ledger import Ledger, list_jobs
+from nearhit.state.records import JobRecord
+from nearhit.state.saves.recall import Recall
+from nearhit.state.saves.saver import available, delete_saves
 from nearhit.wire.server import Server
 
 
@@ -62,34 +64,24 @@ def drive(
         with stamp.unchanged():
             scan = screen(scan, checks=not options.no_checks)
             laps.end("screen")
-            job, spec = make_job(scan.source, scan, options)
+            _, spec = make_job(scan.source, scan, options)
             laps.end("survey")
         if options.slices:
             check_thickness(spec.problem.geometry)
         cluster = ready()
         laps.end("nodes")
         with stamp.unchanged():
-            job, spec = job_for_content(cluster, scan, job, spec)
-            released = released_job(cluster.registry, scan, options, spec)
-        if released:
-            record = Ledger(cluster.registry, released[0]).read()
-            if record and record.saved and not options.restart:
-                job, spec = released  # it goes on as it began, with the scan unmended
-                scan = scan.mended(Mends())
-                spec = msgspec.structs.replace(spec, source=scan.source)
-            else:
-                endings.cancel(cluster, released[0])
+            run = _Run(cluster, Asked(cluster.registry, scan, options, spec), options)
+        job, spec = run.job, run.spec
         mends = scan.source.mends or Mends()
         stop.defer()
-        run = _Run(cluster, job, spec, options)
         report = run.finished_unseen()
         if report is None:
             if not (nodes := solving_nodes(cluster)):
                 raise NearhitError(f"the cluster {cluster.spec} has no node with a disk that is up")
             run.as_solved().check_thickness_is_known()
+            run.check_outputs(source.files)
             notices = run.check_rivals()
-            for volume in run.unwritten():
-                staging.check(volume, source.files)
             run.check_room(nodes)
             served = Relay(job, spec, scan, stamp)
             server = stack.enter_context(Server(_facing(nodes), cluster.secret, served.answer))
@@ -103,7 +95,7 @@ def drive(
             if not (report := watch.until_done(stop, has_latecomers)):
                 return None
             if served.report:
-                run.record_done(report)
+                run.record_done(report, served.report_epoch)
             report.notices += notices
             laps.end("team", watch.started_at)
             report.phases = laps.seconds | report.phases
@@ -129,139 +121,189 @@ class _Laps:
 
 
 class _Run:
-    """The steps of one command, before and after the wait for its job."""
+    """The steps of one command, before and after the wait for its job.
 
-    def __init__(self, cluster: Cluster, job: str, spec: JobSpec, options: Options) -> None:
-        self._cluster, self._job, self._spec, self._options = cluster, job, spec, options
+    Those before it all go by one reading of the job's record, since the job may end meanwhile.
+    """
+
+    def __init__(self, cluster: Cluster, asked: Asked, options: Options) -> None:
+        self._cluster, self._asked, self._options = cluster, asked, options
+        records = list_jobs(cluster.registry)
+        self.job = job = asked.find(records)
+        self.spec = named(asked.spec, job)
         self._ledger = Ledger(cluster.registry, job)
         self._job_records = JobRecords(cluster.registry, job)
-        self._most_nodes = min(options.nodes or spec.tiles, spec.tiles)
+        self._disks = Recall(cluster, job, solving_nodes(cluster))
+        self._seen = seen = self._caught_up(records.get(job))
+        self._resumed = seen if seen and seen.needs_state and not options.restart else None
+        if self._resumed:
+            self.spec = asked.resuming(job)
+        self._most_nodes = min(options.nodes or self.spec.tiles, self.spec.tiles)
         self._run = ""
+
+    def _caught_up(self, record: JobRecord | None) -> JobRecord | None:
+        """With the save that the disks hold, if the registry has lost it."""
+        nodes = solving_nodes(self._cluster)
+        for later in self._disks.later_runs(record):
+            if not available(self._cluster, self.job, later, nodes):
+                self._ledger.store_spec(msgspec.json.encode(self.spec))
+                return self._disks.adopt(later.run, record)
+        return record and self._disks.catch_up(record)
 
     def finished_unseen(self) -> RunReport | None:
         """The report of a run that finished while no command was attached to it."""
-        record = self._ledger.read()
+        record = self._seen
         if not record or record.status != "done" or self._options.restart:
             return None
-        if self._job_records.collected.peek() or self._superseded():
+        if self._job_records.collected(record).peek() or self._superseded():
             return None
-        written = all(staging.is_published(volume, record.run) for volume in self._spec.gathered)
-        return self._job_records.report.peek() if written else None
+        if not all(staging.is_published(volume, record.run) for volume in self.spec.gathered):
+            return None
+        report = self._job_records.report(record).peek()
+        if not self.spec.out_on_nodes:
+            return report or self._report_without_figures(record)
+        for node, _, path in (part.partition(":") for part in report.volumes) if report else ():
+            if (held := self._disks.by_node.get(node)) and path not in held.parts:
+                return None
+        return report
 
-    def check_rivals(self) -> list[str]:
-        """A notice for each stopped job that has one of this job's outputs.
-
-        One that is still running is an error: it would later replace this job's volume.
-        """
-        cluster, notices = self._cluster, []
-        mine = {volume.path for volume in self._spec.gathered}
-        for job, record in list_jobs(cluster.registry).items():
-            if job == self._job or not record.needs_state:
-                continue
-            theirs = read_spec(Ledger(cluster.registry, job).spec()).gathered
-            if shared := [volume.path for volume in theirs if volume.path in mine]:
-                if record.status == "running" and job in jobs.active(cluster):
-                    raise self._output_taken(job, shared[0])
-                if job not in Queue(cluster).waiting():
-                    notices.append(
-                        f"{_rival(job)} left {shared[0]} unfinished. This run does not use its "
-                        f"state, which stays on disk until `{self._cancel_command(job)}`"
-                    )
-        return notices
-
-    def _output_taken(self, job: str, path: str) -> NearhitError:
-        return NearhitError(
-            f"{_rival(job)} is still making {path}; "
-            f"choose another --out, or end it with `{self._cancel_command(job)}`"
+    def _report_without_figures(self, record: JobRecord) -> RunReport:
+        """A report is not synced, so a power cut can take it and leave the volume."""
+        with open_volume(self.spec.volumes[0].path) as volume:
+            parameters = dict(volume.parameters)
+        return RunReport(
+            job=self.job,
+            scan=self.spec.source.path,
+            volumes=[volume.path for volume in self.spec.volumes],
+            iterations=self.spec.problem.iterations,
+            saved=record.saves,
+            cache=self.spec.problem.tolerance is not None,
+            parameters=parameters,
+            notices=["the job had finished, but the figures of its run were lost"],
         )
 
-    def _cancel_command(self, job: str) -> str:
-        return shlex.join(["nearhit", "jobs", "cancel", self._cluster.spec, job])
+    def check_outputs(self, inputs: list[str]) -> None:
+        """Refuse now what would stop the volumes, but for any that this very run has published."""
+        own = self._resumed.run if self._resumed else None
+        for volume in self.spec.gathered:
+            try:
+                staging.check(volume, inputs)
+            except NearhitError:
+                if not (own and staging.is_published(volume, own)):
+                    raise
+        if self.spec.out_on_nodes and not self._options.overwrite:
+            for node, held in self._disks.by_node.items():
+                if held.parts and held.part_runs != [own]:
+                    raise NearhitError(
+                        f"{node}:{held.parts[0]} already exists; pass --overwrite to replace it"
+                    )
+
+    def check_rivals(self) -> list[str]:
+        notices = rivals.check_rivals(self._cluster, self._asked, self.job, self._options.restart)
+        if self.spec.request is None:
+            notices.append(
+                "nearhit 0.1.0 began this job, which goes on with that geometry, unchecked; "
+                "--restart would examine the scan"
+            )
+        return notices
 
     def as_solved(self) -> JobSpec:
         """With the geometry that the nodes have settled, if the job goes on from there."""
-        record = self._ledger.read()
-        if record and record.needs_state and not self._options.restart:
-            return as_solved(self._cluster.registry, self._spec, record)
-        return self._spec
+        if self._resumed:
+            return as_solved(self._cluster.registry, self.spec, self._resumed)
+        return self.spec
 
     def check_room(self, nodes: list[Member]) -> None:
-        record = self._ledger.read()
-        others = Queue(self._cluster).holdings(but=self._job)
-        resumes = bool(record and record.needs_state)
+        others = Queue(self._cluster).holdings(but=self.job)
+        resumes = bool(self._seen and self._seen.needs_state)
         check_nodes(self._cluster, self.as_solved(), nodes[: self._most_nodes], others, resumes)
 
     def ticket(self) -> Ticket | None:
         if not self._options.cluster:
             return None
-        paths = tuple(volume.path for volume in self._spec.gathered)
-        return Ticket(self._job, paths, OutputDisk.of(self._spec), self._most_nodes)
-
-    def unwritten(self) -> list[VolumeSpec]:
-        """The volumes, less any that the job published just before it was interrupted."""
-        record = self._ledger.read()
-        if not (record and record.needs_state) or self._options.restart:
-            return list(self._spec.gathered)
-        return [v for v in self._spec.gathered if not staging.is_published(v, record.run)]
+        paths = tuple(volume.path for volume in self.spec.gathered)
+        return Ticket(self.job, paths, OutputDisk.of(self.spec), self._most_nodes)
 
     def submit(self, watch: Watch) -> None:
-        if self._options.restart and self._ledger.read():
-            endings.cancel(self._cluster, self._job)
-        self._job_records.collected.post(False)
+        seen, superseded = self._seen, self._superseded()
+        if seen and self._options.restart:
+            endings.cancel(self._cluster, self.job, seen.run)
         self._job_records.ended.post(None)
-        self._job_records.progress.post(Progress(self._job, self._spec.problem.iterations))
-        superseded = self._superseded()
-        record = self._ledger.create(msgspec.json.encode(self._spec))
+        self._job_records.progress.post(Progress(self.job, self.spec.problem.iterations))
+        after = seen.run if seen and not self._resumed else ""
+        record = self._ledger.create(msgspec.json.encode(self.spec), after, self._overwritten())
         self._run = record.run
-        for volume in self._spec.gathered:
+        if record.status == "done":
+            return
+        if seen and seen.run != record.run:
+            self._job_records.delete_report(seen.run)
+        for volume in self.spec.gathered:
             staging.prepare(volume, record.run)
         watch.give_orders()  # at which the leader reads the specification again
         for volume in superseded:
-            staging.abandon(volume)
+            staging.abandon(volume, seen.run if seen else record.run)
         try:
             with suppress(RegistryUnavailable):  # the wait tries again
                 watch.start()
         except OutputTaken as taken:
-            if not record.saved:
-                endings.cancel(self._cluster, self._job)
-            raise self._output_taken(taken.job, taken.path) from None
+            endings.cancel_if_unsaved(self._cluster, self.job, record.run)
+            raise rivals.output_taken(self._cluster, taken.job, taken.path, None) from None
+
+    def _overwritten(self) -> list[str]:
+        """The earlier runs that may have left parts, also on nodes that are down."""
+        if not (self.spec.out_on_nodes and self._options.overwrite):
+            return []
+        recorded = [*self._seen.ended, self._seen.run] if self._seen else []
+        return recorded + [run for held in self._disks.by_node.values() for run in held.part_runs]
 
     def _superseded(self) -> list[VolumeSpec]:
         """An earlier command's volumes, if this one labels or places them differently."""
-        earlier = read_spec(self._ledger.spec()).gathered if self._ledger.read() else ()
-        labels = [(volume.pixel_size, volume.parameters) for volume in self._spec.gathered]
+        earlier = read_spec(self._ledger.spec()).gathered if self._seen else ()
+        labels = [(volume.pixel_size, volume.parameters) for volume in self.spec.gathered]
         return [
             volume for volume in earlier if (volume.pixel_size, volume.parameters) not in labels
         ]
 
-    def record_done(self, report: RunReport) -> None:
+    def record_done(self, report: RunReport, epoch: int) -> None:
         """For a leader that could not write to the registry, most likely on a full disk.
 
         The volumes are whole and have their names, so the saves can go first and make room.
         """
+        cluster, fence = self._cluster, epoch if self.spec.out_on_nodes else None
         with suppress(RegistryUnavailable):
-            if record := self._ledger.read():
-                for store in shared_stores(self._cluster.folder, record.run):
-                    store.discard()
+            if not (record := self._ledger.read()) or record.run != self._run:
+                return
+            if fence not in (None, record.epoch):
+                raise NearhitError(
+                    f"job {self.job} has gone on with other nodes; run the command again"
+                )
+            for store in shared_stores(cluster.folder, record.run):
+                store.discard()
             try:
-                self._job_records.report.post(report)
-                Ledger(self._cluster.registry, self._job, patience=2.0).set_status(None, "done")
+                self._job_records.report(record).post(report)
+                ledger = Ledger(cluster.registry, self.job, patience=2.0)
+                ledger.set_status(fence, "done", run=record.run)
             except RegistryUnavailable:
-                self._ledger.delete()  # takes no room, and ends the job just as well
+                delete_saves(cluster, record.run, finished=True)
+                # A node that is down needs the record, which the leader mends as soon as it can.
+                if not self._options.cluster or endings.all_are_up(cluster):
+                    self._ledger.delete()  # takes no room, and ends the job just as well
 
     def clean_up(self) -> None:
-        """The job is finished whether or not the registry answers. A later command tidies up."""
-        for volume in self._spec.gathered if self._run else ():
+        """The job is finished whether or not the registry answers. A later command tidies up.
+
+        Until the report counts as collected, the same command gets it again. So that comes last,
+        and for a private cluster only once its nodes have ended.
+        """
+        for volume in self.spec.gathered if self._run else ():
             staging.abandon(volume, self._run)  # this command may have come as the job ended
         with suppress(RegistryUnavailable):
-            if self._ledger.read():
-                self._job_records.collected.post(True)
-                endings.release(self._cluster, self._job)
+            record = self._ledger.read()
+            if done := record if record and record.status == "done" else None:
+                endings.release(self._cluster, self.job, done.run)
             endings.forget_old_jobs(self._cluster)
-
-
-def _rival(job: str) -> str:
-    return f"job {job}, with another scan or other options,"
+            if done and self._options.cluster:
+                self._job_records.collected(done).post(True)
 
 
 def _write_report(path: Path, report: RunReport) -> None:

@@ -2,11 +2,15 @@
 
 Every change is one compare-and-swap. A swap whose outcome is unknown is read back, so each change
 is written as a function that can tell whether it has already taken effect.
+
+The `may_delete` functions are the only judges of what may go. A registry can be lost or restored
+from a backup, so they want a record that names the run and says that it ended or was replaced.
+An absent record, or one of another run, is no evidence.
 """
 
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -16,16 +20,44 @@ from nearhit.cluster.registry.base import Registry, RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.state import records
 from nearhit.state.errors import Fenced, SaveDelayed
-from nearhit.state.records import JobRecord, Saved, Status
+from nearhit.state.records import JobRecord, Receipt, Saved, Status
 from nearhit.state.steps import reached
 
 _RECORDS = "ledger/"
 _SPECS = "spec/"
 _RETRY_SECONDS = 0.1
+_ENDED_RUNS = 100
+_FINDINGS = ("settled", "content")
+"""The findings without which a save can't be used."""
 
 
 def job_of(run: str) -> str:
     return run.rpartition(".")[0]
+
+
+def finding_key(run: str, name: str) -> str:
+    return f"findings/{run}/{name}"
+
+
+def may_delete(run: str, record: JobRecord | None) -> bool:
+    """Whether a run's saves may go."""
+    if record is None:
+        return False
+    return run in record.ended or (record.run == run and not record.needs_state)
+
+
+def may_delete_drafts(run: str, epoch: int, record: JobRecord | None) -> bool:
+    """Whether the parts that an epoch left unfinished may go."""
+    if record and record.run == run:
+        return record.epoch > epoch or record.status != "running"
+    return may_delete(run, record)
+
+
+def may_delete_parts(run: str, epoch: int, record: JobRecord | None) -> bool:
+    """Whether an epoch's whole parts may go: only once others have been finished in their place."""
+    if not record or record.status != "done":
+        return False
+    return record.epoch > epoch if record.run == run else run in record.overwrites
 
 
 def list_jobs(registry: Registry) -> dict[str, JobRecord]:
@@ -57,23 +89,63 @@ class Ledger:
             raise self._unknown()
         return stored.value
 
-    def create(self, spec: bytes) -> JobRecord:
-        """Store `spec` and mark the job running. An unfinished job keeps its epoch and its save."""
-
-        def store_spec() -> bool:
+    def store_spec(self, spec: bytes) -> None:
+        def attempt() -> bool:
             stored = self._registry.get(_SPECS + self._job)
             if stored and stored.value == spec:
                 return True
             return self._registry.swap(_SPECS + self._job, stored.version if stored else 0, spec)
 
+        self._persist(attempt)
+
+    def create(
+        self, spec: bytes, after: str | None = None, overwrites: Sequence[str] = ()
+    ) -> JobRecord:
+        """Store `spec` and mark the job running. An unfinished job keeps its epoch and its save.
+
+        With `after`, a finished job starts afresh only if that is its run. Any other has finished
+        since the caller looked, and is returned as it is.
+        """
+
         def start(record: JobRecord) -> JobRecord:
-            if record.needs_state:
-                return replace(record, status="running", message="")
-            return JobRecord(run, epoch=record.epoch + 1)  # fences the earlier run's workers
+            if record.status == "done" and after not in (None, record.run):
+                return record
+            if not record.needs_state:  # the next epoch fences the earlier run's workers
+                record = JobRecord(run, epoch=record.epoch + 1, ended=_with_its_run(record))
+            replaced = sorted({*record.overwrites, *overwrites} - {record.run})
+            return replace(record, status="running", message="", overwrites=replaced)
 
         run = f"{self._job}.{os.urandom(6).hex()}"
-        self._persist(store_spec)
+        self.store_spec(spec)
         return self._change(start, absent=JobRecord(run))
+
+    def findings(self, run: str) -> dict[str, bytes]:
+        """For a receipt."""
+        stored = {name: self._registry.get(finding_key(run, name)) for name in _FINDINGS}
+        return {name: found.value for name, found in stored.items() if found}
+
+    def adopt(self, run: str, receipt: Receipt, epoch: int, seen: JobRecord | None) -> JobRecord:
+        """Take back a save that the registry has lost. `epoch` is the last that a disk has seen.
+
+        `run` is `seen`'s own, or a later one, which then waits for its command.
+        """
+
+        def catch_up(record: JobRecord) -> JobRecord:
+            if record.run == run:
+                if not (record.needs_state and receipt.is_newer_than(record.saved)):
+                    return record
+            elif seen and record.run == seen.run:
+                ended = record.ended if record.needs_state else _with_its_run(record)
+                record = replace(found, epoch=record.epoch, ended=ended)
+            else:
+                return record
+            later = max(record.epoch, receipt.saved.epoch, epoch) + 1
+            return replace(record, epoch=later, team=b"", saved=receipt.saved, saves=receipt.saves)
+
+        found = JobRecord(run, status="failed", message="the registry had lost this job's save")
+        for name, value in receipt.findings.items():
+            self._registry.swap(finding_key(run, name), 0, value)
+        return self._change(catch_up, absent=None if seen else found)
 
     def raise_epoch(
         self, seen: JobRecord, team: bytes | Callable[[JobRecord], bytes]
@@ -116,11 +188,21 @@ class Ledger:
 
         return self._change(advance)
 
-    def set_status(self, epoch: int | None, status: Status, message: str = "") -> JobRecord:
-        """A worker passes its epoch. A user passes None, which overrides all but `done`."""
+    def set_status(
+        self, epoch: int | None, status: Status, message: str = "", run: str | None = None
+    ) -> JobRecord:
+        """A worker passes its epoch. A user passes None, which overrides all but `done`.
+
+        With `run`, any other run is left as it is.
+        """
 
         def update(record: JobRecord) -> JobRecord:
-            if (record.status, record.message) == (status, message):
+            if run not in (None, record.run):
+                if epoch is not None:
+                    raise Fenced(f"Job {self._job} has been started afresh")
+                return record
+            is_own = epoch in (None, record.epoch)
+            if is_own and (record.status, record.message) == (status, message):
                 return record
             if epoch is not None:
                 self._require(record, epoch)
@@ -130,11 +212,15 @@ class Ledger:
 
         return self._change(update)
 
-    def mark_discarded(self) -> JobRecord:
-        """Give up the job's state, which allows every node to delete it."""
+    def mark_discarded(self, run: str | None = None, unless_saved: bool = False) -> JobRecord:
+        """Give up a run's state, which allows every node to delete it.
+
+        Only the user's own order to cancel the job may leave the run open.
+        """
 
         def give_up(record: JobRecord) -> JobRecord:
-            if not record.needs_state:
+            is_spared = run not in (None, record.run) or (unless_saved and record.saved)
+            if is_spared or not record.needs_state:
                 return record
             return replace(record, status="cancelled", saved=None, discarded=True)
 
@@ -187,3 +273,7 @@ class Ledger:
 
     def _unknown(self) -> NearhitError:
         return NearhitError(f"This cluster has no job {self._job}")
+
+
+def _with_its_run(record: JobRecord) -> list[str]:
+    return [*record.ended, record.run][-_ENDED_RUNS:]

@@ -61,6 +61,19 @@ class Saved(msgspec.Struct, frozen=True):
     manifest: Tile
 
 
+class Receipt(msgspec.Struct, frozen=True):
+    """What each disk keeps of a commit, in case the registry loses it."""
+
+    saved: Saved
+    saves: list[int]
+    findings: dict[str, bytes]
+    format: int = FORMAT
+
+    def is_newer_than(self, other: Saved | None) -> bool:
+        mine = self.saved
+        return other is None or (mine.epoch, mine.iteration) > (other.epoch, other.iteration)
+
+
 class JobRecord(msgspec.Struct, frozen=True):
     """A job's entry in the registry.
 
@@ -79,6 +92,10 @@ class JobRecord(msgspec.Struct, frozen=True):
     raised_by: str = ""
     version: int = 0
     format: int = FORMAT
+    ended: list[str] = []
+    """The job's latest earlier runs, each of which had finished or been discarded."""
+    overwrites: list[str] = []
+    """The runs whose parts on the nodes the user has asked this one to replace."""
 
     @property
     def needs_state(self) -> bool:
@@ -113,7 +130,7 @@ class _Versioned(msgspec.Struct):
     format: int
 
 
-Document = TypeVar("Document", Manifest, JobRecord)
+Document = TypeVar("Document", Manifest, JobRecord, Receipt)
 
 
 def decode(data: bytes | bytearray, kind: type[Document], what: str) -> Document:

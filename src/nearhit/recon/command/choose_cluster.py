@@ -1,7 +1,7 @@
 """The cluster that a `recon` command runs on: a standing one, its launcher's ranks, or its own."""
 
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -10,10 +10,13 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local, ranks
 from nearhit.cluster.launch.stop_signal import Interrupted, StopSignal
 from nearhit.cluster.launch.tasks import Ranks
+from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.resources import default_nodes
 from nearhit.errors import NearhitError
 from nearhit.recon.job.options import Options
-from nearhit.state.ledger import list_jobs
+from nearhit.recon.job.records import JobRecords
+from nearhit.state.disks.store import PackStore, runs_in
+from nearhit.state.ledger import job_of, list_jobs, may_delete
 
 
 @contextmanager
@@ -46,27 +49,52 @@ def cluster_for(
             yield None
         return
     nodes = options.nodes or default_nodes()
-    empty = False
+    started = succeeded = False
     try:
         with ExitStack() as stack:
             if place.size > 1:
                 cluster, _ = stack.enter_context(joining())
             else:
                 ready = stack.enter_context(local.starting(folder, nodes, *limits))
+            started = True
             try:
                 yield (lambda: cluster) if place.size > 1 else ready
             except Interrupted:
                 _stop_jobs(Cluster.open(folder))
                 raise NearhitError("stopped before the job began") from None
-            finally:
-                records = list_jobs(Cluster.open(folder).registry).values()
-                empty = not any(record.needs_state for record in records)
+        succeeded = True
     except local.NodesFailed:
-        empty = False  # the message points to the logs
+        started = False  # the message points to the logs
         raise
     finally:
-        if empty:
-            local.remove(folder)
+        if started:
+            _tidy(folder, succeeded)
+
+
+def _tidy(folder: Path, succeeded: bool) -> None:
+    """Remove the work folder unless it holds saves, or a report that no command has had."""
+    registry = Cluster.open(folder).registry
+    records = list_jobs(registry)
+    collected = [
+        JobRecords(registry, job).collected(record)
+        for job, record in records.items()
+        if record.status == "done"
+    ]
+    is_needed = any(record.needs_state for record in records.values()) or any(
+        not may_delete(run, records.get(job_of(run))) for run in _saved_runs(folder)
+    )
+    if not is_needed and (succeeded or all(each.peek() for each in collected)):
+        local.remove(folder)
+    elif succeeded:
+        with suppress(RegistryUnavailable):
+            for each in collected:
+                each.post(True)
+
+
+def _saved_runs(folder: Path) -> Iterator[str]:
+    for disk in (folder / "handoff", *folder.glob("nodes/*")):
+        with suppress(OSError):  # what can't be listed can't be deleted either
+            yield from [run for run in runs_in(disk) if PackStore(disk, run).packs()]
 
 
 def _stop_jobs(cluster: Cluster) -> None:

@@ -7,10 +7,12 @@ from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import default_slices, make_geometry
 from nearhit.lamino.solver import survey
+from nearhit.recon.command.same_request import job_id, named
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.spec import JobSpec, Problem, Request, Settled, digest
 from nearhit.recon.partition import tile_count
+from nearhit.scans.content import added, content_part
 from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
@@ -36,11 +38,13 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     preparer = Preparer(source, scan.references())
     sample = np.empty((len(chosen), scan.height, scan.width), np.float32)
 
-    def read(place: int) -> None:
+    def read(place: int) -> np.ndarray:
         index = chosen[place]
-        sample[place] = preparer.prepare(scan.read_raw(index, index + 1), index)[0][0]
+        part = content_part(raw := scan.read_raw(index, index + 1), index)
+        sample[place] = preparer.prepare(raw, index)[0][0]
+        return part
 
-    in_threads(read, list(range(len(chosen))))
+    glimpse = added(in_threads(read, list(range(len(chosen))))).tobytes().hex()
     found = survey.survey(sample, options.lamino_angle)
     weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
     tolerance = DEFAULT_TOLERANCE if options.tolerance is None else options.tolerance
@@ -80,11 +84,9 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     # The survey's figures are left out: their last digits may differ between machines.
     outputs = list(map(str, options.outputs))
     content = scan.outline() if scan.is_large else scan.fingerprint()
-    job, outline = digest(outputs, formats, content, problem, given, found.cut_at, written), ""
-    if scan.is_large:
-        job, outline = digest(job, scan_stamp), job
+    family = digest(outputs, formats, content, problem, given, found.cut_at, written)
     parameters = {
-        "job": job,
+        "job": "",
         "lamino_angle": options.lamino_angle,
         "rotation_axis": options.rotation_axis,
         "slices": written[0],
@@ -120,9 +122,15 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     )
     # Labelled so, the volumes need no remaking if the nodes settle on these defaults.
     expected = spec.settle(Settled(axis, roll or 0.0, slab or (nz, z_offset)))
-    return job, msgspec.structs.replace(
-        spec, problem=expected.problem, volumes=expected.solved_volumes, outline=outline
+    spec = msgspec.structs.replace(
+        spec,
+        problem=expected.problem,
+        volumes=expected.solved_volumes,
+        outline=family if scan.is_large else "",
+        family=family,
+        glimpse=glimpse,
     )
+    return (job := job_id(spec)), named(spec, job)
 
 
 def _spread_over(total: int, count: int) -> list[int]:

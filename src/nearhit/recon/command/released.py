@@ -9,44 +9,45 @@ import math
 import msgspec
 from msgspec.structs import replace
 
-from nearhit.cluster.registry.base import Registry
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import JobSpec, digest, read_spec
+from nearhit.scans.mends import Mends
 from nearhit.scans.scan import Scan
 from nearhit.scans.slab import choose_slab
-from nearhit.state.ledger import Ledger, list_jobs
+from nearhit.scans.volumes.spec import VolumeSpec
 
 _WEIGHTING, _TOLERANCE = 0.5, 0.1  # its defaults
 
 
-def released_job(
-    registry: Registry, scan: Scan, options: Options, spec: JobSpec
-) -> tuple[str, JobSpec] | None:
-    """The id and specification to go on with. `spec` is what the command would submit today."""
+def fingerprint_of(
+    job: str, stored: bytes, scan: Scan, options: Options, spec: JobSpec
+) -> str | None:
+    """The fingerprint from which this command made the job, or None if it is another's.
+
+    That version mended nothing. `spec` is what the command would submit today.
+    """
+    old = read_spec(stored)
     outputs = [volume.path for volume in spec.volumes], [volume.format for volume in spec.volumes]
-    for job, record in list_jobs(registry).items():
-        if not record.needs_state:
-            continue
-        stored = Ledger(registry, job).spec()
-        old = read_spec(stored)
-        if old.format != 1 or not _same_options(old, scan, options):
-            continue
-        problem = msgspec.json.decode(stored)["problem"]
-        problem = {name: problem[name] for name in _PROBLEM}
-        problem["geometry"] = {name: problem["geometry"][name] for name in _GEOMETRY}
-        unmended = (
-            Scan(replace(scan.source, mends=None), scan.layout) if scan.source.mends else scan
-        )
-        if job == digest(*outputs, unmended.fingerprint(), problem):
-            volumes = tuple(
-                replace(theirs, pixel_size=ours.pixel_size, overwrite=ours.overwrite)
-                for theirs, ours in zip(old.volumes, spec.volumes, strict=True)
-            )
-            return job, replace(
-                spec, problem=old.problem, survey=old.survey, volumes=volumes, tiles=old.tiles,
-                request=None, format=old.format, outline="",
-            )  # fmt: skip
-    return None
+    if outputs[0] != [volume.path for volume in old.volumes]:
+        return None
+    if not _same_options(old, scan, options):
+        return None
+    problem = msgspec.json.decode(stored)["problem"]
+    problem = {name: problem[name] for name in _PROBLEM}
+    problem["geometry"] = {name: problem["geometry"][name] for name in _GEOMETRY}
+    scan.fingerprint()  # first, so that the scan is read only once
+    fingerprint = scan.mended(Mends()).fingerprint()
+    return fingerprint if job == digest(*outputs, fingerprint, problem) else None
+
+
+def relabelled(
+    old: tuple[VolumeSpec, ...], asked: tuple[VolumeSpec, ...]
+) -> tuple[VolumeSpec, ...]:
+    """Its volumes keep their shapes and parameters, which no examination will settle."""
+    return tuple(
+        replace(theirs, pixel_size=ours.pixel_size, overwrite=ours.overwrite)
+        for theirs, ours in zip(old, asked, strict=True)
+    )
 
 
 _PROBLEM = ("geometry", "tv_weights", "iterations", "nonnegative", "tolerance")

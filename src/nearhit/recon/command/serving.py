@@ -30,6 +30,7 @@ class Relay:
         self._writers: dict[tuple[str, str, int], writing.Writer] = {}
         self.progress: Progress | None = None
         self.report: RunReport | None = None
+        self.report_epoch = 0
 
     def answer(self, link: Connection) -> None:
         if link.receive(str)[0] != self._job:
@@ -70,7 +71,8 @@ class Relay:
                 writing.finish(self._own(draft))
             case asked.Announce(final=False):
                 self.progress = msgspec.json.decode(payload, type=Progress)
-            case asked.Announce(final=True):
+            case asked.Announce(final=True, epoch=epoch):
+                self.report_epoch = epoch
                 self.report = msgspec.json.decode(payload, type=RunReport)
         return b""
 

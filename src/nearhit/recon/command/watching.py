@@ -164,11 +164,11 @@ class Watch:
                 f"the cluster no longer knows job {self._job}: it ended long ago, or the registry "
                 "was restored from a backup. If the volume is missing, run the command again"
             )
-        if record.status == "done" and (report := self._job_records.report.peek()):
+        if record.status == "done" and (report := self._job_records.report(record).peek()):
             return report
         written = progress and progress.state == "finishing"
         if record.status == "failed" and not record.saved and not written:
-            endings.cancel(self._cluster, self._job)  # there is nothing to keep
+            endings.cancel_if_unsaved(self._cluster, self._job, record.run)
         if record.status in ("failed", "cancelled"):
             raise NearhitError(record.message or f"job {self._job} was {record.status}")
         if record.status == "interrupted":  # by a rank that took this one for lost

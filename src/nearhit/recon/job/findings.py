@@ -6,6 +6,7 @@ import msgspec
 
 from nearhit.cluster.registry.base import Registry
 from nearhit.recon.job.spec import JobSpec, Settled
+from nearhit.state.ledger import finding_key
 from nearhit.state.records import JobRecord
 
 Value = TypeVar("Value")
@@ -36,10 +37,10 @@ class Findings:
     """The findings of one run of a job. `--restart` begins a new run, which has none."""
 
     def __init__(self, registry: Registry, run: str) -> None:
-        self.settled = _Finding(registry, f"findings/{run}/settled", Settled)
-        self.samples = _Finding(registry, f"findings/{run}/samples", bytes)
+        self.settled = _Finding(registry, finding_key(run, "settled"), Settled)
+        self.samples = _Finding(registry, finding_key(run, "samples"), bytes)
         """The pixels for the misfit, so that the end of the job need not read the scan."""
-        self.content = _Finding(registry, f"findings/{run}/content", bytes)
+        self.content = _Finding(registry, finding_key(run, "content"), bytes)
         """Of a large scan, the digest of the projections that the nodes read."""
 
 

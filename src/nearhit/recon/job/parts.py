@@ -1,7 +1,9 @@
-"""The parts of an `--out-on-nodes` volume, and deleting those that no finished job has listed.
+"""The parts of an `--out-on-nodes` volume, and deleting those that ended epochs have left.
 
-Before an epoch writes parts on a node, it leaves a note of them in the node's `parts` folder. The
-node's agent compares the notes with the job's record, also after it has been down or has hung.
+Before an epoch writes drafts on a node, it leaves a note of them in the node's `parts` folder. Only
+when every node has its drafts whole does each note them as whole, and give them their names. The
+job is recorded as done after that, so a finished part always has such a note. The node's agent
+compares the notes with the job's record, also after it has been down or has hung.
 """
 
 import fcntl
@@ -14,75 +16,84 @@ import msgspec
 
 from nearhit.cluster.disk.files import create_once, make_folder
 from nearhit.cluster.registry.base import Registry
-from nearhit.state.ledger import Ledger, job_of
+from nearhit.state.disks.holdings import PART_NOTES, VOLUMES
+from nearhit.state.ledger import Ledger, job_of, may_delete_drafts, may_delete_parts
 
 
 class _Note(msgspec.Struct, frozen=True):
     run: str
     epoch: int
     names: list[str]
+    whole: bool = True
+    """Up to 0.2.0 notes didn't say, so their parts may be a finished volume's."""
 
 
 class Parts:
     """Those on one node. Its worker and its agent each have one of these."""
 
     def __init__(self, data_dir: str) -> None:
-        self._volumes, self._notes = Path(data_dir, "volumes"), Path(data_dir, "parts")
+        self._volumes, self._notes = Path(data_dir, VOLUMES), Path(data_dir, PART_NOTES)
         self._judged: set[Path] = set()
 
     def folder(self, job: str) -> Path:
         return self._volumes / job
 
-    def declare(self, run: str, epoch: int, names: list[str]) -> None:
-        """This epoch is about to write these. What the run's earlier epochs wrote is deleted."""
-        if not names and not self._notes.exists():
-            return
+    def declare(self, run: str, epoch: int) -> None:
+        """This epoch is about to write drafts. Those of the run's earlier epochs are deleted."""
         make_folder(self._notes)
         with self._locked():
             for path, note in self._read().items():
-                if note.run == run and note.epoch < epoch:
+                if note.run == run and not note.whole:
                     self._delete(path)
-            if names:
-                content = msgspec.json.encode(_Note(run, epoch, names))
-                create_once(self._notes / f"{run}.{epoch}.json", content)
+            content = msgspec.json.encode(_Note(run, epoch, [], whole=False))
+            create_once(self._draft_note(run, epoch), content)
+
+    @contextmanager
+    def naming(self, run: str, epoch: int, names: list[str]) -> Iterator[None]:
+        """For the block in which this epoch's drafts take these names."""
+        with self._locked():
+            content = msgspec.json.encode(_Note(run, epoch, names))
+            create_once(self._notes / f"{run}.{epoch}.json", content)
+            yield
+            self._delete(self._draft_note(run, epoch))
 
     def sweep(self, registry: Registry, again: bool) -> None:
-        """Delete the parts of ended epochs, and of a run that a later one has replaced.
+        """Delete the drafts of ended epochs, and parts that a finished volume has replaced.
 
-        Finished parts are looked at only once, unless `again`.
+        Those of a job that has ended are looked at only once, unless `again`.
         """
         self._judged = set() if again else self._judged
         for path, note in self._read().items():
             if path in self._judged:
                 continue
-            record = Ledger(registry, job_of(note.run)).read()
-            if record is None:  # it ended long ago, and its parts are the user's
-                path.unlink(missing_ok=True)
-                continue
-            if record.run == note.run:
-                obsolete = record.epoch > note.epoch or record.status not in ("running", "done")
-            else:
-                obsolete = record.status == "done" and record.epoch > note.epoch
-            if obsolete:
+            record = Ledger(registry, job := job_of(note.run)).read()
+            may_delete = may_delete_parts if note.whole else may_delete_drafts
+            if may_delete(note.run, note.epoch, record):
                 with self._locked():
                     self._delete(path)
-            elif record.status != "running":
+            elif not record and not any(self.folder(job).glob("*")):
+                path.unlink(missing_ok=True)  # the user has taken the parts away
+            elif not record or record.status != "running":
                 self._judged.add(path)
 
+    def _draft_note(self, run: str, epoch: int) -> Path:
+        return self._notes / f"{run}.{epoch}.drafts.json"
+
     def _delete(self, path: Path) -> None:
-        """A note, and the parts that it names, unless a later epoch has taken their names."""
+        """A note and what it names, but no name or draft that another note still claims."""
         from nearhit.scans.volumes.staging import abandon_all  # large, and seldom needed
 
         notes = self._read()
-        if not (note := notes.get(path)):
+        if not (note := notes.pop(path, None)):
             return
         job = job_of(note.run)
-        later = [n for n in notes.values() if job_of(n.run) == job and n.epoch > note.epoch]
-        abandon_all(self.folder(job), note.run)
-        for name in set(note.names).difference(*(each.names for each in later)):
+        others = [other for other in notes.values() if job_of(other.run) == job]
+        if not any(other.run == note.run and not other.whole for other in others):
+            abandon_all(self.folder(job), note.run)
+        for name in set(note.names).difference(*(other.names for other in others)):
             shutil.rmtree(part := self.folder(job) / name, ignore_errors=True)
             part.unlink(missing_ok=True)
-        if not later:
+        if not others:
             with suppress(OSError):
                 self.folder(job).rmdir()
         path.unlink()

@@ -6,10 +6,12 @@ import msgspec
 
 from nearhit.cluster.registry.base import Registry
 from nearhit.recon.job.run_report import RunReport
-from nearhit.state.ledger import Ledger
+from nearhit.state.ledger import Ledger, finding_key
+from nearhit.state.records import JobRecord
 from nearhit.wire import Address
 
 Value = TypeVar("Value")
+_WORKING = ("seats", "orders", "probes", "previews")
 STUCK = "stuck"
 """The state in which the command gives up on a disk. The notice is then its error."""
 
@@ -58,15 +60,17 @@ class Orders(msgspec.Struct):
 class PostedValue(Generic[Value]):
     """One value that the last writer sets."""
 
-    def __init__(self, registry: Registry, key: str, kind: type[Value]) -> None:
-        self._registry, self._key, self._kind = registry, key, kind
+    def __init__(self, registry: Registry, key: str, kind: type[Value], old_key: str = "") -> None:
+        self._registry, self._key, self._kind, self._old_key = registry, key, kind, old_key
 
     def post(self, value: Value | None) -> None:
         self._registry.post(self._key, msgspec.json.encode(value))
 
     def peek(self) -> Value | None:
-        posted = self._registry.peek(self._key) or b"null"
-        value: Value | None = msgspec.json.decode(posted, type=self._kind | None)
+        posted = self._registry.peek(self._key)
+        if posted is None and self._old_key:
+            posted = self._registry.peek(self._old_key)
+        value: Value | None = msgspec.json.decode(posted or b"null", type=self._kind | None)
         return value
 
 
@@ -78,24 +82,40 @@ class JobRecords:
         self.ledger = Ledger(registry, job)
         self.progress = PostedValue(registry, f"progress/{job}", Progress)
         self.orders = PostedValue(registry, f"orders/{job}", Orders)
-        self.report = PostedValue(registry, f"reports/{job}", RunReport)
-        self.collected = PostedValue(registry, f"collected/{job}", bool)
-        """Whether a command has had the report, which stays for any other that is attached."""
         self.ended = PostedValue(registry, f"ended/{job}", float)
         """When a command first saw that the job had ended."""
         self.probe = PostedValue(registry, f"probes/{job}", bool)
         """Written only to find out whether the registry takes writes."""
 
+    def report(self, record: JobRecord) -> PostedValue[RunReport]:
+        """That of the record's epoch, which a leader that was dropped can't replace."""
+        key = f"reports/{self.job}/{record.run}.{record.epoch}"
+        return PostedValue(self._registry, key, RunReport, self._until_0_2("reports", record))
+
+    def collected(self, record: JobRecord) -> PostedValue[bool]:
+        """Whether a command has had the report, which stays for any other that is attached."""
+        key = f"collected/{self.job}/{record.run}"
+        return PostedValue(self._registry, key, bool, self._until_0_2("collected", record))
+
+    def _until_0_2(self, kind: str, record: JobRecord) -> str:
+        """Those releases had one key for all of a job's runs, and listed no ended ones."""
+        return "" if record.ended else f"{kind}/{self.job}"
+
     def endpoint(self, node: str) -> PostedValue[Endpoint]:
         return PostedValue(self._registry, f"seats/{self.job}/{node}", Endpoint)
 
-    def delete_working_records(self) -> None:
+    def delete_report(self, run: str) -> None:
+        """Once a later run has taken its place."""
+        for kind in ("reports", "collected"):
+            self._registry.delete(f"{kind}/{self.job}/{run}")
+
+    def delete_working_records(self, run: str) -> None:
         """Those that only the workers of an unfinished job read."""
-        self._delete("seats", "orders", "probes", "findings", "previews")
+        self._delete(*_WORKING)
+        self._registry.delete(finding_key(run, ""))
 
     def delete_all(self) -> None:
-        self.delete_working_records()
-        self._delete("progress", "reports", "collected", "ended")
+        self._delete(*_WORKING, "findings", "progress", "reports", "collected", "ended")
 
     def _delete(self, *kinds: str) -> None:
         for kind in kinds:

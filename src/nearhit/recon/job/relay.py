@@ -202,9 +202,9 @@ class Files:
             if not self.tell(progress):
                 raise
 
-    def tell(self, news: Progress | RunReport) -> bool:
+    def tell(self, news: Progress | RunReport, epoch: int = 0) -> bool:
         """Whether any command has heard it."""
-        request = asked.Announce(final=isinstance(news, RunReport))
+        request = asked.Announce(final=isinstance(news, RunReport), epoch=epoch)
         return self._commands.tell_all(request, msgspec.json.encode(news))
 
     def begin(self, draft: Draft, wanted: VolumeSpec) -> bool:

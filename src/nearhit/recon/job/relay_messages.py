@@ -30,6 +30,8 @@ class Announce(msgspec.Struct, tag=True):
     """The payload is the leader's progress, or if `final` its report."""
 
     final: bool
+    epoch: int = 0
+    """The one that made the report."""
 
 
 class Begin(msgspec.Struct, tag=True):

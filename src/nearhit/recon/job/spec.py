@@ -78,7 +78,11 @@ class JobSpec(msgspec.Struct, frozen=True):
     request: Request | None = None
     settled: Settled | None = None
     outline: str = ""
-    """For a large scan, a digest of all that decides the job but the projections' values."""
+    """Only for a large scan, its `family`, which then lacks the projections' values."""
+    family: str = ""
+    """A digest of the scan, the problem and the outputs. Up to 0.2.0 it was a small scan's id."""
+    glimpse: str = ""
+    """A digest of the projections that the survey read."""
 
     def settle(self, settled: Settled | None) -> "JobSpec":
         """The same job with this geometry. `volumes` stay as the command staged them."""

@@ -1,14 +1,18 @@
 """Ending a job, and deleting what ended jobs leave in the registry."""
 
 import time
+from pathlib import Path
 
-from nearhit.cluster import jobs
+from nearhit.cluster import data_folder, jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import read_spec
 from nearhit.recon.queue.admission import Queue
+from nearhit.recon.queue.capacity import solving_nodes
 from nearhit.scans.volumes import staging
-from nearhit.state.ledger import Ledger, list_jobs
+from nearhit.state.disks.store import PackStore
+from nearhit.state.ledger import Ledger, list_jobs, may_delete
+from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import discard
 
 KEPT = 10
@@ -20,20 +24,59 @@ Such a node needs the job's record to know that it may delete its files.
 """
 
 
-def cancel(cluster: Cluster, job: str) -> None:
-    """End a job, and delete its saved state and its unfinished volumes."""
-    spec = read_spec(Ledger(cluster.registry, job).spec())
-    release(cluster, job)
+def cancel(cluster: Cluster, job: str, run: str | None = None) -> None:
+    """End a run, and delete its saved state and its unfinished volumes.
+
+    Only the user's own order to cancel the job may leave the run open.
+    """
+    ledger = Ledger(cluster.registry, job)
+    spec = read_spec(ledger.spec())
+    run = run or ledger.mark_discarded().run
+    release(cluster, job, run)
     for volume in spec.gathered:
-        staging.abandon(volume)
+        staging.abandon(volume, run)
 
 
-def release(cluster: Cluster, job: str) -> None:
-    """End a job, delete its saved state, and let the next ones have its room."""
-    discard(cluster, job)
+def cancel_if_unsaved(cluster: Cluster, job: str, run: str) -> bool:
+    """Cancel a run of which neither the registry nor a disk knows a save. True if it has ended."""
+    ledger = Ledger(cluster.registry, job)
+    if record := ledger.read():
+        Recall(cluster, job, solving_nodes(cluster)).catch_up(record)
+    if ended := bool(record) and may_delete(run, ledger.mark_discarded(run, unless_saved=True)):
+        cancel(cluster, job, run)
+    return ended
+
+
+def release(cluster: Cluster, job: str, run: str) -> None:
+    """End a run, delete its saved state, and let the next jobs have its room."""
+    discard(cluster, job, run)
+    if (record := Ledger(cluster.registry, job).read()) and record.needs_state:
+        return  # the rest is a later run's by now
     jobs.deactivate(cluster, job)
     Queue(cluster).advance()
-    JobRecords(cluster.registry, job).delete_working_records()
+    JobRecords(cluster.registry, job).delete_working_records(run)
+
+
+def delete_saves_of_down_nodes(cluster: Cluster, job: str) -> list[str]:
+    """Those of an ended job that this machine can reach. Returns `NODE:PATH` for the others.
+
+    A launcher's nodes need never come back to do it themselves.
+    """
+    record = Ledger(cluster.registry, job).read()
+    if not (record and record.saves and may_delete(record.run, record)):
+        return []
+    left = []
+    for node in cluster.members():
+        if not (node.up or node.cache_only):
+            store = PackStore(Path(node.data_dir), record.run)
+            store.discard()
+            if not data_folder.holds_disk(store.data_dir, node.disk) or store.packs():
+                left.append(f"{node.name}:{store.folder}")
+    return left
+
+
+def all_are_up(cluster: Cluster) -> bool:
+    return all(node.up or node.cache_only for node in cluster.members())
 
 
 def forget_old_jobs(cluster: Cluster) -> None:
@@ -46,12 +89,14 @@ def forget_old_jobs(cluster: Cluster) -> None:
                 job_records.ended.post(when := time.time())
             ended.append((when, job, record))
     ended.sort(key=lambda each: each[0], reverse=True)
-    all_up = all(node.up or node.cache_only for node in cluster.members())
+    all_up = all_are_up(cluster)
     for age, (_, job, record) in enumerate(ended[KEPT:], KEPT):
         ledger, job_records = Ledger(registry, job), JobRecords(registry, job)
-        awaited = not all_up or (record.status == "done" and not job_records.collected.peek())
+        awaited = not all_up or (
+            record.status == "done" and not job_records.collected(record).peek()
+        )
         if (age >= KEPT_IF_AWAITED or not awaited) and ledger.read() == record:
-            discard(cluster, job)
+            discard(cluster, job, record.run)
             jobs.forget(cluster, job)
             job_records.delete_all()
             ledger.delete()

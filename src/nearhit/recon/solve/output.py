@@ -57,7 +57,7 @@ def write_and_measure(
             return None if spec.problem.direct else measure_misfit(workspace, findings, solved[0])
         return None
 
-    def write() -> list[str]:
+    def write() -> list[Draft]:
         mine = [_Rows(workspace, spec, volume) for volume in solved]
         if spec.out_on_nodes:
             return _write_parts(workspace.node, spec, mine, drafts[0])
@@ -69,7 +69,10 @@ def write_and_measure(
     steps: list[Callable[[], Any]] = [measure, write]
     unlimited = workspace.node.memory is None and workspace.budget.window is None
     misfit, parts = parallel_map(lambda step: step(), steps, 2 if unlimited else None)
-    return parts, misfit
+    if spec.out_on_nodes:
+        mesh.barrier()  # no part replaces an earlier one until all are whole
+        _name_parts(workspace.node, parts)
+    return [f"{workspace.node.name}:{part.spec.path}" for part in parts], misfit
 
 
 class _Rows:
@@ -129,27 +132,41 @@ def _cuts(span: range, step: int) -> list[int]:
     return [span.start, *range(span.start - span.start % step + step, span.stop, step), span.stop]
 
 
-def _write_parts(node: Member, spec: JobSpec, mine: list[_Rows], like: Draft) -> list[str]:
-    """`like` gives the run and the epoch."""
-    here, place = Parts(node.data_dir), mine[0].place
-    folder = here.folder(job_of(like.run))
-    parts = [_part(volume, place, folder) for volume in spec.solved_volumes if length(place)]
+def _write_parts(node: Member, spec: JobSpec, mine: list[_Rows], like: Draft) -> list[Draft]:
+    """Whole drafts, which have no names yet. `like` gives the run and the epoch."""
+    here, place, drafts = Parts(node.data_dir), mine[0].place, []
+    if not length(place):
+        return []
     with staging.explained(spec.volumes[0]):
-        here.declare(like.run, like.epoch, [Path(part.path).name for part in parts])
-    for part, rows in zip(parts, mine, strict=False):
+        here.declare(like.run, like.epoch)
+    for volume, rows in zip(spec.solved_volumes, mine, strict=True):
+        part = _part(volume, place, here.folder(job_of(like.run)), like.run)
         staging.prepare(part, like.run)
-        staging.begin(draft := Draft(part, like.run, like.epoch), part)
-        rows.write(part, 0, writing.Writer(draft))
-        writing.finish(draft)
-    return [f"{node.name}:{part.path}" for part in parts]
+        staging.check(part)
+        staging.begin(draft := Draft(part, like.run, like.epoch), part, anew=True)
+        rows.write(part, 0, writer := writing.Writer(draft))
+        with staging.explained(part):
+            writer.complete()
+        drafts.append(draft)
+    return drafts
 
 
-def _part(volume: VolumeSpec, rows: slice, folder: Path) -> VolumeSpec:
+def _name_parts(node: Member, drafts: list[Draft]) -> None:
+    if drafts:
+        first, names = drafts[0], [Path(draft.spec.path).name for draft in drafts]
+        naming = Parts(node.data_dir).naming(first.run, first.epoch, names)
+        with staging.explained(first.spec), naming:
+            for draft in drafts:
+                staging.publish(draft)
+
+
+def _part(volume: VolumeSpec, rows: slice, folder: Path, run: str) -> VolumeSpec:
     name = Path(volume.path)
-    return msgspec.structs.replace(
+    part = msgspec.structs.replace(
         volume,
         path=str(folder / name.with_stem(f"{name.stem}_y{rows.start:05d}").name),
         shape=(volume.shape[0], length(rows), volume.shape[2]),
         parameters=volume.parameters | {"first_y": rows.start},
-        overwrite=True,
     )
+    is_own = staging.is_published(part, run)  # by an epoch that ended just afterwards
+    return msgspec.structs.replace(part, overwrite=volume.overwrite or is_own)

@@ -375,7 +375,7 @@ class Election:
         recovery = Recovery(
             _saved_iteration(self._record), reason or "the job's workers had stopped"
         )
-        recoveries = [*old.recoveries, recovery] if old.endpoints else []
+        recoveries = [*old.recoveries, recovery] if old.endpoints or self._record.saved else []
         endpoints = [worker.endpoint for worker in chosen if worker.endpoint]
         team = Team([worker.node for worker in chosen], endpoints, recoveries, left_out)
         if len(recoveries) % FUTILE == 0 and len({r.iteration for r in recoveries[-FUTILE:]}) == 1:

@@ -19,12 +19,13 @@ from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity
 from nearhit.recon.worker import election
 from nearhit.recon.worker.canvass import Canvasser, Seats
-from nearhit.recon.worker.election import Election, Event, Instruction, Join, Leave, Worker
+from nearhit.recon.worker.election import Election, Event, Instruction, Join, Leave, State, Worker
 from nearhit.recon.worker.listener import Listener
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
+from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import available
 
 log = logging.getLogger(__name__)
@@ -92,7 +93,11 @@ class Elector:
                 orders = self._job_records.orders.peek()
                 return election.Probed(found, orders.settings.nodes if orders else None)
             case election.CheckSave(record, reachable):
-                return election.SaveChecked(available(self._cluster, self._job, record, reachable))
+                missing = available(self._cluster, self._job, record, reachable)
+                if not (missing and self._catches_up(record)):
+                    return election.SaveChecked(missing)
+            case election.Propose(record) if not record.saved and self._catches_up(record):
+                pass
             case election.Propose(record, team, futile):
                 self._propose(record, team)
                 if futile:
@@ -115,6 +120,11 @@ class Elector:
                 )
                 self._job_records.progress.post(waiting)
         return None
+
+    def _catches_up(self, record: JobRecord) -> bool:
+        """Whether the disks knew of a later save, as they do after a registry is restored."""
+        nodes = [worker.node for worker in self._free if worker.state is State.FREE]
+        return Recall(self._cluster, self._job, nodes).catch_up(record) != record
 
     def _read_record(self) -> JobRecord | None:
         """With its whole team."""

@@ -163,7 +163,7 @@ class Epoch:
             # Before the peers notice, so that they don't start another epoch.
             cause = str(error) if isinstance(error, NearhitError) else repr(error)
             with suppress(*RECOVERABLE):
-                self._ledger.set_status(self._record.epoch, "failed", cause)
+                self._ledger.set_status(self._record.epoch, "failed", cause, self._record.run)
         self._mesh.end(f"node {node.name}: {error}", node.name, leave_out=leave_out)
 
     def _tiles(self, order: Order) -> Mapping[str, np.ndarray]:

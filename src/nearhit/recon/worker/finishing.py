@@ -77,14 +77,14 @@ class Finishing:
         """
         ledger = Ledger(self.cluster.registry, self.job, patience=0)
         if spec.gathered and self.files.registry_is_down:
-            self.files.tell(report)
+            self.files.tell(report, self.record.epoch)
         try:
-            JobRecords(self.cluster.registry, self.job).report.post(report)
+            JobRecords(self.cluster.registry, self.job).report(self.record).post(report)
             self.post("done")
-            ledger.set_status(self.record.epoch, "done")
+            ledger.set_status(self.record.epoch, "done", run=self.record.run)
         except RegistryUnavailable:
             if spec.gathered or self.files.follow():
-                self.files.tell(report)
+                self.files.tell(report, self.record.epoch)
             return False
         return True
 

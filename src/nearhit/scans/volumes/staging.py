@@ -34,6 +34,8 @@ from nearhit.scans.volumes.spec import VolumeSpec
 _SPARE_BYTES = 1 << 20
 _FORBIDDEN = (errno.EACCES, errno.EPERM, errno.EROFS)
 _VOLUME, _LAYOUT = "volume", "layout"
+_BEFORE_RUNS = (_VOLUME, "written", "offset")
+"""The draft of an early release, which had no folder for each run."""
 _REPLACEABLE = re.compile(r"recon_[0-9]+\.tiff|\.z(group|attrs|metadata)|\.DS_Store|\.(_|nfs).*")
 """In a volume's folder: its own files, and the litter of file browsers and of NFS."""
 
@@ -176,10 +178,11 @@ def is_published(spec: VolumeSpec, run: str) -> bool:
     return False
 
 
-def begin(draft: Draft, wanted: VolumeSpec) -> bool:
+def begin(draft: Draft, wanted: VolumeSpec, anew: bool = False) -> bool:
     """Make the empty volume `wanted`, in place of earlier epochs' drafts. Harmless if repeated.
 
-    False if there is nothing to write, since an earlier epoch has published its own.
+    False if there is nothing to write, since an earlier epoch has published its own and the
+    volume is not wanted `anew`.
     """
     with explained(draft.spec):
         with suppress(FileNotFoundError):
@@ -187,7 +190,7 @@ def begin(draft: Draft, wanted: VolumeSpec) -> bool:
             for name, epoch in _epochs(draft).items():
                 if epoch < draft.epoch:
                     _delete(draft.folder.with_name(name))
-        if is_published(draft.spec, draft.run):
+        if not anew and is_published(draft.spec, draft.run):
             return False
         _check_current(draft)
         if not (draft.folder / _LAYOUT).exists():
@@ -232,7 +235,8 @@ def abandon_all(folder: Path, run: str) -> None:
 
 
 def _abandon(stage: Path, run: str | None) -> None:
-    _delete(stage / run if run else stage)
+    for path in [stage / name for name in (run, *_BEFORE_RUNS)] if run else [stage]:
+        _delete(path)
     with suppress(OSError):
         stage.rmdir()
     nfs.announce(stage.parent)

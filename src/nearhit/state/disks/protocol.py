@@ -77,10 +77,14 @@ class Collect(_Message, frozen=True):
 
     iteration: int
     keep: frozenset[str]
+    receipt: bytes = b""
 
 
 class Sweep(_Message, frozen=True):
     """Delete the run's state if the registry says that it is no longer needed."""
+
+    finished: bool = False
+    """The sender's own word that the run has finished, for a registry that takes no writes."""
 
 
 class Relay(_Message, frozen=True):
@@ -94,7 +98,23 @@ class Measure(_Message, frozen=True):
     """Answered by `Done` with the disk's space."""
 
 
-Operation = Put | Read | Restore | Relay | Measure
+class Recall(_Message, frozen=True):
+    """Answered by `Done` with what the disk holds of all runs of the request's job."""
+
+
+Operation = Put | Read | Restore | Relay | Measure | Recall
+
+
+class Holdings(msgspec.Struct, frozen=True):
+    """What a disk holds of one job."""
+
+    receipts: dict[str, list[bytes]]  # by run
+    epoch: int
+    """The latest that it has heard of."""
+    parts: list[str]
+    """The paths of the parts of an `--out-on-nodes` volume."""
+    part_runs: list[str]
+    """The runs that have written such parts."""
 
 
 class Space(msgspec.Struct, frozen=True):
@@ -122,6 +142,7 @@ class Done(_Message, frozen=True):
 
     packs: dict[str, list[str]] = {}  # by disk id
     space: Space | None = None
+    holdings: Holdings | None = None
 
 
 class Refused(_Message, frozen=True):

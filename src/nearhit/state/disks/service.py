@@ -13,11 +13,12 @@ from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
 from nearhit.state.disks.gather import Gatherer, Source, is_intact
+from nearhit.state.disks.holdings import holdings
 from nearhit.state.disks.peers import Peers, cause
 from nearhit.state.disks.protocol import Done, Refused, Request, Working
 from nearhit.state.disks.store import PackStore, handoff_store, runs_in, shared_stores
 from nearhit.state.errors import Fenced
-from nearhit.state.ledger import Ledger, job_of
+from nearhit.state.ledger import Ledger, job_of, may_delete
 from nearhit.state.packs import BLOCK_SIZE, PAGE, Block, aligned_buffer
 from nearhit.wire.connection import Connection
 from nearhit.wire.frames import WireError
@@ -59,9 +60,7 @@ class StateService:
                 protocol.send(connection, Refused(cause(error), isinstance(error, Fenced)))
 
     def sweep(self, run: str) -> None:
-        """A run that the registry has never heard of is left alone: it may be another cluster's."""
-        record = Ledger(self._cluster.registry, job_of(run)).read()
-        if record and (record.run != run or not record.needs_state):
+        if may_delete(run, Ledger(self._cluster.registry, job_of(run)).read()):
             PackStore(self._data_dir, run).discard()
 
     def _keep_sweeping(self) -> None:
@@ -94,6 +93,10 @@ class StateService:
                 space = protocol.Space(self._data_dir.stat().st_dev, free)
                 protocol.send(connection, Done(space=space))
                 return
+            case protocol.Recall():
+                held = holdings(self._data_dir, job_of(request.run))
+                protocol.send(connection, Done(holdings=held))
+                return
             case protocol.Put() as put:
                 _take(connection, put, store, peers.epoch_to_write, buffer)
             case protocol.Restore() as restore:
@@ -115,8 +118,12 @@ class StateService:
             if peers.epoch is not None:
                 store.fence(peers.epoch)
             match relay.operation:
-                case protocol.Collect(iteration, keep):
+                case protocol.Collect(iteration, keep, receipt):
+                    if receipt:
+                        store.keep_receipt(peers.epoch_to_write, iteration, receipt)
                     store.collect(peers.epoch_to_write, iteration, keep)
+                case protocol.Sweep(finished=True):
+                    store.discard()
                 case protocol.Sweep() if store.folder.exists():
                     self.sweep(peers.run)
                 case protocol.List(verify) if verify:

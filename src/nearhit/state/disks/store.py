@@ -3,6 +3,7 @@
     DATA_DIR/state/RUN/EPOCH-ITERATION-TOKEN.pack
     DATA_DIR/state/RUN/PACK.EPOCH-TOKEN.part          being written, in that epoch
     DATA_DIR/state/RUN/EPOCH.epoch                    this store has heard of that epoch
+    DATA_DIR/state/RUN/EPOCH-ITERATION.receipt        that generation was committed
 
 A node's agent and its workers use the same folder, so all that a store knows is in its file names.
 """
@@ -17,7 +18,7 @@ from pathlib import Path
 
 from nearhit.clock import awake
 from nearhit.cluster.disk import nfs
-from nearhit.cluster.disk.files import sync_folder
+from nearhit.cluster.disk.files import create_once, sync_folder
 from nearhit.state.errors import Fenced
 from nearhit.state.packs import PackReader, PackWriter
 from nearhit.state.steps import reached
@@ -26,6 +27,7 @@ PACK_NAME = r"(\d+)-(\d+)-[0-9a-f]+\.pack"
 RUN_NAME = r"[^/]+\.[0-9a-f]+"
 _PARTIAL_NAME = PACK_NAME + r"\.(\d+)-[0-9a-f]+\.part"
 _EPOCH_NAME = r"(\d+)\.epoch"
+_RECEIPT_NAME = r"(\d+)-(\d+)\.receipt"
 _STATE = "state"
 LISTING_SECONDS = 5.0
 _stalled: dict[Path, threading.Thread] = {}
@@ -37,7 +39,7 @@ def new_pack_name(epoch: int, iteration: int) -> str:
 
 
 def runs_in(data_dir: Path) -> list[str]:
-    return [name for name in _names(data_dir / _STATE) if re.fullmatch(RUN_NAME, name)]
+    return [name for name in names_in(data_dir / _STATE) if re.fullmatch(RUN_NAME, name)]
 
 
 def handoff_store(cluster_folder: Path, run: str) -> "PackStore":
@@ -56,7 +58,7 @@ def shared_stores(cluster_folder: Path | None, run: str) -> list["PackStore"]:
 def node_stores(cluster_folder: Path, run: str) -> list["PackStore"]:
     """Those of the shared stores that are nodes' own."""
     nodes = cluster_folder / "nodes"
-    return _in_use([PackStore(nodes / name, run) for name in _names(nodes)])
+    return _in_use([PackStore(nodes / name, run) for name in names_in(nodes)])
 
 
 def _in_use(stores: list["PackStore"]) -> list["PackStore"]:
@@ -65,7 +67,7 @@ def _in_use(stores: list["PackStore"]) -> list["PackStore"]:
 
     def look(folder: Path) -> None:
         with suppress(OSError):
-            if _names(folder):
+            if names_in(folder):
                 found.add(folder)
 
     looks = {
@@ -84,7 +86,7 @@ def _in_use(stores: list["PackStore"]) -> list["PackStore"]:
     return [store for store in stores if store.folder in found]
 
 
-def _names(folder: Path) -> list[str]:
+def names_in(folder: Path) -> list[str]:
     nfs.refresh_way_to(folder)
     try:
         return sorted(os.listdir(folder))
@@ -129,6 +131,24 @@ class PackStore:
                 self._mark(epoch)
         return bool(known)
 
+    def last_epoch(self) -> int:
+        return max((int(match[1]) for match in self._matching(_EPOCH_NAME)), default=0)
+
+    def receipts(self) -> list[bytes]:
+        found = []
+        for match in self._matching(_RECEIPT_NAME):
+            with suppress(FileNotFoundError):
+                found.append((self.folder / match[0]).read_bytes())
+        return found
+
+    def keep_receipt(self, epoch: int, iteration: int, receipt: bytes) -> None:
+        """In place of older ones. A store that was never used, or is full, goes without."""
+        with suppress(OSError):
+            create_once(self.folder / f"{epoch}-{iteration}.receipt", receipt)
+        for match in self._matching(_RECEIPT_NAME):
+            if (int(match[1]), int(match[2])) < (epoch, iteration):
+                (self.folder / match[0]).unlink(missing_ok=True)
+
     def collect(self, epoch: int, iteration: int, keep: Collection[str]) -> None:
         """Delete what is older than a committed generation, except the packs that it `keep`s.
 
@@ -154,4 +174,4 @@ class PackStore:
         (self.folder / f"{epoch}.epoch").touch()
 
     def _matching(self, pattern: str) -> list[re.Match[str]]:
-        return [match for name in _names(self.folder) if (match := re.fullmatch(pattern, name))]
+        return [match for name in names_in(self.folder) if (match := re.fullmatch(pattern, name))]

@@ -9,10 +9,13 @@ from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 from nearhit.state.disks.peers import Peers
+from nearhit.state.disks.store import handoff_store
 from nearhit.state.errors import StateLost
-from nearhit.state.records import JobRecord, by_pack
+from nearhit.state.ledger import Ledger, job_of
+from nearhit.state.records import JobRecord, Receipt, by_pack
 from nearhit.state.saves.copies import Copies
 from nearhit.state.saves.placement import Placement, live_disks
+from nearhit.state.saves.recall import sealed
 
 PATIENCE = 120.0
 """Seconds from the first failure in which the disks may recover."""
@@ -27,6 +30,11 @@ def hand_off(cluster: Cluster, record: JobRecord) -> None:
         peers = Peers(cluster.secret, record.run, record.epoch)
         copies = Copies(peers, Placement(live_disks(cluster.members())), cluster.folder)
         copies.hand_off(by_pack([*copies.manifest(record.saved).tiles, record.saved.manifest]))
+        if cluster.folder:
+            findings = Ledger(cluster.registry, job_of(record.run)).findings(record.run)
+            receipt = sealed(cluster, record.run, Receipt(record.saved, record.saves, findings))
+            store = handoff_store(cluster.folder, record.run)
+            store.keep_receipt(record.saved.epoch, record.saved.iteration, receipt)
 
 
 def hand_off_patiently(cluster: Cluster, record: JobRecord) -> None:

@@ -8,7 +8,7 @@ from nearhit.errors import NearhitError
 from nearhit.state.disks.peers import Peers
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore, runs_in
-from nearhit.state.ledger import Ledger, job_of
+from nearhit.state.ledger import Ledger, job_of, may_delete
 from nearhit.state.records import by_pack
 from nearhit.state.saves.copies import Copies
 from nearhit.state.saves.placement import Placement, live_disks
@@ -56,6 +56,8 @@ class IdleGuard:
     def _restore(self, run: str, disks: list[Disk]) -> None:
         cluster, store = self._cluster, PackStore(self._data_dir, run)
         record = Ledger(cluster.registry, job_of(run)).read()
+        if may_delete(run, record):  # such as a job that has just finished without its command
+            store.discard()
         if not (record and record.run == run and record.needs_state and record.saved):
             return
         pack = record.saved.manifest.pack

@@ -29,14 +29,15 @@ from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers, cause
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore, handoff_store, shared_stores
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
-from nearhit.state.ledger import Ledger
+from nearhit.state.ledger import Ledger, may_delete
 from nearhit.state.offload.pager import Pager
 from nearhit.state.packs import BLOCK_SIZE
-from nearhit.state.records import JobRecord, Manifest, PackContents, Saved, Tile, by_pack
+from nearhit.state.records import JobRecord, Manifest, PackContents, Receipt, Saved, Tile, by_pack
 from nearhit.state.saves.copies import Copies, lost
 from nearhit.state.saves.loading import Loading
 from nearhit.state.saves.own_disk import OwnDisk
 from nearhit.state.saves.placement import Placement, disk_of, live_disks
+from nearhit.state.saves.recall import sealed
 from nearhit.state.saves.staging import Buffer, Snapshots, Staged, as_array
 from nearhit.state.steps import Step, reached
 
@@ -73,6 +74,7 @@ class Saver:
         self.record = record
         """The job's, as the epoch began."""
         self._saved = record.saved
+        self._findings: dict[str, bytes] = {}
         self._me = disk_of(me)
         self._store = PackStore(Path(me.data_dir), record.run)
         self._peers = Peers(cluster.secret, record.run, epoch)
@@ -189,13 +191,15 @@ class Saver:
             self._peers.check_open()
             try:
                 with self._waiting("the registry"):
-                    self._ledger.commit(self._run, saved)
+                    self._findings = self._findings or self._ledger.findings(self._run)
+                    saves = self._ledger.commit(self._run, saved).saves
             except RegistryUnavailable as error:
                 raise SaveDelayed(f"the registry doesn't answer: {error}") from None
             self._saved = saved
             self._reached("commit.swapped", iteration)
             with self._waiting("the nodes' disks to delete older saves"):
-                self._collect(iteration, frozenset(contents.pack for contents in packs))
+                receipt = sealed(self._cluster, self._run, Receipt(saved, saves, self._findings))
+                self._collect(iteration, frozenset(contents.pack for contents in packs), receipt)
             self._reached("commit.collected", iteration)
         return manifest
 
@@ -326,10 +330,10 @@ class Saver:
         staged.fill(Snapshots(len(encoded)), None)
         return self.secure(staged)[0]
 
-    def _collect(self, iteration: int, keep: frozenset[str]) -> None:
+    def _collect(self, iteration: int, keep: frozenset[str], receipt: bytes = b"") -> None:
         """The save stands whatever happens here. What is left goes after the next one."""
         with suppress(OSError, Fenced, SaveDelayed):
-            self._peers.broadcast(protocol.Collect(iteration, keep), self._placement.disks)
+            self._peers.broadcast(protocol.Collect(iteration, keep, receipt), self._placement.disks)
             if self._cluster.folder:
                 handoff_store(self._cluster.folder, self._run).collect(self._epoch, iteration, keep)
 
@@ -397,10 +401,16 @@ def free_space(cluster: Cluster, members: list[Member]) -> list[tuple[Member, pr
     return [(member, space) for member, space in answers if space]
 
 
-def discard(cluster: Cluster, job: str) -> None:
-    """Delete a job's state, ending the job if it is unfinished. Nodes that are down do so later."""
-    record = Ledger(cluster.registry, job).mark_discarded()
-    peers = Peers(cluster.secret, record.run, None)
-    peers.broadcast(protocol.Sweep(), live_disks(cluster.members()))
-    for store in shared_stores(cluster.folder, record.run):
+def discard(cluster: Cluster, job: str, run: str | None = None) -> None:
+    """Delete a run's state, ending it if it is unfinished. Nodes that are down do so later."""
+    record = Ledger(cluster.registry, job).mark_discarded(run)
+    if may_delete(run := run or record.run, record):
+        delete_saves(cluster, run)
+
+
+def delete_saves(cluster: Cluster, run: str, finished: bool = False) -> None:
+    """Of a run whose record allows it, or that the caller has seen to be `finished`."""
+    peers = Peers(cluster.secret, run, None)
+    peers.broadcast(protocol.Sweep(finished), live_disks(cluster.members()))
+    for store in shared_stores(cluster.folder, run):
         store.discard()

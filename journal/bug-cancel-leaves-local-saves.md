@@ -1,0 +1,8 @@
+# `jobs cancel` left a launcher job's saves on the local disks
+
+- **Found by:** the independent test of the operator's tools, run by a model.
+- **How it showed:** It said "cancelled", and every pack stayed, even on its own machine.
+- **Cause:** Deleting was left to nodes that need never return.
+- **Fix:** It deletes the saves of nodes that are down wherever this machine reaches them, and names the other folders.
+- **Cost:** None.
+- **Tests:** `test_cancel_deletes_the_saves_that_it_can_reach_and_names_the_rest`.

@@ -1,0 +1,11 @@
+# A restored or missing registry made nodes and commands delete saves
+
+- **Found by:** the independent test of deletion, run by a model.
+- **How it showed:** Restoring a registry that held an earlier run deleted the newer run's packs. With `registry/`
+  missing, a refused command removed the work folder.
+- **Cause:** A record of another run, or no record, was taken to mean that a run had ended.
+- **Fix:** Records list the runs that have ended, and `may_delete` in `state/ledger.py` wants the run named. The sweep,
+  the work folder's removal and every cancel go by it. Cleaning up no longer cancels a job whose end could not be
+  recorded.
+- **Cost:** A node that was down while an earlier release restarted a job keeps that old run's packs.
+- **Tests:** `test_a_job_resumes_from_the_disks`, and `tests/state/test_restored_records.py`.

@@ -1,0 +1,13 @@
+# After a registry was restored, a job that had saved since could not resume
+
+- **Found by:** the manual's own limits; shown by the independent test of the operator's tools, run by a model.
+- **How it showed:** The record named a save that had been collected, so the job failed and advised `--restart`. A newer
+  job was unknown.
+- **Cause:** Only the registry knew which save was the last.
+- **Fix:** Each disk, and the hand-off folder, syncs a sealed receipt of a commit before it deletes older packs. It
+  holds the save's manifest, the settled geometry and the content's digest. An election that has no save, or misses it,
+  and every command, take the newest receipt and raise the epoch above all that the disks have seen.
+- **Cost:** One small synced file for each disk and save, and one call to each node when a command or a first epoch
+  starts. A job that the registry had never heard of reports no misfit, since the 100 kB of sampled pixels are not in
+  the receipt. Saves of earlier releases have no receipts.
+- **Tests:** `test_a_job_resumes_from_the_disks`, and `tests/state/test_restored_records.py`.

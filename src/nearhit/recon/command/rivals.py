@@ -1,0 +1,89 @@
+"""Unfinished jobs that have one of a command's outputs."""
+
+import shlex
+from contextlib import suppress
+
+from nearhit.cluster import jobs
+from nearhit.cluster.handle import Cluster
+from nearhit.errors import NearhitError
+from nearhit.recon.command.same_request import MISREAD, OTHER, Asked
+from nearhit.recon.job import relay_messages
+from nearhit.recon.job.records import JobRecords
+from nearhit.recon.job.spec import read_spec
+from nearhit.recon.queue import endings
+from nearhit.recon.queue.admission import Queue
+from nearhit.state.ledger import Ledger, list_jobs
+from nearhit.wire import WireError
+from nearhit.wire.connection import Connection
+
+_ANSWER_SECONDS = 5.0
+
+
+def check_rivals(cluster: Cluster, asked: Asked, own: str, restart: bool) -> list[str]:
+    """A notice for each such job that has stopped, or that could never finish and is ended here.
+
+    One that is still running is an error: it would later replace this job's volume.
+    """
+    notices, mine = [], {volume.path for volume in asked.spec.volumes}
+    for job, record in list_jobs(cluster.registry).items():
+        if job == own or not record.needs_state:
+            continue
+        ledger = Ledger(cluster.registry, job)
+        theirs = read_spec(ledger.spec())
+        if not (path := min(mine.intersection(v.path for v in theirs.volumes), default="")):
+            continue
+        difference = asked.difference(job, record)
+        if difference in (None, MISREAD):  # an earlier release made it from this very command
+            if restart:
+                endings.cancel(cluster, job, record.run)
+                continue
+            if endings.cancel_if_unsaved(cluster, job, record.run):
+                continue
+        elif (
+            asked.is_for_rewritten_files(job, record)
+            and not _has_a_command(cluster, job)
+            and endings.cancel_if_unsaved(cluster, job, record.run)
+        ):
+            notices.append(f"cancelled job {job}, whose scan changed before it had been read")
+            continue
+        if difference == MISREAD:
+            record = ledger.set_status(None, "failed", f"it was made from {MISREAD}", record.run)
+            Queue(cluster).advance()
+            jobs.deactivate(cluster, job)
+        if record.status == "running" and job in jobs.active(cluster):
+            if theirs.gathered and asked.spec.gathered:
+                raise output_taken(cluster, job, path, difference)
+        elif job not in Queue(cluster).waiting():
+            notices.append(
+                f"{_rival(job, difference)} left {path} unfinished. This run does not use its "
+                f"state, which stays on disk until `{_cancel_command(cluster, job)}`"
+            )
+    return notices
+
+
+def output_taken(cluster: Cluster, job: str, path: str, difference: str | None) -> NearhitError:
+    return NearhitError(
+        f"{_rival(job, difference)} is still making {path}; "
+        f"choose another --out, or end it with `{_cancel_command(cluster, job)}`"
+    )
+
+
+def _has_a_command(cluster: Cluster, job: str) -> bool:
+    """Such a command may see other files under the same names. It judges them itself."""
+    orders = JobRecords(cluster.registry, job).orders.peek()
+    for address in orders.relays if orders else ():
+        with suppress(WireError), Connection.open(address, cluster.secret, _ANSWER_SECONDS) as link:
+            link.settimeout(_ANSWER_SECONDS)
+            link.send(job)
+            link.send(relay_messages.CheckScan(""))
+            link.receive(relay_messages.Answer)
+            return True
+    return False
+
+
+def _rival(job: str, difference: str | None) -> str:
+    return f"job {job}, with {difference or OTHER},"
+
+
+def _cancel_command(cluster: Cluster, job: str) -> str:
+    return shlex.join(["nearhit", "jobs", "cancel", cluster.spec, job])

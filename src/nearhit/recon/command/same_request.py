@@ -1,0 +1,157 @@
+"""Whether a stored job is the one that a command asks for. Nothing else decides that.
+
+A command may resume, join or collect only such a job. Every field of `JobSpec` and `ScanSource`
+takes part, unless it is named here as one that leaves the voxels and their place alone.
+
+The command doesn't read a large scan through, so such a job's id follows from the files' stamp and
+the options that select its frames. The nodes, which read it anyway, store a digest of its content
+before the job's first save. That finds the job after the files have been touched or copied.
+"""
+
+from functools import cached_property
+
+from msgspec.structs import asdict, replace
+
+from nearhit.cluster.registry.base import Registry
+from nearhit.recon.command import released
+from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.options import Options
+from nearhit.recon.job.spec import JobSpec, digest, read_spec
+from nearhit.scans.content import content
+from nearhit.scans.scan import Scan
+from nearhit.scans.source import FILE_FIELDS, ScanSource
+from nearhit.state.ledger import Ledger
+from nearhit.state.records import JobRecord
+
+KEPT = ("problem", "survey", "tiles", "request", "out_on_nodes", "format", "settled", "outline")
+"""The fields of `JobSpec` that stay as a run's first command gave them."""
+RENEWED = ("source", "scan_stamp", "glimpse", "family", "volumes")
+"""Those that a later command renews: where the same scan now lies, and the volumes' labels."""
+
+_NOT_SELECTING = (*FILE_FIELDS, "pixel_size", "mends")  # the mends are in the family
+OTHER = "another scan or other options"
+MISREAD = "a scan that nearhit 0.1.0 read without today's corrections"
+_OTHER_FRAMES = "other frames"
+
+
+def job_id(spec: JobSpec) -> str:
+    """Commands that get the same id ask for the same thing."""
+    frames = (spec.scan_stamp, spec.glimpse, _selection(spec.source)) if spec.outline else ()
+    return digest(spec.family, spec.out_on_nodes, _has_checks(spec), *frames)
+
+
+def named(spec: JobSpec, job: str) -> JobSpec:
+    volumes = (replace(v, parameters=v.parameters | {"job": job}) for v in spec.volumes)
+    return replace(spec, volumes=tuple(volumes))
+
+
+class Asked:
+    """What one command asks for. `spec` is what it submits if no stored job is the same."""
+
+    def __init__(self, registry: Registry, scan: Scan, options: Options, spec: JobSpec) -> None:
+        self._registry, self._scan, self._options, self.spec = registry, scan, options, spec
+        self.job = job_id(spec)
+        self._differences: dict[str, str | None] = {}
+
+    def find(self, records: dict[str, JobRecord]) -> str:
+        """The id of the stored job that is this one, or else the id for a new job."""
+        unfinished = [job for job, record in records.items() if record.needs_state]
+        if self.job in unfinished:
+            return self.job
+        # Another id for the same request is an earlier release's, or from other copies of files.
+        finished = [
+            job
+            for job, record in records.items()
+            if record.status == "done" and (self.spec.outline or job == self.spec.family)
+        ]
+        for job in unfinished + ([] if self.job in finished else finished):
+            record = records[job]
+            is_worth_keeping = record.needs_state and record.saved and not self._options.restart
+            # Format 1 examined nothing, so a new job is better unless there is work to lose.
+            if self._stored(job).format == 1 and not is_worth_keeping:
+                continue
+            if not self.difference(job, record):
+                return job
+        return self.job
+
+    def difference(self, job: str, record: JobRecord) -> str | None:
+        """What the stored job has instead, in words for the user. None if it is this one."""
+        if job not in self._differences:
+            self._differences[job] = self._compare(job, record)
+        return self._differences[job]
+
+    def resuming(self, job: str) -> JobSpec:
+        """The specification with which an unfinished run of that same job goes on."""
+        stored, spec = self._stored(job), named(self.spec, job)
+        if stored.format == 1:
+            spec = replace(spec, volumes=released.relabelled(stored.volumes, spec.volumes))
+        return replace(stored, **{name: getattr(spec, name) for name in RENEWED})
+
+    def is_for_rewritten_files(self, job: str, record: JobRecord) -> bool:
+        """Whether this very command made the job, from files that changed before it read them."""
+        stored, spec = self._stored(job), self.spec
+
+        def as_typed(spec: JobSpec) -> object:
+            solver = replace(spec.problem, geometry=self.spec.problem.geometry)
+            source, paths = replace(spec.source, mends=None), [v.path for v in spec.volumes]
+            return source, spec.request, solver, paths, spec.out_on_nodes
+
+        return (
+            as_typed(stored) == as_typed(spec)
+            and stored.scan_stamp != spec.scan_stamp
+            and not Findings(self._registry, record.run).samples.get()
+        )
+
+    def _compare(self, job: str, record: JobRecord) -> str | None:
+        encoded, spec = Ledger(self._registry, job).spec(), self.spec
+        stored = read_spec(encoded)
+        if stored.format == 1:
+            made_from = released.fingerprint_of(job, encoded, self._scan, self._options, spec)
+            if not made_from:
+                return OTHER
+            if made_from != self._scan.fingerprint():
+                return MISREAD
+        elif (stored.family or stored.outline or job) != spec.family:
+            return OTHER
+        elif _has_checks(stored) != _has_checks(spec):
+            return "the checks on" if _has_checks(stored) else "--no-checks"
+        if stored.out_on_nodes != spec.out_on_nodes:
+            return "--out-on-nodes" if stored.out_on_nodes else "no --out-on-nodes"
+        if stored.outline and not self._has_same_frames(stored, record):
+            return _OTHER_FRAMES
+        return None
+
+    def _has_same_frames(self, stored: JobSpec, record: JobRecord) -> bool:
+        """Of a large scan, which is read through only if nothing quicker settles it.
+
+        A job without a glimpse is of a release that let a command for other frames replace the
+        specification, so only what the nodes have read is proof.
+        """
+        spec = self.spec
+        if stored.glimpse and stored.glimpse != spec.glimpse:
+            return False
+        chosen_alike = _selection(stored.source) == _selection(spec.source)
+        untouched = chosen_alike and stored.scan_stamp == spec.scan_stamp
+        if untouched and stored.glimpse:
+            return True
+        if read := Findings(self._registry, record.run).content.get():
+            return read == self._content
+        return untouched and not record.saved
+
+    def _stored(self, job: str) -> JobSpec:
+        return read_spec(Ledger(self._registry, job).spec())
+
+    @cached_property
+    def _content(self) -> bytes:
+        return content(self._scan)
+
+
+def _has_checks(spec: JobSpec) -> bool:
+    return bool(spec.request and spec.request.checks)
+
+
+def _selection(source: ScanSource) -> dict[str, object]:
+    """The options that were given, so that a new one leaves the ids of stored jobs alone."""
+    defaults = asdict(ScanSource(source.path))
+    given = {name: value for name, value in asdict(source).items() if value != defaults[name]}
+    return {name: value for name, value in given.items() if name not in _NOT_SELECTING}

@@ -1,0 +1,84 @@
+"""Bringing a job's record up to what the disks hold, after the registry has gone back.
+
+Each disk keeps a receipt of the last save that was committed. It is written before any older save
+is deleted, so the newest receipt names a save that still exists.
+"""
+
+from contextlib import suppress
+
+import msgspec
+
+from nearhit.cluster.handle import Cluster, Member
+from nearhit.cluster.registry.base import seal, unseal
+from nearhit.errors import NearhitError
+from nearhit.parallel import parallel_map
+from nearhit.state import records
+from nearhit.state.disks import protocol
+from nearhit.state.disks.holdings import holdings
+from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers
+from nearhit.state.disks.protocol import Holdings
+from nearhit.state.disks.store import handoff_store
+from nearhit.state.ledger import Ledger, may_delete
+from nearhit.state.records import JobRecord, Receipt
+from nearhit.state.saves.placement import disk_of
+
+
+def sealed(cluster: Cluster, run: str, receipt: Receipt) -> bytes:
+    return seal(cluster.secret, f"receipt/{run}", msgspec.json.encode(receipt))
+
+
+class Recall:
+    """What those of the `members` that answer hold of a job, and the hand-off folder."""
+
+    def __init__(self, cluster: Cluster, job: str, members: list[Member]) -> None:
+        self._cluster, self._ledger = cluster, Ledger(cluster.registry, job)
+        peers = Peers(cluster.secret, f"{job}.0", None)
+
+        def ask(member: Member) -> Holdings | None:
+            with suppress(OSError):
+                return peers.call(disk_of(member), protocol.Recall(), CONNECT_SECONDS).holdings
+            return None
+
+        answers = zip(members, parallel_map(ask, members, FAN_OUT), strict=True)
+        self.by_node = {member.name: held for member, held in answers if held}
+        self._held = list(self.by_node.values())
+        if cluster.folder:
+            with suppress(OSError):
+                self._held.append(holdings(handoff_store(cluster.folder, job).data_dir, job))
+
+    def catch_up(self, record: JobRecord) -> JobRecord:
+        """The record, with its own run's newest save."""
+        receipt = self._newest(record.run)
+        if receipt and record.needs_state and receipt.is_newer_than(record.saved):
+            return self._ledger.adopt(record.run, receipt, self._last_epoch, record)
+        return record
+
+    def later_runs(self, record: JobRecord | None) -> list[JobRecord]:
+        """Saved runs that began after `record` was written, the latest first."""
+        found = []
+        for run in {run for held in self._held for run in held.receipts}:
+            is_known = record and (run == record.run or may_delete(run, record))
+            receipt = None if is_known else self._newest(run)
+            if receipt and (not record or receipt.saved.epoch > record.epoch):
+                found.append(JobRecord(run, receipt.saved.epoch, saved=receipt.saved))
+        return sorted(found, key=lambda each: -each.epoch)
+
+    def adopt(self, run: str, record: JobRecord | None) -> JobRecord:
+        """Make one of the `later_runs` the job's, in place of `record`'s."""
+        receipt = self._newest(run)
+        assert receipt
+        return self._ledger.adopt(run, receipt, self._last_epoch, record)
+
+    @property
+    def _last_epoch(self) -> int:
+        return max(held.epoch for held in self._held)
+
+    def _newest(self, run: str) -> Receipt | None:
+        newest = None
+        for stored in {each for held in self._held for each in held.receipts.get(run, ())}:
+            with suppress(NearhitError):  # a damaged one counts as absent
+                content = unseal(self._cluster.secret, f"receipt/{run}", stored)
+                receipt = records.decode(content, Receipt, "A receipt")
+                if not newest or receipt.is_newer_than(newest.saved):
+                    newest = receipt
+        return newest

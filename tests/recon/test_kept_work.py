@@ -1,0 +1,171 @@
+"""On a standing cluster, each command gets its own job, and nothing saved or finished is lost."""
+
+import os
+import shutil
+from pathlib import Path
+
+import h5py
+import pytest
+
+import nearhit
+from nearhit import NearhitError
+from nearhit.cluster.launch import local
+from nearhit.recon import driver
+from nearhit.recon.command.watching import Watch
+from nearhit.recon.job.records import JobRecords
+from nearhit.recon.job.run_report import RunReport
+from nearhit.recon.queue import endings
+from nearhit.scans import scan as scans
+from nearhit.state.ledger import Ledger, list_jobs
+from tests.recon.jobs import TILT, distance, read, wait_for
+
+QUICK = {"slices": 16, "iterations": 4, "rotation_axis": 32, "rotation_axis_roll": 0}
+
+
+@pytest.fixture(scope="module")
+def standing(tmp_path_factory):
+    with local.private(tmp_path_factory.mktemp("kept") / "cluster", 2) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def cluster(standing):
+    yield standing
+    for job in list_jobs(standing.registry):
+        endings.cancel(standing, job)
+
+
+@pytest.fixture(params=["small", "large"])
+def size(request, monkeypatch):
+    if request.param == "large":
+        monkeypatch.setattr(scans, "LARGE_SCAN", 0)
+
+
+@pytest.fixture
+def solve(cluster, scan, tmp_path):
+    def solve(scan=scan, **options):
+        usual = {"lamino_angle": TILT, "out": tmp_path / "v.h5", "cluster": cluster.spec}
+        return nearhit.reconstruct(scan, **QUICK | usual | {"no_checks": True} | options)
+
+    return solve
+
+
+@pytest.fixture
+def leave(solve, monkeypatch):
+    """Submit a job, and end the command. Unless it is `started`, the nodes never hear of it."""
+
+    def leave(*scan, started=True, **options):
+        def stop(watch, *_):
+            raise KeyboardInterrupt(watch.job)
+
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt) as stopped:
+            patch.setattr(Watch, "until_done", stop)
+            if not started:
+                patch.setattr(Watch, "start", lambda _: None)
+            solve(*scan, **options)
+        return stopped.value.args[0]
+
+    return leave
+
+
+def finished(cluster, job):
+    ledger = Ledger(cluster.registry, job)
+    return wait_for(lambda: (record := ledger.read()).status == "done" and record, "its end")
+
+
+def paths(report):
+    return [Path(part.partition(":")[2]) for part in report.volumes]
+
+
+def test_a_checked_command_does_not_collect_an_unchecked_volume(cluster, solve, leave, size):
+    finished(cluster, leave(lamino_angle=TILT + 10))
+    with pytest.raises(NearhitError, match="--lamino-angle"):
+        solve(lamino_angle=TILT + 10, no_checks=False, overwrite=True)
+
+
+def test_a_job_is_not_redirected_to_the_nodes(cluster, solve, leave, tmp_path, size):
+    job = leave(started=False)
+    parts = solve(out_on_nodes=True)
+    assert parts.job != job and "with no --out-on-nodes" in parts.notices[0]
+    assert solve().job == job
+    assert all(path.exists() for path in [tmp_path / "v.h5", *paths(parts)])
+
+
+def test_another_scan_of_a_series_leaves_a_waiting_job_alone(cluster, solve, leave, scan, size):
+    job = leave(started=False, out_on_nodes=True)
+    with h5py.File(other := shutil.copy(scan, cluster.folder.with_name("next.h5")), "a") as file:
+        file["exchange/data"][37, 11, 30] += 1
+    assert solve(other, out_on_nodes=True).job != job
+    assert Ledger(cluster.registry, job).read().status == "running"
+
+
+def test_a_scan_that_changed_unread_does_not_block_its_command(
+    cluster, solve, leave, scan, tmp_path, size
+):
+    job = leave(path := shutil.copy(scan, tmp_path), started=False)
+    with h5py.File(path, "a") as file:
+        file["exchange/data"][37, 11, 30] += 1
+    os.utime(path, (1, 1))
+    Watch(cluster, job, None, None, None, None).start()
+    assert f"cancelled job {job}, whose scan changed" in solve(path).notices[0]
+
+
+def test_finished_parts_are_replaced_only_on_request_and_by_whole_ones(cluster, solve, leave):
+    first = solve(out_on_nodes=True)
+    before = [path.read_bytes() for path in paths(first)]
+    with pytest.raises(NearhitError, match=r"node0:.* already exists; pass --overwrite"):
+        solve(out_on_nodes=True)
+    notes = cluster.folder / "nodes/node1/parts"
+    notes.rename(aside := notes.with_name("aside"))
+    notes.touch()  # so that this node can't write its part
+    try:
+        with pytest.raises(NearhitError, match="cannot write"):
+            solve(out_on_nodes=True, overwrite=True)
+    finally:
+        notes.unlink()
+        aside.rename(notes)
+    folder = paths(first)[0].parent
+    wait_for(lambda: not list(folder.glob(".*")), "the other node's draft to go")
+    assert [path.read_bytes() for path in paths(first)] == before
+
+
+def test_a_dropped_leader_cannot_replace_the_report(cluster, solve, leave):
+    record = finished(cluster, job := leave(out_on_nodes=True))
+    earlier = type(record)(record.run, record.epoch - 1)
+    JobRecords(cluster.registry, job).report(earlier).post(RunReport(volumes=["gone:v_y00000.h5"]))
+    assert [path.exists() for path in paths(solve(out_on_nodes=True))] == [True, True]
+
+
+def test_parts_that_have_gone_are_not_collected(cluster, solve, leave):
+    finished(cluster, job := leave(out_on_nodes=True))
+    for folder in cluster.folder.glob(f"nodes/*/volumes/{job}"):
+        shutil.rmtree(folder)
+    assert [path.exists() for path in paths(solve(out_on_nodes=True))] == [True, True]
+
+
+def test_a_job_that_ends_as_its_command_returns_is_collected(cluster, solve, leave, monkeypatch):
+    job, ended = leave(started=False), []
+
+    def end_first(*_):
+        Watch(cluster, job, None, None, None, None).start()
+        ended.append(finished(cluster, job))
+
+    monkeypatch.setattr(driver, "check_nodes", end_first)
+    assert solve().job == job
+    assert Ledger(cluster.registry, job).read().run == ended[0].run
+
+
+def test_a_volume_is_collected_after_a_power_cut_took_its_report(cluster, solve, leave, tmp_path):
+    finished(cluster, job := leave())
+    volume = read(tmp_path / "v.h5")
+    cluster.registry.delete(f"reports/{job}")
+    assert solve().volumes == [str(tmp_path / "v.h5")]
+    assert distance(read(tmp_path / "v.h5"), volume) == 0
+    with pytest.raises(NearhitError, match="already exists"):
+        solve()
+
+
+def test_a_job_that_finishes_unattended_deletes_its_saves(cluster, leave):
+    record = finished(cluster, leave(iterations=20, save_every=5))
+    assert record.saves
+    wait_for(lambda: not list(cluster.folder.glob(f"nodes/*/state/{record.run}")), "them to go", 30)

@@ -1,0 +1,90 @@
+"""A private cluster's saves and volumes outlast a lost or restored registry, and a late kill."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+from msgspec.structs import replace
+
+import nearhit
+from nearhit import NearhitError
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local
+from nearhit.cluster.membership import roster
+from nearhit.recon import driver
+from nearhit.state.ledger import list_jobs
+from tests.recon.jobs import TILT, command, distance, read
+
+OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 600, "no_cache": True, "nodes": 2}
+
+
+@pytest.fixture(scope="module")
+def wanted(scan, tmp_path_factory):
+    nearhit.reconstruct(scan, out=(out := tmp_path_factory.mktemp("wanted") / "v.h5"), **OPTIONS)
+    return read(out)
+
+
+@pytest.fixture
+def solve(scan, tmp_path):
+    return lambda **more: nearhit.reconstruct(scan, out=tmp_path / "v.h5", **OPTIONS | more)
+
+
+def stop_after(solve, iteration, **more):
+    """Returns the iteration that was shown as saved."""
+
+    def interrupt(progress):
+        if (progress.saved_iteration or 0) >= iteration:
+            raise KeyboardInterrupt(progress.saved_iteration)
+
+    with pytest.raises(KeyboardInterrupt) as stopped:
+        solve(progress=interrupt, save_every=10, **more)
+    return stopped.value.args[0]
+
+
+@pytest.mark.parametrize("backup", ["none", "of this run", "of an earlier run"])
+def test_a_job_resumes_from_the_disks(solve, wanted, tmp_path, backup):
+    work = tmp_path / "v.h5.work"
+    saved = stop_after(solve, 20)
+    if backup != "none":
+        shutil.copytree(work / "registry", tmp_path / "backup")
+        saved = stop_after(solve, saved + 30, restart=backup == "of an earlier run")
+    shutil.rmtree(work / "registry")
+    if backup != "none":
+        (tmp_path / "backup").rename(work / "registry")
+    with pytest.raises(NearhitError, match="--end-proj"):
+        solve(end_proj=9999)
+    assert solve().resumed_from[-1] >= saved
+    assert distance(read(tmp_path / "v.h5"), wanted) < 1e-5
+    assert os.listdir(tmp_path) == ["v.h5"]
+
+
+@pytest.mark.parametrize("step", ["_write_report", "dismiss"])
+def test_a_command_that_is_ended_after_its_job_is_done_finishes(solve, tmp_path, monkeypatch, step):
+    owner = driver if step == "_write_report" else local.Launch
+    original = getattr(owner, step)
+
+    def interrupted(*arguments):
+        original(*arguments)
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(owner, step, interrupted)
+        solve(iterations=2, report=tmp_path / "run.json")
+    volume = (tmp_path / "v.h5").read_bytes()
+    assert len(solve(iterations=2).change) == 2
+    assert (tmp_path / "v.h5").read_bytes() == volume
+    assert sorted(os.listdir(tmp_path)) == ["run.json", "v.h5"]
+
+
+def test_cancel_deletes_the_saves_that_it_can_reach_and_names_the_rest(solve, tmp_path):
+    stop_after(solve, 10)
+    cluster = Cluster.open(work := tmp_path / "v.h5.work")
+    [job], (near, far) = list_jobs(cluster.registry), cluster.members()
+    (work / "nodes").rename(tmp_path / "disks")
+    (tmp_path / "disks" / far.name).rename(tmp_path / "elsewhere")
+    moved = replace(near, data_dir=str(tmp_path / "disks" / near.name))
+    cluster.registry.publish(roster.joined([moved]) | roster.stopped([moved]))
+    said = subprocess.run(command("jobs", "cancel", work, job), capture_output=True, text=True)
+    assert not list((tmp_path / "disks").rglob("*.pack"))
+    assert f"{far.name}:{far.data_dir}/state/{job}" in said.stdout and near.name not in said.stdout

@@ -1,0 +1,222 @@
+"""A command gets a stored job only if it asks for the same thing, for small and large scans."""
+
+import os
+import shutil
+from contextlib import ExitStack
+
+import h5py
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from nearhit.cluster.handle import Cluster
+from nearhit.recon.command import same_request
+from nearhit.recon.command.make_job import make_job
+from nearhit.recon.command.same_request import Asked
+from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.options import Options
+from nearhit.recon.job.spec import JobSpec, digest
+from nearhit.scans import open_scan
+from nearhit.scans import scan as scans
+from nearhit.scans.content import content
+from nearhit.scans.screening.screen import screen
+from nearhit.scans.source import ScanSource
+from nearhit.state.ledger import Ledger, list_jobs
+from tests.recon.jobs import TILT, simulate
+
+TURN = 48
+RAW = {"normalised": "transmission", "data_path": "/more/level", "angles_path": "/exchange/theta"}
+KEYED = {"data_path": "/more/keyed", "angles_path": "/exchange/theta"}
+LISTED = {"angles_file": "angles.txt", "angles_column": 1}
+OTHER_JOB = {
+    "path": ({}, {"path": "other.h5"}),
+    "flat_file_name": ({}, {"flat_file_name": "references.h5"}),
+    "dark_file_name": ({}, {"dark_file_name": "references.h5"}),
+    "data_path": ({}, {"data_path": "/more/data"}),
+    "flat_path": ({}, {"flat_path": "/more/data_white"}),
+    "dark_path": ({}, {"dark_path": "/more/data_dark"}),
+    "angles_path": ({}, {"angles_path": "/more/theta"}),
+    "image_key_path": tuple(KEYED | {"image_key_path": f"/more/key{n}"} for n in (1, 2)),
+    "angles_file": ({}, LISTED | {"angles_column": 2}),
+    "angles_column": (LISTED, LISTED | {"angles_column": 2}),
+    "angle_units": tuple({"angle_step": 0.13, "angle_units": u} for u in ("degrees", "radians")),
+    "angle_step": ({}, {"angle_step": 7.4}),
+    "skip_angles": tuple(LISTED | {"angles_file": "long.txt", "skip_angles": n} for n in (0, 1)),
+    "normalised": (RAW, RAW | {"normalised": "attenuation"}),
+    "binning": ({}, {"binning": 1}),
+    "start_row": (RAW | {"end_row": 12}, RAW | {"start_row": 4, "end_row": 16}),
+    "end_row": ({}, {"end_row": 16}),
+    "start_proj": ({"end_proj": TURN}, {"start_proj": TURN}),
+    "end_proj": ({}, {"end_proj": TURN}),
+    "remove_stripe_method": ({}, {"remove_stripe_method": "ti"}),
+    "bright_ratio": ({}, {"bright_ratio": 0.9}),
+    "flip": ({}, {"flip": "up-down"}),
+    "lamino_angle": ({}, {"lamino_angle": TILT + 1}),
+    "out": ({}, {"out": "w"}),
+    "reconstruction_type": ({}, {"reconstruction_type": "fbp"}),
+    "rotation_axis": ({}, {"rotation_axis": 16.0}),
+    "rotation_axis_roll": ({}, {"rotation_axis_roll": 0.0}),
+    "slices": ({}, {"slices": 10}),
+    "lamino_start_row": ({"slices": "all"}, {"slices": "all", "lamino_start_row": 2}),
+    "lamino_end_row": ({"slices": "all"}, {"slices": "all", "lamino_end_row": 9}),
+    "iterations": ({}, {"iterations": 7}),
+    "tv_weight": ({}, {"tv_weight": (2.0,)}),
+    "weighting": ({}, {"weighting": 0.25}),
+    "allow_negative": ({}, {"allow_negative": True}),
+    "no_checks": ({"no_checks": True}, {}),
+    "no_cache": ({}, {"no_cache": True}),
+    "tolerance": ({}, {"tolerance": 0.0123}),
+    "save_format": ({}, {"save_format": "zarr"}),
+    "out_on_nodes": ({"cluster": "c"}, {"cluster": "c", "out_on_nodes": True}),
+}
+"""For each option, those of two commands that must not share a job."""
+SAME_JOB = {
+    "pixel_size": 2.0, "overwrite": True, "nodes": 3, "cluster": "c", "memory": 1 << 30,
+    "cache_memory": 1 << 20, "save_every": 3, "work_dir": "work", "interface": "lo",
+    "report": "run.json", "restart": True,
+}  # fmt: skip
+
+
+@pytest.fixture(scope="module")
+def files(tmp_path_factory):
+    """Two turns that differ only in their noise, and a second choice for every option."""
+    folder = tmp_path_factory.mktemp("files")
+    simulate(folder / "turn.h5", size=32, angles=TURN)
+    with h5py.File(folder / "turn.h5") as file:
+        found = {name: file["exchange"][name][...] for name in file["exchange"]}
+    flat, dark, theta = found["data_white"], found["data_dark"], np.tile(found["theta"], 2)
+    data = np.concatenate([found["data"], found["data"] + 1])
+    keys = [[1] * len(flat) + [2] * len(dark) + [0] * len(data) for _ in range(2)]
+    keys[1][0] = 3
+    usual = {"data": data, "data_white": flat, "data_dark": dark, "theta": theta}
+    more = {name: values + 1 for name, values in usual.items()}
+    extras = {"level": data / flat.mean(), "keyed": np.concatenate([flat, dark, data])}
+    extras |= {"key1": keys[0], "key2": keys[1]}
+    for name, groups in {
+        "scan.h5": {"exchange": usual, "more": more | extras},
+        "other.h5": {"exchange": usual | {"data": data + 1}},
+        "references.h5": {"exchange": more},
+    }.items():
+        with h5py.File(folder / name, "w") as file:
+            for group, datasets in groups.items():
+                for key, values in datasets.items():
+                    file[f"{group}/{key}"] = values
+                file[f"{group}/theta"].attrs["units"] = "degrees"
+    np.savetxt(folder / "angles.txt", np.stack([theta, theta + 1], 1))
+    np.savetxt(folder / "long.txt", 7.5 * np.arange(len(theta) + 1))
+    return folder
+
+
+@pytest.fixture(params=["small", "large"])
+def registry(request, files, tmp_path, monkeypatch):
+    if request.param == "large":
+        monkeypatch.setattr(scans, "LARGE_SCAN", 0)
+    monkeypatch.chdir(files)
+    return Cluster.open(tmp_path / "cluster", create=True).registry
+
+
+class Command:
+    """One with these options. Its scan stays open."""
+
+    def __init__(self, registry, files, given):
+        given = {"path": "scan.h5", "lamino_angle": TILT, "out": "v", "slices": 8} | given
+        names = given.keys() & ScanSource.__struct_fields__
+        source = ScanSource(**{name: given.pop(name) for name in names})
+        self.opened = files.enter_context(open_scan(source))
+        self.registry, self.options = registry, Options(**given)
+        self.scan = screen(self.opened, checks=False)
+        self.job, self.spec = make_job(self.scan.source, self.scan, self.options)
+
+    @property
+    def asked(self):
+        return Asked(self.registry, self.scan, self.options, self.spec)
+
+    def store(self, as_released=False, read=True):
+        """As if the nodes had begun. Up to 0.2.0, ids and specifications lacked some fields."""
+        job, spec = self.job, self.spec
+        if as_released:
+            job = digest(spec.family, spec.scan_stamp) if spec.outline else spec.family
+            spec = replace(spec, family="", glimpse="")
+        record = Ledger(self.registry, job).create(msgspec.json.encode(spec))
+        if read and spec.outline:
+            Findings(self.registry, record.run).content.keep(content(self.scan))
+        return job
+
+    def find(self):
+        return self.asked.find(list_jobs(self.registry))
+
+
+@pytest.fixture
+def command(registry):
+    with ExitStack() as files:
+        yield lambda **given: Command(registry, files, given)
+
+
+def test_every_option_and_field_is_classified():
+    options = {*Options.__struct_fields__, *ScanSource.__struct_fields__} - {"mends"}
+    assert sorted([*OTHER_JOB, *SAME_JOB]) == sorted(options)
+    assert sorted(same_request.KEPT + same_request.RENEWED) == sorted(JobSpec.__struct_fields__)
+
+
+@pytest.mark.parametrize("option", OTHER_JOB)
+def test_an_option_that_matters_makes_another_job(registry, command, option):
+    first, second = (command(**given) for given in OTHER_JOB[option])
+    for as_released, read in ((False, False), (True, False), (True, True)):
+        job = first.store(as_released, read)
+        assert second.find() != job
+        assert first.find() == job
+        Ledger(registry, job).delete()
+
+
+@pytest.mark.parametrize("as_released", [False, True])
+def test_the_other_options_and_a_copy_leave_the_job_alone(command, as_released, tmp_path):
+    job = command().store(as_released)
+    assert command(**SAME_JOB | {"cluster": None}).find() == job
+    assert command(cluster=SAME_JOB["cluster"]).find() == job
+    assert command(path=str(shutil.copy("scan.h5", tmp_path))).find() == job
+    assert command(data_path="/exchange/data", end_proj=2 * TURN).find() == job
+
+
+def test_a_resumed_run_keeps_its_survey(registry, command):
+    first = command()
+    survey = replace(first.spec.survey, noise=2 * first.spec.survey.noise)
+    first.spec = replace(first.spec, survey=survey)
+    resumed = command(pixel_size=3.0).asked.resuming(first.store())
+    assert (resumed.survey, resumed.volumes[0].pixel_size) == (survey, 3.0)
+
+
+@pytest.mark.parametrize("registry", ["large"], indirect=True)
+def test_a_released_job_is_judged_by_the_frames_that_were_read(command):
+    """Those releases let a command for the second turn replace the first turn's specification."""
+    first, second = command(end_proj=TURN), command(start_proj=TURN)
+    job = first.store(as_released=True)
+    assert second.store(as_released=True, read=False) == job
+    assert second.find() != job
+    assert first.find() == job
+
+
+def test_a_rewritten_part_of_a_numbered_series_makes_another_job(command, tmp_path):
+    with h5py.File("scan.h5") as file:
+        data = file["exchange/data"][...]
+    for block in range(2):
+        with h5py.File(tmp_path / f"part{block}.h5", "w") as file:
+            file["data"] = data[block * TURN :][:TURN]
+    block, frame = (TURN, *data.shape[1:]), data.shape[1:]
+    space = h5py.h5s.create_simple((0, *frame), (h5py.h5s.UNLIMITED, *frame))
+    space.select_hyperslab((0, 0, 0), (h5py.h5s.UNLIMITED, 1, 1), (TURN, 1, 1), block)
+    properties = h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+    properties.set_virtual(space, b"part%b.h5", b"data", h5py.h5s.create_simple(block))
+    with h5py.File(shutil.copy("scan.h5", tmp_path), "a") as file:
+        del file["exchange/data"]
+        kind = h5py.h5t.py_create(data.dtype)
+        h5py.h5d.create(file["exchange"].id, b"data", kind, space, dcpl=properties)
+    first = command(path=str(tmp_path / "scan.h5"))
+    job = first.store()
+    assert first.find() == job
+    data[1, 5, 5] += 1  # in a frame that the survey doesn't read
+    with h5py.File(tmp_path / "new.h5", "w") as file:
+        file["data"] = data[:TURN]
+    first.opened.close()
+    os.replace(tmp_path / "new.h5", tmp_path / "part0.h5")
+    assert command(path=str(tmp_path / "scan.h5")).find() != job

@@ -1,0 +1,102 @@
+"""A record that has gone back deletes nothing, and is brought up to what the disks hold."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from nearhit.recon.job.parts import Parts
+from nearhit.state.disks.service import StateService
+from nearhit.state.errors import Fenced
+from nearhit.state.ledger import finding_key
+from nearhit.state.saves.recall import Recall
+from nearhit.state.saves.saver import delete_saves, discard
+from tests.state.rig import JOB, flip
+
+
+def back_up(rig):
+    """Returns a function that restores the registry."""
+    records = rig.folder / "registry/records"
+    backup = shutil.copytree(records, rig.folder / "backup")
+    return lambda: (shutil.rmtree(records), backup.rename(records))
+
+
+def recall(rig):
+    return Recall(rig, JOB, rig.members())
+
+
+def test_the_newest_save_and_its_geometry_come_back(rig):
+    restore, key = back_up(rig), finding_key(rig.ledger.read().run, "settled")
+    rig.registry.swap(key, 0, b"geometry")
+    for iteration in (1, 2, 3):
+        rig.save(savers := rig.new_epoch(), iteration)
+    restore()
+    flip(next(rig.store("n0").folder.glob("*.receipt")), 40)
+    record = recall(rig).catch_up(rig.ledger.read())
+    assert (record.saves, rig.registry.get(key).value) == ([1, 2, 3], b"geometry")
+    assert recall(rig).catch_up(record) == record
+    with pytest.raises(Fenced):
+        rig.save(savers, 4)
+    assert rig.resume()[1].iteration == 3
+
+
+def test_a_later_run_outlasts_the_record_of_an_earlier_one(rig):
+    discard(rig, JOB)
+    restore, run = back_up(rig), rig.ledger.create(b"spec").run
+    rig.save(rig.new_epoch(), 1)
+    restore()
+    for node in rig.nodes.values():
+        service = StateService(rig, Path(node.data_dir), node.disk)
+        service.sweep(run)
+        service.close()
+    record, disks = rig.ledger.read(), recall(rig)
+    assert [later.run for later in disks.later_runs(record)] == [run]
+    disks.adopt(run, record)
+    assert rig.ledger.create(b"spec").run == run
+    assert rig.resume()[1].iteration == 1
+
+
+def test_ending_a_run_leaves_the_next_one_alone(rig):
+    first = rig.ledger.read().run
+    discard(rig, JOB, first)
+    rig.ledger.create(b"spec")
+    rig.save(rig.new_epoch(), 1)
+    discard(rig, JOB, first)
+    rig.ledger.set_status(None, "failed", run=first)
+    assert rig.resume()[1].iteration == 1
+
+
+def test_a_finished_run_goes_on_the_commands_word(rig):
+    rig.save(rig.new_epoch(), 1)
+    stores, run = [rig.store(name) for name in rig.nodes], rig.ledger.read().run
+    rig.ledger.delete()
+    delete_saves(rig, run)
+    assert all(store.packs() for store in stores)
+    delete_saves(rig, run, finished=True)
+    assert not any(store.folder.exists() for store in stores)
+
+
+def test_finished_parts_outlast_a_restored_record(rig, tmp_path):
+    parts, restore, run = Parts(str(tmp_path)), back_up(rig), rig.ledger.read().run
+    parts.declare(run, 0)
+    with parts.naming(run, 0, ["part"]):
+        parts.folder(JOB).mkdir(parents=True)
+        (part := parts.folder(JOB) / "part").touch()
+    rig.ledger.set_status(0, "done")
+    for change in (
+        restore,
+        rig.new_epoch,
+        lambda: rig.ledger.set_status(None, "failed"),
+        rig.ledger.mark_discarded,
+        lambda: rig.ledger.create(b"spec"),
+        lambda: rig.ledger.set_status(None, "done"),
+    ):
+        change()
+        parts.sweep(rig.registry, again=True)
+        assert part.exists()
+    rig.ledger.create(b"spec", overwrites=[run])
+    parts.sweep(rig.registry, again=True)
+    assert part.exists()
+    rig.ledger.set_status(None, "done")
+    parts.sweep(rig.registry, again=True)
+    assert not part.exists()
