@@ -165,13 +165,28 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-stalled-log-held-up-the-election](bug-a-stalled-log-held-up-the-election.md) | With one node's disk stalled, the crash of another node's worker stopped the job |
 | [bug-a-stopped-job-could-not-resume-elsewhere](bug-a-stopped-job-could-not-resume-elsewhere.md) | After SIGTERM or SIGUSR1 the work folder often lacked the save that the record named |
 | [bug-backprojection-mis-weighed-uneven-angles](bug-backprojection-mis-weighed-uneven-angles.md) | A backprojection took the steps of a coarsely sampled sector for holes |
+| [bug-cancel-leaves-local-saves](bug-cancel-leaves-local-saves.md) | `jobs cancel` left a launcher job's saves on the local disks |
+| [bug-changed-scan-blocks-its-command](bug-changed-scan-blocks-its-command.md) | A scan that changed under a job without its command blocked that command |
+| [bug-checked-command-gets-an-unchecked-job](bug-checked-command-gets-an-unchecked-job.md) | A command with the checks on resumed, joined or collected a `--no-checks` job |
+| [bug-dropped-leader-replaces-report](bug-dropped-leader-replaces-report.md) | A dropped leader replaced a finished job's report with parts that don't exist |
 | [bug-dropped-nexus-declarations](bug-dropped-nexus-declarations.md) | Declared exposures, flips, image keys and the sense of rotation were dropped |
 | [bug-fewer-ranks-could-not-reach-their-machines-saves](bug-fewer-ranks-could-not-reach-their-machines-saves.md) | Fewer ranks could not reach the saves on their own machine |
+| [bug-finished-job-begins-again](bug-finished-job-begins-again.md) | A job that finished as its command came back began again from nothing |
+| [bug-finished-parts-deleted](bug-finished-parts-deleted.md) | A finished `--out-on-nodes` volume was deleted by a rerun, or by restoring the registry |
+| [bug-full-registry-leaks-saves](bug-full-registry-leaks-saves.md) | A job that finished while etcd was full left its saves on the disks for good |
 | [bug-hdf5-tracebacks](bug-hdf5-tracebacks.md) | Odd or damaged HDF5 metadata, or over 1,000 source files, ended in a traceback |
+| [bug-large-scan-cancels-a-queued-job](bug-large-scan-cancels-a-queued-job.md) | Submitting a large scan cancelled another scan's queued job |
+| [bug-large-scan-gets-another-selections-job](bug-large-scan-gets-another-selections-job.md) | A command for other frames of a large scan resumed, joined or changed the first choice's job |
+| [bug-late-kill-says-already-exists](bug-late-kill-says-already-exists.md) | After a kill just as the volume was named, the same command said that it already exists |
+| [bug-lost-record-deletes-saves](bug-lost-record-deletes-saves.md) | A restored or missing registry made nodes and commands delete saves |
 | [bug-misfit-of-a-few-slices](bug-misfit-of-a-few-slices.md) | An untilted run of a few slices reported a misfit near 1 |
+| [bug-misread-job-of-first-release-resumes](bug-misread-job-of-first-release-resumes.md) | A job that 0.1.0 began on a misread scan was resumed |
 | [bug-missing-mapped-parts](bug-missing-mapped-parts.md) | Missing parts of virtual and external datasets were read as zeros |
 | [bug-oblong-pixels](bug-oblong-pixels.md) | Pixels that were declared oblong were recorded as cubes |
 | [bug-one-dead-disk-stopped-every-recovery](bug-one-dead-disk-stopped-every-recovery.md) | One dead or stalled disk under the cluster's folder stopped every recovery |
+| [bug-out-on-nodes-redirects-a-job](bug-out-on-nodes-redirects-a-job.md) | A second command with `--out-on-nodes` redirected a running job |
+| [bug-restored-registry-loses-saves](bug-restored-registry-loses-saves.md) | After a registry was restored, a job that had saved since could not resume |
+| [bug-unattended-job-keeps-saves](bug-unattended-job-keeps-saves.md) | A job that finished without its command kept its saves for up to a minute |
 | [bug-unwritten-angles](bug-unwritten-angles.md) | Angles that were never written were used as 0° |
 | [bug-virtual-source-read-as-zeros](bug-virtual-source-read-as-zeros.md) | A source of a virtual dataset that went away during the read was read as zeros |
 | [bug-wide-plates-got-false-layers](bug-wide-plates-got-false-layers.md) | A uniform wide plate with its true slices got false layers at slight tilts, or off centre |
