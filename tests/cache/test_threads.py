@@ -35,7 +35,7 @@ def test_calls_from_many_threads_get_their_own_results(restless, way, marked, lo
             y = wrapped(x, location=location)
         elif (y := op.lookup(x, location)) is None:
             op.put(x, y := 2 * x, location)
-        np.testing.assert_allclose(y, 2 * x, atol=0.02)
+        assert np.linalg.norm(y - 2 * x) <= 0.1 * np.linalg.norm(2 * x)
 
     cache = nearhit.connect(None, job="j", geometry={}, tolerance=0.1, cost_rule=False)
     with cache, ThreadPoolExecutor(16) as pool:
