@@ -158,12 +158,16 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 
 | Entry | Bug |
 |---|---|
+| [bug-a-failed-trial-deleted-the-earlier-one](bug-a-failed-trial-deleted-the-earlier-one.md) | A trial that failed had already deleted the earlier one, and its error had no cause |
+| [bug-a-full-disk-destroyed-the-report](bug-a-full-disk-destroyed-the-report.md) | A full disk destroyed the earlier report, and the stump blocked the command |
 | [bug-a-node-never-rejoined-a-restored-registry](bug-a-node-never-rejoined-a-restored-registry.md) | A node never rejoined a registry that was restored from a backup |
 | [bug-a-node-that-may-not-write-failed-the-job](bug-a-node-that-may-not-write-failed-the-job.md) | A node that saw the output but could not write there failed the job after its last iteration |
+| [bug-a-page-showed-another-runs-volume](bug-a-page-showed-another-runs-volume.md) | `report` showed another run's slices as this run's |
 | [bug-a-series-of-scans-under-mpirun-stalled](bug-a-series-of-scans-under-mpirun-stalled.md) | A series of scans under mpirun, with one work folder, stalled for 120 s and failed |
 | [bug-a-small-spare-failed-the-job](bug-a-small-spare-failed-the-job.md) | A spare with too little memory was elected, which failed the job and then had its resume refused |
 | [bug-a-stalled-log-held-up-the-election](bug-a-stalled-log-held-up-the-election.md) | With one node's disk stalled, the crash of another node's worker stopped the job |
 | [bug-a-stopped-job-could-not-resume-elsewhere](bug-a-stopped-job-could-not-resume-elsewhere.md) | After SIGTERM or SIGUSR1 the work folder often lacked the save that the record named |
+| [bug-an-open-volume-was-called-foreign](bug-an-open-volume-was-called-foreign.md) | A volume that a notebook had open in h5py was called another program's file |
 | [bug-backprojection-mis-weighed-uneven-angles](bug-backprojection-mis-weighed-uneven-angles.md) | A backprojection took the steps of a coarsely sampled sector for holes |
 | [bug-cancel-leaves-local-saves](bug-cancel-leaves-local-saves.md) | `jobs cancel` left a launcher job's saves on the local disks |
 | [bug-changed-scan-blocks-its-command](bug-changed-scan-blocks-its-command.md) | A scan that changed under a job without its command blocked that command |
@@ -184,7 +188,9 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-missing-mapped-parts](bug-missing-mapped-parts.md) | Missing parts of virtual and external datasets were read as zeros |
 | [bug-oblong-pixels](bug-oblong-pixels.md) | Pixels that were declared oblong were recorded as cubes |
 | [bug-one-dead-disk-stopped-every-recovery](bug-one-dead-disk-stopped-every-recovery.md) | One dead or stalled disk under the cluster's folder stopped every recovery |
+| [bug-other-programs-files-passed-as-ours](bug-other-programs-files-passed-as-ours.md) | Any Matplotlib picture, ImageJ slice or bare float32 volume passed as nearhit's own, and was replaced |
 | [bug-out-on-nodes-redirects-a-job](bug-out-on-nodes-redirects-a-job.md) | A second command with `--out-on-nodes` redirected a running job |
+| [bug-python-refused-a-list-of-numpy-weights](bug-python-refused-a-list-of-numpy-weights.md) | `reconstruct` refused a list of NumPy numbers, and `find_geometry(out="/")` raised `ValueError` |
 | [bug-restored-registry-loses-saves](bug-restored-registry-loses-saves.md) | After a registry was restored, a job that had saved since could not resume |
 | [bug-unattended-job-keeps-saves](bug-unattended-job-keeps-saves.md) | A job that finished without its command kept its saves for up to a minute |
 | [bug-unwritten-angles](bug-unwritten-angles.md) | Angles that were never written were used as 0° |

@@ -30,9 +30,14 @@ def files(tmp_path_factory):
     write_truth(simulate(at / "simulated scan", size=32), at / "true volume")
     (at / "report").write_bytes(msgspec.json.encode(RunReport(job="j")))
     (at / "report page").write_text(render(RunReport(job="j"), at))
-    Figure().savefig(at / "picture", format="png")
+    Figure().savefig(at / "picture", format="png", metadata=outputs.PICTURE_MARK)
+    Figure().savefig(at / "plot", format="png")
     (at / "trial record").write_bytes(msgspec.json.encode(Trials("a", 1, None, "", 0, [], {})))
-    tifffile.imwrite(at / "trial slice", np.zeros((4, 4), "f4"), imagej=True)
+    for name in ("trial slice", "slice from Fiji"):
+        labels = {"Labels": ["trial slice"]}
+        tifffile.imwrite(at / name, np.zeros((4, 4), "f4"), imagej=True, metadata=labels)
+    with h5py.File(at / "another program's volume", "w") as file:
+        file["implements"], file["exchange/data"] = "exchange", np.zeros((2, 4, 4), "f4")
     formats.create_empty(writing.VolumeSpec("v", "h5", (2, 4, 4)), at / "h5 volume")
     formats.create_empty(writing.VolumeSpec("v", "tiff", (2, 4, 4)), at / "folder")
     (at / "folder/parameters.json").rename(at / "volume description")

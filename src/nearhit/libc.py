@@ -1,14 +1,17 @@
 """Calls into the C library that Python lacks, or has only in some builds."""
 
 import ctypes
+import errno
 import mmap
 import os
 import weakref
 from ctypes import c_int, c_long, c_size_t, c_void_p
+from pathlib import Path
 
 HUGE_PAGE = 2 << 20
 _MFD_CLOEXEC = 1
 _MAP_FIXED = 0x10
+_AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 _MADV_POPULATE_WRITE, _MADV_COLLAPSE = 23, 25
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
@@ -79,6 +82,17 @@ def is_resident(mapping: memoryview, offset: int) -> bool:
 def allocate(file: int, size: int) -> None:
     """Give a file its blocks, if its file system can. `os.posix_fallocate` would write to each."""
     _libc.fallocate(file, 0, c_long(0), c_long(size))
+
+
+def exchange(first: Path, second: Path) -> bool:
+    """Swap two names in one step. False if the file system can't, as NFS can't."""
+    if not hasattr(_libc, "renameat2"):  # glibc before 2.28
+        return False
+    if not _libc.renameat2(_AT_FDCWD, bytes(first), _AT_FDCWD, bytes(second), _RENAME_EXCHANGE):
+        return True
+    if (error := _last_error()).errno in (errno.EINVAL, errno.ENOSYS, errno.EOPNOTSUPP):
+        return False
+    raise error
 
 
 def return_freed_arrays() -> None:

@@ -1,13 +1,16 @@
 """What an output may replace: an empty file, or an earlier output of its own kind.
 
 A file's kind is told from its content, since a mistyped name is just what this guards against.
-No option overrides it. Light to import.
+No option overrides it, and an earlier output gives way only to a whole one. Light to import.
 """
 
+import os
+import shutil
+import tempfile
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Literal
+from typing import BinaryIO, Literal
 
 import msgspec
 
@@ -15,6 +18,10 @@ from nearhit.errors import NearhitError
 
 VOXEL_VALUES = "attenuation per pixel"
 """Every volume says so of its voxels, which also tells it from other programs' files."""
+PICTURE_MARK = {"Software": "nearhit"}
+"""The metadata of every PNG file."""
+TRUTH_MARK = "nearhit's true volume"
+"""The `description` of a simulated sample's voxels."""
 _MOST_JSON_BYTES = 256 << 20
 _HEAD_BYTES = 1 << 14
 
@@ -30,17 +37,54 @@ def check(path: Path, kind: Kind, option: str) -> None:
         if path.exists() and not (path.is_file() or path.is_dir()):
             return  # a pipe or a terminal loses nothing
         refuse_another_kind(path, kind, option)
-        existed = path.exists()
-        path.open("ab").close()
-        if not existed:
-            path.resolve().unlink()  # if it is a link, the link is the user's
+        if path.exists():
+            path.open("ab").close()
+        if not _is_written_in_place(path):
+            tempfile.TemporaryFile(dir=path.resolve().parent).close()
 
 
 def write(path: Path, content: bytes, kind: Kind, option: str) -> None:
     """`check` again, since a file may have appeared during a long run, and write."""
     check(path, kind, option)
+    if not _is_written_in_place(path):
+        with replacing(path, kind) as new:
+            new.write_bytes(content)
+        return
     with _explained(path, kind):
-        path.write_bytes(content)
+        try:
+            path.write_bytes(content)
+        except OSError:
+            with suppress(OSError):
+                os.truncate(path, 0)  # a stump would count as a file of another kind
+            raise
+
+
+def _is_written_in_place(path: Path) -> bool:
+    """A pipe, a terminal or an empty file, which the shell may hold open for us."""
+    return path.exists() and not (path.is_file() and path.stat().st_size)
+
+
+@contextmanager
+def replacing(path: Path, kind: Kind) -> Iterator[Path]:
+    """Where to write a file that takes the place of `path`, or of its link's target, once whole."""
+    with _explained(path, kind):
+        target = path.resolve()
+        new = target.with_name(f".{target.name[:40]}.{os.urandom(4).hex()}.partial")
+        try:
+            yield new
+            with new.open("rb") as file:
+                os.fsync(file.fileno())
+            with suppress(OSError):
+                shutil.copymode(target, new)
+            new.replace(target)
+        finally:
+            with suppress(OSError):
+                new.unlink()
+
+
+def cause(error: OSError) -> str:
+    """HDF5 words an error at length, and NumPy gives it no number."""
+    return os.strerror(error.errno) if error.errno else str(error)
 
 
 def refuse_another_kind(path: Path, kind: Kind, option: str) -> None:
@@ -54,11 +98,15 @@ def refuse_another_kind(path: Path, kind: Kind, option: str) -> None:
 
 
 def is_a(path: Path, kind: Kind) -> bool:
-    """Whether some release of nearhit wrote this file as an output of this kind."""
-    try:
-        return _TESTS[kind](path)
-    except (OSError, ValueError, KeyError, TypeError, AttributeError, msgspec.DecodeError):
-        return False
+    """Whether nearhit wrote this file as an output of this kind.
+
+    Raises `OSError` if it can't be opened, since that says nothing of its kind.
+    """
+    with path.open("rb") as file:
+        try:
+            return _TESTS[kind](file)
+        except (OSError, ValueError, KeyError, TypeError, AttributeError, msgspec.DecodeError):
+            return False
 
 
 @contextmanager
@@ -66,53 +114,59 @@ def _explained(path: Path, kind: Kind) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise NearhitError(f"cannot write the {kind} {path}: {error.strerror or error}") from None
+        raise NearhitError(f"cannot write the {kind} {path}: {cause(error)}") from None
 
 
-def _starts(start: bytes, *marks: bytes) -> Callable[[Path], bool]:
-    def test(path: Path) -> bool:
-        with path.open("rb") as file:
-            head = file.read(_HEAD_BYTES)
+def _starts(start: bytes, *marks: bytes) -> Callable[[BinaryIO], bool]:
+    def test(file: BinaryIO) -> bool:
+        head = file.read(_HEAD_BYTES)
         return head.startswith(start) and all(mark in head for mark in marks)
 
     return test
 
 
-def _json(path: Path) -> dict[str, object]:
-    if path.stat().st_size > _MOST_JSON_BYTES:
+def _json(file: BinaryIO) -> dict[str, object]:
+    if os.fstat(file.fileno()).st_size > _MOST_JSON_BYTES:
         return {}
-    return msgspec.json.decode(path.read_bytes(), type=dict[str, object])
+    return msgspec.json.decode(file.read(), type=dict[str, object])
 
 
-def _is_volume_description(path: Path) -> bool:
+def _is_volume_description(file: BinaryIO) -> bool:
     """A TIFF folder's `parameters.json`, or a Zarr volume's `.zattrs`."""
-    found = _json(path)
+    found = _json(file)
     described = found.get("nearhit", found)
     return isinstance(described, dict) and described["values"] == VOXEL_VALUES
 
 
-def _hdf5(path: Path) -> Kind | None:
+def _is_trial_slice(file: BinaryIO) -> bool:
+    """It is labelled with its own name."""
+    import tifffile
+
+    with tifffile.TiffFile(file) as tiff:
+        return (tiff.imagej_metadata or {})["Labels"] == Path(file.name).stem
+
+
+def _hdf5(opened: BinaryIO) -> Kind | None:
+    """HDF5 can't open by name a file that this process has open in another way."""
     import h5py
 
-    with h5py.File(path, "r", locking=False) as file:
+    with h5py.File(opened, "r") as file:
         data = file["exchange/data"]
         if "process/simulation" in file:
             return "simulated scan"
         if "process/parameters" in file and data.attrs["description"] == VOXEL_VALUES:
             return "h5 volume"
-        bare = (set(file), set(file["exchange"])) == ({"implements", "exchange"}, {"data"})
-        square = data.ndim == 3 and data.shape[1] == data.shape[2]
-        return "true volume" if bare and square and data.dtype == "f4" and not data.attrs else None
+        return "true volume" if data.attrs["description"] == TRUTH_MARK else None
 
 
-_TESTS: dict[Kind, Callable[[Path], bool]] = {
-    "report": lambda path: _json(path).keys() >= {"job", "volumes", "hits_local", "phases"},
+_TESTS: dict[Kind, Callable[[BinaryIO], bool]] = {
+    "report": lambda file: _json(file).keys() >= {"job", "volumes", "hits_local", "phases"},
     "report page": _starts(b"<!doctype html>\n", b"default-src 'none'", b">Reconstruction of "),
-    "picture": _starts(b"\x89PNG", b"Software\0Matplotlib"),
-    "trial record": lambda path: _json(path).keys() >= {"option", "suggestion", "trials"},
-    "trial slice": _starts(b"", b"ImageJ="),
+    "picture": _starts(b"\x89PNG", b"Software\0nearhit"),
+    "trial record": lambda file: _json(file).keys() >= {"option", "suggestion", "trials"},
+    "trial slice": _is_trial_slice,
     "volume description": _is_volume_description,
-    "h5 volume": lambda path: _hdf5(path) == "h5 volume",
-    "simulated scan": lambda path: _hdf5(path) == "simulated scan",
-    "true volume": lambda path: _hdf5(path) == "true volume",
+    "h5 volume": lambda file: _hdf5(file) == "h5 volume",
+    "simulated scan": lambda file: _hdf5(file) == "simulated scan",
+    "true volume": lambda file: _hdf5(file) == "true volume",
 }

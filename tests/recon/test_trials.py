@@ -1,6 +1,7 @@
 import json
 import math
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -24,7 +25,9 @@ draw_sheet = trial_folder._draw_sheet
 
 @pytest.fixture(autouse=True)
 def no_sheet(monkeypatch):
-    monkeypatch.setattr(trial_folder, "_draw_sheet", lambda _: None)
+    monkeypatch.setattr(
+        trial_folder, "_draw_sheet", lambda _, at: (at / trial_folder.SHEET).touch()
+    )
 
 
 def recipe(folder, binning=0, **fields):
@@ -213,7 +216,7 @@ def test_tooth(outside_data, tmp_path, options):
     assert (result.suggestion, result.doubt) == (pytest.approx(295.6, abs=1), None)
     best = slices_of(result)[result.suggestion]
     assert best.sum() == pytest.approx(289.4 / source.bin_factor, rel=0.05)
-    draw_sheet(result)
+    draw_sheet(result, Path(result.folder))
     with Image.open(tmp_path / "contact_sheet.png") as sheet:
         assert np.array(sheet.convert("L"))[500:].std() > 40
     assert json.loads((tmp_path / "trials.json").read_text())["suggestion"] == result.suggestion

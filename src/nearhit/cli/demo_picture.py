@@ -12,6 +12,8 @@ from matplotlib.image import AxesImage
 from matplotlib.patches import Rectangle
 from matplotlib.ticker import MaxNLocator
 
+from nearhit.outputs import PICTURE_MARK
+
 _MARK = "#ffb000"
 _FINER = 100
 _DETAIL = 192  # pixels
@@ -61,7 +63,7 @@ def draw(volumes: Mapping[str, Any], exact: Any, difference_title: str) -> bytes
             _mark(panels, box, y)
             _scale(drawn, figure.add_subplot(grid[-1, :-1]), "attenuation per pixel", 10)
     _scale(drawn, figure.add_subplot(grid[-1, -1]), f"on a scale {_FINER} times finer", 3)
-    figure.savefig(file := io.BytesIO(), format="png", dpi=120)
+    figure.savefig(file := io.BytesIO(), format="png", dpi=120, metadata=PICTURE_MARK)
     return file.getvalue()
 
 

@@ -95,6 +95,8 @@ def _plain(name: str, value: Any) -> Any:
         return os.path.expanduser(value)
     if hasattr(value, "tolist"):
         value = value.tolist()
+    if isinstance(value, list | tuple):
+        return [each.tolist() if hasattr(each, "tolist") else each for each in value]
     if name == "tv_weight" and isinstance(value, int | float):
         return (value,)
     if name in ("memory", "cache_memory") and isinstance(value, str):

@@ -1,11 +1,13 @@
 """What a geometry trial leaves behind: labelled slices, a contact sheet and their scores."""
 
+import io
 import os
 import re
 import shutil
-import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 import msgspec
 import numpy as np
@@ -46,57 +48,71 @@ class Trials(msgspec.Struct, frozen=True):
 
 def folder_beside(out: str | os.PathLike[str], options: TrialOptions) -> Path:
     """Where trials go, given the path that the full volume will have."""
-    out = Path(out).absolute()
+    if not (out := Path(out).absolute()).name:
+        raise NearhitError(f"--out {out} names no file; add a name such as volume.h5")
     return out.with_name(f"{out.stem}_{options.varied.folder}")
 
 
 class TrialFolder:
-    """The folder of one trial. Checks at once that `size` bytes can be written to it."""
+    """The folder of one trial. Checks at once that `size` bytes can be written to it.
+
+    The files are made in a hidden folder within, so that an earlier trial stays until all exist.
+    """
 
     def __init__(self, path: Path, options: TrialOptions, size: int) -> None:
-        self.path = path
+        self.path, self._unfinished = path, path / ".unfinished"
         self._name = options.varied.file
-        self._cleared = False
-        try:
+        with self._explained():
             path.mkdir(exist_ok=True)
-            tempfile.TemporaryFile(dir=path).close()
-            free = shutil.disk_usage(path).free + sum(f.stat().st_size for f in self._earlier())
+            self._earlier()
+            shutil.rmtree(self._unfinished, ignore_errors=True)
+            free = shutil.disk_usage(path).free
+            if size > free:
+                raise NearhitError(
+                    f"the trials need {size / 1e9:.3g} GB, but {path} has {free / 1e9:.3g} GB "
+                    "free; pass --binning or try fewer candidates"
+                )
+            self._unfinished.mkdir()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        shutil.rmtree(self._unfinished, ignore_errors=True)
+
+    @contextmanager
+    def _explained(self) -> Iterator[None]:
+        try:
+            yield
         except OSError as error:
-            raise NearhitError(f"cannot write trials to {path}: {error.strerror}") from None
-        if size > free:
-            raise NearhitError(
-                f"the trials need {size / 1e9:.3g} GB, but {path} has {free / 1e9:.3g} GB free; "
-                "pass --binning or try fewer candidates"
-            )
+            cause = outputs.cause(error)
+            raise NearhitError(f"cannot write trials to {self.path}: {cause}") from None
 
     def _earlier(self) -> list[Path]:
         """An earlier trial's files. Raises if one only has the name of such a file."""
         files = [file for file in self.path.iterdir() if _OWN_NAME.fullmatch(file.name)]
         for file in files:
-            outputs.refuse_another_kind(file, _KINDS.get(file.name, "trial slice"), "--out")
+            if file.name != SHEET or self.path / RECORD not in files:  # which vouches for it
+                outputs.refuse_another_kind(file, _KINDS.get(file.name, "trial slice"), "--out")
         return files
 
-    def clear_once(self) -> None:
-        """Remove an earlier trial's files, which would pass for this one's."""
-        if not self._cleared:
-            for file in self._earlier():
-                file.unlink()
-        self._cleared = True
-
     def write(self, value: float, image: np.ndarray) -> str:
-        file = self.path / self._name.format(value)
-        try:
-            tifffile.imwrite(file, image, imagej=True, metadata={"Labels": [file.stem]})
-        except OSError as error:
-            raise NearhitError(f"cannot write {file}: {error.strerror}") from None
+        file, content = self._unfinished / self._name.format(value), io.BytesIO()
+        tifffile.imwrite(content, image, imagej=True, metadata={"Labels": [file.stem]})
+        with self._explained():
+            file.write_bytes(content.getbuffer())  # NumPy's own writing loses an error's cause
         return file.name
 
     def finish(self, result: Trials) -> None:
-        try:
-            (self.path / RECORD).write_bytes(msgspec.json.format(msgspec.json.encode(result)))
-            _draw_sheet(result)
-        except OSError as error:
-            raise NearhitError(f"cannot write to {self.path}: {error.strerror}") from None
+        """Replace the earlier trial. A folder that has a record has that record's slices."""
+        with self._explained():
+            content = msgspec.json.format(msgspec.json.encode(result))
+            (self._unfinished / RECORD).write_bytes(content)
+            _draw_sheet(result, self._unfinished)
+            for file in sorted(self._earlier(), key=lambda f: (f.name != SHEET, f.name != RECORD)):
+                file.unlink()
+            for name in [*(trial.file for trial in result.trials), SHEET, RECORD]:
+                (self._unfinished / name).rename(self.path / name)
 
 
 def _shown(count: int, best: int) -> list[int]:
@@ -115,11 +131,11 @@ def _busiest_window(image: np.ndarray) -> tuple[slice, slice]:
     return max(windows, key=lambda window: float(np.diff(image[window][::2, ::2]).var()))
 
 
-def _draw_sheet(result: Trials) -> None:
+def _draw_sheet(result: Trials, folder: Path) -> None:
     from matplotlib.figure import Figure
     from matplotlib.patches import Rectangle
 
-    folder, trials = Path(result.folder), result.trials
+    trials = result.trials
     values = [trial.value for trial in trials]
     best = values.index(result.suggestion)
     whole = tifffile.imread(folder / trials[best].file)
@@ -157,4 +173,4 @@ def _draw_sheet(result: Trials) -> None:
     title = f"Best: {result.option} {result.suggestion:.2f}"
     curve.set(xlabel=result.option, ylabel=measure)
     curve.set_title(f"{title}, but {result.doubt}" if result.doubt else title)
-    figure.savefig(folder / SHEET, pil_kwargs={"compress_level": 1})
+    figure.savefig(folder / SHEET, metadata=outputs.PICTURE_MARK, pil_kwargs={"compress_level": 1})

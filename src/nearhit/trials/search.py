@@ -4,6 +4,7 @@ import math
 import os
 from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, ThreadPoolExecutor
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -78,7 +79,8 @@ def run_trials(
     """
     check_recordable(*source.files, os.path.realpath(folder))
     memory = memory or psutil.virtual_memory().available // 2
-    with open_any(source) as found, ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+    with ExitStack() as stack:
+        found = stack.enter_context(open_any(source))
         scan = screen(found, checks=False, fingerprint=False)
         axis = scan.axis(options.rotation_axis)
         z = _slice_position(scan, options)
@@ -87,6 +89,8 @@ def run_trials(
         if not rows:
             raise NearhitError("the detector doesn't see the trial slice; change --nsino")
         output = TrialFolder(Path(folder), options, len(values) * 4 * scan.width**2)
+        stack.enter_context(output)
+        pool = stack.enter_context(ThreadPoolExecutor(len(os.sched_getaffinity(0))))
         ranking = rank(scan, options, values, pool)
         misfits = dict(zip(values, ranking.misfits.tolist(), strict=True)) if ranking else {}
         if ranking and not options.varies_axis:
@@ -109,20 +113,19 @@ def run_trials(
             count = len(values[some])
             for done in projections.add_to(slices):
                 progress((len(trials) + done * count) / len(values))
-            output.clear_once()
             trials += parallel_map(partial(keep, slices), enumerate(values[some]), pool)
             del slices
-    suggestion, doubt = suggest(trials, ranking, options)
-    result = Trials(
-        option=options.varied.option,
-        suggestion=suggestion,
-        doubt=doubt,
-        folder=str(output.path),
-        z=z,
-        trials=trials,
-        parameters=msgspec.to_builtins(source) | msgspec.to_builtins(options),
-    )
-    output.finish(result)
+        suggestion, doubt = suggest(trials, ranking, options)
+        result = Trials(
+            option=options.varied.option,
+            suggestion=suggestion,
+            doubt=doubt,
+            folder=str(output.path),
+            z=z,
+            trials=trials,
+            parameters=msgspec.to_builtins(source) | msgspec.to_builtins(options),
+        )
+        output.finish(result)
     return result
 
 

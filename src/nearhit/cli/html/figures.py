@@ -9,6 +9,7 @@ from matplotlib.figure import Figure
 from matplotlib.image import imsave
 from matplotlib.ticker import MaxNLocator, NullFormatter, StrMethodFormatter
 
+from nearhit.outputs import PICTURE_MARK
 from nearhit.recon.job.preview import Preview
 from nearhit.recon.job.run_report import RunReport
 from nearhit.scans.volumes.reading import Volume
@@ -48,7 +49,7 @@ def draw_preview(preview: Preview) -> bytes:
         axes.set(title=f"middle of {names[0]}", ylabel=names[1], xlabel=names[2])
     figure.colorbar(drawn, ax=panels, shrink=0.8, label="attenuation per pixel")
     figure.suptitle(f"The solved slab after iteration {preview.iteration}")
-    figure.savefig(file := io.BytesIO(), format="png", dpi=120)
+    figure.savefig(file := io.BytesIO(), format="png", dpi=120, metadata=PICTURE_MARK)
     return file.getvalue()
 
 

@@ -10,7 +10,7 @@ from nearhit.cli.html import figures
 from nearhit.cli.html.phases import PHASES
 from nearhit.errors import NearhitError
 from nearhit.recon.job.run_report import RunReport
-from nearhit.scans.volumes.reading import open_volume
+from nearhit.scans.volumes.reading import Volume, open_volume
 
 _POLICY = "default-src 'none'; img-src data:; style-src 'unsafe-inline'"
 _STYLE = """
@@ -73,7 +73,7 @@ def render(run: RunReport, folder: Path) -> str:
         _tag("h1", title),
         _cards(run),
         *(_tag("p", notice, class_="notice") for notice in run.notices),
-        _section("Slices", *(_volume(Path(path), folder) for path in run.volumes)),
+        _section("Slices", *(_volume(Path(path), folder, run.job) for path in run.volumes)),
         *((_convergence(run), _reuse(run), _saves(run)) if run.iterations else ()),
         _time(run),
         _details(run),
@@ -101,10 +101,24 @@ def _cards(run: RunReport) -> _Html:
     )
 
 
-def _volume(path: Path, folder: Path) -> _Html:
-    moved = folder / path.name
+def _open_own(path: Path, job: str) -> Volume:
+    volume = open_volume(path)
+    if volume.parameters.get("job") == job:
+        return volume
+    with volume:
+        raise NearhitError(f"{path} now holds the volume of another run")
+
+
+def _volume(path: Path, folder: Path, job: str) -> _Html:
+    """The volume may have been moved, along with the report, to `folder`."""
     try:
-        with open_volume(moved if moved.exists() and not path.exists() else path) as volume:
+        try:
+            volume = _open_own(path, job)
+        except NearhitError:
+            if not (moved := folder / path.name).exists():
+                raise
+            volume = _open_own(moved, job)
+        with volume:
             pictures, (low, high) = figures.slices(volume)
     except NearhitError as error:
         return _tag("p", f"No slices can be shown: {error}", class_="notice")

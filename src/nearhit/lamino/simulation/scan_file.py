@@ -8,6 +8,7 @@ import h5py
 import msgspec
 import numpy as np
 
+from nearhit import outputs
 from nearhit.errors import NearhitError
 from nearhit.lamino.simulation.scan import REFERENCE_FRAMES, Simulation, Simulator
 from nearhit.parallel import parallel_map
@@ -30,7 +31,7 @@ def write_scan(simulator: Simulator, path: Path) -> None:
             shape = (count, simulator.height, simulator.width)
             _stream(file.create_dataset(f"/exchange/{name}", shape, np.uint16), make, 0)
 
-    _write_whole(path, fill)
+    _write_whole(path, "simulated scan", fill)
 
 
 def write_truth(simulator: Simulator, path: Path) -> None:
@@ -39,9 +40,10 @@ def write_truth(simulator: Simulator, path: Path) -> None:
 
     def fill(file: h5py.File) -> None:
         dataset = file.create_dataset("/exchange/data", (simulator.slices, n, n), np.float32)
+        dataset.attrs["description"] = outputs.TRUTH_MARK
         _stream(dataset, lambda y: simulator.truth_rows(range(y, y + 1))[0], 1)
 
-    _write_whole(path, fill)
+    _write_whole(path, "true volume", fill)
 
 
 def read_simulation(path: Path) -> Simulation:
@@ -59,15 +61,7 @@ def _stream(dataset: h5py.Dataset, make: Callable[[int], np.ndarray], axis: int)
     parallel_map(store, range(dataset.shape[axis]), len(os.sched_getaffinity(0)))
 
 
-def _write_whole(path: Path, fill: Callable[[h5py.File], None]) -> None:
-    partial = path.with_name(f".{path.name}.{os.getpid()}.partial")
-    try:
-        with h5py.File(partial, "w") as file:
-            file["implements"] = "exchange"
-            fill(file)
-        partial.replace(path)
-    except OSError as error:
-        cause = os.strerror(error.errno) if error.errno else error
-        raise NearhitError(f"cannot write {path}: {cause}") from error
-    finally:
-        partial.unlink(missing_ok=True)
+def _write_whole(path: Path, kind: outputs.Kind, fill: Callable[[h5py.File], None]) -> None:
+    with outputs.replacing(path, kind) as new, h5py.File(new, "w") as file:
+        file["implements"] = "exchange"
+        fill(file)
