@@ -207,3 +207,19 @@ def test_damaged_metadata_is_named(tmp_path, made):
         file["exchange/data_dark"] = h5py.SoftLink("data_dark")
     with pytest.raises(NearhitError, match="data_dark links to"):
         read(path, angle_step=30.0)
+
+
+@pytest.mark.parametrize("chunks", [(1, *FRAME), (2, 5, 9)])
+@pytest.mark.parametrize("most", [(12, None, 18), (12, 10, None)])
+def test_frames_that_may_grow_along_rows_or_columns(tmp_path, made, chunks, most):
+    path = write_exchange(tmp_path / "s.h5", made, without=("data",))
+    with h5py.File(path, "a", libver="latest") as file:
+        data = file.create_dataset(
+            "exchange/data", (12, *FRAME), "u2", chunks=chunks, maxshape=most
+        )
+        data[:8] = made.frames[:8]
+    with pytest.raises(NearhitError, match=r"frame 8 .* never written"):
+        read(path)
+    with h5py.File(path, "a") as file:
+        file["exchange/data"][8:] = made.frames[8:]
+    assert_reads_as(made, path)

@@ -32,6 +32,8 @@ class Stack(ABC):
     dtype: np.dtype
     paths: Sequence[str] = ()
     """The files that hold the frames."""
+    flips: tuple[bool, bool] = (False, False)
+    """Whether the frames' own headers say that their rows are reversed, and their columns."""
     decoded_together: tuple[int, int] | None = None
     """For compressed storage, the frames and rows that reading one pixel decodes."""
 
@@ -165,6 +167,8 @@ def in_threads(work: Callable[..., T], items: list) -> list[T]:
 
 def read_at(descriptor: int, out: np.ndarray, offset: int, name: str) -> None:
     """Fill a contiguous array from a file, without moving the file's position."""
+    if offset < 0:  # to the system, -1 means the file's position
+        raise NearhitError(f"cannot tell where the frames of {name} are stored")
     view = out.reshape(-1).view(np.uint8).data
     while view:
         try:

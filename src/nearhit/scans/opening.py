@@ -27,6 +27,7 @@ def open_files(source: ScanSource) -> Scan:
             layout = replace(layout, flats=_references(source, "flat", files))
         if source.dark_file_name:
             layout = replace(layout, darks=_references(source, "dark", files))
+        _check_flipped_alike(layout)
         layout = _as_the_user_says(_with_levels_spread(layout), source)
         scan = Scan(source, signed_counts.unwrapped(layout, source))
         unwritten_angles.check(scan)
@@ -54,7 +55,7 @@ def _layout(source: ScanSource, files: ExitStack) -> Layout:
         return angles.values[source.skip_angles or 0 :][:count] if angles else None
 
     if _is_tiff(path):
-        layout = tiff.read_layout(path, first_angles)
+        layout = tiff.read_layout(path, source, first_angles)
     else:
         with hdf5.explaining(path):
             layout = hdf5_layout.read_layout(files.enter_context(hdf5.open_file(path)), source)
@@ -66,10 +67,22 @@ def _references(source: ScanSource, role: hdf5_layout.Role, files: ExitStack) ->
     if _is_tiff(path):
         from nearhit.scans.read import tiff
 
-        return tiff.read_references(path, role)
+        return tiff.read_references(path, role, source)
     file = files.enter_context(hdf5.open_file(path))
     with hdf5.explaining(path):
         return hdf5_layout.read_references(file, role, getattr(source, f"{role}_path"), source)
+
+
+def _check_flipped_alike(layout: Layout) -> None:
+    """Flats and darks are used as they are stored, so their headers must not say otherwise."""
+    own = layout.projections.stack
+    for stack in (frames.stack for frames in (layout.flats, layout.darks) if frames):
+        untagged = not any(stack.flips) and not (any(own.flips) and type(stack) is type(own))
+        if not untagged and stack.flips != layout.flips:
+            raise NearhitError(
+                f"{stack.name} and {own.name} declare different orientations; save them alike or, "
+                "if they are stored alike, pass --flip none, left-right, up-down or both"
+            )
 
 
 def _with_levels_spread(layout: Layout) -> Layout:

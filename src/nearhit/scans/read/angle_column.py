@@ -10,24 +10,40 @@ from pathlib import Path
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.scans.read.angles import counts_frames, makes_a_turn, names_a_count, words_in
+from nearhit.scans.read.angles import (
+    TWO_TURNS_IN_RADIANS,
+    counts_frames,
+    makes_a_turn,
+    names_a_count,
+    words_in,
+)
 
 _ANGLE_WORD = re.compile(
-    r".*(?:angle|theta|omega|winkel).*|.{0,6}rot.?|rotat.*|deg(?:ree)?s?|rad(?:ian)?s?|[θω°]"
+    r".*(?:angle|theta|omega|winkel).*|.{0,6}rot.?|rotat.*|deg(?:ree)?s?|rad(?:ian)?s?|phi|[θωφ°]"
 )
 _FRAME_WORDS = {"frame", "image", "img", "projection", "proj", "view", "file", "#", "n", "i"}
+_OTHER_WORDS = {"tilt", "lamino", "roll", "pitch", "chi", "temp", "temperature"}
+_TIME_WORDS = {"time", "timestamp", "t", "s", "sec", "second", "seconds", "elapsed", "zeit"}
 _LONGEST_HEADING = 200
+_EXACT = 0.002  # of a half turn
 
 
 def names_angles(heading: str) -> bool:
-    heading = re.sub(r"(°|deg) ?[CF]\b", "", heading[:_LONGEST_HEADING])  # a temperature
+    heading = re.sub(
+        r"(°|deg(?:rees?)?) ?(?:[CFK]\b|[Cc]elsius)", "", heading[:_LONGEST_HEADING]
+    )  # a temperature
     return any(map(_ANGLE_WORD.fullmatch, words_in(heading))) and not names_a_count(heading)
 
 
 def angle_column(path: Path, columns: dict[int, np.ndarray | None], headings: list[str]) -> int:
     """`columns` holds the numbers of each that isn't empty, or None if it is mostly other text."""
     numeric = {index: values for index, values in columns.items() if values is not None}
-    if named := [index for index in columns if names_angles(headings[index])]:
+    named = [index for index in columns if names_angles(headings[index])]
+    # A tilt or a temperature is in degrees too, but hardly moves.
+    still = [at for at in numeric if np.ptp(numeric[at]) <= TWO_TURNS_IN_RADIANS]
+    if len(columns) > 1:
+        named = [at for at in named if not (at in still and _has(headings[at], _OTHER_WORDS))]
+    if named:
         moving = [at for at in named if at in numeric and (numeric[at] != numeric[at][0]).any()]
         found = moving or named
     elif len(columns) == 1:
@@ -39,6 +55,11 @@ def angle_column(path: Path, columns: dict[int, np.ndarray | None], headings: li
         # The one that is left may hold times or currents, with the angles in file names.
         if found and (_names_frames(headings[found[0]]) or not makes_a_turn(numeric[found[0]])):
             found = []
+        # What seems to count may be angles in steps of 1°.
+        rivals = [at for at in numeric if at not in found and not _names_frames(headings[at])]
+        if found and any(np.ptp(numeric[at]) > 90 and makes_a_turn(numeric[at]) for at in rivals):
+            found = found if makes_a_turn(numeric[found[0]], _EXACT) else []
+        found = [] if found and _has(headings[found[0]], _TIME_WORDS) else found
     if len(found) == 1:
         return found[0]
     seen = [
@@ -51,6 +72,10 @@ def angle_column(path: Path, columns: dict[int, np.ndarray | None], headings: li
         f"{': ' * bool(seen)}{', '.join(seen)}; "
         "pass --angles-column (the first is 1), or put one angle on each line"
     )
+
+
+def _has(heading: str, words: set[str]) -> bool:
+    return not words.isdisjoint(words_in(heading[:_LONGEST_HEADING]))
 
 
 def _names_frames(heading: str) -> bool:

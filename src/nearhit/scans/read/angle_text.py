@@ -9,8 +9,9 @@ import numpy as np
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import MOST_FRAMES
 from nearhit.scans.read.angle_column import angle_column, names_angles
-from nearhit.scans.read.angles import quote, units_named
+from nearhit.scans.read.angles import MANY_TURNS, TWO_TURNS_IN_RADIANS, quote, units_named
 from nearhit.scans.read.layout import AngleList
+from nearhit.scans.source import AngleUnits
 
 MOST_BYTES = 16 << 20
 _MOST_CELLS = 2 * MOST_FRAMES
@@ -23,6 +24,11 @@ _NUMBER = re.compile(
 _SPACED_UNIT = re.compile(r"(?<=[0-9]) +(?=(?:°|deg(?:rees?)?|rad(?:ians?)?)(?![a-z]))", re.I)
 _COMMA_DECIMAL = re.compile(r"[+-]?[0-9]+(,[0-9]+(e[+-]?[0-9]+)?)?\s*(°|[a-z]+)?", re.IGNORECASE)
 _LABELLED = re.compile(r"\A([^\W\d][^:=]{0,40})[:=](.*)")  # such as `angle: 3.75`
+_OTHER_UNITS = re.compile(
+    r"[(\[][^])]+[])]|(?<![a-z])(?:[mµμuc](?:rad|deg)|milli|micro|arc ?(?:sec|min)|gon\b|counts)",
+    re.IGNORECASE,
+)
+_HEADING = re.compile(r"[^0-9]{0,40}(?:angles?|theta|omega|phi|units?)[^0-9]{1,20}", re.IGNORECASE)
 _PYTHON_LIST = re.compile(r"\s*\[([^][]*)\]\s*")
 
 Row = tuple[int, list[str]]  # a line's number and its cells
@@ -49,7 +55,7 @@ def read_angles(path: Path, column: int | None = None) -> AngleList:
     above = [line.lstrip("# ") for number, line in lines if number < rows[0][0]]
     if len(rows) == 1 and column is None:
         cells = [(rows[0][0], cell) for cell in rows[0][1] if cell]
-        label = _title(above)
+        own, titles = "", above
     else:
         width = _usual_width(rows)
         for number, row in rows:
@@ -65,7 +71,8 @@ def read_angles(path: Path, column: int | None = None) -> AngleList:
         cells = [(number, cell) for (number, _), cell in zip(rows, columns[chosen], strict=True)]
         own = headings[chosen]
         titles = [line for line in above if not _fits(_cells(line, separator), width)]
-        label = own if units_named(own) else _title(titles)
+        if chosen and (signed := _lone_sign(rows, chosen - 1)):
+            raise refuse(signed, "a space divides the sign from the angle, or it is no sign")
     values, suffixes = [], set[str]()
     for number, cell in cells:
         if (match := _NUMBER.fullmatch(cell)) is None:
@@ -75,14 +82,42 @@ def read_angles(path: Path, column: int | None = None) -> AngleList:
             suffixes.add(match[2])
             if units_named(" ".join(suffixes)) is None:
                 raise refuse(number, "the file mixes degrees and radians")
+    span = float(np.ptp([value for value in values if np.isfinite(value)] or [0]))
+    units, doubt = _units(" ".join(suffixes) or own, titles, span)
     return AngleList(
         np.array(values),
-        units_named(" ".join(suffixes) or label),
+        units,
         str(path),
         [(number, written[number]) for number, _ in cells],
         (heading, written[heading]) if heading else None,
         str(path),
+        doubt=doubt,
     )
+
+
+def _units(own: str, titles: list[str], span: float) -> tuple[AngleUnits | None, str]:
+    """The units that a column's heading or the titles name, or else the words that cast doubt."""
+    if units := units_named(own):
+        return units, ""
+    if _OTHER_UNITS.search(own):
+        return None, own
+    heading = "".join(titles[-1:])
+    if _HEADING.fullmatch(heading) and (units := units_named(heading)):
+        return units, ""
+    if units := units_named(title := _title(titles)):
+        # A word as in `rad hard chip` is no unit, so the span must bear it out.
+        low, high = (
+            (0, TWO_TURNS_IN_RADIANS) if units == "radians" else (TWO_TURNS_IN_RADIANS, MANY_TURNS)
+        )
+        return (units, "") if low < span <= high else (None, title)
+    return None, heading if names_angles(heading) and _OTHER_UNITS.search(heading) else ""
+
+
+def _lone_sign(rows: list[Row], column: int) -> int | None:
+    """The first line with only a minus in a column, unless those are the bullets of a list."""
+    signed = [(n, cells[column + 1 :]) for n, cells in rows if cells[column : column + 1] == ["-"]]
+    zero = any(re.fullmatch(r"0+\.?0*|-.*", cell) for _, rest in signed for cell in rest[:1])
+    return signed[0][0] if signed and not (len(signed) == len(rows) and zero) else None
 
 
 def _title(lines: list[str]) -> str:
@@ -168,12 +203,14 @@ def _separator(path: Path, lines: list[str], column: int | None) -> str:
 
 def _is_index_and_angle(path: Path, lines: list[str]) -> bool:
     """Whether lines such as `3,25` are two columns, rather than one with decimal commas."""
-    pairs = [line.split(",") for line in lines if re.fullmatch(r"[0-9]+,[0-9]+", line)]
-    others = [line for line in lines if not re.fullmatch(r"[0-9]+,[0-9]+", line)]
+    pairs = [line.split(",") for line in lines if re.fullmatch(r"-?[0-9]+,[0-9]+", line)]
+    others = [line for line in lines if not re.fullmatch(r"-?[0-9]+,[0-9]+", line)]
     if any(_NUMBER.fullmatch(line) for line in others) or not pairs:
         return False
     if others and "," in others[-1] and any(map(names_angles, others[-1].split(","))):
         return True
+    if others and re.fullmatch(r"[^,0-9]+,[^,0-9]+", others[-1]):
+        return True  # a heading for each column
     if len({after for _, after in pairs}) == 1:
         return False
     if any((np.diff([float(pair[side]) for pair in pairs]) == 1).all() for side in (0, 1)):

@@ -8,12 +8,14 @@ from nearhit.errors import NearhitError
 from nearhit.scans.read.layout import AngleList, Layout
 from nearhit.scans.source import AngleUnits, ScanSource
 
-_TWO_TURNS_IN_RADIANS = 4 * np.pi + 0.1
+TWO_TURNS_IN_RADIANS = 4 * np.pi + 0.1
 _FEW, _SMALL_SHARE = 3, 0.05  # of angles that the start or the end of a scan may add or lose
 _LONGEST_QUOTE = 100
 REMEDY = "pass --angles-file FILE, --angles-path DATASET or --angle-step DEGREES"
 _COUNT_WORDS = {"index", "idx", "id", "no", "nr", "num", "number", "count", "counter", "step"}
 _TURN_SLACK = 0.05  # of a half turn
+MANY_TURNS = 3 * 360 + 20
+_SCALED = re.compile(r"(?:milli|micro|centi|[0-9]/10+|0\.0*1|1e-[0-9])[- ]?(?:deg|rad|°)|m°", re.I)
 
 
 def words_in(label: str) -> list[str]:
@@ -33,14 +35,14 @@ def counts_frames(values: np.ndarray) -> bool:
     return whole and 4 * int(np.count_nonzero(steps == 1)) > 3 * len(steps)
 
 
-def makes_a_turn(values: np.ndarray) -> bool:
+def makes_a_turn(values: np.ndarray, slack: float = _TURN_SLACK) -> bool:
     """Whether these span about a half or a full turn, in degrees or radians."""
     values = values[np.isfinite(values)]
     if len(values) < 2:
         return False
     span, step = np.ptp(values), np.ptp(values) / (len(values) - 1)
     return any(
-        half * (count - _TURN_SLACK) - 2 * step <= span <= half * (count + _TURN_SLACK)
+        half * (count - slack) - 2 * step <= span <= half * (count + slack)
         for half in (180, np.pi)
         for count in (1, 2)
     )
@@ -48,7 +50,9 @@ def makes_a_turn(values: np.ndarray) -> bool:
 
 def units_named(text: str) -> AngleUnits | None:
     """The angle unit that a label names, if it names exactly one."""
-    words = set(re.findall(r"[a-z]+|°", text.lower()))
+    if _SCALED.search(text):
+        return None
+    words = set(re.findall(r"[a-zµμ]+|°", text.lower()))
     degrees = bool(words & {"°", "deg", "degs", "degree", "degrees"})
     radians = bool(words & {"rad", "rads", "radian", "radians"})
     if degrees == radians:
@@ -65,6 +69,7 @@ def projection_angles(layout: Layout, chosen: range, source: ScanSource) -> Angl
                 f"{layout.missing_file}, so --angle-step would give the later ones wrong angles; "
                 "restore it, or pass --angles-file FILE with one angle for each file"
             )
+        _check_none_invalid(layout, chosen)
         steps = source.angle_step * np.arange(len(layout.projections))
         stored = AngleList(steps, "degrees", "--angle-step")
     if stored is None:
@@ -87,13 +92,33 @@ def projection_angles(layout: Layout, chosen: range, source: ScanSource) -> Angl
     if source.angle_units is None and source.angle_step is None:
         _check_not_counted(stored, finite)
     units = source.angle_units or stored.units
-    if units is None and np.ptp(finite) <= _TWO_TURNS_IN_RADIANS:
+    if units is None and np.ptp(finite) <= TWO_TURNS_IN_RADIANS:
         raise NearhitError(
             f"the angles in {stored.origin} run from {finite.min():g} to {finite.max():g} "
             "and state no units; pass --angle-units radians or --angle-units degrees"
         )
+    if units is None and (
+        np.ptp(finite) > MANY_TURNS or (stored.doubt and not makes_a_turn(finite))
+    ):
+        stated = f"are labelled {quote(stored.doubt)}" if stored.doubt else "state no units"
+        raise NearhitError(
+            f"the angles in {stored.origin} run from {finite.min():g} to {finite.max():g} and "
+            f"{stated}; pass --angle-units degrees or radians if they are in those, "
+            "or else --angles-file FILE with them in degrees"
+        )
     radians = values if units == "radians" else np.deg2rad(values)
     return AngleList(radians, "radians", f"{stored.origin}, in {units or 'degrees'}")
+
+
+def _check_none_invalid(layout: Layout, chosen: range) -> None:
+    """The stage may or may not have moved on while an invalid frame was taken."""
+    first, last = layout.projections.indices[[chosen.start, chosen.stop - 1]]
+    if amid := [index for index in layout.invalid if first < index < last]:
+        raise NearhitError(
+            f"frame {amid[0]} of {layout.projections.stack.name} is marked invalid, so "
+            "--angle-step may give the later ones wrong angles; pass --angles-file FILE with one "
+            "angle for each frame or each projection"
+        )
 
 
 def _check_not_counted(stored: AngleList, values: np.ndarray) -> None:
@@ -124,6 +149,16 @@ def _one_for_each(
                 f"--skip-angles {source.skip_angles} doesn't leave {chosen.stop} of the "
                 f"{len(places)} angles in {stored.origin}"
             )
+        offsets = projections.indices - projections.indices[0]
+        amid = offsets[chosen.stop - 1] >= chosen.stop and source.angle_step is None
+        if amid and _counts_all_frames(stored, layout, source.skip_angles):
+            wanted = source.skip_angles + offsets
+            if wanted[chosen.stop - 1] >= len(places):
+                raise NearhitError(
+                    f"{stored.origin} has angles for only {np.count_nonzero(wanted < len(places))} "
+                    "projections; pass that with --end-proj"
+                )
+            return wanted[wanted < len(places)]
         return places[source.skip_angles :][:count]
     if len(places) == count:
         return places
@@ -132,6 +167,22 @@ def _one_for_each(
     raise NearhitError(
         f"{stored.origin} has {len(places)} angles for {count} projections; "
         + _why_miscounted(stored, layout)
+    )
+
+
+def _counts_all_frames(stored: AngleList, layout: Layout, skipped: int) -> bool:
+    """Whether a list has entries for the flats and other frames amid the projections too."""
+    projections, angles = layout.projections, len(stored.values)
+    frames, count = projections.stack.shape[0], len(projections)
+    for all_frames, only_projections in (
+        (abs(angles - frames) <= _FEW, abs(angles - count) <= _FEW or angles - skipped == count),
+        (abs(skipped - projections.indices[0]) <= _FEW, skipped <= _FEW),
+    ):
+        if all_frames != only_projections:
+            return bool(all_frames)
+    raise NearhitError(
+        f"cannot tell whether the {angles} angles in {stored.origin} are for all {frames} frames "
+        f"or only the {count} projections; pass --angles-file FILE with one angle for each"
     )
 
 

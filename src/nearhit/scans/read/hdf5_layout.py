@@ -64,6 +64,7 @@ def read_layout(file: h5py.File, source: ScanSource) -> Layout:
         angles=angles,
         pixel_size=None if source.pixel_size else _pixel_size(file, data_path, detectors),
         flips=(False, False) if source.flip else hdf5_flips.flips(file, detectors),
+        invalid=() if keys is None else np.flatnonzero(keys == _IMAGE_KEYS["invalid"]).tolist(),
         notes=tuple(notes),
     )
 

@@ -78,6 +78,8 @@ class Hdf5Stack(Stack):
             return start + frame_bytes * np.arange(self.shape[0])
         if dataset.chunks is None or dataset.chunks[1:] != self.shape[1:]:
             return None
+        if any(any(chunk.chunk_offset[1:]) for chunk in self._chunks):
+            return None  # HDF5 misplaces the chunks of a dataset that grows along a later axis
         offsets = np.full(self.shape[0], -1)
         for chunk in self._chunks:
             held = offsets[chunk.chunk_offset[0] :][: dataset.chunks[0]]
@@ -101,6 +103,11 @@ class Hdf5Stack(Stack):
     def stored_sizes(self) -> np.ndarray | None:
         if not self._filtered or self._dataset.ndim == 2:
             return None
+        if any(
+            np.greater_equal(chunk.chunk_offset, self._dataset.shape).any()
+            for chunk in self._chunks[-1:]
+        ):
+            return None  # misplaced, as in `_frame_offsets`
         sizes = np.array([chunk.size for chunk in self._chunks], float)
         return self._sum_over_chunks(sizes) / self._dataset.chunks[self._order[0]]
 

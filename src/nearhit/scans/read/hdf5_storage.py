@@ -137,7 +137,12 @@ class Storage:
         if dataset.chunks is None or dataset.id.get_num_chunks() >= counts.prod():
             return np.ones(dataset.shape[axis], bool)
         depth, layers = dataset.chunks[axis], list[int]()
-        dataset.id.chunk_iter(lambda chunk: layers.append(chunk.chunk_offset[axis] // depth))
+        if dataset.maxshape.count(None) == 1 and dataset.maxshape[0] is not None:
+            # HDF5 misplaces the chunks when it lists those of such a dataset.
+            places = (np.multiply(at, dataset.chunks).tolist() for at in np.ndindex(*counts))
+            layers = [place[axis] // depth for place in places if _has_chunk(dataset, place)]
+        else:
+            dataset.id.chunk_iter(lambda chunk: layers.append(chunk.chunk_offset[axis] // depth))
         whole = np.bincount(layers, minlength=counts[axis]) == counts.prod() // counts[axis]
         return whole[np.arange(dataset.shape[axis]) // depth]
 
@@ -187,6 +192,14 @@ class Storage:
                 f"the virtual dataset {self._name} needs the file {source.file}, which has gone "
                 "or cannot be opened; restore it, and run the command again"
             )
+
+
+def _has_chunk(dataset: h5py.Dataset, place: list[int]) -> bool:
+    try:
+        dataset.id.read_direct_chunk(tuple(place))
+    except (RuntimeError, OSError):
+        return False
+    return True
 
 
 def _is_open(path: str) -> bool:

@@ -25,6 +25,8 @@ class AngleList:
     fill: float | None = None
     """What an entry holds if it was never written."""
     negated: bool = False
+    doubt: str = ""
+    """Words in the file that may name units other than degrees."""
 
 
 @dataclass(frozen=True)
@@ -39,6 +41,8 @@ class Layout:
     pixel_size: float | None = None
     flips: tuple[bool, bool] = (False, False)
     """Whether frames are stored with their rows reversed, and whether with their columns."""
+    invalid: Sequence[int] = ()
+    """The frames of the projections' stack that are marked as spoilt."""
     missing_file: str | None = None
     """The first hole in a numbered series of files."""
     notes: tuple[str, ...] = ()

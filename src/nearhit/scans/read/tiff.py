@@ -1,7 +1,9 @@
 """Finding a scan's parts in a folder of TIFF files."""
 
+import os
 import re
 from collections.abc import Callable
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
@@ -9,8 +11,9 @@ import numpy as np
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames
 from nearhit.scans.read.layout import Layout
-from nearhit.scans.read.tiff_order import first_missing, in_order_taken
+from nearhit.scans.read.tiff_order import check_pairing, first_missing, in_order_taken, starts_again
 from nearhit.scans.read.tiff_stack import TiffStack, inspect
+from nearhit.scans.source import ScanSource
 
 SUFFIXES = (".tif", ".tiff")
 _HDF5_SUFFIXES = (".h5", ".hdf", ".hdf5", ".nx", ".nxs")
@@ -20,6 +23,9 @@ _WORDS = {
     "projection": {"proj", "projection", "tomo", "data", "radio", "sample", "raw"},
 }
 _VOLUME_WORDS = {"rec", "recon", "reconstruction", "slice", "volume", "try"}
+_OUR_RECORDS = ("parameters.json", "trials.json", ".zattrs")
+_FRAME_SUFFIXES = (*_HDF5_SUFFIXES, ".edf", ".raw", ".npy", ".fits", ".png", ".cbf", ".bin")
+_DEEPEST_FOLDER = 3
 
 
 def _visible(folder: Path) -> list[Path]:
@@ -38,7 +44,9 @@ def _visible(folder: Path) -> list[Path]:
 def files_in(path: Path) -> list[Path]:
     if not path.is_dir():
         return [path]
-    return [file for file in _visible(path) if file.suffix.lower() in SUFFIXES]
+    return [
+        file for file in _visible(path) if file.suffix.lower() in SUFFIXES and not file.is_dir()
+    ]
 
 
 def _words(path: Path) -> frozenset[str]:
@@ -64,30 +72,41 @@ def _series(files: list[Path]) -> list[list[Path]]:
     return list(groups.values())
 
 
-def _frames(files: list[Path]) -> Frames | None:
+def _frames(files: list[Path], source: ScanSource) -> Frames | None:
     if not files:
         return None
     name = str(files[0]) if len(files) == 1 else f"{files[0]} to {files[-1].name}"
-    return Frames.of(TiffStack(files, name))
+    return Frames.of(TiffStack(files, name, oriented=source.flip is None))
 
 
-def read_references(path: Path, role: str) -> Frames:
+def read_references(path: Path, role: str, source: ScanSource) -> Frames:
     """The flats or darks in a file or folder that was named as holding them."""
     files = files_in(path)
     roles = _by_role(files)
     mixed = roles["flat"] or roles["dark"]
-    frames = _frames(roles[role] if mixed else files)
+    frames = _frames(roles[role] if mixed else files, source)
     if frames is None:
         raise NearhitError(f"{path} holds no TIFF files of {role}s")
     return frames
 
 
+def _sub_folders(path: Path) -> list[Path]:
+    """Those that are not our own volumes or trials."""
+
+    def is_ours(folder: Path) -> bool:
+        recorded = any(os.path.exists(folder / name) for name in _OUR_RECORDS)
+        ours = (re.match("(recon|axis|tilt|roll)_-?[0-9]", file.name) for file in files_in(folder))
+        return recorded and all(ours)
+
+    return [folder for folder in _visible(path) if folder.is_dir() and not is_ours(folder)]
+
+
 def _folders_in(path: Path) -> list[Path]:
     """The sub-folders. One that has no word for a role and holds only folders stands for those."""
     found = []
-    for folder in filter(Path.is_dir, _visible(path)):
+    for folder in _sub_folders(path):
         named = _words(folder) & (_WORDS["flat"] | _WORDS["dark"] | _VOLUME_WORDS)
-        inner = [] if named or files_in(folder) else list(filter(Path.is_dir, _visible(folder)))
+        inner = [] if named or files_in(folder) else _sub_folders(folder)
         found += inner or [folder]
     return found
 
@@ -124,7 +143,68 @@ def _add_sub_folders(path: Path, roles: dict[str, list[Path]]) -> None:
             roles[role] = roles[role] or inside[role]
 
 
-def read_layout(path: Path, angles: Callable[[int], np.ndarray | None]) -> Layout:
+def _unused_darks(folder: Path, used: list[Path]) -> Path | None:
+    """A file or folder that is named like darks, other than by the sample's own name."""
+    taken, own = set(used), _words(used[0])
+    own |= _words(used[0].parent) if used[0].parent != folder else set()
+
+    def is_dark(name: str) -> bool:
+        words = {word.removesuffix("s") for word in re.findall("[a-z]+", name.lower())}
+        words -= own if words - _WORDS["dark"] else set()
+        return any("dark" in word or word in _WORDS["dark"] for word in words)
+
+    def search(folder: Path, named: bool, depth: int) -> Path | None:
+        if not os.access(folder, os.R_OK | os.X_OK):
+            return folder if named else None
+        for file in _visible(folder):
+            if file in taken or file.is_dir():
+                continue
+            if file.suffix.lower() in SUFFIXES and (named or is_dark(file.stem)):
+                return folder if depth else file
+            only_dark = _words(file) and all(map(is_dark, _words(file) - {"field", "frame"}))
+            if file.suffix.lower() in _FRAME_SUFFIXES and (
+                named or (only_dark and is_dark(file.stem))
+            ):
+                return file
+        inner = _sub_folders(folder) if depth < _DEEPEST_FOLDER else []
+        found = (search(each, named or is_dark(each.name), depth + 1) for each in inner)
+        return next(filter(None, found), None)
+
+    return search(folder, False, 0)
+
+
+def _with_first_part(series: list[list[Path]]) -> list[list[Path]]:
+    """A stack that outgrows `scan.tif` goes on in `scan_1.tif`."""
+    if len(series) == 2:
+        first, rest = sorted(series, key=lambda files: len(files[0].stem))
+        goes_on = re.fullmatch(re.escape(first[0].stem) + "[-_]0*1", rest[0].stem)
+        if (
+            len(first) == 1
+            and goes_on
+            and inspect(first[0]).count >= max(2, inspect(rest[0]).count)
+        ):
+            return [first + rest]
+    return series
+
+
+def _one_series(files: list[Path], path: Path) -> list[Path]:
+    series = _with_first_part(_series(files))
+    twins = [
+        [one, two] for one, two in pairwise(files) if one.with_suffix("") == two.with_suffix("")
+    ]
+    if len(series) > 1 or twins:
+        names = twins[0] if twins else [files[0] for files in series[:4]]
+        raise NearhitError(
+            f"the projections in {path} are not one numbered series "
+            f"({', '.join(str(name.relative_to(path)) for name in names)}); "
+            "move the other files away, or name flats `flat_*` and darks `dark_*`"
+        )
+    return series[0] if series else []
+
+
+def read_layout(
+    path: Path, source: ScanSource, angles: Callable[[int], np.ndarray | None]
+) -> Layout:
     """`angles` gives those of so many projections, which may show the order of the files."""
     roles = _by_role(files_in(path))
     if path.is_dir():
@@ -133,26 +213,44 @@ def read_layout(path: Path, angles: Callable[[int], np.ndarray | None]) -> Layou
         roles["projection"] = max(others, key=len)  # a sample whose name has a word such as `dark`
         for role in ("flat", "dark"):
             roles[role] = sorted(set(roles[role]) - set(roles["projection"]))
-    if len(series := _series(roles["projection"])) > 1:
-        examples = ", ".join(str(files[0].relative_to(path)) for files in series[:4])
-        raise NearhitError(
-            f"the projections in {path} are not one numbered series ({examples}); "
-            "move the other files away, or name flats `flat_*` and darks `dark_*`"
-        )
-    files = in_order_taken(roles["projection"], angles(len(roles["projection"])))
-    projections = _frames(files)
-    if projections is None:
+    if not (named := _one_series(roles["projection"], path)):
         scans = [file for file in _visible(path) if file.suffix.lower() in _HDF5_SUFFIXES]
         hint = f"; for an HDF5 scan name its file, such as {scans[0]}" if scans else ""
         raise NearhitError(f"{path} holds no TIFF projections{hint}")
-    reordered = files != roles["projection"]
+    first = named[: len(_series(named)) - 1]  # which has no number
+    given = angles(len(named))
+    numbered = in_order_taken(named[len(first) :], given)
+    projections = _frames(first + numbered, source)
+    assert projections is not None
+    if given is not None and source.skip_angles is None and len(projections) == len(numbered):
+        check_pairing(numbered, given, listed=source.angle_step is None)
+    if source.angle_step is not None and (again := starts_again(numbered)):
+        raise NearhitError(
+            f"the projections in {path} are not one numbered series: the count starts again at "
+            f"{again.name}; move the other scan's files away or, if they are one scan, pass "
+            "--angles-file FILE with one angle for each"
+        )
+    wanted = {
+        role: [] if source.normalised or getattr(source, f"{role}_file_name") else roles[role]
+        for role in ("flat", "dark")
+    }
+    no_darks = not (roles["dark"] or source.dark_file_name or source.normalised)
+    if no_darks and path.is_dir() and (unused := _unused_darks(path, named + roles["flat"])):
+        raise NearhitError(
+            f"found no darks in {path}, but {unused} is named like them; pass --dark-file-name "
+            "with their TIFF or HDF5 file or TIFF folder, or move that away if there are none"
+        )
+    notes = ["found no darks, so took them as zero"] * no_darks
+    if first + numbered != named:
+        notes.append("ordered the files by the number in their names that counts them")
     return Layout(
         "TIFF",
         projections,
-        _frames(roles["flat"]),
-        _frames(roles["dark"]),
-        missing_file=first_missing(files, roles["flat"] + roles["dark"]),
-        notes=("ordered the files by the number in their names that counts them",) * reordered,
+        _frames(wanted["flat"], source),
+        _frames(wanted["dark"], source),
+        flips=projections.stack.flips,
+        missing_file=first_missing(numbered, roles["flat"] + roles["dark"]),
+        notes=tuple(notes),
     )
 
 

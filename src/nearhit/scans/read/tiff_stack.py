@@ -19,6 +19,8 @@ from nearhit.scans.frames import Stack, check_shape, read_at
 
 # Each file is read by itself: with these, tifffile would open all that its metadata names.
 _ALONE = {"is_ome": False, "is_mmstack": False, "is_ndtiff": False}
+_FLIPS = {1: (False, False), 2: (False, True), 3: (True, True), 4: (True, False)}
+FLIP_REMEDY = "pass --flip none, left-right, up-down or both"
 
 
 class Held(NamedTuple):
@@ -28,15 +30,28 @@ class Held(NamedTuple):
     shape: tuple[int, int]
     stored: np.dtype
     start: int | None
+    pages: tuple[int, ...] = (0,)
+    """Those that are no thumbnails."""
+    orientation: int = 1
 
 
 class TiffStack(Stack):
-    """One frame from each of many files, or every frame of a few."""
+    """One frame from each of many files, or every frame of a few.
 
-    def __init__(self, files: list[Path], name: str) -> None:
+    If `oriented`, all must have the same Orientation tag, which `flips` then stands for.
+    """
+
+    def __init__(self, files: list[Path], name: str, oriented: bool = False) -> None:
         self.name, self.paths = name, list(map(str, files))
         first = inspect(files[0], in_series=len(files) > 1)
         self._held = {files[0]: first}
+        self._orientation = first.orientation if oriented else None
+        if oriented and first.orientation not in _FLIPS:
+            raise NearhitError(
+                f"{files[0]} has the Orientation {first.orientation}, which is no flip of rows or "
+                f"columns; save the frames upright, or {FLIP_REMEDY}"
+            )
+        self.flips = _FLIPS[self._orientation or 1]
         if first.count > 1:
             self._held |= {file: inspect(file) for file in files[1:]}
         counts = [self._held.get(file, first).count for file in files]
@@ -60,16 +75,28 @@ class TiffStack(Stack):
                 if held.count > 1:
                     raise NearhitError(f"{file} holds several frames, unlike the files before it")
             self._check_like_the_first(file, held.shape, held.stored.newbyteorder("="))
+            self._check_orientation(file, held.orientation)
             if held.start is None:
-                stored = tiff.pages[page]
-                self._check_like_the_first(file, stored.shape, stored.dtype)
-                out[:] = stored.asarray(maxworkers=1)[rows.start : rows.stop : rows.step]
+                if len(held.pages) < held.count:  # the frames are the planes of one page
+                    frame = tiff.pages[held.pages[0]].asarray(maxworkers=1)[page]
+                else:
+                    stored = tiff.pages[held.pages[page]]
+                    self._check_like_the_first(file, stored.shape, stored.dtype)
+                    frame = stored.asarray(maxworkers=1)
+                out[:] = frame[rows.start : rows.stop : rows.step]
                 return
             descriptor, first = tiff.filehandle.fileno(), page * self.shape[1]
             for part, row in zip([out] if rows.step == 1 else out, rows, strict=False):
                 read_at(descriptor, part, held.start + (first + row) * out[0].nbytes, str(file))
             if not held.stored.isnative:
                 out.byteswap(inplace=True)
+
+    def _check_orientation(self, file: Path, orientation: int) -> None:
+        if self._orientation not in (None, orientation):
+            raise NearhitError(
+                f"{file} has the Orientation {orientation}, but {self.paths[0]} has "
+                f"{self._orientation}; save them alike or, if they are stored alike, {FLIP_REMEDY}"
+            )
 
     def _check_like_the_first(self, file: Path, shape: tuple[int, ...], dtype: object) -> None:
         if shape != self.shape[1:] or dtype != self.dtype:
@@ -97,16 +124,22 @@ def _opened(file: Path) -> Iterator[tifffile.TiffFile]:
 
 def _held(tiff: tifffile.TiffFile, file: Path, in_series: bool) -> Held:
     """In a series, a file with no room for a second frame is one, whatever it was split from."""
-    page, pages = tiff.pages.first, len(tiff.pages)
-    if len(page.shape) != 2 or page.dtype is None or page.dtype.kind not in "uif":
+    full = _full_pages(tiff)
+    page, pages = tiff.pages[full[0]].aspage(), len(full)
+    # tifffile writes three or four frames as the planes of a page, unless it is told otherwise.
+    planes = pages == 1 and not in_series and page.axes == "SYX" and page.shaped_description
+    if not (len(page.shape) == 2 or planes) or page.dtype is None or page.dtype.kind not in "uif":
         raise NearhitError(
             f"{file} is not a greyscale image: its pages have the shape {page.shape}; "
             "save each frame as a greyscale page or file"
         )
-    shape, stored = (page.shape[0], page.shape[1]), page.dtype.newbyteorder(tiff.byteorder)
+    shape, stored = (page.shape[-2], page.shape[-1]), page.dtype.newbyteorder(tiff.byteorder)
+    orientation = int(page.tags.valueof("Orientation", 1)) or 1
+    if planes:
+        return Held(page.shape[0], shape, stored, None, full, orientation)
     start = page.dataoffsets[0] if page.is_final else None
     if in_series and pages == 1 and tiff.filehandle.size < 2 * sum(page.databytecounts):
-        return Held(1, shape, stored, start)
+        return Held(1, shape, stored, start, full, orientation)
     if _is_cut_off(tiff):
         raise NearhitError(f"{file} is cut short after page {pages}; copy or save it again")
     alike = [series for series in tiff.series if series.keyframe.shape == shape]
@@ -119,7 +152,16 @@ def _held(tiff: tifffile.TiffFile, file: Path, in_series: bool) -> Held:
             f"{file} declares {count} frames, but only {pages} can be found in it; "
             "copy it again if it was cut short, or save it with a page or a file for each frame"
         )
-    return Held(count, shape, stored, start)
+    return Held(count, shape, stored, start, full, orientation)
+
+
+def _full_pages(tiff: tifffile.TiffFile) -> tuple[int, ...]:
+    """The pages that are not marked as reduced copies. Those come first, second or last."""
+    every = tuple(range(len(tiff.pages)))
+    ends = {*every[:2], every[-1]}
+    if len(every) == 1 or not any(tiff.pages[at].aspage().is_reduced for at in ends):
+        return every
+    return tuple(at for at in every if not tiff.pages[at].aspage().is_reduced) or every
 
 
 def _declared(tiff: tifffile.TiffFile) -> int:

@@ -17,6 +17,7 @@ from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.prepare.references import darks_for
 from nearhit.scans.scan import Scan
 from nearhit.scans.screening import beam, lost_frames, monitor, seams, undeclared_beam
+from nearhit.scans.screening.blank_darks import never_filled
 from nearhit.scans.screening.levels import Patches, cheap_band
 from nearhit.scans.screening.pixels import look_at_pixels
 
@@ -279,8 +280,7 @@ class _Screening:
         """The mean levels of the sound darks: under the projections, and under the flats."""
         levels = np.nan_to_num(self._measure(darks))
         flat_level = float(np.nan_to_num(flat_levels).mean(axis=1).max())
-        empty = ~levels.any(axis=1)
-        empty &= 2 * empty.sum() < len(darks) and np.median(levels) > 1
+        empty = never_filled(darks, levels, flats, self._checks)
         reasons = dict.fromkeys(np.flatnonzero(empty).tolist(), "empty")
         means = []
         for frames in (self._scan.projections, flats):

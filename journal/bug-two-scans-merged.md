@@ -1,0 +1,10 @@
+# Two scans in one folder were merged
+
+- **Found by:** the independent test of files, run by a model.
+- **How it showed:** `sample1_0000.tif`… and `sample2_0000.tif`… with `--angle-step` gave a blend, 40% off. So did one
+  series saved as both `.tif` and `.tiff`.
+- **Cause:** Every number and the suffix were masked when files were grouped.
+- **Fix:** With `--angle-step`, a counter that starts again stops the run. A list with an angle for each file settles
+  it. Two files of one stem are always refused.
+- **Cost and limits:** Two scans whose counter runs on, or that are one stack each, still look like one.
+- **Test:** `test_two_scans_in_one_folder` in `tests/scans/test_tiff_names.py`.

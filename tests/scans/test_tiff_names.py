@@ -1,0 +1,191 @@
+"""What the names and headers of TIFF files say of their order, their holes and their darks."""
+
+from datetime import datetime, timedelta
+
+import numpy as np
+import pytest
+import tifffile
+
+from nearhit.errors import NearhitError
+from nearhit.scans import open_scan
+from nearhit.scans.source import ScanSource
+from tests.scans.making import assert_reads_as, make, read, write_tiffs
+
+STEPS = np.arange(24)
+
+
+def folder(path, names, degrees=15.0 * STEPS, darks="dark_{}.tif", **options):
+    made = make(len(names))
+    made.degrees = np.array(degrees[: len(names)], float)
+    write_tiffs(path, made.flats, "flat_{}.tif", **options)
+    place, _, name = darks.rpartition("/")
+    write_tiffs(path / place, made.darks, name, **options)
+    for name, frame in zip(names, made.frames, strict=True):
+        tifffile.imwrite(path / f"{name}.tif", frame, **options)
+    np.savetxt(path / "angles.txt", made.degrees)
+    return made
+
+
+def times(form, start=datetime(2026, 1, 31, 23, 59, 40)):
+    return [(start + timedelta(seconds=2 * int(n))).strftime(form) for n in STEPS]
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        [f"p_{2 * n:04d}" for n in STEPS],
+        [f"p_{3.75 * n:07.3f}" for n in STEPS],
+        [f"p_{0.375 * n}" for n in STEPS],
+        [f"p_{round(3.75 * n)}" for n in STEPS],
+        [f"p_{n:03d}_{0.5 * n}" for n in STEPS],
+        [f"scan7.{n}" for n in STEPS],
+    ],
+)
+def test_a_hole_in_any_series_stops_even_steps(tmp_path, names):
+    assert_reads_as(folder(tmp_path, names), tmp_path, angle_step=15.0)
+    (tmp_path / f"{names[9]}.tif").unlink()
+    with pytest.raises(NearhitError, match=r"a file is missing after"):
+        read(tmp_path, angle_step=15.0)
+
+
+@pytest.mark.parametrize("numbers", [(0, 1, 3), (1, 3), (0, 1, 2, 4, 5, 6), (0, 4, 8, 16)])
+def test_a_hole_among_a_few_stacks(tmp_path, made, numbers):
+    for number in numbers:
+        tifffile.imwrite(tmp_path / f"tomo_{number}.tif", made.frames)
+    write_tiffs(tmp_path, made.flats, "flat_{}.tif")
+    with pytest.raises(NearhitError, match=r"a file is missing after"):
+        read(tmp_path, angle_step=5.0)
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        times("p_%d-%m-%Y_%H%M%S"),
+        times("p_%Y%m%d_%H-%M-%S"),
+        times("p_%m.%d.%Y_%H%M%S", datetime(2026, 12, 31, 23, 59, 40)),
+        times("p_%H%M%S", datetime(2026, 1, 1, 13, 59, 40)),
+        [f"p_{1_700_000_000 + 5 * n + 60 * (n > 9)}" for n in STEPS],
+        [f"p_{n:04d}_{100 * n + 700 * (n > 9)}ms" for n in STEPS],
+        [f"p_{3.75 * n:07.3f}".replace(".", "_") for n in STEPS],
+        [f"p-{15.0 * n:05.1f}" for n in STEPS],
+    ],
+)
+def test_sound_series_are_read_in_the_order_taken(tmp_path, names):
+    made = folder(tmp_path, names)
+    assert_reads_as(made, tmp_path, angle_step=15.0)
+    assert_reads_as(made, tmp_path)
+
+
+@pytest.mark.parametrize("degrees", [7.5 * STEPS - 180, -7.5 * STEPS - 7.5, 14.375 * STEPS])
+def test_names_that_hold_the_angles_sort_as_numbers(tmp_path, degrees):
+    assert_reads_as(folder(tmp_path, [f"p_{angle}" for angle in degrees], degrees), tmp_path)
+
+
+@pytest.mark.parametrize("form", ["p_{:07.3f}", "p_{:03.0f}", "p_{:.0f}deg"])
+def test_names_that_contradict_the_angles_order(tmp_path, form):
+    degrees = 15.0 * STEPS[::-1]
+    made = folder(tmp_path, [form.format(angle) for angle in degrees], degrees)
+    for options in ({}, {"angle_step": -15.0}):
+        with pytest.raises(NearhitError, match=r"in another order.*--skip-angles 0"):
+            read(tmp_path, **options)
+    found = read(tmp_path, skip_angles=0)[0]
+    np.testing.assert_allclose(found, made.attenuation[::-1], atol=1e-5)
+
+
+def test_a_counter_is_no_angle(tmp_path):
+    made = folder(tmp_path, [f"p_{n:04d}" for n in STEPS], STEPS[::-1])
+    assert_reads_as(made, tmp_path, angle_units="degrees")
+
+
+def test_a_counter_that_starts_again(tmp_path):
+    folder(tmp_path, [f"p_{(9990 + n) % 10_000:04d}" for n in STEPS])
+    with pytest.raises(NearhitError, match=r"started again after p_9999\.tif"):
+        read(tmp_path)
+
+
+def test_a_lost_file_whose_angle_was_taken_out(tmp_path):
+    kept = np.delete(np.arange(100), 40)
+    assert_reads_as(folder(tmp_path, [f"p_{n:02d}" for n in kept], 3.6 * kept), tmp_path)
+
+
+def test_two_scans_in_one_folder(tmp_path):
+    made = folder(tmp_path, [f"sample{1 + n // 12}_{n % 12:04d}" for n in STEPS])
+    with pytest.raises(NearhitError, match=r"starts again at sample2_0000\.tif.*--angles-file"):
+        read(tmp_path, angle_step=30.0)
+    assert_reads_as(made, tmp_path)
+    write_tiffs(tmp_path, made.frames[:12], "sample1_{:04d}.tiff")
+    with pytest.raises(NearhitError, match="not one numbered series"):
+        read(tmp_path, angle_step=30.0)
+
+
+@pytest.mark.parametrize(
+    "darks",
+    ["darkframes/{}.tif", "calibration/dark_{}.tif", "darks/Pos0/i{}.tif", "0.5s_darks/{}.tif"],
+)
+def test_darks_that_are_not_used_are_asked_about(tmp_path, darks):
+    made = folder(tmp_path, [f"p_{n}" for n in STEPS], darks=darks)
+    place = (tmp_path / darks).parent
+    with pytest.raises(NearhitError, match=f"{place} is named like them; pass --dark-file-name"):
+        read(tmp_path)
+    assert_reads_as(made, tmp_path, dark_file_name=place)
+
+
+def test_no_darks_are_noted(tmp_path):
+    folder(tmp_path, [f"darkwood_{n}" for n in STEPS], darks=".hidden/{}.tif")
+    (tmp_path / "darks").mkdir()
+    (tmp_path / "darkwood.h5").touch()
+    with open_scan(ScanSource(str(tmp_path))) as scan:
+        assert scan.layout.notes == ("found no darks, so took them as zero",)
+
+
+def tagged(code):
+    return {"extratags": [(274, "H", 1, code, True)]}
+
+
+@pytest.mark.parametrize("code, axes", [(1, ()), (2, (2,)), (3, (1, 2)), (4, (1,))])
+def test_the_orientation_is_undone(tmp_path, code, axes):
+    made = folder(tmp_path, [f"p_{n}" for n in STEPS], **tagged(code))
+    assert_reads_as(made, tmp_path, flip="none")
+    made.attenuation = np.flip(made.attenuation, axes)
+    assert_reads_as(made, tmp_path)
+
+
+@pytest.mark.parametrize("name, code", [("p_0", 6), ("p_7", 2), ("flat_2", 4), ("dark_*", 3)])
+def test_mixed_or_turned_orientations(tmp_path, name, code):
+    made = folder(tmp_path, [f"p_{n}" for n in STEPS])
+    for file in tmp_path.glob(f"{name}.tif"):
+        tifffile.imwrite(file, tifffile.imread(file), **tagged(code))
+    with pytest.raises(NearhitError, match=r"(?i)orientation.*--flip"):
+        read(tmp_path)
+    assert_reads_as(made, tmp_path, flip="none")
+
+
+@pytest.mark.parametrize("name", ["recon.tiff", "flat_chip.tiff", "dark_rock", "sample"])
+def test_our_own_volume_in_the_scans_folder(tmp_path, name):
+    made = folder(tmp_path / "tomo", [f"p_{n}" for n in STEPS])
+    write_tiffs(tmp_path / name, np.ones((30, 4, 4), "f4"), "recon_{:05d}.tiff")
+    (tmp_path / name / "parameters.json").touch()
+    assert_reads_as(made, tmp_path)
+
+
+@pytest.mark.parametrize("each", [1, 4])
+def test_thumbnails_are_no_frames(tmp_path, each):
+    made = folder(tmp_path, [f"p_{n}" for n in STEPS])
+    for number, frames in enumerate(np.split(made.frames, 24 // each)):
+        with tifffile.TiffWriter(tmp_path / f"q_{number}.tif") as file:
+            for frame in frames:
+                file.write(frame, metadata=None)
+                file.write(frame[::2, ::2].astype("u1"), subfiletype=1, metadata=None)
+    for file in tmp_path.glob("p_*"):
+        file.unlink()
+    assert_reads_as(made, tmp_path)
+
+
+def test_a_split_stack_with_flats_as_planes(tmp_path, made):
+    for name, frames in zip(("scan", "scan_1"), np.split(made.frames, [7]), strict=True):
+        tifffile.imwrite(tmp_path / f"{name}.tif", frames)
+    for name, frames in {"flats": made.flats, "darks": made.darks}.items():
+        tifffile.imwrite(
+            tmp_path / f"{name}.tif", frames, photometric="rgb", planarconfig="separate"
+        )
+    assert_reads_as(made, tmp_path, angle_step=30.0)
