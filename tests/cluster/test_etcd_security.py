@@ -21,9 +21,9 @@ SECRET = "s" * 32
 PASSWORD = "hunter2@x/y,z"
 
 
-def certify(folder, name, authority=None):
+def certify(folder, name, authority=None, field="O"):
     words = ["req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
-    words += ["-subj", f"/O={name}", "-keyout", f"{name}.key", "-out", f"{name}.crt"]
+    words += ["-subj", f"/{field}={name}", "-keyout", f"{name}.key", "-out", f"{name}.crt"]
     if authority:
         words += ["-CA", f"{authority}.crt", "-CAkey", f"{authority}.key"]
         words += ["-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE"]

@@ -339,10 +339,9 @@ def crash_at_the_end(rig, chance, step, role):
 
 
 def crash_while_writing(rig, chance):
-    """A job whose volume takes long to write saves its last iteration, and repeats none."""
+    """A job on several machines saves its last iteration while it writes, and repeats none."""
     name = victim(rig, chance, "member")
     trap = rig.trap("volume.rows_written", "stall", node=name)
-    rig.trap("decide", "expect a long write")
     rig.advance(ITERATIONS - rig.iteration())
     rig.wait_until_idle()
     time.sleep(LEAST_REDONE)

@@ -50,7 +50,9 @@ SHORT = {
     "leader killed while finishing": Scenario(
         (("crash_at_the_end", "volume.finished", "worker"),), clients=0
     ),
-    "killed while writing": Scenario((("crash_while_writing",),), save_every=None, clients=0),
+    "killed while writing": Scenario(
+        (("crash_while_writing",),), venue="machines", nodes=4, save_every=None, clients=0
+    ),
     "one link cut": Scenario(
         (("partition", "link", "leader"), ("kill", "node", "leader"), ("team_has", 2)),
         venue="machines",

@@ -107,8 +107,6 @@ def _act(action, trap, subject, chance):
         case _ if action.startswith("drop "):
             name = action.removeprefix("drop ")
             subject.regroup(name, f"node {name} was slow")
-        case "expect a long write":
-            subject._schedule.writing = 1e9
         case "flip":
             subject[chance.randrange(len(subject))] ^= 1 << chance.randrange(8)
         case "flip bit 6":

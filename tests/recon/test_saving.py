@@ -37,20 +37,17 @@ def test_a_large_job_of_80_iterations_saves_near_each_third(set_up, seconds):
 
 
 @pytest.mark.parametrize(
-    ("machines", "cost", "pace", "gathers", "due"),
+    ("machines", "gathers", "gap", "due"),
     [
-        (16, 8, 0.7, True, False),
-        (64, 2, 0.3, True, False),
-        (64, 8, 0.7, True, True),
-        (64, 8, 0.7, False, False),
+        (2, True, 20, True),
+        (64, True, 20, True),
+        (64, True, 4, False),
+        (64, False, 20, False),
+        (1, True, 20, False),
     ],
 )
-def test_only_a_long_write_has_a_save_beside_it(machines, cost, pace, gathers, due):
-    schedule = Schedule(0, machines, gathers, -15.0)
-    schedule.cost = cost
-    for iteration in range(3):
-        schedule.note_iteration(iteration * pace)
-    assert schedule.is_due_at_the_end(80, gap=20.0) == due
+def test_gathering_a_volume_from_several_machines_has_a_save_beside_it(machines, gathers, gap, due):
+    assert Schedule(0, machines, gathers, -15.0).is_due_at_the_end(gap) == due
 
 
 def test_saves_that_are_too_slow_for_that_still_leave_the_links_some_rest():

@@ -191,3 +191,17 @@ def test_fewer_ranks_find_the_saves_on_their_machine(job, volume, ranks):
     job.start("none", ranks)
     assert f"resumed from iteration {BEFORE}" in job.said()
     assert distance(read(job.folder / "v.h5"), volume) < 1e-4
+
+
+def test_a_copy_of_the_work_folder_leaves_the_originals_saves_alone(job, volume):
+    job.hold("stuck")
+    job.kill()
+    work, aside = job.folder / "work", job.folder / "aside"
+    shutil.copytree(work.rename(aside), work)
+    for folder in ("the copy", "the original"):
+        job.start("none")
+        assert f"resumed from iteration {BEFORE}" in job.said(), folder
+        assert distance(read(job.folder / "v.h5"), volume) < 1e-4
+        (job.folder / "v.h5").unlink()
+        if aside.exists():
+            aside.rename(work)

@@ -60,7 +60,7 @@ def run(
         task_group(source, options, options.out, options.work_dir, together=together) as group,
     ):
         while group.place:
-            with cluster_for(options, group.place, stop) as ready:
+            with cluster_for(options, group.place, group.name, stop) as ready:
                 if ready:
                     # Imported only now, so that the workers import NumPy at the same time.
                     from nearhit.recon.driver import drive

@@ -3,7 +3,8 @@
     $NEARHIT_DATA_DIR/CLUSTER/HOST-INDEX
 
 A machine finds them again whichever ranks it gets. If it gets fewer than before, those that remain
-take over the saves of the others.
+take over the saves of the others. A copy of the work folder has the same secret but a history of
+its own. So it gets `CLUSTER.INODE`, which starts with links to the saves that are there.
 """
 
 import errno
@@ -11,9 +12,11 @@ import logging
 import os
 import shutil
 import socket
+from contextlib import suppress
 from pathlib import Path
 
-from nearhit.cluster.disk.files import draft, make_folder, sync_folder
+from nearhit.cluster.cluster_folder import MARKER
+from nearhit.cluster.disk.files import create_once, draft, make_folder, sync_folder
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import check_recordable
 
@@ -23,30 +26,46 @@ _log = logging.getLogger(__name__)
 
 def folder_for(cluster: Cluster, index: int) -> Path | None:
     """That of this machine's rank number `index`, unless the saves go to the cluster's folder."""
-    if not (scratch := os.environ.get(DATA_VARIABLE)):
-        return None
-    folder = Path(scratch).resolve() / cluster.identity / f"{socket.gethostname()}-{index}"
-    check_recordable(str(folder))
-    return folder
+    home = _home(cluster)
+    return home / f"{socket.gethostname()}-{index}" if home else None
 
 
 def take_over_saves(cluster: Cluster, data_dir: Path, indices: range) -> None:
-    """Move here the packs of this machine's folders with those `indices`, which no node has now."""
-    if not (first := folder_for(cluster, 0)):
+    """Bring here the packs of this machine's folders with those `indices`, before a node starts."""
+    scratch = os.environ.get(DATA_VARIABLE)
+    if not (
+        scratch and os.path.isdir(Path(scratch, cluster.identity)) and (home := _home(cluster))
+    ):
         return
-    for pack in sorted(first.parent.glob("*/state/*/*.pack")):
+    is_new = not (data_dir / "state").exists()
+    homes = home.parent.glob(f"{cluster.identity}*") if is_new else [home]
+    for pack in sorted(pack for each in homes for pack in each.glob("*/state/*/*.pack")):
         host, _, index = (folder := pack.parents[2]).name.rpartition("-")
         if host == socket.gethostname() and index.isdigit() and int(index) in indices:
+            target = data_dir / pack.relative_to(folder)
             try:
-                _move(pack, data_dir / pack.relative_to(folder))
+                if not target.exists():  # either copy may be the only intact one
+                    _copy(pack, target)
+                    if folder.parent == home:
+                        pack.unlink()
             except OSError as error:
-                _log.warning(f"note: cannot move the saved {pack} to {data_dir}: {error.strerror}")
+                _log.warning(f"note: cannot bring the saved {pack} to {data_dir}: {error.strerror}")
 
 
-def _move(pack: Path, target: Path) -> None:
-    """Either of two copies may be the only intact one, so neither replaces the other."""
-    if target.exists():
-        return
+def _home(cluster: Cluster) -> Path | None:
+    if not (scratch := os.environ.get(DATA_VARIABLE)):
+        return None
+    home = Path(scratch).resolve() / cluster.identity
+    check_recordable(str(home))
+    with suppress(OSError):  # the node will say what is wrong with that disk
+        inode = b"%d" % Path(cluster.spec, MARKER).stat().st_ino
+        make_folder(home)
+        if create_once(home / "owner", inode) != inode:
+            return home.with_suffix(f".{inode.decode()}")
+    return home
+
+
+def _copy(pack: Path, target: Path) -> None:
     make_folder(target.parent)
     try:
         os.link(pack, target)
@@ -59,4 +78,3 @@ def _move(pack: Path, target: Path) -> None:
                 os.fsync(file.fileno())
             copy.rename(target)
     sync_folder(target.parent)
-    pack.unlink()

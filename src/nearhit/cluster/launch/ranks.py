@@ -2,7 +2,8 @@
 
 The ranks meet in the registry of a shared folder. Rank 0 posts a call, every rank answers it, and
 rank 0 posts the plan. Call and answers carry nonces, so nothing that an earlier run left in the
-folder can be taken for this one's.
+folder can be taken for this one's. They begin with the name of the ranks' group, since another
+launch may come to the same folder.
 """
 
 import os
@@ -54,6 +55,7 @@ def cluster_of_ranks(
     interface: str | None = None,
     timeout: float = 120.0,
     programs: Programs | None = None,
+    group: str = "",
     stop: StopSignal | None = None,
     deputise: Callable[[Cluster], None] = lambda _: None,
 ) -> Iterator[tuple[Cluster, int]]:
@@ -66,7 +68,7 @@ def cluster_of_ranks(
     """
     with ExitStack() as stack:
         stop = stop or stack.enter_context(StopSignal().caught())
-        meeting, lock = _Meeting(folder, ranks, timeout, stop), None
+        meeting, lock = _Meeting(folder, ranks, group, timeout, stop), None
         if ranks.rank == 0:
             cluster, home = local.open_folder(folder)
             lock = stack.enter_context(local.take_over(cluster, home))
@@ -100,10 +102,13 @@ class _Meeting:
 
     _cluster: Cluster
 
-    def __init__(self, folder: local.Place, ranks: Ranks, timeout: float, stop: StopSignal) -> None:
+    def __init__(
+        self, folder: local.Place, ranks: Ranks, group: str, timeout: float, stop: StopSignal
+    ) -> None:
         self._folder = Path(folder).expanduser().resolve()
         self._ranks, self._timeout, self._stop = ranks, timeout, stop
-        self._nonce = os.urandom(16)
+        self._group = group.encode()
+        self._nonce = self._group + os.urandom(16)
 
     @property
     def _registry(self) -> Registry:
@@ -131,7 +136,9 @@ class _Meeting:
         def plan() -> list[_Answer] | None:
             self._cluster = Cluster.open(self._folder, as_it_is=True)
             call = self._registry.peek("ranks/call")
-            if call and call not in answered and call != self._registry.peek("ranks/end"):
+            if not (call and call.startswith(self._group)):
+                return None
+            if call not in answered and call != self._registry.peek("ranks/end"):
                 encoded = msgspec.msgpack.encode(self._answer(call))
                 self._registry.post(f"ranks/answer/{self._ranks.rank}", encoded)
                 answered.add(call)
@@ -275,7 +282,7 @@ def _node(
     data_dir = Path(cluster.spec, "nodes", _name(rank))
     if own := local_disks.folder_for(cluster, index := here.index(me)):
         data_dir = own
-        local_disks.take_over_saves(cluster, own, range(index + len(here), sys.maxsize, len(here)))
+        local_disks.take_over_saves(cluster, own, range(index, sys.maxsize, len(here)))
     return NodeOptions(
         name=_name(rank),
         data_dir=str(data_dir),

@@ -49,11 +49,13 @@ def group_for(command: object, folder: Path, *, together: bool) -> Iterator["Gro
     if me is None or mode == "none" or tasks.typed_in_shell():
         yield Group(ALONE)
         return
+    launch = tasks.launch_identity()
     if mode == "all" and me.size != tasks.UNKNOWN:
-        yield Group(me if together else None if me.rank else ALONE)
+        name = _digest((launch, me.size, None if any(launch) else command))
+        yield Group(me if together else None if me.rank else ALONE, name=name)
         return
-    described = msgspec.json.encode((tasks.launch_identity(), me.size, command), order="sorted")
-    roll = _Roll(folder / f".nearhit-ranks-{hashlib.sha256(described).hexdigest()[:16]}", me)
+    name = _digest((launch, me.size, command))
+    roll = _Roll(folder / f".nearhit-ranks-{name}", me)
     group = roll.sign()
     if group[:1] == [me.rank]:
         if len(group) < me.size:
@@ -63,25 +65,31 @@ def group_for(command: object, folder: Path, *, together: bool) -> Iterator["Gro
                 f"{RANKS_VARIABLE}=all insists on every task)"
             )
         with roll.leading(until_read=together and len(group) == me.size):
-            yield Group(Ranks(0, len(group)), roll) if together else Group(ALONE)
+            yield Group(Ranks(0, len(group)), roll, name) if together else Group(ALONE)
     elif not together:
         roll.outlast_leader()
         yield Group(None)
     elif me.rank in group:
-        yield Group(Ranks(group.index(me.rank), len(group)), roll)
+        yield Group(Ranks(group.index(me.rank), len(group)), roll, name)
     else:
         if group:
             _log.warning(
                 f"note: task {me.rank} came late, and waits for task {group[0]} to take it"
             )
-        yield Group(roll.await_place(), roll)
+        yield Group(roll.await_place(), roll, name)
+
+
+def _digest(data: object) -> str:
+    return hashlib.sha256(msgspec.json.encode(data, order="sorted")).hexdigest()[:16]
 
 
 class Group:
     """One task's `place` among those that run its command, or None if it has nothing to do."""
 
-    def __init__(self, place: Ranks | None, roll: "_Roll | None" = None) -> None:
+    def __init__(self, place: Ranks | None, roll: "_Roll | None" = None, name: str = "") -> None:
         self.place, self._roll = place, roll
+        self.name = name
+        """The same for these tasks, and for no others that may come to their work folder."""
 
     def has_latecomers(self) -> bool:
         """The leader's: whether more tasks have come, and no others seem to be on their way."""

@@ -8,6 +8,7 @@ import ssl
 import time
 from base64 import b64decode, b64encode
 from collections.abc import Mapping
+from contextlib import suppress
 from http import HTTPStatus
 from typing import Any
 
@@ -31,6 +32,7 @@ _TAGS = 256**TAG_SIZE - 1
 _MARKS = 4096
 _REFUSED = (400, 403)  # the request is wrong or forbidden, so no other member would take it
 _WANTS_LOGIN = re.compile(rb"user name is empty|invalid auth token|revision of auth store is old")
+_DENIED = re.compile(rb"user name is empty|authentication failed|permission denied")
 _CLOSED = (ConnectionResetError, BrokenPipeError, ssl.SSLError, http.client.BadStatusLine)
 
 _NO_GATEWAY = (
@@ -183,9 +185,13 @@ class EtcdRegistry:
             except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
                 connection.close()
                 self._current = (member + 1) % len(self._members)
+                self._token = ""  # a restored etcd never answers one from its lost future
+                if self._tls and self._has_served:
+                    with suppress(NearhitError):  # the files may have been renewed
+                        self._tls = etcd_tls.context()
                 if cause := etcd_tls.lasting_failure(error):
                     refusing.add(member)
-                    if len(refusing) == len(self._members):
+                    if len(refusing) == len(self._members) and not self._has_served:
                         raise NearhitError(f"cannot use etcd at {self._url}: {cause}") from None
                 if isinstance(error, _Unusable):
                     unusable[member] = str(error)
@@ -226,6 +232,8 @@ class EtcdRegistry:
             reason = f"it needs a login; set {USER_VARIABLE} and {PASSWORD_VARIABLE}"
         elif status not in _REFUSED or _WANTS_LOGIN.search(content):
             raise http.client.HTTPException(f"status {status}: {reason}")
+        if self._has_served and _DENIED.search(content):  # its operator may yet mend that
+            raise _Unusable(f"it refused a request: {reason}")
         connection.close()
         raise NearhitError(f"etcd at {self._url} refused a request: {reason}")
 
@@ -249,7 +257,9 @@ class EtcdRegistry:
 def _post(
     connection: http.client.HTTPConnection, path: str, body: bytes, token: str
 ) -> tuple[int, bytes]:
-    headers = {"Content-Type": "application/json"} | ({"Authorization": token} if token else {})
+    # Without `Accept`, etcd takes its gateway's own certificate for the user.
+    headers = dict.fromkeys(("Content-Type", "Accept"), "application/json")
+    headers |= {"Authorization": token} if token else {}
     connection.request("POST", f"/v3/{path}", body, headers)
     response = connection.getresponse()
     return response.status, response.read()

@@ -21,7 +21,7 @@ from nearhit.state.ledger import job_of, list_jobs, may_delete
 
 @contextmanager
 def cluster_for(
-    options: Options, place: Ranks, stop: StopSignal
+    options: Options, place: Ranks, group: str, stop: StopSignal
 ) -> Iterator[Callable[[], Cluster] | None]:
     """Gives a function that waits for the cluster, so that the caller can work while it starts.
 
@@ -42,7 +42,13 @@ def cluster_for(
         )
     limits = options.memory, options.cache_memory
     joining = partial(
-        ranks.cluster_of_ranks, folder, place, *limits, interface=options.interface, stop=stop
+        ranks.cluster_of_ranks,
+        folder,
+        place,
+        *limits,
+        interface=options.interface,
+        group=group,
+        stop=stop,
     )
     if place.rank:
         with joining(deputise=_stop_jobs):

@@ -17,8 +17,6 @@ SHARE = 0.05
 LONGEST_GAP = 600.0
 LEAST_REDONE = 5.0
 """Seconds of work that aren't worth a further save."""
-_WRITING_A_MACHINE = 0.1
-"""One machine's rows of the volume take this share of a save's time on the link that all share."""
 _LEAST_COST = 0.1
 _LIKELY_RATE = 100e6
 """Bytes a second, until a save has been timed."""
@@ -34,8 +32,7 @@ class Schedule:
     def __init__(self, state_bytes: int, machines: int, gathers_volume: bool, now: float) -> None:
         self.cost = state_bytes / _LIKELY_RATE
         """The seconds that the next save is expected to take."""
-        self.writing = _WRITING_A_MACHINE * machines * gathers_volume
-        """How many times as long as a save the writing of the volume is expected to take."""
+        self._writes_over_the_network = gathers_volume and machines > 1
         self._redone = MOST_REDONE if machines > 1 else MOST_REDONE_ON_ONE_MACHINE
         self._last, self._set_up = now, 0.0
         self._seconds: deque[float] = deque(maxlen=9)
@@ -54,11 +51,9 @@ class Schedule:
         pace = self.best_pace if self._seconds else 0.0
         return (iteration - (saved or 0)) * pace + self._set_up * (saved is None)
 
-    def is_due_at_the_end(self, iterations: int, gap: float) -> bool:
-        """Whether writing will take so long that the last iteration is worth a save beside it."""
-        pace = median(self._seconds or [0.0])
-        long = self.writing * self.cost > self._redone * (self._set_up + iterations * pace)
-        return long and gap > LEAST_REDONE
+    def is_due_at_the_end(self, gap: float) -> bool:
+        """Whether to save the last iteration beside the writing, which may take any time."""
+        return self._writes_over_the_network and gap > LEAST_REDONE
 
     def is_due(self, iteration: int, iterations: int, gap: float, at_least_one: bool) -> bool:
         """The last save began `gap` seconds ago. `at_least_one` more is wanted, however short."""

@@ -155,7 +155,7 @@ class Saving:
         elif last:
             due = len(self.saved) < LEAST and self.wait() and len(self.saved) < LEAST
             gap = awake() - self._began
-            due |= self._schedule.is_due_at_the_end(iteration, gap) and self._is_idle()
+            due |= self._schedule.is_due_at_the_end(gap) and self._is_idle()
         elif not self._is_idle() or (self._delay and awake() - self._began < _RETRY_GAP):
             due = False
         else:
