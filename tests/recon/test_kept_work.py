@@ -169,3 +169,17 @@ def test_a_job_that_finishes_unattended_deletes_its_saves(cluster, leave):
     record = finished(cluster, leave(iterations=20, save_every=5))
     assert record.saves
     wait_for(lambda: not list(cluster.folder.glob(f"nodes/*/state/{record.run}")), "them to go", 30)
+
+
+def test_a_volume_that_went_to_another_machine_is_not_called_written(solve, tmp_path, monkeypatch):
+    solve(iterations=2)
+    stale, until_done = (tmp_path / "v.h5").read_bytes(), Watch.until_done
+
+    def on_another_disk(*arguments):
+        report = until_done(*arguments)
+        (tmp_path / "v.h5").write_bytes(stale)
+        return report
+
+    monkeypatch.setattr(Watch, "until_done", on_another_disk)
+    with pytest.raises(NearhitError, match="on another machine"):
+        solve(overwrite=True)

@@ -12,7 +12,9 @@ from nearhit import NearhitError
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership import roster
+from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.recon import driver
+from nearhit.recon.queue import endings
 from nearhit.state.ledger import list_jobs
 from tests.recon.jobs import TILT, command, distance, read
 
@@ -27,7 +29,7 @@ def wanted(scan, tmp_path_factory):
 
 @pytest.fixture
 def solve(scan, tmp_path):
-    return lambda **more: nearhit.reconstruct(scan, out=tmp_path / "v.h5", **OPTIONS | more)
+    return lambda **more: nearhit.reconstruct(scan, **OPTIONS | {"out": tmp_path / "v.h5"} | more)
 
 
 def stop_after(solve, iteration, **more):
@@ -88,3 +90,36 @@ def test_cancel_deletes_the_saves_that_it_can_reach_and_names_the_rest(solve, tm
     said = subprocess.run(command("jobs", "cancel", work, job), capture_output=True, text=True)
     assert not list((tmp_path / "disks").rglob("*.pack"))
     assert f"{far.name}:{far.data_dir}/state/{job}" in said.stdout and near.name not in said.stdout
+
+
+def test_a_job_resumes_in_a_folder_that_has_moved(solve, tmp_path):
+    (before := tmp_path / "before").mkdir()
+    saved = stop_after(solve, 10, out=before / "v.h5")
+    after = before.rename(tmp_path / "after")
+    assert solve(out=after / "v.h5").resumed_from[-1] >= saved
+    assert os.listdir(after) == ["v.h5"]
+
+
+def test_cancelling_in_a_copy_leaves_the_original_whole(solve, tmp_path):
+    stop_after(solve, 10)
+    copy = shutil.copytree(work := tmp_path / "v.h5.work", tmp_path / "copy")
+    [job] = list_jobs(Cluster.open(work).registry)
+    kept = [*work.rglob("*.pack"), *tmp_path.glob(".*.partial/*")]
+    subprocess.run(command("jobs", "cancel", copy, job), check=True)
+    assert not list(copy.rglob("*.pack")) and not list_jobs(Cluster.open(copy).registry)
+    assert kept and all(path.exists() for path in kept)
+
+
+def test_cancelling_frees_a_disk_that_is_too_full_to_record_it(solve, tmp_path, monkeypatch):
+    stop_after(solve, 10)
+    cluster = Cluster.open(work := tmp_path / "v.h5.work")
+    [job], swap = list_jobs(cluster.registry), cluster.registry.swap
+
+    def swap_if_there_is_room(*arguments):
+        if any(work.rglob("*.pack")):
+            raise RegistryUnavailable("No space left on device")
+        return swap(*arguments)
+
+    monkeypatch.setattr(cluster.registry, "swap", swap_if_there_is_room)
+    endings.cancel(cluster, job)
+    assert list_jobs(cluster.registry)[job].discarded

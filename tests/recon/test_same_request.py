@@ -53,7 +53,7 @@ OTHER_JOB = {
     "bright_ratio": ({}, {"bright_ratio": 0.9}),
     "flip": ({}, {"flip": "up-down"}),
     "lamino_angle": ({}, {"lamino_angle": TILT + 1}),
-    "out": ({}, {"out": "w"}),
+    "out": ({}, {"out": "../v"}),
     "reconstruction_type": ({}, {"reconstruction_type": "fbp"}),
     "rotation_axis": ({}, {"rotation_axis": 16.0}),
     "rotation_axis_roll": ({}, {"rotation_axis_roll": 0.0}),
@@ -109,48 +109,48 @@ def files(tmp_path_factory):
 
 
 @pytest.fixture(params=["small", "large"])
-def registry(request, files, tmp_path, monkeypatch):
+def cluster(request, files, tmp_path, monkeypatch):
     if request.param == "large":
         monkeypatch.setattr(scans, "LARGE_SCAN", 0)
     monkeypatch.chdir(files)
-    return Cluster.open(tmp_path / "cluster", create=True).registry
+    return Cluster.open(tmp_path / "cluster", create=True)
 
 
 class Command:
     """One with these options. Its scan stays open."""
 
-    def __init__(self, registry, files, given):
+    def __init__(self, cluster, files, given):
         given = {"path": "scan.h5", "lamino_angle": TILT, "out": "v", "slices": 8} | given
         names = given.keys() & ScanSource.__struct_fields__
         source = ScanSource(**{name: given.pop(name) for name in names})
         self.opened = files.enter_context(open_scan(source))
-        self.registry, self.options = registry, Options(**given)
+        self.cluster, self.options = cluster, Options(**given)
         self.scan = screen(self.opened, checks=False)
         self.job, self.spec = make_job(self.scan.source, self.scan, self.options)
 
     @property
     def asked(self):
-        return Asked(self.registry, self.scan, self.options, self.spec)
+        return Asked(self.cluster, self.scan, self.options, self.spec)
 
     def store(self, as_released=False, read=True):
         """As if the nodes had begun. Up to 0.2.0, ids and specifications lacked some fields."""
         job, spec = self.job, self.spec
         if as_released:
             job = digest(spec.family, spec.scan_stamp) if spec.outline else spec.family
-            spec = replace(spec, family="", glimpse="")
-        record = Ledger(self.registry, job).create(msgspec.json.encode(spec))
+            spec = replace(spec, family="", placeless="", home="", glimpse="")
+        record = Ledger(self.cluster.registry, job).create(msgspec.json.encode(spec))
         if read and spec.outline:
-            Findings(self.registry, record.run).content.keep(content(self.scan))
+            Findings(self.cluster.registry, record.run).content.keep(content(self.scan))
         return job
 
     def find(self):
-        return self.asked.find(list_jobs(self.registry))
+        return self.asked.find(list_jobs(self.cluster.registry))
 
 
 @pytest.fixture
-def command(registry):
+def command(cluster):
     with ExitStack() as files:
-        yield lambda **given: Command(registry, files, given)
+        yield lambda **given: Command(cluster, files, given)
 
 
 def test_every_option_and_field_is_classified():
@@ -160,13 +160,13 @@ def test_every_option_and_field_is_classified():
 
 
 @pytest.mark.parametrize("option", OTHER_JOB)
-def test_an_option_that_matters_makes_another_job(registry, command, option):
+def test_an_option_that_matters_makes_another_job(cluster, command, option):
     first, second = (command(**given) for given in OTHER_JOB[option])
     for as_released, read in ((False, False), (True, False), (True, True)):
         job = first.store(as_released, read)
         assert second.find() != job
         assert first.find() == job
-        Ledger(registry, job).delete()
+        Ledger(cluster.registry, job).delete()
 
 
 @pytest.mark.parametrize("as_released", [False, True])
@@ -178,7 +178,7 @@ def test_the_other_options_and_a_copy_leave_the_job_alone(command, as_released, 
     assert command(data_path="/exchange/data", end_proj=2 * TURN).find() == job
 
 
-def test_a_resumed_run_keeps_its_survey(registry, command):
+def test_a_resumed_run_keeps_its_survey(cluster, command):
     first = command()
     survey = replace(first.spec.survey, noise=2 * first.spec.survey.noise)
     first.spec = replace(first.spec, survey=survey)
@@ -186,7 +186,7 @@ def test_a_resumed_run_keeps_its_survey(registry, command):
     assert (resumed.survey, resumed.volumes[0].pixel_size) == (survey, 3.0)
 
 
-@pytest.mark.parametrize("registry", ["large"], indirect=True)
+@pytest.mark.parametrize("cluster", ["large"], indirect=True)
 def test_a_released_job_is_judged_by_the_frames_that_were_read(command):
     """Those releases let a command for the second turn replace the first turn's specification."""
     first, second = command(end_proj=TURN), command(start_proj=TURN)

@@ -35,11 +35,10 @@ from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.scans.volumes.spec import VolumeSpec
-from nearhit.state.disks.store import shared_stores
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
-from nearhit.state.saves.saver import available, delete_saves
+from nearhit.state.saves.saver import available, delete_in_folder, delete_saves
 from nearhit.wire.server import Server
 
 
@@ -71,7 +70,7 @@ def drive(
         cluster = ready()
         laps.end("nodes")
         with stamp.unchanged():
-            run = _Run(cluster, Asked(cluster.registry, scan, options, spec), options)
+            run = _Run(cluster, Asked(cluster, scan, options, spec), options)
         job, spec = run.job, run.spec
         mends = scan.source.mends or Mends()
         stop.defer()
@@ -94,6 +93,7 @@ def drive(
                 watcher(Progress(job, options.iterations, notice=notice))
             if not (report := watch.until_done(stop, has_latecomers)):
                 return None
+            run.check_delivered()
             if served.report:
                 run.record_done(report, served.report_epoch)
             report.notices += notices
@@ -264,6 +264,20 @@ class _Run:
             volume for volume in earlier if (volume.pixel_size, volume.parameters) not in labels
         ]
 
+    def check_delivered(self) -> None:
+        """The same command on another machine may have had the volume, on a disk of its own."""
+        for volume in self.spec.gathered:
+            if staging.is_published(volume, self._run):
+                continue
+            record = self._ledger.read()  # another command may have restarted the job
+            if not (record and staging.is_published(volume, record.run)):
+                staging.abandon(volume, self._run)
+                raise NearhitError(
+                    f"job {self.job} has finished, but {volume.path} on this machine is not its "
+                    "volume, which has been moved or went to that path on another machine. Copy it "
+                    "from there, or run the command again"
+                )
+
     def record_done(self, report: RunReport, epoch: int) -> None:
         """For a leader that could not write to the registry, most likely on a full disk.
 
@@ -277,8 +291,7 @@ class _Run:
                 raise NearhitError(
                     f"job {self.job} has gone on with other nodes; run the command again"
                 )
-            for store in shared_stores(cluster.folder, record.run):
-                store.discard()
+            delete_in_folder(cluster, record.run)
             try:
                 self._job_records.report(record).post(report)
                 ledger = Ledger(cluster.registry, self.job, patience=2.0)

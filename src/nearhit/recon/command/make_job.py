@@ -84,7 +84,8 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     # The survey's figures are left out: their last digits may differ between machines.
     outputs = list(map(str, options.outputs))
     content = scan.outline() if scan.is_large else scan.fingerprint()
-    family = digest(outputs, formats, content, problem, given, found.cut_at, written)
+    asked = formats, content, problem, given, found.cut_at, written
+    family = digest(outputs, *asked)
     parameters = {
         "job": "",
         "lamino_angle": options.lamino_angle,
@@ -128,6 +129,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         volumes=expected.solved_volumes,
         outline=family if scan.is_large else "",
         family=family,
+        placeless=digest([path.name for path in options.outputs], *asked),
         glimpse=glimpse,
     )
     return (job := job_id(spec)), named(spec, job)

@@ -8,13 +8,15 @@ the options that select its frames. The nodes, which read it anyway, store a dig
 before the job's first save. That finds the job after the files have been touched or copied.
 """
 
+import os
 from functools import cached_property
 
 from msgspec.structs import asdict, replace
 
-from nearhit.cluster.registry.base import Registry
+from nearhit.cluster.handle import Cluster
 from nearhit.recon.command import released
 from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.home import is_a_copy
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import JobSpec, digest, read_spec
 from nearhit.scans.content import content
@@ -25,8 +27,8 @@ from nearhit.state.records import JobRecord
 
 KEPT = ("problem", "survey", "tiles", "request", "out_on_nodes", "format", "settled", "outline")
 """The fields of `JobSpec` that stay as a run's first command gave them."""
-RENEWED = ("source", "scan_stamp", "glimpse", "family", "volumes")
-"""Those that a later command renews: where the same scan now lies, and the volumes' labels."""
+RENEWED = ("source", "scan_stamp", "glimpse", "family", "placeless", "home", "volumes")
+"""Those that a later command renews: where the same files now lie, and the volumes' labels."""
 
 _NOT_SELECTING = (*FILE_FIELDS, "pixel_size", "mends")  # the mends are in the family
 OTHER = "another scan or other options"
@@ -48,8 +50,10 @@ def named(spec: JobSpec, job: str) -> JobSpec:
 class Asked:
     """What one command asks for. `spec` is what it submits if no stored job is the same."""
 
-    def __init__(self, registry: Registry, scan: Scan, options: Options, spec: JobSpec) -> None:
-        self._registry, self._scan, self._options, self.spec = registry, scan, options, spec
+    def __init__(self, cluster: Cluster, scan: Scan, options: Options, spec: JobSpec) -> None:
+        self._cluster, self._registry = cluster, cluster.registry
+        self._scan, self._options = scan, options
+        self.spec = replace(spec, home=str(cluster.folder or ""))
         self.job = job_id(spec)
         self._differences: dict[str, str | None] = {}
 
@@ -59,10 +63,11 @@ class Asked:
         if self.job in unfinished:
             return self.job
         # Another id for the same request is an earlier release's, or from other copies of files.
+        looks_at_all = self.spec.outline or not self._options.cluster
         finished = [
             job
             for job, record in records.items()
-            if record.status == "done" and (self.spec.outline or job == self.spec.family)
+            if record.status == "done" and (looks_at_all or job == self.spec.family)
         ]
         for job in unfinished + ([] if self.job in finished else finished):
             record = records[job]
@@ -111,7 +116,10 @@ class Asked:
                 return OTHER
             if made_from != self._scan.fingerprint():
                 return MISREAD
-        elif (stored.family or stored.outline or job) != spec.family:
+        elif not (
+            (stored.family or stored.outline or job) == spec.family
+            or self._has_moved_with_its_outputs(stored, record)
+        ):
             return OTHER
         elif _has_checks(stored) != _has_checks(spec):
             return "the checks on" if _has_checks(stored) else "--no-checks"
@@ -120,6 +128,14 @@ class Asked:
         if stored.outline and not self._has_same_frames(stored, record):
             return _OTHER_FRAMES
         return None
+
+    def _has_moved_with_its_outputs(self, stored: JobSpec, record: JobRecord) -> bool:
+        """Whether the work folder has been moved, or is mounted elsewhere on this machine."""
+        spec = self.spec
+        if self._options.cluster or stored.placeless != spec.placeless:
+            return False
+        theirs, ours = (os.path.relpath(s.volumes[0].path, s.home) for s in (stored, spec))
+        return theirs == ours and not is_a_copy(self._cluster, stored, record.run)
 
     def _has_same_frames(self, stored: JobSpec, record: JobRecord) -> bool:
         """Of a large scan, which is read through only if nothing quicker settles it.

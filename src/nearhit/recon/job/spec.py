@@ -81,6 +81,10 @@ class JobSpec(msgspec.Struct, frozen=True):
     """Only for a large scan, its `family`, which then lacks the projections' values."""
     family: str = ""
     """A digest of the scan, the problem and the outputs. Up to 0.2.0 it was a small scan's id."""
+    placeless: str = ""
+    """The same without the outputs' folder."""
+    home: str = ""
+    """The cluster's folder, as the latest command saw it."""
     glimpse: str = ""
     """A digest of the projections that the survey read."""
 

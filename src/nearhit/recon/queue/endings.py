@@ -5,6 +5,8 @@ from pathlib import Path
 
 from nearhit.cluster import data_folder, jobs
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.recon.job.home import is_a_copy
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import read_spec
 from nearhit.recon.queue.admission import Queue
@@ -13,7 +15,7 @@ from nearhit.scans.volumes import staging
 from nearhit.state.disks.store import PackStore
 from nearhit.state.ledger import Ledger, list_jobs, may_delete
 from nearhit.state.saves.recall import Recall
-from nearhit.state.saves.saver import discard
+from nearhit.state.saves.saver import delete_in_folder, discard
 
 KEPT = 10
 """How many ended jobs stay, for `jobs list` and for other commands that were attached to them."""
@@ -22,6 +24,7 @@ KEPT_IF_AWAITED = 200
 
 Such a node needs the job's record to know that it may delete its files.
 """
+_FULL_SECONDS = 2.0
 
 
 def cancel(cluster: Cluster, job: str, run: str | None = None) -> None:
@@ -31,7 +34,17 @@ def cancel(cluster: Cluster, job: str, run: str | None = None) -> None:
     """
     ledger = Ledger(cluster.registry, job)
     spec = read_spec(ledger.spec())
-    run = run or ledger.mark_discarded().run
+    if not (record := ledger.read()):
+        return
+    run = run or record.run
+    if is_a_copy(cluster, spec, run):
+        delete_in_folder(cluster, run)
+        _forget(cluster, job)  # a record that said "cancelled" would condemn shared disks
+        return
+    try:
+        Ledger(cluster.registry, job, patience=_FULL_SECONDS).mark_discarded(run)
+    except RegistryUnavailable:
+        delete_in_folder(cluster, run)  # the saves may be what fills the registry's disk
     release(cluster, job, run)
     for volume in spec.gathered:
         staging.abandon(volume, run)
@@ -97,6 +110,10 @@ def forget_old_jobs(cluster: Cluster) -> None:
         )
         if (age >= KEPT_IF_AWAITED or not awaited) and ledger.read() == record:
             discard(cluster, job, record.run)
-            jobs.forget(cluster, job)
-            job_records.delete_all()
-            ledger.delete()
+            _forget(cluster, job)
+
+
+def _forget(cluster: Cluster, job: str) -> None:
+    jobs.forget(cluster, job)
+    JobRecords(cluster.registry, job).delete_all()
+    Ledger(cluster.registry, job).delete()

@@ -412,5 +412,10 @@ def delete_saves(cluster: Cluster, run: str, finished: bool = False) -> None:
     """Of a run whose record allows it, or that the caller has seen to be `finished`."""
     peers = Peers(cluster.secret, run, None)
     peers.broadcast(protocol.Sweep(finished), live_disks(cluster.members()))
+    delete_in_folder(cluster, run)
+
+
+def delete_in_folder(cluster: Cluster, run: str) -> None:
+    """Those of a run's saves that lie in the cluster's own folder, which takes no registry."""
     for store in shared_stores(cluster.folder, run):
         store.discard()

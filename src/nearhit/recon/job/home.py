@@ -1,0 +1,29 @@
+"""Telling a cluster's folder that was copied from one that was moved."""
+
+from pathlib import Path
+
+from nearhit.cluster import cluster_folder
+from nearhit.cluster.handle import Cluster
+from nearhit.errors import NearhitError
+from nearhit.recon.job.spec import JobSpec
+from nearhit.state.ledger import Ledger, job_of
+
+
+def is_a_copy(cluster: Cluster, spec: JobSpec, run: str) -> bool:
+    """Whether the folder in which the run was submitted is another, and still needs the run.
+
+    All that a copy's records name outside its own folder is then the original's.
+    """
+    if cluster.folder is None:
+        return False
+    # An earlier release stored no home, but nodes keep their data in `nodes/NAME` by default.
+    homes = {Path(node.data_dir).parent.parent for node in cluster.members()}
+    for home in {Path(spec.home)} if spec.home else homes:
+        if cluster_folder.holds_cluster(home) and not home.samefile(cluster.folder):
+            try:
+                record = Ledger(Cluster.open(home, as_it_is=True).registry, job_of(run)).read()
+            except NearhitError:
+                return True
+            if record and record.run == run and record.needs_state:
+                return True
+    return False
