@@ -83,9 +83,7 @@ def run(seed: int) -> tuple[list[str], list[str], list[float]]:
     visible = best > np.maximum(VISIBLE, SURE * error)
     ratios = np.array(found)[:, 0, visible] / best[visible]
     faults = [f"erased: {ratios.round(2).tolist()} of the best"] * bool((ratios < KEPT).any())
-    faults += ["asked for the thickness of a sample that fits"] * (
-        "slices" in answers and not {"wide", "axis near the edge"} & set(scan.kinds)
-    )
+    faults += ["asked for the thickness without a tilt"] * ("slices" in answers and not scan.tilt)
     return (
         list(answers),
         [f"{fault} ({', '.join(scan.kinds)})" for fault in faults],

@@ -1,7 +1,7 @@
 #!/bin/bash
 # One reconstruction on several machines:
 #
-#     sbatch examples/slurm.sh SCAN.h5 VOLUME.h5 --lamino-angle 20
+#     sbatch examples/slurm.sh SCAN.h5 VOLUME.h5 --lamino-angle 20 --slices 400
 #
 # Every task becomes a node. At the time limit the job saves and exits; submit the same command
 # again and it resumes, on whichever machines it then gets.

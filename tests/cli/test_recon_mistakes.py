@@ -76,7 +76,7 @@ def test_a_job_left_running_cannot_replace_a_later_volume(scan, tmp_path, standi
 def test_a_tilde_is_the_home_folder(scan, tmp_path, standing, monkeypatch):
     monkeypatch.setenv("HOME", str(tmp_path))
     paths = {"out": "~/v.h5", "report": "~/run.json", "cluster": f"~/{standing.name}"}
-    nearhit.reconstruct(scan, lamino_angle=TILT, iterations=2, **paths)
+    nearhit.reconstruct(scan, lamino_angle=TILT, slices=16, iterations=2, **paths)
     assert sorted(path.name for path in tmp_path.iterdir()) == [standing.name, "run.json", "v.h5"]
 
 

@@ -23,7 +23,8 @@ def solve(tmp_path_factory):
 
         def run(scan, out="volume.h5", **options):
             out = tmp_path_factory.mktemp("out") / out
-            options = {"lamino_angle": TILT, "iterations": 30, "no_cache": True} | options
+            usual = {"lamino_angle": TILT, "slices": "all", "iterations": 30, "no_cache": True}
+            options = usual | options
             report = nearhit.reconstruct(scan, out=out, cluster=cluster.spec, **options)
             with open_volume(out) as volume:
                 return volume.read(), volume, report
@@ -195,7 +196,13 @@ def test_faults_in_files_stop_the_job_before_it_iterates(scan, tmp_path, paths, 
     before, seen = sorted(tmp_path.iterdir()), []
     with pytest.raises(NearhitError, match=message):
         nearhit.reconstruct(
-            source, lamino_angle=TILT, out=out, nodes=2, overwrite=True, progress=seen.append
+            source,
+            lamino_angle=TILT,
+            slices=16,
+            out=out,
+            nodes=2,
+            overwrite=True,
+            progress=seen.append,
         )
     assert not any(progress.iteration for progress in seen)
     assert sorted(tmp_path.iterdir()) == before

@@ -120,7 +120,9 @@ def test_the_misfit_is_that_of_the_volumes_own_projections(tmp_path, axis):
 @pytest.mark.parametrize(("name", "middle"), [("v.h5", 0), ("v.zarr", 9), ("v.tiff", -9)])
 def test_the_axis_comes_from_the_data_and_the_whole_depth_is_solved(tmp_path, clean, name, middle):
     sample = balls(middle=middle)
-    report = solve(write(tmp_path / "scan.h5", sample, height=72, axis=50.3), name=name)
+    report = solve(
+        write(tmp_path / "scan.h5", sample, height=72, axis=50.3), name=name, slices="all"
+    )
     with open_volume(report.volumes[0]) as found:
         assert found.shape == (80, 96, 96)
         assert found.parameters == report.parameters
@@ -134,7 +136,7 @@ def test_the_axis_comes_from_the_data_and_the_whole_depth_is_solved(tmp_path, cl
 def test_a_faint_grain_far_from_the_others_is_in_the_volume(tmp_path, kind, least):
     grain = projector.shapes(projector.Kind.ELLIPSOID, [0, -1, 24], 3.5, 0.003)
     scan = write(tmp_path / "scan.h5", np.r_[balls(), grain], height=72)
-    volume = read(solve(scan, reconstruction_type=kind).volumes[0])
+    volume = read(solve(scan, reconstruction_type=kind, slices="all").volumes[0])
     assert volume[63:66, 47:50, 47:50].mean() > least * 0.003
 
 
@@ -146,9 +148,10 @@ def test_a_wide_sample_needs_its_thickness(tmp_path, kind, radius, count):
         solve(scan)
     assert list(tmp_path.iterdir()) == [scan]
     for options in {"slices": 18}, {"lamino_start_row": 22, "lamino_end_row": 40}:
-        report = solve(scan, overwrite=True, rotation_axis=48, **options)
+        axis = None if count else 48  # a plain sheet shows none, so it is asked for
+        report = solve(scan, overwrite=True, rotation_axis=axis, **options)
         assert report.parameters["solved_slices"] == [0, 18]
-        assert np.median(read(report.volumes[0])) == pytest.approx(0.02, rel=0.1)
+        assert np.median(read(report.volumes[0])) == pytest.approx(0.02, rel=0.05)
 
 
 @pytest.mark.parametrize("cut", [{"axis": 30, "height": 64}, {"height": 30}], ids=["side", "rows"])
@@ -156,6 +159,18 @@ def test_so_does_a_sample_that_leaves_the_detector_anywhere(tmp_path, cut):
     disc = projector.shapes(projector.Kind.CYLINDER, [0, 0, 0], [42, 42, 8], 0.015)
     with pytest.raises(NearhitError, match="show its thickness"):
         solve(write(tmp_path / "scan.h5", disc, **cut))
+
+
+@pytest.mark.parametrize("rows", [{}, {"lamino_start_row": 50, "lamino_end_row": 56}])
+def test_and_a_tilted_one_in_full_view(tmp_path, rows):
+    """The whole depth would cost this foil, which lies off centre, much of its density."""
+    foil = projector.shapes(projector.Kind.CYLINDER, [0, 0, 7.5], [30, 30, 3], 0.02)
+    scan, common = write(tmp_path / "scan.h5", foil, 45, 64), {"tilt": 45, "rotation_axis": 48}
+    with pytest.raises(NearhitError, match=r"is tilted.*--slices N.*--slices all"):
+        solve(scan, **common, **rows)
+    assert list(tmp_path.iterdir()) == [scan]
+    report = solve(scan, slices=6, lamino_start_row=51, lamino_end_row=57, **common)
+    assert read(report.volumes[0])[:, 38:58, 38:58].mean() == pytest.approx(0.02, rel=0.03)
 
 
 def test_all_slices_show_a_wide_samples_structure_and_rows_choose_among_them(tmp_path):
@@ -188,8 +203,9 @@ def test_all_slices_keep_a_faint_grain_beside_a_layer_that_needs_the_sheets_mass
 )
 def test_slices_that_cut_the_sample_are_those_of_the_whole_volume(tmp_path, name, first, stop):
     scan = write(tmp_path / "scan.h5", balls(middle=2), height=72)
-    whole = read(solve(scan, name="whole.h5", iterations=8).volumes[0])
-    report = solve(scan, name=name, iterations=8, lamino_start_row=first, lamino_end_row=stop)
+    whole = read(solve(scan, name="whole.h5", iterations=8, slices="all").volumes[0])
+    rows = {"lamino_start_row": first, "lamino_end_row": stop}
+    report = solve(scan, name=name, iterations=8, slices="all", **rows)
     with open_volume(report.volumes[0]) as found:
         np.testing.assert_allclose(found.read(), whole[first:stop], atol=1e-6)
 
@@ -201,13 +217,15 @@ def test_an_axis_that_is_found_near_the_edge_widens_the_volume(tmp_path, clean):
 
 
 def test_the_found_axis_is_given_in_unbinned_columns(tmp_path):
-    report = solve(write(tmp_path / "scan.h5", balls(), axis=51.3), binning=1, iterations=2)
+    report = solve(
+        write(tmp_path / "scan.h5", balls(), axis=51.3), binning=1, iterations=2, slices="all"
+    )
     assert report.parameters["rotation_axis"] == pytest.approx(51.3, abs=0.2)
 
 
 def test_what_is_found_is_the_same_on_any_number_of_nodes(tmp_path):
     scan = write(tmp_path / "scan.h5", balls(middle=3), axis=50.3, roll=2)
-    one, ten = (solve(scan, name=f"{n}.h5", nodes=n, iterations=20) for n in (1, 10))
+    one, ten = (solve(scan, name=f"{n}.h5", nodes=n, iterations=20, slices="all") for n in (1, 10))
     assert one.parameters | {"job": ""} == ten.parameters | {"job": ""}
     assert distance(read(ten.volumes[0]), read(one.volumes[0])) < 1e-4
 
@@ -223,6 +241,7 @@ def test_what_is_found_is_the_same_on_any_number_of_nodes(tmp_path):
 )
 def test_a_wrong_geometry_stops_the_job_and_leaves_nothing(tmp_path, options, remedy):
     scan = write(tmp_path / "scan.h5", balls())
+    options = {"slices": "all"} | options
     with pytest.raises(NearhitError, match=remedy):
         solve(scan, **options)
     assert list(tmp_path.iterdir()) == [scan]
@@ -239,7 +258,7 @@ def test_an_axis_that_nothing_shows_is_asked_for_or_labelled_as_assumed(tmp_path
 
 def test_a_resumed_job_keeps_what_it_found(tmp_path):
     scan = write(tmp_path / "scan.h5", balls(middle=3), axis=50.3)
-    options = {"iterations": 400, "save_every": 20}
+    options = {"iterations": 400, "save_every": 20, "slices": "all"}
 
     def interrupt(progress):
         if progress.saved_iteration:

@@ -134,7 +134,8 @@ def test_a_slab_holds_the_slices_that_were_asked_for(whole, factor, start, end):
 
 def test_bad_slabs():
     assert choose_slab(40, 1, 7, 0, -1) == (7, 0)
-    with pytest.raises(NearhitError, match="either --slices"):
+    assert choose_slab(40, 2, 3, 6, 12) == choose_slab(40, 2, None, 6, 12)
+    with pytest.raises(NearhitError, match="hold 6 slices, not --slices 7"):
         choose_slab(40, 1, 7, 3, 9)
     with pytest.raises(NearhitError, match=r"--lamino-end-row 41 .* 40 slices"):
         choose_slab(40, 1, None, 3, 41)

@@ -25,15 +25,20 @@ def choose_slab(
     """The slab's thickness `nz` and its `z_offset`, such that Z = iz - nz//2 + z_offset.
 
     `start_row` and `end_row` count unbinned slices of the volume of default thickness, which is
-    `default_slices` after binning. `slices` counts slices of the output, around the centre.
+    `default_slices` after binning. `slices` counts slices of the output, around the centre
+    or between those rows.
     """
     if (start_row, end_row) == (0, -1):
         return slices if isinstance(slices, int) else default_slices, 0
-    if isinstance(slices, int):
-        raise NearhitError("pass either --slices N or --lamino-start-row and --lamino-end-row")
     chosen = selected_range(
         start_row, end_row, default_slices * bin_factor, "--lamino-{}-row", "slices of the volume"
     )
     first = chosen.start // bin_factor
     thickness = math.ceil(chosen.stop / bin_factor) - first
+    if isinstance(slices, int) and slices != thickness:
+        raise NearhitError(
+            f"--lamino-start-row and --lamino-end-row hold {thickness} slices, not --slices "
+            f"{slices}. Pass --slices {thickness} if the sample lies within them, or --slices all "
+            "to crop the whole depth to them"
+        )
     return thickness, first + thickness // 2 - default_slices // 2

@@ -31,7 +31,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     rows = options.lamino_start_row, options.lamino_end_row
     written = choose_slab(depth, source.bin_factor, options.slices, *rows)
     # Under a tilt every ray crosses the whole sample, so a part of it can't be solved alone.
-    solves_all = not options.no_checks or options.slices == "all"
+    solves_all = options.slices == "all" or not (options.no_checks or options.slices)
     window = written if rows != (0, -1) and options.lamino_angle and solves_all else None
     nz, z_offset = (depth, 0) if window else written
     chosen = _spread_over(len(scan.angles), survey.SURVEY_FRAMES)

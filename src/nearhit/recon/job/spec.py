@@ -107,16 +107,17 @@ class JobSpec(msgspec.Struct, frozen=True):
         )
 
     def check_thickness_is_known(self) -> None:
-        """Under a tilt, only the whole outline of an even layer shows how thick it is."""
+        """Tilted views miss a cone of frequencies, which holds a flat sample's faces."""
         asked = self.request
         if not asked or asked.slab or self.settled or self.problem.direct:
             return
-        if asked.checks and asked.tilt and self.survey.is_wide:
+        if asked.checks and asked.tilt:
+            why = "wider than the detector's view" if self.survey.is_wide else "tilted"
             raise NearhitError(
-                "the sample is wider than the detector's view, so the scan doesn't show its "
-                "thickness, which its density depends on. Pass the thickness in pixels of the "
-                "volume as --slices N (or --lamino-start-row and --lamino-end-row, if it is not "
-                "centred), or --slices all for its structure without absolute density. "
+                f"the sample is {why}, so the scan doesn't show its thickness, which its density "
+                "depends on. Pass the thickness in pixels of the volume as --slices N (with "
+                "--lamino-start-row and --lamino-end-row, if it is not centred), or --slices all "
+                "for the whole depth, in which a flat sample reads too low. "
                 "--reconstruction-type fbp shows in which slices the structure lies"
             )
 
