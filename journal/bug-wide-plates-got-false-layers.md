@@ -28,6 +28,9 @@ leaves open: a thick disc of 1.4 widths at 20° went from 0.91–1.08 to 0.67–
 **Still open.** Under 5°, the strip reads up to 28% low, and discs up to 12%. With nearly level rays that is the problem of a wide untilted
 sample. At 20° and 45°, single slices of a disc of 1.4 widths are up to 7% off.
 
+**Stored jobs.** A save holds the spoilt data term. So an earlier release's job with a given slab, whose rays leave the old coarse volume, is not resumed:
+the command starts afresh, says why, and keeps the old state.
+
 **Cost.** The coarse solve, whose size doesn't depend on the scan, takes twice the iterations, on more cells at slight tilts.
 
 **Test.** `tests/lamino/test_plate_density.py`.

@@ -73,6 +73,26 @@ class Coarse(NamedTuple):
     """`whole`, before its outside was smoothed."""
 
 
+def _extent(g: Geometry, effort: Effort) -> tuple[float, float, float, float]:
+    """A cell's width and height, how far such cells reach, and how far wider ones do, if any."""
+    sin, cos = abs(math.sin(g.tilt)), math.cos(g.tilt)
+    field = max(g.width, field_width(g.width, g.axis, g.offset_scan))
+    cell = max(field / effort.columns, 1)
+    layer = max(cell / 2, g.nz / effort.most_layers, 1)
+    u = max(g.axis, g.width - 1 - g.axis)
+    v = max(g.centre_row, g.height - 1 - g.centre_row)
+    lit = math.hypot(u, (v + g.nz * cos / 2) / max(sin, 1e-3))
+    reach = max(min(lit, effort.reach * field), g.n / 2) + cell
+    # Material that has no cell is piled into some layers. Level rays can't show how far it goes.
+    return cell, layer, reach, lit if g.wide and reach * sin >= _LEAST_RISE * layer else 0
+
+
+def needs_wider_cells(geometry: Geometry) -> bool:
+    """Whether rays cross the slab beyond the even cells."""
+    _, _, reach, far = _extent(geometry, Effort())
+    return far > reach
+
+
 def solve_coarse(
     geometry: Geometry,
     projections: Projections,
@@ -87,20 +107,12 @@ def solve_coarse(
     `missing` marks the detector's pixels that measured nothing.
     """
     g = geometry
-    sin, cos = abs(math.sin(g.tilt)), math.cos(g.tilt)
     u = np.arange(g.width) - g.axis
     v = np.arange(g.height) - g.centre_row
-    field = max(g.width, field_width(g.width, g.axis, g.offset_scan))
-    cell = max(field / effort.columns, 1)
-    layer = max(cell / 2, g.nz / effort.most_layers, 1)
+    cell, layer, reach, far = _extent(g, effort)
     cols = _Axis(u, g.column_offset, g.padded_width, cell, effort.fade * cell)
     rows = _Axis(v, g.row_offset, g.padded_height, layer, effort.fade * cell)
-    lit = math.hypot(abs(u).max(), (abs(v).max() + g.nz * cos / 2) / max(sin, 1e-3))
-    reach = max(min(lit, effort.reach * field), g.n / 2) + cell
     lateral = Cells.covering(-reach, reach, cell)
-    # Material that has no cell is piled into some layers. Level rays can't show how far it goes.
-    tilted = g.wide and reach * sin >= _LEAST_RISE * layer
-    far = lit if tilted else 0
     depth = Cells.covering(-(g.nz // 2) - 0.5, g.nz - g.nz // 2 - 0.5, layer)
 
     every = np.array(g.angles)
@@ -117,7 +129,7 @@ def solve_coarse(
         views = group.allreduce(views)
     measuring = Projector(lateral, depth, cols.measured, rows.measured, g.tilt, far)
     counted = True if missing is None else cols.binning @ missing.T @ rows.binning.T < _MOST_MISSING
-    whole = fitted = fit(measuring, every[chosen], views, effort.iterations, pool, counted, tilted)
+    whole = fitted = fit(measuring, every[chosen], views, effort.iterations, pool, counted, far > 0)
     edge = np.clip((g.n / 2 - 1 - abs(measuring.centres)) / lateral.size - 0.5, 0, 1).astype("f4")
     window = np.outer(edge, edge).reshape(-1, 1)
     inside = whole * window

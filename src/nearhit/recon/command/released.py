@@ -9,6 +9,8 @@ import math
 import msgspec
 from msgspec.structs import replace
 
+from nearhit.lamino.geometry import default_slices
+from nearhit.lamino.solver import margin
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import JobSpec, digest, read_spec
 from nearhit.scans.mends import Mends
@@ -38,6 +40,13 @@ def fingerprint_of(
     scan.fingerprint()  # first, so that the scan is read only once
     fingerprint = scan.mended(Mends()).fingerprint()
     return fingerprint if job == digest(*outputs, fingerprint, problem) else None
+
+
+def has_false_layers(stored: JobSpec) -> bool:
+    """Whether it has a slab whose density 0.2.0 or earlier spoilt, by too small a coarse volume."""
+    g = stored.problem.geometry
+    is_slab = g.nz < default_slices(g.height, math.degrees(g.tilt))
+    return not stored.family and is_slab and margin.needs_wider_cells(g)
 
 
 def relabelled(

@@ -6,7 +6,7 @@ from contextlib import suppress
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
-from nearhit.recon.command.same_request import MISREAD, OTHER, Asked
+from nearhit.recon.command.same_request import OTHER, SPOILT, Asked
 from nearhit.recon.job import relay_messages
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import read_spec
@@ -33,7 +33,7 @@ def check_rivals(cluster: Cluster, asked: Asked, own: str, restart: bool) -> lis
         if not (path := min(mine.intersection(v.path for v in theirs.volumes), default="")):
             continue
         difference = asked.difference(job, record)
-        if difference in (None, MISREAD):  # an earlier release made it from this very command
+        if difference in (None, *SPOILT):  # an earlier release made it from this very command
             if restart:
                 endings.cancel(cluster, job, record.run)
                 continue
@@ -46,8 +46,8 @@ def check_rivals(cluster: Cluster, asked: Asked, own: str, restart: bool) -> lis
         ):
             notices.append(f"cancelled job {job}, whose scan changed before it had been read")
             continue
-        if difference == MISREAD:
-            record = ledger.set_status(None, "failed", f"it was made from {MISREAD}", record.run)
+        if difference in SPOILT:
+            record = ledger.set_status(None, "failed", f"it was made from {difference}", record.run)
             Queue(cluster).advance()
             jobs.deactivate(cluster, job)
         if record.status == "running" and job in jobs.active(cluster):

@@ -33,6 +33,9 @@ RENEWED = ("source", "scan_stamp", "glimpse", "family", "placeless", "home", "vo
 _NOT_SELECTING = (*FILE_FIELDS, "pixel_size", "mends")  # the mends are in the family
 OTHER = "another scan or other options"
 MISREAD = "a scan that nearhit 0.1.0 read without today's corrections"
+MISFILLED = "a wide sample to which an earlier release gave false layers"
+SPOILT = (MISREAD, MISFILLED)
+"""An earlier release made the job from this very command, but its volume would be wrong."""
 _OTHER_FRAMES = "other frames"
 
 
@@ -127,7 +130,7 @@ class Asked:
             return "--out-on-nodes" if stored.out_on_nodes else "no --out-on-nodes"
         if stored.outline and not self._has_same_frames(stored, record):
             return _OTHER_FRAMES
-        return None
+        return MISFILLED if released.has_false_layers(stored) else None
 
     def _has_moved_with_its_outputs(self, stored: JobSpec, record: JobRecord) -> bool:
         """Whether the work folder has been moved, or is mounted elsewhere on this machine."""
