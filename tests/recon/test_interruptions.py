@@ -138,12 +138,13 @@ def test_nodes_that_see_no_files_are_served_by_the_command(scan, tmp_path, stand
 def test_the_command_and_the_nodes_write_the_same_whole_depth(scan, tmp_path, standing):
     hidden, alone = with_hidden_files(scan, tmp_path)
     words = ("--lamino-angle", TILT, "--no-cache", "--iterations", 20, "--cluster", standing)
-    line = command("recon", hidden / scan.name, "--out", hidden / "v.h5", *words)
+    line = command("recon", hidden / scan.name, "--out", hidden / "v.h5", "--slices", "all", *words)
     subprocess.run([*alone, *line], check=True, timeout=200)
     with open_volume(tmp_path / "copy.h5") as served:
         whole = served.read()
 
     options = {"no_cache": True, "iterations": 20, "cluster": standing, "out_on_nodes": True}
+    options["slices"] = "all"
     parts = nearhit.reconstruct(scan, lamino_angle=TILT, out=tmp_path / "v.h5", **options).volumes
     joined = np.concatenate([read(part.partition(":")[2]) for part in parts], axis=1)
     assert distance(joined, whole) < 1e-4

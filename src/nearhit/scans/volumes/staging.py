@@ -11,7 +11,6 @@ of those two renames succeeds.
 import errno
 import math
 import os
-import re
 import shutil
 import tempfile
 from collections.abc import Iterable, Iterator
@@ -27,17 +26,16 @@ from nearhit.cluster.disk.files import make_folder, sync_folder
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import in_threads
 from nearhit.scans.volumes import pyramid
-from nearhit.scans.volumes.formats import PARAMETERS_FILE, create_empty
+from nearhit.scans.volumes.formats import create_empty
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.scans.volumes.spec import VolumeSpec
+from nearhit.scans.volumes.target import check_replaceable, swap, target_of
 
 _SPARE_BYTES = 1 << 20
 _FORBIDDEN = (errno.EACCES, errno.EPERM, errno.EROFS)
-_VOLUME, _LAYOUT = "volume", "layout"
+_VOLUME, _CLAIMED, _LAYOUT = "volume", "claimed", "layout"
 _BEFORE_RUNS = (_VOLUME, "written", "offset")
 """The draft of an early release, which had no folder for each run."""
-_REPLACEABLE = re.compile(r"recon_[0-9]+\.tiff|\.z(group|attrs|metadata)|\.DS_Store|\.(_|nfs).*")
-"""In a volume's folder: its own files, and the litter of file browsers and of NFS."""
 
 
 class WriteForbidden(NearhitError):
@@ -77,7 +75,7 @@ class Draft(msgspec.Struct, frozen=True):
 
 
 def _stage(spec: VolumeSpec) -> Path:
-    target = Path(spec.path)
+    target = target_of(spec)
     identity = (target.name, spec.format, spec.shape, spec.pixel_size, spec.parameters)
     digest = xxhash.xxh3_64_hexdigest(msgspec.json.encode(identity, order="sorted"))
     return target.with_name(f".{target.name[:40]}.{digest}.partial")
@@ -88,21 +86,20 @@ def explained(spec: VolumeSpec) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        cause = os.strerror(error.errno) if error.errno else error  # HDF5 words it at length
         kind = WriteForbidden if error.errno in _FORBIDDEN else NearhitError
-        raise kind(f"cannot write {spec.path}: {cause}") from None
+        raise kind(f"cannot write {spec.path}: {outputs.cause(error)}") from None
 
 
 def check(spec: VolumeSpec, inputs: Iterable[str] = ()) -> None:
     """Refuse now whatever would stop the volume from being written. `inputs` are never replaced."""
-    target = Path(spec.path)
+    target = target_of(spec)
     with explained(spec):
         if not target.name or not target.parent.is_dir():
             raise NearhitError(f"cannot write {target}: the folder {target.parent} does not exist")
         for name in inputs:
             if Path(name).resolve().is_relative_to(target.resolve()):
                 raise NearhitError(f"the output {target} would replace the input {name}")
-        _check_replaceable(spec)
+        check_replaceable(spec)
         with tempfile.TemporaryFile(dir=target.parent) as probe:
             probe.write(b"probe")
         levels = pyramid.shapes(spec.shape) if spec.format == "zarr" else [spec.shape]
@@ -125,42 +122,10 @@ def _bytes_in(stage: Path) -> int:
     return total
 
 
-def _check_replaceable(spec: VolumeSpec) -> None:
-    target = Path(spec.path)
-    nfs.refresh_way_to(target)
-    try:
-        target.lstat()
-    except FileNotFoundError:
-        return
-    if target.is_dir():
-        names = {entry.name for entry in target.iterdir()}
-        if not names and spec.format != "h5":
-            return
-        others = {name for name in names if not _REPLACEABLE.fullmatch(name)}
-        marker, own = PARAMETERS_FILE, {PARAMETERS_FILE}
-        if spec.format == "zarr":
-            marker, own = ".zattrs", {str(level) for level in range(max(len(others), 1))}
-        ours = others == own and outputs.is_a(target / marker, "volume description")
-        if spec.format == "h5" or not ours:
-            raise NearhitError(
-                f"{target} is a folder that holds something other than a {spec.format} volume; "
-                "choose another --out"
-            )
-    elif not target.is_file():
-        raise NearhitError(f"{target} is not a plain file; choose another --out")
-    else:
-        outputs.refuse_another_kind(target, "h5 volume", "--out")
-    if not spec.overwrite:
-        raise NearhitError(f"{target} already exists; pass --overwrite to replace it")
-
-
 def prepare(spec: VolumeSpec, run: str) -> None:
-    """Let this run's epochs make drafts, and delete those of any other run."""
+    """Let this run's epochs make drafts. Another run's may be in use, on another cluster."""
     with explained(spec):
         make_folder(_stage(spec) / run)
-        for other in _stage(spec).iterdir():
-            if other.name != run:
-                _delete(other)
 
 
 def is_prepared(spec: VolumeSpec, run: str) -> bool:
@@ -171,7 +136,7 @@ def is_prepared(spec: VolumeSpec, run: str) -> bool:
 
 def is_published(spec: VolumeSpec, run: str) -> bool:
     """Whether this run has given the volume its name already. It may have failed just after."""
-    nfs.refresh_way_to(Path(spec.path))
+    nfs.refresh_way_to(target_of(spec))
     if os.path.isfile(spec.path) or os.path.isdir(spec.path):
         with suppress(NearhitError), open_volume(spec.path) as found:
             return found.run == run
@@ -211,16 +176,19 @@ def _create(draft: Draft, wanted: VolumeSpec) -> None:
 
 def publish(draft: Draft) -> None:
     """Give a whole volume its name."""
-    target = Path(draft.spec.path)
+    target = target_of(draft.spec)
     _check_current(draft)
     try:
-        _check_replaceable(draft.spec)
+        check_replaceable(draft.spec)
     except NearhitError as error:
         raise NearhitError(f"{error} (the new volume is kept at {draft.volume})") from None
     if draft.volume.is_dir() and os.path.lexists(target):
-        target.rename(draft.folder / "replaced")
-    draft.volume.rename(target)
+        # Only one caller can claim it. A second swap would bring the old volume back.
+        swap(draft.volume.rename(draft.folder / _CLAIMED), target)
+    else:
+        draft.volume.rename(target)
     sync_folder(target.parent)
+    shutil.rmtree(draft.folder / _CLAIMED, ignore_errors=True)  # the old volume, by now
 
 
 def abandon(spec: VolumeSpec, run: str | None = None) -> None:
@@ -259,11 +227,12 @@ def _check_current(draft: Draft) -> None:
 def _delete(path: Path) -> None:
     """Volumes are moved first, so that none is published half deleted."""
     for folder, inner, files in os.walk(path):
-        if _VOLUME in inner + files:
+        if {_VOLUME, _CLAIMED} & {*inner, *files}:
             inner.clear()
-            with suppress(OSError):
-                moved = Path(folder, _VOLUME).rename(Path(folder, "deleted"))
-                os.truncate(moved, 0)  # a writer that hangs would keep its room on the disk
+            for name in (_VOLUME, _CLAIMED):  # in the order in which a volume has these names
+                with suppress(OSError):
+                    moved = Path(folder, name).rename(Path(folder, f"deleted {name}"))
+                    os.truncate(moved, 0)  # a writer that hangs would keep its room on the disk
     shutil.rmtree(path, ignore_errors=True)
     with suppress(OSError):
         path.unlink()

@@ -1,0 +1,12 @@
+# An `--out` that was a link was replaced, and one that was a mount point failed after the whole solve
+
+**Found by** the independent tests of saves and of files, run by models.
+
+**Cause.** Any empty folder was accepted, and later renamed away.
+
+**Fix.** A link is followed, so drafts and volume go to the disk that it names. A mount point, bind mounts included, is refused before the solve.
+The link is resolved when writing and not in the options, which would have changed the ids of stored jobs.
+
+**Cost.** None.
+
+**Tests.** `tests/scans/test_volume_target.py`.
