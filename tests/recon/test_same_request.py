@@ -224,13 +224,13 @@ def test_a_rewritten_part_of_a_numbered_series_makes_another_job(command, tmp_pa
 
 @pytest.mark.parametrize(("tilt", "slices", "kept"), [(5, 8, 0), (5, "all", 1), (40, 8, 1)])
 def test_a_released_job_whose_plate_got_false_layers_is_not_resumed(
-    registry, command, tmp_path, tilt, slices, kept
+    cluster, command, tmp_path, tilt, slices, kept
 ):
     simulate(scan := tmp_path / "wide.h5", size=32, tilt=tilt, sample_width=5)
     wide = command(path=str(scan), lamino_angle=tilt, slices=slices)
     job = wide.store(as_released=True)
     assert (wide.find() == job) == kept
-    why = wide.asked.difference(job, Ledger(registry, job).read())
+    why = wide.asked.difference(job, Ledger(cluster.registry, job).read())
     assert why == (None if kept else same_request.MISFILLED)
     today = wide.store()
-    assert not wide.asked.difference(today, Ledger(registry, today).read())
+    assert not wide.asked.difference(today, Ledger(cluster.registry, today).read())
