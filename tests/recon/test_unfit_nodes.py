@@ -114,3 +114,13 @@ def test_a_node_that_may_not_write_sends_its_rows(scan, tmp_path, monkeypatch, n
 def test_a_stalled_log_keeps_a_worker_neither_from_working_nor_from_ending():
     ended = subprocess.run([sys.executable, "-c", STALLED_LOG], capture_output=True, timeout=100)
     assert (ended.returncode, ended.stdout) == (1, b"went on\n")
+
+
+def test_a_node_without_room_for_its_part_is_left_out(scan, tmp_path, monkeypatch):
+    at_start(tmp_path, monkeypatch, FORBID.format(nodes=["node1"], code="ENOSPC"))
+    with local.private(tmp_path / "cluster", 3) as cluster:
+        words = "--iterations", 3, "--cluster", cluster.spec, "--out-on-nodes"
+        finish(start_recon(scan, tmp_path / "v.h5", *words, "--report", tmp_path / "run.json"))
+    parts = [name.split(":") for name in json.loads((tmp_path / "run.json").read_text())["volumes"]]
+    assert [node for node, _ in parts] == ["node0", "node2"]
+    assert sum(read(path).shape[1] for _, path in parts) == 64

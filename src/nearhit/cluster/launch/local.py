@@ -22,6 +22,7 @@ from nearhit.cluster.launch.local_disks import take_over_saves
 from nearhit.cluster.membership import control, roster
 from nearhit.cluster.options import NodeOptions, Plan, Programs
 from nearhit.cluster.registry import etcd_url
+from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 
 __all__ = ["ClusterBusy", "NodesFailed", "down", "private", "remove", "starting", "up"]
@@ -195,13 +196,19 @@ def down(place: Place) -> int:
     cluster = Cluster.open(place)
     members = cluster.members()
     running = local_processes.of_members(members)
-    if members:
-        cluster.registry.publish(roster.stopped(members))
+    unheard = None
+    try:
+        if members:
+            cluster.registry.publish(roster.stopped(members))
+    except RegistryUnavailable as error:  # as on a full disk
+        unheard = error
     control.wake([member for member in members if member.up], cluster.secret, timeout=2.0)
-    for process in local_processes.wait_for(running, _POLITE):  # paused or stuck
+    for process in local_processes.wait_for(running, 0 if unheard else _POLITE):  # paused or stuck
         local_processes.kill(process)
     for process in local_processes.wait_for(running, _STOP_TIMEOUT):
         raise NearhitError(f"process {process.pid} of the cluster does not end, even when killed")
+    if unheard and any(m.up and m.host != resources.machine_identity() for m in members):
+        raise NearhitError(f"only the nodes on this machine were stopped, since {unheard}")
     return sum(member.up for member in members)
 
 

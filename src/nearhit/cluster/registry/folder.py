@@ -51,9 +51,10 @@ class FolderRegistry:
         self._secret = secret
         self._synced: dict[str, bytes] = {}
         with self._operation():
-            if create and not self._roster.is_dir():
+            parts = self._records, self._posts, self._roster
+            if create and not all(part.is_dir() for part in parts):
                 make_folder(self._folder)
-                for part in (self._records, self._posts, self._roster):
+                for part in parts:
                     part.mkdir(exist_ok=True)
                 sync_folder(self._folder)
 

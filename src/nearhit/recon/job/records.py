@@ -67,11 +67,27 @@ class PostedValue(Generic[Value]):
         self._registry.post(self._key, msgspec.json.encode(value))
 
     def peek(self) -> Value | None:
-        posted = self._registry.peek(self._key)
+        posted = self._read()
         if posted is None and self._old_key:
             posted = self._registry.peek(self._old_key)
         value: Value | None = msgspec.json.decode(posted or b"null", type=self._kind | None)
         return value
+
+    def _read(self) -> bytes | None:
+        return self._registry.peek(self._key)
+
+
+class DurableValue(PostedValue[Value]):
+    """One that outlasts a power loss."""
+
+    def post(self, value: Value | None) -> None:
+        stored = self._registry.get(self._key)
+        # Whoever gets in between is the last writer.
+        self._registry.swap(self._key, stored.version if stored else 0, msgspec.json.encode(value))
+
+    def _read(self) -> bytes | None:
+        stored = self._registry.get(self._key)
+        return stored.value if stored else None
 
 
 class JobRecords:
@@ -90,7 +106,7 @@ class JobRecords:
     def report(self, record: JobRecord) -> PostedValue[RunReport]:
         """That of the record's epoch, which a leader that was dropped can't replace."""
         key = f"reports/{self.job}/{record.run}.{record.epoch}"
-        return PostedValue(self._registry, key, RunReport, self._until_0_2("reports", record))
+        return DurableValue(self._registry, key, RunReport, self._until_0_2("reports", record))
 
     def collected(self, record: JobRecord) -> PostedValue[bool]:
         """Whether a command has had the report, which stays for any other that is attached."""

@@ -1,5 +1,6 @@
 """Writing this node's rows of the finished volumes, while their misfit is measured."""
 
+import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -12,6 +13,7 @@ import numpy as np
 
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.errors import NearhitError
 from nearhit.lamino.solver.state import Volume
 from nearhit.parallel import parallel_map
 from nearhit.recon.job.findings import Findings
@@ -24,6 +26,7 @@ from nearhit.recon.solve.workspace import Workspace
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft
+from nearhit.state.errors import DiskFailed
 from nearhit.state.ledger import job_of
 
 _BAND_BYTES = 1 << 30
@@ -137,18 +140,32 @@ def _write_parts(node: Member, spec: JobSpec, mine: list[_Rows], like: Draft) ->
     here, place, drafts = Parts(node.data_dir), mine[0].place, []
     if not length(place):
         return []
-    with staging.explained(spec.volumes[0]):
+    with _on_own_disk(), staging.explained(spec.volumes[0]):
         here.declare(like.run, like.epoch)
     for volume, rows in zip(spec.solved_volumes, mine, strict=True):
         part = _part(volume, place, here.folder(job_of(like.run)), like.run)
-        staging.prepare(part, like.run)
-        staging.check(part)
-        staging.begin(draft := Draft(part, like.run, like.epoch), part, anew=True)
-        rows.write(part, 0, writer := writing.Writer(draft))
-        with staging.explained(part):
-            writer.complete()
+        if os.path.lexists(part.path) and not part.overwrite:
+            staging.check(part)  # it refuses, and another team would be no remedy
+        with _on_own_disk():
+            staging.prepare(part, like.run)
+            staging.check(part)
+            staging.begin(draft := Draft(part, like.run, like.epoch), part, anew=True)
+            rows.write(part, 0, writer := writing.Writer(draft))
+            with staging.explained(part):
+                writer.complete()
         drafts.append(draft)
     return drafts
+
+
+@contextmanager
+def _on_own_disk() -> Iterator[None]:
+    """If this node can't hold its part, the others may hold the whole volume."""
+    try:
+        yield
+    except NearhitError as error:
+        if type(error) in (NearhitError, staging.WriteForbidden):
+            raise DiskFailed(str(error)) from None
+        raise
 
 
 def _name_parts(node: Member, drafts: list[Draft]) -> None:
