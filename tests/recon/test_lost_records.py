@@ -9,14 +9,16 @@ from msgspec.structs import replace
 
 import nearhit
 from nearhit import NearhitError
+from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership import roster
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.recon import driver
+from nearhit.recon.job.records import JobRecords
 from nearhit.recon.queue import endings
 from nearhit.state.ledger import list_jobs
-from tests.recon.jobs import TILT, command, distance, read
+from tests.recon.jobs import TILT, command, distance, read, wait_for
 
 OPTIONS = {"lamino_angle": TILT, "slices": 16, "iterations": 600, "no_cache": True, "nodes": 2}
 
@@ -59,6 +61,23 @@ def test_a_job_resumes_from_the_disks(solve, wanted, tmp_path, backup):
     assert solve().resumed_from[-1] >= saved
     assert distance(read(tmp_path / "v.h5"), wanted) < 1e-5
     assert os.listdir(tmp_path) == ["v.h5"]
+
+
+@pytest.mark.parametrize("backed_up_at", [0, 20])
+def test_nodes_find_the_last_save_without_a_command(solve, wanted, tmp_path, backed_up_at):
+    work = tmp_path / "v.h5.work"
+    stop_after(solve, backed_up_at)
+    shutil.copytree(work / "registry", tmp_path / "backup")
+    saved = stop_after(solve, backed_up_at + 50)
+    shutil.rmtree(work / "registry")
+    (tmp_path / "backup").rename(work / "registry")
+    with local.private(work, 2) as cluster:
+        [job] = list_jobs(cluster.registry)
+        (records := JobRecords(cluster.registry, job)).ledger.create(records.ledger.spec())
+        jobs.activate(cluster, job)
+        wait_for(lambda: records.ledger.read().status != "running", "the job's end")
+        assert records.report(records.ledger.read()).peek().resumed_from[-1] >= saved
+    assert distance(read(tmp_path / "v.h5"), wanted) < 1e-5
 
 
 @pytest.mark.parametrize("step", ["_write_report", "dismiss"])
