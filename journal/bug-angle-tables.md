@@ -9,5 +9,7 @@
   three turns. A title's unit counts only if the span bears it out. `phi` names angles; times, and tilts or temperatures
   that hardly move, don't. If a counting column makes a turn too, the other must make one exactly. Two headings mean two
   columns. A lone minus is refused, except as a list's bullet.
+- **Also:** saving tables as spreadsheets do showed that a row beginning `#DIV/0!` was dropped as a comment. It is now
+  refused.
 - **Cost and limits:** A unitless scan of over three turns now needs `--angle-units degrees`.
 - **Test:** `tests/scans/test_angle_doubts.py`.

@@ -77,6 +77,7 @@ def test_a_counter_that_happens_to_make_a_turn(tmp_path, heading):
         ("motor,monitor\n", lambda n, a: f"{a:g},{942_322 - n % 5}", "--angles-column"),
         ("", lambda n, a: f"+ {a}" if a < 180 else f"- {360 - a}", "line 181: a space"),
         ("", lambda n, a: f"- {360 - a}", "line 1: a space"),
+        ("phi\tI\n", lambda n, a: f"{a or '#DIV/0!'}\t{n % 7}", "line 2: '#DIV/0!' is not"),
         ("Sample at 20 or more degrees\n", lambda n, a: f"{np.radians(a)}", "--angle-units"),
     ],
 )

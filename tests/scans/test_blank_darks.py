@@ -22,7 +22,7 @@ def left_out(path, beam, offset, darks):
         return screen(scan).source.mends.dropped("dark")
 
 
-@pytest.mark.parametrize("beam", [EVEN, UNEVEN])
+@pytest.mark.parametrize("beam", [EVEN, UNEVEN, 4000 + (UNEVEN - 3750) / 3])
 @pytest.mark.parametrize("count, filled", [(2, 1), (20, 8), (20, 1), (20, 15)])
 def test_a_cameras_blank_darks_are_left_out(tmp_path, beam, count, filled):
     darks = np.random.default_rng(1).normal(400, 3, (count, *SHAPE))

@@ -2,6 +2,7 @@
 
 import functools
 import inspect
+import sys
 from collections.abc import Callable
 from typing import Annotated, Any
 
@@ -9,6 +10,7 @@ import msgspec
 import typer
 
 from nearhit.errors import NearhitError
+from nearhit.recon.job.modes import check_modes
 from nearhit.scans.source import ScanSource
 
 Command = Callable[..., None]
@@ -95,7 +97,11 @@ def with_scan_options(command: Command) -> Command:
     def run(**given: Any) -> None:
         fields = {each.name: given.pop(each.name) for each in added}
         if fields["path"] is not None:
-            return command(source=ScanSource(**fields).checked(), **given)
+            source, defaults = ScanSource(**fields).checked(), inspect.signature(run).parameters
+            asked = {name: v for name, v in given.items() if v != defaults[name].default}
+            for notice in check_modes(msgspec.structs.asdict(source) | asked):
+                print(f"note: {notice}", file=sys.stderr)
+            return command(source=source, **given)
         for each in added:
             if fields[each.name] != each.default:
                 raise NearhitError(f"--{each.name.replace('_', '-')} needs a scan; name one")

@@ -29,6 +29,7 @@ _OTHER_UNITS = re.compile(
     re.IGNORECASE,
 )
 _HEADING = re.compile(r"[^0-9]{0,40}(?:angles?|theta|omega|phi|units?)[^0-9]{1,20}", re.IGNORECASE)
+_COMMENT = re.compile(r"#(?!N/A\b|[A-Z/0]{3,8}[!?])")  # but not a spreadsheet's `#DIV/0!`
 _PYTHON_LIST = re.compile(r"\s*\[([^][]*)\]\s*")
 
 Row = tuple[int, list[str]]  # a line's number and its cells
@@ -39,7 +40,9 @@ def read_angles(path: Path, column: int | None = None) -> AngleList:
     text = _read_text(path)
     lines = _lines(path, text)
     written = dict(enumerate(text.splitlines(), 1))
-    content = [(n, bare) for n, line in lines if (bare := line.partition("#")[0]).strip()]
+    content = [
+        (n, bare) for n, line in lines if (bare := _COMMENT.split(line, maxsplit=1)[0]).strip()
+    ]
     separator = _separator(path, [line for _, line in content], column)
     rows = [(number, _cells(line, separator)) for number, line in content]
     rows = [(number, cells) for number, cells in rows if any(cells)]

@@ -24,7 +24,7 @@ def never_filled(darks: Frames, levels: np.ndarray, flats: Frames, checks: bool)
     spread, rest = _variance(dark), _variance(dark - share * flat)
     if level <= 1 or share > _OPEN_SHUTTER or rest < spread / 4:
         return np.zeros(len(zero), bool)  # they show the beam
-    if not level / 2 < rest < 2 * level:
+    if not level / 2 < min(spread, rest) < 2 * level:
         return zero  # light would have its shot noise
     if checks and np.count_nonzero(means < means.min() * (1 + _STEADY)) > 1:
         raise NearhitError(
