@@ -116,3 +116,12 @@ def test_a_linked_detector_and_a_name_that_is_not_utf8(tmp_path, made):
     with h5py.File(path := write_exchange(tmp_path / "s.h5", made), "a") as file:
         file.create_dataset("°".encode("latin-1"), data=21.0)
     assert_reads_as(made, path)
+
+
+@pytest.mark.parametrize("units, size", [("nanometre", 0.05), ("micrometers", 50), ("ly", None)])
+def test_the_samples_pixel_size_is_never_the_cameras(tmp_path, made, units, size):
+    with h5py.File(path := nxtomo(tmp_path / "s.nx", made), "a") as file:
+        file[DETECTOR].create_dataset("x_pixel_size", data=6.5).attrs["units"] = "um"
+        file.create_dataset("entry/sample/x_pixel_size", data=50).attrs["units"] = units
+    with open_scan(ScanSource(str(path))) as scan:
+        assert scan.pixel_size == size

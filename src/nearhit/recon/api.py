@@ -16,6 +16,7 @@ from nearhit.cluster.resources import parse_size
 from nearhit.errors import NearhitError, check_recordable
 from nearhit.recon.command.choose_cluster import cluster_for
 from nearhit.recon.command.task_group import task_group
+from nearhit.recon.job.modes import check_modes
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import Progress
 from nearhit.recon.job.run_report import RunReport
@@ -44,7 +45,9 @@ def reconstruct(
     names = options.keys() & ScanSource.__struct_fields__
     source = ScanSource(**{name: _plain(name, options.pop(name)) for name in names})
     with limits.heeding():
-        return run(source.checked(), parse_options(options), progress or (lambda _: None), began)
+        source, parsed = source.checked(), parse_options(options)
+        check_modes(msgspec.structs.asdict(source) | msgspec.structs.asdict(parsed))
+        return run(source, parsed, progress or (lambda _: None), began)
 
 
 def run(

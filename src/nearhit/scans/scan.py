@@ -40,6 +40,7 @@ class Scan:
         _, full_height, self.raw_width = layout.projections.stack.shape
         factor = source.bin_factor
         rows = selected_range(source.start_row, source.end_row, full_height, "--{}-row", "rows")
+        self.unbinned_height = len(rows)
         self.height, self.width = len(rows) // factor, self.raw_width // factor
         if self.height < 1 or self.width < 2:
             raise NearhitError(

@@ -17,6 +17,8 @@ from nearhit.errors import NearhitError, check_recordable
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators.fbp import angle_weights
 from nearhit.parallel import parallel_map
+from nearhit.recon.job.modes import check_modes
+from nearhit.recon.job.slab_rows import rows_as_binned
 from nearhit.recon.job.synthetic import open_any
 from nearhit.recon.queue.capacity import check_thickness
 from nearhit.scans.prepare.preparer import Preparer
@@ -62,7 +64,9 @@ def find_geometry(
         trial = msgspec.convert(plain, TrialOptions)
     except msgspec.ValidationError as error:
         raise NearhitError(f"bad option: {error}") from None
-    return run_trials(ScanSource(**reading).checked(), trial, folder_beside(out, trial))
+    source = ScanSource(**reading).checked()
+    check_modes(msgspec.structs.asdict(source))
+    return run_trials(source, trial, folder_beside(out, trial))
 
 
 def run_trials(
@@ -148,13 +152,10 @@ def _slice_position(scan: Scan, options: TrialOptions) -> int:
     if isinstance(options.slices, int):
         check_thickness(make_geometry(*shape, slices=options.slices))
     whole = make_geometry(*shape).nz
-    nz, z_offset = choose_slab(
-        whole,
-        scan.source.bin_factor,
-        options.slices,
-        options.lamino_start_row,
-        options.lamino_end_row,
+    rows = rows_as_binned(
+        scan, options.lamino_angle, options.lamino_start_row, options.lamino_end_row
     )
+    nz, z_offset = choose_slab(whole, scan.source.bin_factor, options.slices, *rows)
     return min(int(options.nsino * nz), nz - 1) - nz // 2 + z_offset
 
 

@@ -54,10 +54,10 @@ _MESSAGES: dict[Cause, str] = {
     "swapped, or turned by 90 degrees",
     "slab": "the sample reaches outside the slices to be solved, which would give false features: "
     "they are too few, or the sample lies off centre (--slices N takes the middle N). "
-    "Run --reconstruction-type fbp without slices or rows, and find the first and last slices in "
-    "which anything is sharp, however faint; add any plain layer that you know of. Pass the first "
-    "as --lamino-start-row and one past the last as --lamino-end-row (counted from 0, before "
-    "binning), in place of --slices N. "
+    "Run --reconstruction-type fbp without slices, rows or binning, and find the first and last "
+    "slices in which anything is sharp, however faint; add any plain layer that you know of. "
+    "Pass the first as --lamino-start-row and one past the last as --lamino-end-row (counted "
+    "from 0), in place of --slices N. "
     "Or pass --slices all. If the slices are right, check --lamino-angle",
     "radians": "the angles were read as degrees, but fit the scan much better as radians{figures}; "
     "pass --angle-units radians",

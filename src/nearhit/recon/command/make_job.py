@@ -10,6 +10,7 @@ from nearhit.lamino.solver import survey
 from nearhit.recon.command.same_request import job_id, named
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.scan_stamp import ScanStamp
+from nearhit.recon.job.slab_rows import rows_as_binned
 from nearhit.recon.job.spec import JobSpec, Problem, Request, Settled, digest
 from nearhit.recon.partition import tile_count
 from nearhit.scans.content import added, content_part
@@ -29,7 +30,8 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     make_geometry(*shape, slices=1)  # refuses a bad tilt before any frame is read
     depth = default_slices(scan.height, options.lamino_angle)
     rows = options.lamino_start_row, options.lamino_end_row
-    written = choose_slab(depth, source.bin_factor, options.slices, *rows)
+    binned_rows = rows_as_binned(scan, options.lamino_angle, *rows)
+    written = choose_slab(depth, source.bin_factor, options.slices, *binned_rows)
     # Under a tilt every ray crosses the whole sample, so a part of it can't be solved alone.
     solves_all = options.slices == "all" or not (options.no_checks or options.slices)
     window = written if rows != (0, -1) and options.lamino_angle and solves_all else None

@@ -21,8 +21,11 @@ _EXCHANGE_DATA = "/exchange/data"
 _EXCHANGE_NAMES = {"flat": "data_white", "dark": "data_dark"}
 _IMAGE_KEYS = {"projection": 0, "flat": 1, "dark": 2, "invalid": 3, "alignment": -1}
 _MICROMETRES = {"m": 1e6, "cm": 1e4, "mm": 1e3, "um": 1.0, "µm": 1.0, "μm": 1.0, "nm": 1e-3}
-_MICROMETRES |= dict.fromkeys(["micron", "microns", "micrometer", "micrometre"], 1.0)
-_MICROMETRES |= {"meter": 1e6, "metre": 1e6, "millimeter": 1e3, "nanometer": 1e-3}
+_MICROMETRES |= {"micron": 1.0, "angstrom": 1e-4, "å": 1e-4} | {
+    prefix + metre: size
+    for prefix, size in {"": 1e6, "centi": 1e4, "milli": 1e3, "micro": 1.0, "nano": 1e-3}.items()
+    for metre in ("meter", "metre")
+}
 _OBLONG = 0.01
 
 
@@ -291,25 +294,26 @@ def _find_angles(file: h5py.File, data_path: str, frames: int) -> h5py.Dataset |
 
 
 def _pixel_size(file: h5py.File, data_path: str, detectors: list[str]) -> float | None:
-    """The pixel's size at the sample, where a file states it with its units."""
-    groups = f"{hdf5_declared.entry_of(data_path)}/sample", posixpath.dirname(data_path), *detectors
-    places = [f"{group}/{{}}_pixel_size" for group in groups[:2]]
+    """The pixel's size at the sample, if the first place that states one has known units."""
+    groups = f"{hdf5_declared.entry_of(data_path)}/sample", posixpath.dirname(data_path)
+    places = [f"{group}/{{axis}}_pixel_size" for group in groups]
     places += ["/measurement/instrument/detection_system/objective/resolution"]
-    places += ["/measurement/instrument/detector/actual_pixel_size_{}"]
-    sizes = [[_micrometres(file, place.format(axis)) for axis in "xy"] for place in places]
-    pairs = sizes + [
-        [_micrometres(file, f"{g}/{axis}_pixel_size") for axis in "xy"] for g in groups
-    ]
-    width, height = next(((x, y) for x, y in pairs if x and y), (1, 1))
-    if abs(height / width - 1) > _OBLONG:
-        raise NearhitError(
-            f"{file.filename} declares pixels {width:g} µm wide and {height:g} µm high, but they "
-            "must be square; resample the frames, or pass --pixel-size if the file is wrong"
-        )
-    return next((width for width, _ in sizes if width), None)
+    places += ["/measurement/instrument/detector/actual_pixel_size_{axis}"]
+    for place in places + [f"{group}/{{axis}}_pixel_size" for group in detectors]:
+        width, height = (_micrometres(file, place.replace("{axis}", axis)) for axis in "xy")
+        if width and height and abs(height / width - 1) > _OBLONG:
+            raise NearhitError(
+                f"{file.filename} declares pixels {width:g} µm wide and {height:g} µm high, but "
+                "they must be square; resample the frames, or pass --pixel-size if that is wrong"
+            )
+        if width and height:
+            break  # optics may have made the camera's pixels square
+    stated = (_micrometres(file, place.replace("{axis}", "x")) for place in places)
+    return next((width for width in stated if width is not None), None) or None
 
 
 def _micrometres(file: h5py.File, path: str) -> float | None:
+    """None if no size is stated, and 0 if its units are unknown."""
     dataset = file.get(path)
     if (
         not isinstance(dataset, h5py.Dataset)
@@ -317,5 +321,6 @@ def _micrometres(file: h5py.File, path: str) -> float | None:
         or dataset.dtype.kind not in "uif"
     ):
         return None
-    size = float(np.ravel(dataset[()])[0]) * _MICROMETRES.get(hdf5.units(dataset).lower(), 0.0)
-    return float(f"{size:.7g}") if 0 < size < np.inf else None
+    size = float(np.ravel(dataset[()])[0])
+    scale = _MICROMETRES.get(hdf5.units(dataset).lower().removesuffix("s"), 0.0)
+    return float(f"{size * scale:.7g}") if 0 < size < np.inf else None

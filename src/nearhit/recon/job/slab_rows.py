@@ -1,0 +1,26 @@
+"""Where the unbinned slices of `--lamino-start-row` and `--lamino-end-row` lie after binning."""
+
+import math
+
+from nearhit.lamino.geometry import default_slices
+from nearhit.scans.scan import Scan
+
+
+def rows_as_binned(scan: Scan, tilt: float, start: int, end: int) -> tuple[int, int]:
+    """The same slices, counted from the binned volume's first, but still in unbinned steps.
+
+    The two volumes begin at different depths: each rounds its own depth up, and has its Z = 0 at
+    its own middle row. A range that chooses nothing comes back as it is, to be refused.
+    """
+    factor, rows, height = scan.source.bin_factor, scan.unbinned_height, scan.height
+    depth, binned_depth = default_slices(rows, tilt), default_slices(height, tilt)
+    most = binned_depth * factor
+    if not 0 <= start < (depth if end == -1 else end) <= max(depth, most):
+        return start, end
+    dropped = rows - height * factor if scan.layout.flips[0] else 0  # from the upright frame's top
+    middles = rows // 2 + 0.5 - dropped - factor * (height // 2 + 0.5)
+    centres = factor * (binned_depth // 2 + 0.5) - (depth // 2 + 0.5)
+    # By whole binned slices, so that a range keeps its thickness.
+    shift = factor * round((centres + middles / math.cos(math.radians(tilt))) / factor)
+    first = min(max(start + shift, 0), most - 1) if start else 0
+    return first, end if end == -1 else min(max(end + shift, first + 1), most)
