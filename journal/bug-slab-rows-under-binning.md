@@ -5,8 +5,9 @@
   beside it, with 40% of the bead's value.
 - **Cause:** The rows were only divided by the binning factor. But the binned volume rounds its own depth up, and has Z
   = 0 at its own middle row, so it can begin a binned slice or more away from the unbinned one.
-- **Fix:** `rows_as_binned` shifts the range by that distance, in whole binned slices, for solves and trials. A shift by
-  unbinned slices was tried first: it made most binned ranges a slice thicker, which lowers a wide sample's density.
-- **Cost and limits:** Up to half a binned slice of offset remains. Where the range now covers other slices, the job has
-  another id and starts afresh. Slice numbers must be read off an unbinned backprojection.
+- **Fix:** `rows_as_binned` shifts the range by that distance, for solves and trials. Shifting every range exactly made
+  those of whole binned slices one thicker, which lowers a wide sample's density, so they move by whole slices. Moving
+  every range by whole slices missed the bead again.
+- **Cost and limits:** A range of whole binned slices can still be half a slice off. Where the range now covers other
+  slices, the job has another id and starts afresh. Slice numbers must be read off an unbinned backprojection.
 - **Test:** `tests/recon/test_binned_slab.py`.

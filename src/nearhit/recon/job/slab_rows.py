@@ -20,7 +20,8 @@ def rows_as_binned(scan: Scan, tilt: float, start: int, end: int) -> tuple[int, 
     dropped = rows - height * factor if scan.layout.flips[0] else 0  # from the upright frame's top
     middles = rows // 2 + 0.5 - dropped - factor * (height // 2 + 0.5)
     centres = factor * (binned_depth // 2 + 0.5) - (depth // 2 + 0.5)
-    # By whole binned slices, so that a range keeps its thickness.
-    shift = factor * round((centres + middles / math.cos(math.radians(tilt))) / factor)
+    # A range of whole binned slices keeps its thickness. Any other is rounded outwards in any case.
+    step = 1 if start % factor or max(end, 0) % factor else factor
+    shift = step * round((centres + middles / math.cos(math.radians(tilt))) / step)
     first = min(max(start + shift, 0), most - 1) if start else 0
     return first, end if end == -1 else min(max(end + shift, first + 1), most)
