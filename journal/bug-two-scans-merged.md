@@ -6,5 +6,7 @@
 - **Cause:** Every number and the suffix were masked when files were grouped.
 - **Fix:** With `--angle-step`, a counter that starts again stops the run. A list with an angle for each file settles
   it. Two files of one stem are always refused.
-- **Cost and limits:** Two scans whose counter runs on, or that are one stack each, still look like one.
+- **Stacks** that each make a whole turn stop the run too.
+- **Cost and limits:** Two half turns whose counter runs on, or that are one stack each, have the very names and counts
+  of one full turn, and are still read as one (`test_two_scans_of_one_stack_each`, expected to fail for half turns).
 - **Test:** `test_two_scans_in_one_folder` in `tests/scans/test_tiff_names.py`.

@@ -8,6 +8,8 @@
   fill value, the frames decide: the run stops if those either side of the jump are as alike as neighbours, and much
   more alike than others that far apart. Stopping on the jump alone was rejected, since many stages return to 0° at the
   end.
-- **Cost and limits:** Four frames are read for each such jump. Where noise or symmetry hides the rotation, or the
-  angles are in random order, a preallocated list passes.
+- **In random order** no step is a jump. There, four or more such entries at the end stop the run if their frames
+  differ like those of any angles.
+- **Cost and limits:** A few frames are read for each jump. Where noise or symmetry hides the rotation, a preallocated
+  list passes, but its wrong angles then matter little.
 - **Test:** `tests/scans/test_unwritten_angles.py`.

@@ -189,3 +189,14 @@ def test_a_split_stack_with_flats_as_planes(tmp_path, made):
             tmp_path / f"{name}.tif", frames, photometric="rgb", planarconfig="separate"
         )
     assert_reads_as(made, tmp_path, angle_step=30.0)
+
+
+HALF_TURNS = pytest.mark.xfail(strict=True, reason="they have the names and counts of a full turn")
+
+
+@pytest.mark.parametrize("step", [30.0, pytest.param(15.0, marks=HALF_TURNS)])
+def test_two_scans_of_one_stack_each(tmp_path, made, step):
+    write_tiffs(tmp_path, [made.frames, make(seed=1).frames], "sample{}.tif")
+    write_tiffs(tmp_path, made.flats, "flat_{}.tif")
+    with pytest.raises(NearhitError, match=r"starts again at sample1\.tif"):
+        read(tmp_path, angle_step=step)

@@ -49,8 +49,16 @@ def test_unwritten_angles_stop_the_run(tmp_path, storage, first, span, lost):
         np.r_[0, np.arange(90) * 2 + 30, 0],
         np.r_[np.arange(45) * 4, np.arange(45) * 4],
         np.arange(90) * 137.5 % 360,
+        np.r_[np.arange(90) * 137.5 % 360, np.zeros(5)],
+        np.r_[np.arange(90) * 2, np.zeros(5)],
     ],
 )
 def test_a_stage_may_return_to_zero(tmp_path, true, noise):
     true = true.astype(float)
     np.testing.assert_allclose(read(scan(tmp_path / "s.h5", true, true, noise))[1], true)
+
+
+def test_unwritten_angles_in_random_order(tmp_path):
+    true = np.arange(96) * 137.5 % 360
+    with pytest.raises(NearhitError, match="angle of projection"):
+        read(scan(tmp_path / "s.h5", true, np.r_[true[:80], np.full(16, np.nan)]))

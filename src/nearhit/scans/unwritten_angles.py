@@ -4,6 +4,9 @@ Both are HDF5's fill value, next to an angle far from it. Only the frames can te
 jumped there, the frames either side of the jump differ as much as others that far apart.
 """
 
+from collections.abc import Iterable
+from itertools import pairwise
+
 import numpy as np
 
 from nearhit.errors import NearhitError
@@ -13,6 +16,7 @@ from nearhit.scans.scan import Scan
 _JUMP = 1.5  # usual steps
 _ALIKE = 0.7
 _MOST_JUMPS = 8
+_RUN = 4  # frames
 _PATCHES = 32  # each way
 
 
@@ -26,17 +30,18 @@ def check(scan: Scan) -> None:
         return
     step = float(np.median(_apart(angles[written[1:]], angles[written[:-1]])))
     edges = np.flatnonzero(filled[1:] != filled[:-1])
-    edges = edges[_apart(angles[edges], angles[edges + 1]) > _JUMP * step]
     for edge in edges[-_MOST_JUMPS:].tolist():
         doubted, beside = (edge, edge + 1) if filled[edge] else (edge + 1, edge)
-        if _did_not_jump(scan, doubted, beside, written[written != beside], step):
+        jumps = _apart(angles[doubted], angles[beside]) > _JUMP * step
+        if (jumps and _did_not_jump(scan, doubted, beside, written[written != beside], step)) or (
+            doubted == written[-1] + 1 and _turns_on(scan, doubted, written)
+        ):
             number = scan.numbers[doubted]
             leave = f"--end-proj {number}" if doubted > beside else f"--start-proj {number + 1}"
             raise NearhitError(
                 f"the angle of projection {number} in {stored.origin} seems never to have been "
-                f"written: it is {stored.fill + 0:g}, but the frame is like its neighbour at "
-                f"{np.rad2deg(angles[beside]):.6g}°. Leave such frames out with {leave}, "
-                f"or {REMEDY}"
+                f"written: it is {stored.fill + 0:g}, but the frames show the stage elsewhere. "
+                f"Leave such frames out with {leave}, or {REMEDY}"
             )
 
 
@@ -49,6 +54,23 @@ def _did_not_jump(scan: Scan, doubted: int, beside: int, others: np.ndarray, ste
     own = _patches(scan, beside)
     across, if_jumped, if_not = (_unlike(own, _patches(scan, at)) for at in (doubted, far, near))
     return across < _ALIKE * if_jumped and across < 2 * if_not
+
+
+def _turns_on(scan: Scan, first: int, written: np.ndarray) -> bool:
+    """Whether the frames from `first` on, all at one angle, differ like those of any angles."""
+    if len(scan.angles) - first < _RUN:
+        return False
+
+    def usual(pairs: Iterable[tuple[int, int]]) -> float:
+        return float(np.median([_unlike(_patches(scan, a), _patches(scan, b)) for a, b in pairs]))
+
+    ranked = written[np.argsort(scan.angles[written] % (2 * np.pi))]
+    picks = np.linspace(0, len(ranked) - 2, _RUN - 1).astype(int)
+    close, far = (
+        zip(ranked[picks], np.roll(ranked, -by)[picks], strict=True) for by in (1, len(ranked) // 4)
+    )
+    within = usual(pairwise(range(first, first + _RUN)))
+    return within > 2 * usual(close) and within > usual(far) / 2
 
 
 def _apart(first: np.ndarray, second: np.ndarray) -> np.ndarray:

@@ -224,9 +224,12 @@ def read_layout(
     assert projections is not None
     if given is not None and source.skip_angles is None and len(projections) == len(numbered):
         check_pairing(numbered, given, listed=source.angle_step is None)
-    if source.angle_step is not None and (again := starts_again(numbered)):
+    again = starts_again(numbered) if source.angle_step is not None else None
+    if len(named) > 1 and abs(source.angle_step or 0) * (len(projections) / len(named) + 1) >= 360:
+        again = named[1] if len(projections) > len(named) else again  # each makes a whole turn
+    if again:
         raise NearhitError(
-            f"the projections in {path} are not one numbered series: the count starts again at "
+            f"the projections in {path} are not one numbered series: a scan starts again at "
             f"{again.name}; move the other scan's files away or, if they are one scan, pass "
             "--angles-file FILE with one angle for each"
         )
