@@ -72,7 +72,7 @@ def fista(wrap, truth, first, options):
 
 
 def os_sart(wrap, truth, first, options):
-    forward, adjoint = wrap("A", project, None), wrap("AH", backproject, None)
+    forward, adjoint = wrap("A", project, "fixed-step"), wrap("AH", backproject, "fixed-step")
     data = [[project(each, (0, s)) for s in range(SUBSETS)] for each in truth]
     xs = np.zeros_like(truth)
     for _ in range(options.iterations):

@@ -1,12 +1,13 @@
 """Hits and drift of many solvers through `Operator.wrap`, with the cost rule off.
 
-    python -m benchmarks.reuse.families [--seeds 5 6] [--only ADMM] [--misdeclare] [--quick]
-                                        [--split] [--lookup] [--beside]
+    python -m benchmarks.reuse.families [--seeds 5 6] [--only ADMM] [--misdeclare [SOLVER]]
+                                        [--quick] [--split] [--lookup] [--beside]
 
 Each solver runs on five kinds of problem for each seed, at four tolerances, with and without
 `iterations` and `next_iteration`. The gates were tuned on other seeds. Fails if a solve ends over
 1% from its exact answer, or stops after a number of iterations that differs by over 20%.
-With `--misdeclare`, an error that names the false declaration passes too.
+With `--misdeclare`, every solver is declared as SOLVER, by default plain-fista, and an error that
+names a false declaration passes too.
 With `--split`, the solvers that use a normal operator call it through `split_operator`.
 With `--lookup`, they call `lookup`, and `put` after a miss.
 With `--beside`, each call comes after one at another location, whose input jumps about. So the
@@ -21,7 +22,7 @@ import sys
 from collections.abc import Callable
 from functools import cache, partial
 from itertools import product
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -112,13 +113,13 @@ def _beside_another(wrapped: Callable) -> Callable:
 
 def measure(
     setting: Setting,
-    misdeclare: bool = False,
+    misdeclare: str | None = None,
     split: bool = False,
     lookup: bool = False,
     beside: bool = False,
 ) -> Outcome:
     family = FAMILIES[setting.family]
-    solver = "plain-fista" if misdeclare else family.declared
+    solver = misdeclare or family.declared
     client = nearhit.connect(
         None,
         job="families",
@@ -153,7 +154,7 @@ def measure(
     return Outcome(hits, drift, abs(count / exact_count - 1), refused)
 
 
-def _measure_each(settings: list[Setting], **how: bool) -> list[Outcome]:
+def _measure_each(settings: list[Setting], **how: Any) -> list[Outcome]:
     logging.getLogger("nearhit").setLevel(logging.ERROR)
     return [measure(setting, **how) for setting in settings]
 
@@ -162,7 +163,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, nargs="+", default=[101, 102])
     parser.add_argument("--only", default="", help="families whose name contains this")
-    parser.add_argument("--misdeclare", action="store_true", help="declare every solver")
+    parser.add_argument("--misdeclare", nargs="?", const="plain-fista", help="declare all as this")
     parser.add_argument("--split", action="store_true", help="through `split_operator`")
     parser.add_argument("--lookup", action="store_true", help="through `lookup` and `put`")
     parser.add_argument("--beside", action="store_true", help="a chunk that jumps about")
@@ -171,8 +172,6 @@ def main() -> None:
     ways = list(product(TOLERANCES, (True, False), (True, False)))
     ways = [(0.1, True, True), (0.1, False, False)] if options.quick else ways
     names = [n for n in (SPLIT_FAMILIES if options.split else FAMILIES) if options.only in n]
-    if options.lookup:  # only these say that there is a solve
-        ways = [way for way in ways if any(way[1:])]
     problems = list(product(KINDS, options.seeds))
     batches = [[Setting(name, *each, *way) for way in ways] for name in names for each in problems]
     how = {name: getattr(options, name) for name in ("misdeclare", "split", "lookup", "beside")}
@@ -186,7 +185,8 @@ def main() -> None:
         runs = [pair for _ in problems for pair in zip(next(remaining), next(results), strict=True)]
         # A refusal is right for a false declaration, and wrong for a true one.
         declared = FAMILIES[name].declared
-        failures += [(s, o) for s, o in runs if (declared if o.refused else not o.on_course)]
+        is_true = options.misdeclare in (None, declared)
+        failures += [(s, o) for s, o in runs if (is_true if o.refused else not o.on_course)]
         if refusals := sum(outcome.refused for _, outcome in runs):
             print(f"{name}: {refusals} of {len(runs)} ended in an error", file=sys.stderr)
         usual = [(s.gives_iterations, outcome.hits) for s, outcome in runs if s.tolerance == 0.1]

@@ -69,9 +69,9 @@ def control(size: int, locations: int, near: bool, told: bool) -> tuple[float, d
     return (time.perf_counter() - started) / function.seconds, {"lookups": 0, "bypassed": 0}
 
 
-def undeclared(size: int, locations: int, near: bool, told: bool) -> tuple[float, dict]:
-    """A symmetric operator with no `solver`, whose blends take further passes."""
-    return wrapped(size, locations, near, told, None)
+def fixed_step(size: int, locations: int, near: bool, told: bool) -> tuple[float, dict]:
+    """A symmetric operator in a fixed-step solver, whose blends take further passes."""
+    return wrapped(size, locations, near, told, "fixed-step")
 
 
 def split(size: int, locations: int, near: bool, told: bool) -> tuple[float, dict]:
@@ -114,8 +114,8 @@ def main() -> None:
         (wrapped, 512, 32),
         (wrapped, 4096, 32),
         (wrapped, 512, 1),
-        (undeclared, 512, 32),
-        (undeclared, 4096, 32),
+        (fixed_step, 512, 32),
+        (fixed_step, 4096, 32),
         (split, 512, 32),
         (split, 2048, 32),
     ]:

@@ -95,6 +95,17 @@ def restarted_fista(p: Problem, run: Run, restarts: bool = True, limit: float = 
     return x
 
 
+def heavy_ball(p: Problem, run: Run, step: float = 1.0, momentum: float = 0.97) -> np.ndarray:
+    """Projected gradient descent with Polyak's momentum."""
+    normal = run.wrap("AHA", p.normal)
+    x = last = np.zeros(p.shape[1])
+    for _ in range(run.iterations):
+        move = momentum * (x - last) - step * (normal(x) - p.data_term)
+        x, last = _shrink(p, x + move, step), x
+        run.tick()
+    return x
+
+
 def sirt(p: Problem, run: Run) -> np.ndarray:
     """With row and column sums where the operator has no negative entries, otherwise Landweber."""
     operator, x, rows, columns = _operator(p, run), np.zeros(p.shape[1]), 1.0, 1.0
@@ -308,7 +319,7 @@ class Family(NamedTuple):
 
 
 FAMILIES = {
-    "ISTA": Family(ista, 200),
+    "ISTA": Family(ista, 200, "fixed-step"),
     "FISTA": Family(fista, 150),
     "FISTA, declared": Family(fista, 150, "plain-fista"),
     "SigPy's FISTA": Family(sigpy_fista, 150),
@@ -317,14 +328,16 @@ FAMILIES = {
     "FISTA with restarts, never stopping": Family(partial(restarted_fista, limit=0), 150),
     "FISTA with a stopping rule": Family(partial(restarted_fista, restarts=False), 600),
     "FISTA with backtracking": Family(backtracking, 80),
+    "Heavy ball": Family(heavy_ball, 150),
+    "Heavy ball, short steps": Family(partial(heavy_ball, step=0.03, momentum=0.99), 150),
     "ISTA with backtracking": Family(frugal_backtracking, 150),
     "ISTA with backtracking, never needed": Family(partial(frugal_backtracking, step=1.0), 150),
-    "SIRT": Family(sirt, 150),
-    "Primal-dual": Family(primal_dual, 150),
+    "SIRT": Family(sirt, 150, "fixed-step"),
+    "Primal-dual": Family(primal_dual, 150, "fixed-step"),
     "ADMM, inner CG": Family(admm_cg, 40),
     "ADMM, inner CG at the iterate": Family(admm_recomputing, 40),
-    "ADMM, inner gradient steps": Family(admm_descending, 50),
-    "Linearized ADMM": Family(linearized_admm, 150),
+    "ADMM, inner gradient steps": Family(admm_descending, 50, "fixed-step"),
+    "Linearized ADMM": Family(linearized_admm, 150, "fixed-step"),
     "LSQR": Family(lsqr, 300),
     "L-BFGS": Family(lbfgs, 300),
     "Barzilai-Borwein": Family(barzilai_borwein, 600),

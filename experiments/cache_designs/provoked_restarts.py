@@ -30,7 +30,7 @@ def provoking(policy, path, iteration, travel, size, pace):
 def report(design):
     problems = product(("ramp-weighted", "undersampled"), range(20, 30))
     settings = [Setting("FISTA with restarts", *each, 0.1, False, False) for each in problems]
-    outcomes = [measure(setting, misdeclare=True) for setting in settings]
+    outcomes = [measure(setting, misdeclare="plain-fista") for setting in settings]
     silent = sum(not (outcome.on_course or outcome.refused) for outcome in outcomes)
     drift = np.mean([outcome.drift for outcome in outcomes])
     print(f"{design}: mean drift {drift:.1%}, {silent} of {len(outcomes)} off course in silence")

@@ -26,7 +26,10 @@ def client(options, load_borne, rank):
     load = workload.Workload(argparse.Namespace(**vars(options) | {"recompute": 0}), rank)
     time.perf_counter = clock = lambda: time.thread_time() + load.computed * options.recompute
     with nearhit.connect(None, job="j", geometry={}, tolerance=workload.TOLERANCE) as cache:
-        call, marks = cache.operator("double", solver="plain-fista").wrap(load.compute), [clock()]
+        call, marks = (
+            cache.operator("double", linear=True, solver="plain-fista").wrap(load.compute),
+            [clock()],
+        )
         for iteration in range(options.iterations):
             for location in load.next_locations():
                 call(load.input(location, iteration), location=location)

@@ -224,7 +224,9 @@ def test_a_hit_lies_in_memory_as_a_computed_result_does(cache, wrap, function):
 
 def test_a_blend_of_a_symmetric_operator_is_corrected_in_its_own_order(cache):
     weights, heading = np.random.default_rng(1).random((2, 8, 8))
-    wrapped = cache.operator("f", linear=True).wrap(lambda x: np.asfortranarray(weights * x))
+    wrapped = cache.operator("f", linear=True, solver="fixed-step").wrap(
+        lambda x: np.asfortranarray(weights * x)
+    )
     for i in range(20):
         x = X + 1e-3 * (i + 0.01 * i * i) * heading + 1e-6 * i * i * heading.T
         assert np.vdot(x, wrapped(x)) == pytest.approx(np.vdot(x, weights * x), rel=1e-8)

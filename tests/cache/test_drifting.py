@@ -14,7 +14,9 @@ class Solve:
 
     def __init__(self, cache, copy=True, beside=True):
         self.cache, self.beside, self.computed, self.factor = cache, beside, 0, 2.0
-        self.wrapped = cache.operator("f", linear=True).wrap(self.compute, copy)
+        self.wrapped = cache.operator("f", linear=True, solver="fixed-step").wrap(
+            self.compute, copy
+        )
 
     def compute(self, x, location):
         self.computed += location == "slow"
@@ -90,9 +92,8 @@ def test_a_private_result_stays_the_callers_whether_it_is_kept_changed_or_droppe
 def test_every_hit_is_verified(cache, copy):
     solve = Solve(cache, copy)
     solve.lags(line(6))
-    (place,) = [
-        p for p in cache.operator("f", True)._driver.admission.places.values() if p.drifting
-    ]
+    operator = cache.operator("f", linear=True, solver="fixed-step")
+    (place,) = [p for p in operator._driver.admission.places.values() if p.drifting]
     given = place.drifting._copy[0].view("u1") if copy else place.drifting._in_place[0]
     given[1007] ^= 64
     assert solve.lags(line(1, 6))[0] < 4.1

@@ -20,7 +20,8 @@ def patient(monkeypatch):
     ids=lambda way: way[0],
 )
 def test_each_solver_ends_where_it_would_without_the_cache(family, way):
-    outcome = measure(Setting(family, *way))
+    """Those that no declaration fits are called fixed-step, whose gates must bear them too."""
+    outcome = measure(Setting(family, *way), FAMILIES[family].declared or "fixed-step")
     assert outcome.on_course and not outcome.refused, outcome
 
 
@@ -43,7 +44,9 @@ def test_solvers_that_move_steadily_still_hit(family, least, told):
     ],
 )
 def test_a_false_declaration_that_nothing_could_report_does_no_harm(family, kind, seed, split):
-    outcome = measure(Setting(family, kind, seed, 0.1, False, False), misdeclare=True, split=split)
+    outcome = measure(
+        Setting(family, kind, seed, 0.1, False, False), misdeclare="plain-fista", split=split
+    )
     assert outcome.on_course, outcome
 
 
@@ -59,13 +62,13 @@ def test_a_false_declaration_that_nothing_could_report_does_no_harm(family, kind
 )
 def test_a_restart_that_hits_prevent_or_cause_does_no_silent_harm(kind, seed, split):
     setting = Setting("FISTA with restarts", kind, seed, 0.1, False, False)
-    outcome = measure(setting, misdeclare=True, split=split)
+    outcome = measure(setting, misdeclare="plain-fista", split=split)
     assert outcome.on_course or outcome.refused, outcome
 
 
 def test_a_line_search_is_not_harmed_while_its_false_declaration_waits_for_evidence():
     family = "Line search that only shortens, never needed"
-    outcome = measure(Setting(family, "background", 1), misdeclare=True)
+    outcome = measure(Setting(family, "background", 1), misdeclare="plain-fista")
     assert outcome.on_course or outcome.refused, outcome
 
 
@@ -82,20 +85,22 @@ def test_steps_that_shrink_quickly_before_the_first_hit_are_no_restart():
     ],
 )
 def test_a_false_declaration_is_noticed(family, kind, reason, caplog):
-    measure(Setting(family, kind, 3), misdeclare=True)
+    measure(Setting(family, kind, 3), misdeclare="plain-fista")
     assert reason in caplog.text
 
 
 @pytest.mark.parametrize("told", [True, False])
 def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing(told):
     setting = Setting("FISTA with restarts", "tomography", 3, 0.1, told, told)
-    assert measure(setting, misdeclare=True).refused
+    assert measure(setting, misdeclare="plain-fista").refused
 
 
 @pytest.mark.parametrize("told", [True, False])
 @pytest.mark.parametrize("kind", ["blur", "ramp-weighted"])
 def test_a_falsely_declared_denoiser_stays_on_course(kind, told):
-    outcome = measure(Setting("Plug-and-play denoiser", kind, 1, 0.1, told, told), misdeclare=True)
+    outcome = measure(
+        Setting("Plug-and-play denoiser", kind, 1, 0.1, told, told), misdeclare="plain-fista"
+    )
     assert outcome.on_course and not outcome.refused, outcome
 
 
@@ -105,7 +110,7 @@ def test_a_falsely_declared_denoiser_stays_on_course(kind, told):
     "family", [name for name in FAMILIES if "restarts" in name or "never needed" in name]
 )
 def test_a_false_declaration_ends_on_course_or_in_an_error(family, kind, told):
-    outcome = measure(Setting(family, kind, 1, 0.1, told, told), misdeclare=True)
+    outcome = measure(Setting(family, kind, 1, 0.1, told, told), misdeclare="plain-fista")
     assert outcome.on_course or outcome.refused, outcome
 
 
@@ -122,17 +127,20 @@ def test_the_long_step_after_stale_results_is_not_taken_for_a_restart(way, caplo
 @pytest.mark.parametrize("family", ["FISTA", "FISTA, declared", "Armijo line search", "L-BFGS"])
 def test_in_a_solve_lookup_and_put_make_the_decisions_of_wrap(family):
     setting = Setting(family, "tomography", 3)
-    assert measure(setting, lookup=True) == measure(setting)
+    solver = FAMILIES[family].declared or "fixed-step"
+    assert measure(setting, solver, lookup=True) == measure(setting, solver)
 
 
 @pytest.mark.parametrize(
     "family", ["FISTA, declared", "ISTA", "Line search that only shortens, never needed"]
 )
 def test_a_solve_stays_on_course_beside_a_chunk_that_jumps_about(family):
-    outcome = measure(Setting(family, "blur", 101), beside=True)
+    outcome = measure(
+        Setting(family, "blur", 101), FAMILIES[family].declared or "fixed-step", beside=True
+    )
     assert outcome.on_course and not outcome.refused, outcome
 
 
 def test_a_line_search_is_reported_although_another_location_had_seemed_to_be_one():
     setting = Setting("Line search that only shortens, never needed", "tomography", 302)
-    assert measure(setting, misdeclare=True, beside=True).refused
+    assert measure(setting, misdeclare="plain-fista", beside=True).refused

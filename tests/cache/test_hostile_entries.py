@@ -89,7 +89,7 @@ def test_an_entry_with_a_bad_description_is_a_miss(cluster, monkeypatch, sockets
         nearhit.connect(cluster.spec, node="node1", **job) as reader,
     ):
         monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 20.0)
-        operator = reader.operator("f", linear=True)
+        operator = reader.operator("f", solver="unchecked")
         for location, change in enumerate(NOTES + FIELDS):
             publish(producer, job["job"], location, X, change)
             assert operator.lookup(X, location=location) is None, change

@@ -25,7 +25,7 @@ def cache(monkeypatch):
 
 @pytest.fixture
 def op(cache):
-    return cache.operator("f")
+    return cache.operator("f", solver="unchecked")
 
 
 @pytest.fixture
@@ -93,7 +93,7 @@ def test_inputs_beyond_the_keys_range_hit_only_themselves(op, dtype, size):
 def test_a_tolerance_finer_than_the_key_needs_an_exact_match(cache, tolerance):
     x = np.random.default_rng(2).random(5000)
     with nearhit.connect(None, job="j", geometry={}, tolerance=tolerance, memory=1 << 22) as fine:
-        op = fine.operator("f")
+        op = fine.operator("f", solver="unchecked")
         op.put(x, RESULT)
         assert op.lookup(x) is not None
         x[17] += 1e-9
@@ -177,7 +177,7 @@ def test_a_batch_of_small_inputs_gets_the_answers_of_single_lookups(monkeypatch,
     xs[3] = abs(xs[3]) * odd
     asked = xs + noise * np.float32([0.001, 0.1, 0.001, 0, 0.001, 0.1, 0, 0])[:, None]
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.01) as cache:
-        operator, locations = cache.operator("f"), [0, 1, 0, 1, 2, 2, 0, 1]
+        operator, locations = cache.operator("f", solver="unchecked"), [0, 1, 0, 1, 2, 2, 0, 1]
         for i, x in enumerate(xs[:7]):
             operator.put(x, np.full(3, i), locations[i], scale)
         answers = operator.lookup_many(form(asked), locations, scale)
@@ -253,7 +253,8 @@ def test_in_a_solve_the_tolerance_alone_is_not_enough_unless_unchecked(cache, x,
         assert (late.wrap(np.negative)(1.01 * x).shape == RESULT.shape) == bool(solver)
 
 
-def test_an_input_that_changed_since_its_lookup_is_put_under_its_new_key(cache, op, x):
+def test_an_input_that_changed_since_its_lookup_is_put_under_its_new_key(cache, x):
+    op = cache.operator("f")
     cache.next_iteration()
     before = x.copy()
     assert op.lookup(x) is None
@@ -280,7 +281,8 @@ def test_a_locations_new_result_replaces_its_old_ones(cache, x, solver, in_place
     assert op.context.store._own_entries._space.top <= 3 * 4 * x.nbytes
 
 
-def test_a_miss_and_its_put_share_one_key(cache, op, x, monkeypatch):
+def test_a_miss_and_its_put_share_one_key(cache, x, monkeypatch):
+    op = cache.operator("f")
     cache.next_iteration()
     keyed, encode = [], Sketch.encode
     monkeypatch.setattr(Sketch, "encode", lambda *given: keyed.append(1) or encode(*given))

@@ -149,14 +149,14 @@ def test_a_damped_solver_gets_fewer_bits_for_inputs_than_for_answers():
     assert min(stats["streams"][0]["bits"]) == 2
 
 
-def test_by_default_a_solver_whose_steps_bend_gets_no_rounding():
-    x, stats, _ = solve(conjugate_gradient, solver=None, watch=True)
+def test_under_the_cautious_gates_a_solver_whose_steps_bend_gets_no_rounding():
+    x, stats, _ = solve(conjugate_gradient, solver="fixed-step", watch=True)
     assert distance(x, TRUTH) < 1e-3
     assert stats["near_misses"] == 0 < stats["lookups"]
 
 
-def test_an_unknown_solver_converges():
-    x, stats, share = solve(conjugate_gradient, solver=None)
+def test_a_solver_that_is_not_watched_converges_under_the_cautious_gates():
+    x, stats, share = solve(conjugate_gradient, solver="fixed-step")
     assert distance(x, TRUTH) < 1e-3
     assert stats["near_misses"] > 0.5 * stats["lookups"]
     assert share < 0.9

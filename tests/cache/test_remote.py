@@ -112,7 +112,7 @@ def test_a_result_is_reused_on_another_node_but_not_by_another_job_or_geometry(
         for other in (connect("node1", job="other"), connect("node0", tilt=21)):
             with other:
                 eventually(partial(misses_in_time, other, x))
-        look = user.operator("f").lookup
+        look = user.operator("f", solver="unchecked").lookup
         (result,) = eventually(lambda: [r for r in [look(x * 1.001, location=7)] if r is not None])
         assert np.array_equal(result, y)
         stats = user.stats()  # a payload that came too late to count is kept, and hits next time

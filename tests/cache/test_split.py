@@ -186,9 +186,9 @@ def test_each_stream_of_a_sweep_stays_on_its_own_course(blend):
     assert all(np.mean(stream["hits"]) > LEAST_HITS[blend] for stream in stats["streams"])
 
 
-def test_a_solver_that_is_not_declared_gets_only_close_blends():
-    x, stats = solve((0, 9, NY), blend=True, solver=None)
+def test_a_solver_that_is_declared_fixed_step_gets_only_close_blends():
+    x, stats = solve((0, 9, NY), blend=True, solver="fixed-step")
     assert stats["blending"]
     assert stats["hits_local"] > 0.4 * stats["lookups"]
     assert drift(x) < 0.002
-    assert solve((0, 9, NY), blend=False, solver=None)[1]["hits_local"] == 0
+    assert solve((0, 9, NY), blend=False, solver="fixed-step")[1]["hits_local"] == 0

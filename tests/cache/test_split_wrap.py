@@ -8,9 +8,11 @@ import pytest
 
 import nearhit
 from benchmarks.reuse.families import SPLIT_FAMILIES, Setting, measure
+from benchmarks.reuse.solvers import FAMILIES
 from tests.cache.test_near_misses import CUTS, NX, NY, OPERATORS, PLANES, Node, distance, fista
 
 TRUTH = np.random.default_rng(2).random((PLANES, NY, NX // 2, 2), np.float32).view("F")[..., 0]
+STEADY = {"solver": "fixed-step"}
 
 
 @pytest.fixture(autouse=True)
@@ -36,7 +38,9 @@ def on_nodes(work):
 
 
 @pytest.mark.parametrize("truth", [TRUTH, TRUTH.real.copy()], ids=["complex", "real"])
-@pytest.mark.parametrize("options", [{}, {"blend": True}, {"solver": "plain-fista"}], ids=str)
+@pytest.mark.parametrize(
+    "options", [STEADY, STEADY | {"blend": True}, {"solver": "plain-fista"}], ids=str
+)
 def test_a_wrapped_function_is_reused_over_nodes(truth, options):
     data = np.array(OPERATORS) @ truth
 
@@ -54,7 +58,7 @@ def test_a_wrapped_function_is_reused_over_nodes(truth, options):
     pieces, stats = zip(*on_nodes(node), strict=True)
     exact = solve(lambda v: np.array(OPERATORS) @ v, data)
     assert distance(np.concatenate(pieces, 1), exact) < 0.01
-    assert (stats[0]["hits_local"] > 0.1 * stats[0]["lookups"]) == bool(options)
+    assert (stats[0]["hits_local"] > 0.1 * stats[0]["lookups"]) == (options != STEADY)
     assert bool(stats[0]["near_misses"]) == ("blend" not in options)
 
 
@@ -90,7 +94,9 @@ def test_a_changed_layout_and_a_wrong_result_are_refused():
 @pytest.mark.parametrize("family", SPLIT_FAMILIES)
 @pytest.mark.parametrize("kind", ["ramp-weighted", "background"])
 def test_each_solver_ends_where_it_would_without_the_cache(family, kind):
-    outcome = measure(Setting(family, kind, 3), split=True)
+    outcome = measure(
+        Setting(family, kind, 3), FAMILIES[family].declared or "fixed-step", split=True
+    )
     assert outcome.on_course and not outcome.refused, outcome
 
 
@@ -100,7 +106,9 @@ def test_each_solver_ends_where_it_would_without_the_cache(family, kind):
     "family", [name for name in SPLIT_FAMILIES if "restarts" in name or "never needed" in name]
 )
 def test_a_false_declaration_ends_on_course_or_in_an_error(family, kind, told):
-    outcome = measure(Setting(family, kind, 1, 0.1, told, told), misdeclare=True, split=True)
+    outcome = measure(
+        Setting(family, kind, 1, 0.1, told, told), misdeclare="plain-fista", split=True
+    )
     assert outcome.on_course or outcome.refused, outcome
 
 
@@ -113,11 +121,11 @@ def test_a_false_declaration_ends_on_course_or_in_an_error(family, kind, told):
     ],
 )
 def test_a_false_declaration_is_noticed(family, kind, reason, caplog):
-    measure(Setting(family, kind, 3), misdeclare=True, split=True)
+    measure(Setting(family, kind, 3), misdeclare="plain-fista", split=True)
     assert reason in caplog.text
 
 
 @pytest.mark.parametrize("told", [True, False])
 def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing(told):
     setting = Setting("FISTA with restarts", "tomography", 3, 0.1, told, told)
-    assert measure(setting, misdeclare=True, split=True).refused
+    assert measure(setting, misdeclare="plain-fista", split=True).refused

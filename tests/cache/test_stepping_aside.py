@@ -227,7 +227,9 @@ def test_a_solver_whose_first_steps_are_long_still_gets_its_hits(monkeypatch, ch
     start, heading = np.random.default_rng(0).random((2, chunks, 2048))
     options = {"tolerance": 0.1, "iterations": 80 if told else None}
     with nearhit.connect(None, job="j", geometry={}, **options) as cache:
-        wrapped = cache.operator("f", linear=True).wrap(taking(0.1, lambda x: 2 * x))
+        wrapped = cache.operator("f", linear=True, solver="fixed-step").wrap(
+            taking(0.1, lambda x: 2 * x)
+        )
         for i in range(80):
             for p in range(chunks):
                 wrapped(start[p] + heading[p] * (1e-3 * i - 3 * 0.8**i), location=p)
@@ -249,7 +251,7 @@ def test_seconds_saved_is_what_the_caller_gained(monkeypatch, way):
         return 2 * x
 
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=60) as cache:
-        op = cache.operator("f", linear=True)
+        op = cache.operator("f", linear=True, solver="fixed-step")
         for i in range(60):
             xs = start + 1e-3 * i * heading
             found = op.lookup_many(xs, range(4)) if way == "batch" else []
@@ -277,11 +279,11 @@ def test_clients_in_lockstep_renew_their_results_in_the_same_iterations(monkeypa
     def compute(x):
         clock[0] += 1
         computed[late, i] = 1
-        return 2 * x
+        return np.longdouble(2) * x  # a type that is never blended
 
     for late in (0, 1):
         with nearhit.connect(None, job="j", geometry={}, tolerance=0.1) as cache:
-            wrapped = cache.operator("f", solver="plain-fista").wrap(compute)
+            wrapped = cache.operator("f", linear=True, solver="plain-fista").wrap(compute)
             for i in range(40):
                 if i >= late:
                     wrapped(start + 1e-3 * i * heading, location=0)
@@ -304,7 +306,7 @@ def test_a_split_operator_waits_for_hits_only_while_its_inputs_head_somewhere(mo
         assert cache.stats()["lookups"] == 3 * (3 if jumping else 12)
 
 
-@pytest.mark.parametrize("solver", [None, "plain-fista"])
+@pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
 @pytest.mark.parametrize("useful", [False, True])
 def test_a_split_operator_gains_or_steps_aside(monkeypatch, solver, useful):
     """On a clock that only the computing and the making of keys move."""
@@ -322,7 +324,9 @@ def test_a_split_operator_gains_or_steps_aside(monkeypatch, solver, useful):
     monkeypatch.setattr(Sketch, "of_rows", keyed)
     start, heading, *noise = np.random.default_rng(0).standard_normal((82, 3, 8, 64), np.float32)
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, iterations=80) as cache:
-        apply = cache.split_operator("f", None, solver=solver, blend=not solver).wrap(double)
+        apply = cache.split_operator("f", None, solver=solver, blend=solver == "fixed-step").wrap(
+            double
+        )
         for i in range(80):
             apply(start + (np.float32(1e-3 * i) * heading if useful else noise[i]))
         stats = cache.stats()["operators"]["f"]

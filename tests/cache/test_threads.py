@@ -12,7 +12,7 @@ from nearhit.cache.context import Context
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.solve.admission import Admission
 
-STEADY = {}
+STEADY = {"solver": "fixed-step"}
 
 
 @pytest.fixture

@@ -16,7 +16,7 @@ SHAPE = 1, 8, 256
 GAINS = (1 / (1 + np.arange(2048) / 4)).reshape(SHAPE).astype(np.float32)
 DATA = GAINS**1.75 * np.random.default_rng(0).random(SHAPE, np.float32)
 X = np.arange(1.0, 7.0)
-STEADY = {}
+STEADY = {"solver": "fixed-step"}
 
 
 @pytest.fixture(autouse=True)

@@ -47,22 +47,20 @@ def drift(x, exact):
 
 @pytest.mark.parametrize("tolerance", [0.1, 100.0])
 @pytest.mark.parametrize("told", [True, False])
-@pytest.mark.parametrize(
-    ("linear", "solver"), [(True, None), (True, "plain-fista"), (False, "plain-fista")]
-)
-def test_a_solve_reuses_results_and_stays_on_course(tolerance, told, linear, solver):
+@pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
+def test_a_solve_reuses_results_and_stays_on_course(tolerance, told, solver):
     with connect(tolerance) as cache:
-        wrapped = cache.operator("n", linear=linear, solver=solver).wrap(normal)
+        wrapped = cache.operator("n", linear=True, solver=solver).wrap(normal)
         x = fista(wrapped, cache.next_iteration if told else lambda: None)
         stats = cache.stats()
     assert drift(x, fista(normal)) < 0.01
-    assert stats["hits_local"] > (0.4 if linear else 0.2) * stats["lookups"]
+    assert stats["hits_local"] > 0.4 * stats["lookups"]
     assert stats["operators"]["n"]["audit_count"] > 0
 
 
 def test_threads_may_share_a_client():
     with connect() as cache, ThreadPoolExecutor(6) as pool:
-        wrapped = cache.operator("n", linear=True).wrap(normal)
+        wrapped = cache.operator("n", linear=True, solver="fixed-step").wrap(normal)
         x = fista(wrapped, cache.next_iteration, chunks=24, each=pool.map)
         stats = cache.stats()
     assert drift(x, fista(normal, chunks=24)) < 0.01
@@ -70,7 +68,7 @@ def test_threads_may_share_a_client():
     assert stats["hits_local"] > 0.4 * stats["lookups"]
 
 
-@pytest.mark.parametrize("solver", [None, "plain-fista"])
+@pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
 def test_audits_catch_an_operator_that_is_not_what_its_history_says(solver, caplog):
     rng = np.random.default_rng(1)
     start, heading = rng.random((2, SIZE))
@@ -100,7 +98,7 @@ def test_locations_that_never_repeat_do_not_cost_the_others_their_hits():
     rng = np.random.default_rng(4)
     start, heading = rng.random((2, SIZE))
     with connect() as cache:
-        wrapped = cache.operator("f", solver="plain-fista").wrap(lambda x: 2 * x)
+        wrapped = cache.operator("f", linear=True, solver="plain-fista").wrap(lambda x: 2 * x)
         for i in range(40):
             wrapped(start + 2e-4 * i * heading, location="slow")
             wrapped(start + 2e-3 * i * heading, location="fast")
@@ -182,7 +180,7 @@ def test_an_audit_catches_a_function_that_changes_for_an_identical_input():
         assert [wrapped(x)[1] for _ in range(6)][-1] == 3
 
 
-@pytest.mark.parametrize("solver", [None, "plain-fista"])
+@pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
 def test_a_double_precision_solve_reaches_a_precision_that_keys_cannot_see(solver):
     gains, truth = np.linspace(0.2, 1, SIZE), np.random.default_rng(0).random(SIZE)
 
@@ -199,7 +197,7 @@ def test_a_double_precision_solve_reaches_a_precision_that_keys_cannot_see(solve
         assert descend(wrapped) <= 1.2 * descend(lambda x: gains * x)
 
 
-@pytest.mark.parametrize("solver", [None, "plain-fista"])
+@pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
 def test_inputs_that_differ_by_less_than_the_keys_rounding_are_not_taken_for_equal(solver):
     rng = np.random.default_rng(5)
     with connect() as cache:
@@ -209,7 +207,7 @@ def test_inputs_that_differ_by_less_than_the_keys_rounding_are_not_taken_for_equ
             np.testing.assert_array_equal(wrapped(x), np.diff(x))
 
 
-@pytest.mark.parametrize("solver", [None, "plain-fista"])
+@pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
 @pytest.mark.parametrize("form", ["chunks", "chunks with a scale", "tuple"])
 def test_dim_chunks_stay_on_course_beside_a_bright_one(solver, form):
     brightness = np.array([1000, 1, 1, 1])[:, None]
@@ -234,7 +232,10 @@ def test_dim_chunks_stay_on_course_beside_a_bright_one(solver, form):
     exact = solve(lambda _, function: lambda x, **_: function(x))
     with connect(iterations=100) as cache:
         x = solve(lambda name, f: cache.operator(name, linear=True, solver=solver).wrap(f))
-        assert cache.stats()["hits_local"] > (0.25 if solver else 0.1) * cache.stats()["lookups"]
+        assert (
+            cache.stats()["hits_local"]
+            > (0.25 if solver == "plain-fista" else 0.1) * cache.stats()["lookups"]
+        )
     assert max(map(drift, x, exact)) < 0.01
 
 
@@ -259,7 +260,9 @@ def test_a_line_search_that_has_never_failed_does_not_stall_at_a_hit(dtype, chun
         return x
 
     with connect() as cache:
-        x = search(cache.operator("n", linear=True).wrap(lambda x: spectrum * x))
+        x = search(
+            cache.operator("n", linear=True, solver="fixed-step").wrap(lambda x: spectrum * x)
+        )
         assert cache.stats()["hits_local"] > 10 * chunks
     assert drift(x, search(lambda x, location: spectrum * x)) < 0.001
 
@@ -302,7 +305,7 @@ def test_two_declared_solves_may_share_a_client():
             assert drift(x, fista(normal, chunks=chunks)) < 0.01
 
 
-@pytest.mark.parametrize("solver", [None, "plain-fista"])
+@pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
 def test_a_call_that_is_repeated_within_an_iteration_gets_its_answer_and_is_no_step(solver):
     def solve(times):
         with connect(iterations=120) as cache:
@@ -348,7 +351,7 @@ def test_closing_again_does_not_raise_for_a_second_operator():
 def test_only_an_operator_that_may_be_symmetric_pays_for_the_correction(function, symmetric):
     start, heading = np.random.default_rng(0).standard_normal((2, 1 << 17)).view(complex)
     with connect() as cache:
-        operator = cache.operator("f", linear=True)
+        operator = cache.operator("f", linear=True, solver="fixed-step")
         for i in range(5):
             operator.wrap(function)(start + 1e-4 * i * heading, location=0)
         assert operator._driver.admission.places[0,].symmetric == symmetric
@@ -359,7 +362,10 @@ def test_in_fista_a_chunk_that_hardly_moves_beside_the_rest_keeps_its_result_for
 
     def lags(others):
         with connect() as cache:
-            wrapped, found = cache.operator("f", solver="plain-fista").wrap(lambda x: 2 * x), []
+            wrapped, found = (
+                cache.operator("f", linear=True, solver="plain-fista").wrap(lambda x: 2 * x),
+                [],
+            )
             for i in range(40):
                 wrapped(start + others * i * heading, location="rest")
                 x = start + 1e-4 * i * heading

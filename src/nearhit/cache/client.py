@@ -18,7 +18,7 @@ from nearhit.cache.operator import Operator
 from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.declaration import gates_for
-from nearhit.cache.policy.gates import Gates
+from nearhit.cache.policy.gates import CAUTIOUS, Gates
 from nearhit.cache.split.function import SplitFunction
 from nearhit.cache.split.group import Group, OneNode
 from nearhit.cache.split.operator import SplitOperator
@@ -26,8 +26,6 @@ from nearhit.cache.split.results import SplitLayout
 from nearhit.cache.store import EntryStore
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
-
-UNCHECKED = "unchecked"
 
 
 def connect(
@@ -91,25 +89,27 @@ class Cache:
         self._operators: dict[str, Operator | SplitOperator | SplitFunction] = {}
         self._groups: list[MpiGroup] = []
         self._lock = threading.Lock()
-        self._in_solve = context.iterations is not None
 
     def operator(
         self, name: str, linear: bool = False, per_location: bool = True, solver: str | None = None
     ) -> Operator:
         """The operator of this name. One name stands for one function, on every node.
 
-        Results of a `linear` operator may be blended. With `per_location=False` the operator is
-        the same everywhere, so a result from one location may serve another. `solver="plain-fista"`
-        says that it is the gradient or normal operator in FISTA with a fixed step and number of
-        iterations and no restarts, which bears larger errors. With `solver="unchecked"` the
-        tolerance is the only gate, and keeping a solve on course is up to you.
+        With `per_location=False` the operator is the same everywhere, so a result from one location
+        may serve another. Only identical inputs hit, unless `solver` is one of these:
+
+        - "fixed-step": ISTA, SIRT, primal-dual, or ADMM with a fixed number of inner steps. There
+          is no momentum, and no branch that depends on a result. The operator must be `linear`.
+        - "plain-fista": this is the `linear` normal operator in FISTA with a fixed step and number
+          of iterations and no restarts, which bears larger errors.
+        - "unchecked": the tolerance is the only gate, and keeping a solve on course is up to you.
         """
-        checked = solver != UNCHECKED
-        gates = gates_for(solver if checked else None, self._context.gates)
-        declared = Declaration(name, linear, per_location, gates, checked)
+        gates = gates_for(solver, self._context.gates)
+        declared = Declaration(name, linear, per_location, gates if linear else CAUTIOUS, solver)
         with self._lock:
             if (operator := self._operators.get(name)) is None:
-                operator = self._operators[name] = Operator(self._context, declared, self._in_solve)
+                operator = self._operators[name] = Operator(self._context, declared)
+                self._catch_up(operator)
         if not isinstance(operator, Operator) or operator.declared != declared:
             raise NearhitError(f"the operator {name!r} has already been declared differently")
         return operator
@@ -133,11 +133,10 @@ class Cache:
         `locations`, call the result's `wrap`. With them, you move the data: see `SplitOperator`.
 
         Options:
-            solver: as for `operator`.
+            solver: as for `operator`. Without it, all data travels whole.
             norm: a bound on how much the operator amplifies any input; by default it is measured.
-            blend: True stores results, blends them and shares them among the streams, which gives
-                hits to an undeclared `solver` too. Not for one that compares values of its
-                objective. By default each result is reused where it lies.
+            blend: True stores results, blends them and shares them among the streams, which a
+                "fixed-step" solver needs for hits. By default each result is reused where it lies.
             rows, shape: with `locations`, the range of rows that this node holds of each input,
                 which is a float32 array of `shape`.
             streams: with `locations`, how many solves run in lockstep through the operator.
@@ -146,24 +145,27 @@ class Cache:
         """
         if name in self._operators:
             raise NearhitError(f"the operator {name!r} has already been declared")
-        known = not options.get("watch", True)
-        gates = gates_for(options.pop("solver", None), self._context.gates, known)
+        solver = options.pop("solver", None)
+        gates = gates_for(solver, self._context.gates, known=not options.get("watch", True))
         if is_communicator(group):
             self._groups.append(group := MpiGroup(group))
         group = OneNode() if group is None else group
-        make: Callable[..., SplitOperator] = partial(self._split, name, group, gates, **options)
+        options |= {"solver": solver, "gates": gates}
+        make: Callable[..., SplitOperator] = partial(self._split, name, group, **options)
         operator = SplitFunction(name, group, make) if locations is None else make(locations)
         with self._lock:
             self._operators[name] = operator
+            self._catch_up(operator)
         return operator
 
     def _split(
         self,
         name: str,
         group: Group,
-        gates: Gates,
         locations: int,
         *,
+        solver: str | None,
+        gates: Gates,
         rows: tuple[int, int],
         shape: tuple[int, ...],
         norm: float = 0.0,
@@ -175,14 +177,19 @@ class Cache:
         layout = SplitLayout(
             scope, locations, streams, rows[0], rows[1] - rows[0], shape, gates.depth
         )
-        return SplitOperator(self._context, name, group, layout, gates, norm, blend, watch)
+        return SplitOperator(self._context, name, group, layout, solver, gates, norm, blend, watch)
+
+    def _catch_up(self, operator: Operator | SplitOperator | SplitFunction) -> None:
+        """Tell a new operator of the iterations that have already ended. Hold the lock."""
+        for _ in range(self._context.store.iteration):
+            operator.next_iteration()
 
     def next_iteration(self) -> None:
         """Say that the solver has finished an iteration."""
-        self._in_solve = True
-        for operator in list(self._operators.values()):
-            operator.next_iteration()
-        self._context.store.next_iteration()
+        with self._lock:
+            for operator in self._operators.values():
+                operator.next_iteration()
+            self._context.store.next_iteration()
 
     def flush(self, timeout: float = 2.0) -> bool:
         """Wait until other nodes can see what was put. False if that took too long."""

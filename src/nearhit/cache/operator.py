@@ -23,15 +23,16 @@ from nearhit.errors import NearhitError
 class Operator:
     """A function whose results the cache keeps. Made by `Cache.operator`; threads may share it."""
 
-    def __init__(self, context: Context, declared: Declaration, in_solve: bool) -> None:
+    def __init__(self, context: Context, declared: Declaration) -> None:
         self.context = context
         self.declared = declared
         self._entries = OperatorEntries(context, declared)
         self._driver = Driver(self._entries)
         self._wrapper = Wrapper(declared, self._driver)
         self._pending = Pending(self._entries, self._driver)
-        self._direct = Direct(self._entries)
-        self._gated = in_solve and declared.checked
+        self._direct = Direct(self._entries, self._driver.pass_up)
+        # Where only identical inputs hit, a solve adds nothing but the cost rule.
+        self._gated = declared.gated or (declared.checked and context.iterations is not None)
 
     def wrap(self, function: Callable[..., Any], copy: bool = True) -> Callable[..., Any]:
         """`function`, with results reused where that is safe and pays.
@@ -75,8 +76,8 @@ class Operator:
     ) -> Any:
         """A stored result that may stand in for that of `x`, as a private copy, or None.
 
-        Outside a solve its input need only be within the tolerance. In a solve, the gates of
-        `wrap` apply too, and they learn from the `put` that follows a miss.
+        It decides as `wrap` does, and learns from the `put` that follows a miss. For an
+        "unchecked" solver, the input need only be within the tolerance.
 
         With `copy=False` it is read-only, and is not copied if this client holds it. It stays
         as it was verified for as long as it is referred to, and takes that much of `memory`.

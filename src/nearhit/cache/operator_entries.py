@@ -15,6 +15,7 @@ from nearhit.cache.keys.scope import digest
 from nearhit.cache.local.entry import DEADLINE, PIECE, Entry, StoreUsage
 from nearhit.cache.local.metadata import Metadata, describes_payload, read_metadata
 from nearhit.cache.policy.counts import Counts
+from nearhit.cache.policy.declaration import UNCHECKED, is_gated
 from nearhit.cache.policy.gates import Gates
 from nearhit.cache.store import Draft
 from nearhit.cache.values import axis_order, in_memory_order, read_only
@@ -59,7 +60,17 @@ class Declaration(NamedTuple):
     linear: bool
     per_location: bool
     gates: Gates
-    checked: bool = True  # whether `lookup` applies the gates in a solve
+    solver: str | None
+
+    @property
+    def checked(self) -> bool:
+        """Whether a hit needs more than the tolerance."""
+        return self.solver != UNCHECKED
+
+    @property
+    def gated(self) -> bool:
+        """Whether the gates may let a near input hit."""
+        return is_gated(self.solver, self.linear)
 
 
 class OperatorEntries:

@@ -58,6 +58,11 @@ class LossBudget:
         """Negative once too much has been lost."""
         return self.advance + self._share * self.work + self.saved - self.spent - self._banked
 
+    @property
+    def is_ample(self) -> bool:
+        """Whether enough is left for trials, after watching a solve that can't hit yet."""
+        return self.balance > self.advance / 2
+
     def why_aside(self, counts: Counts) -> str:
         """For the user, once most calls bypass the cache."""
         if (net := self.saved - self.spent) > 0:

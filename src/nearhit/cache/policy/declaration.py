@@ -1,8 +1,10 @@
-"""Checks that the solver behind a wrapped function is the plain FISTA that it is declared to be.
+"""What `solver=` may declare, and a check that a solver is the plain FISTA it is declared to be.
 
-Some solvers stop at their first stale result, before anything else gives them away. So the wider
-gates wait for evidence. Others behave as FISTA does until a stale result makes them shorten their
-step or stop. That can't be undone, so it is reported when the solve ends.
+No gate is safe for every solver, so without a declaration only identical inputs hit.
+
+Some solvers stop at their first stale result, before anything else gives them away. So FISTA's
+wider gates wait for evidence. Others behave as FISTA does until a stale result makes them shorten
+their step or stop. That can't be undone, so it is reported when the solve ends.
 """
 
 import math
@@ -15,7 +17,18 @@ from nearhit.cache.policy.gates import CAUTIOUS, CHECKED, Gates
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.errors import NearhitError
 
-PLAIN_FISTA = "plain-fista"
+PLAIN_FISTA, FIXED_STEP, UNCHECKED = "plain-fista", "fixed-step", "unchecked"
+_CHOICES = (
+    f"solver={FIXED_STEP!r} for ISTA, SIRT, primal-dual or ADMM without momentum or a branch on a "
+    f"result, {PLAIN_FISTA!r} for FISTA with a fixed step and number of iterations and no "
+    f"restarts, or {UNCHECKED!r} to make the tolerance the only gate"
+)
+PASSED_UP = (
+    "a nearly equal input was computed again, since only identical inputs hit unless the solver "
+    f"is declared. If one of them is true, give {_CHOICES}. The first two need a linear operator"
+)
+HAS_MOMENTUM = "its solver has momentum that was not declared, so only identical inputs hit"
+
 _WEAK, _STRONGEST = 0.5, 0.75  # of the operator's norm
 _EXPANDING = 1.5  # a denoiser that lengthened steps this much would diverge
 _BEFORE, _AFTER = 5, 3  # steps that are compared, on each side of a fall
@@ -28,6 +41,7 @@ _SPAN = 10  # calls over which the momentum's fall is measured, to average out t
 _BRAKING = 2.5  # a power of the iteration; at 3, the gradient no longer drives the solver on
 _CONVERGED = 1e-3  # of the step at a restart: the solve has made up for it
 _WITNESSES, _QUORUM = 9, 3  # the paths last followed; one in so many must show a restart
+_LITTLE_MOMENTUM = 12  # iterations in which that of FISTA is at most 0.8
 _SLOWING = 0.6  # of the last step; FISTA slows down before it turns back, and a search does not
 
 
@@ -36,13 +50,21 @@ def gates_for(solver: str | None, fista: Gates | None, known: bool = False) -> G
 
     `fista` replaces the usual gates for plain FISTA.
     """
-    if solver not in (None, PLAIN_FISTA):
+    if solver not in (None, PLAIN_FISTA, FIXED_STEP, UNCHECKED):
         raise NearhitError(
-            f"solver={solver!r} is not known. Give {PLAIN_FISTA!r} for FISTA with a fixed step and "
-            "number of iterations and no restarts, and leave it out for any other solver. "
-            "For `operator`, 'unchecked' makes the tolerance the only gate"
+            f"solver={solver!r} is not known. Give {_CHOICES}. Leave it out for any other solver"
         )
-    return (fista or (Gates() if known else CHECKED)) if solver else CAUTIOUS
+    return (fista or (Gates() if known else CHECKED)) if solver == PLAIN_FISTA else CAUTIOUS
+
+
+def is_gated(solver: str | None, linear: bool) -> bool:
+    """Whether gates decide on near hits. Otherwise there are none, unless it is `UNCHECKED`."""
+    return linear and solver in (PLAIN_FISTA, FIXED_STEP)
+
+
+def rules_out_swings(solver: str | None, iteration: int) -> bool:
+    """Whether a lasting swing in this iteration shows that the declaration is false."""
+    return solver == FIXED_STEP or (solver == PLAIN_FISTA and iteration <= _LITTLE_MOMENTUM)
 
 
 def _has_restarted(recent: list[tuple[float, bool]], within: int, after: int, share: float) -> bool:

@@ -68,7 +68,7 @@ class Gates:
         return each.fmax(load, each.ratio(residual * gain, ceiling))
 
 
-# For a solver of which nothing is known. It may use the difference between successive results.
+# For a fixed-step solver, and wherever FISTA's gates are withheld. Only blends pass them.
 CAUTIOUS = Gates(
     depth=3, step=0.3, gain=0.4, bend=0.5, stride=0.01, blend_stride=0.01, ceiling=None, lag=False
 )

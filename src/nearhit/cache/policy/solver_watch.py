@@ -4,6 +4,7 @@ import numpy as np
 
 from nearhit.cache.policy.declaration import DeclarationCheck
 from nearhit.cache.policy.gates import CAUTIOUS, Gates
+from nearhit.cache.policy.momentum import MomentumWatch
 from nearhit.cache.policy.reuse import Decision
 from nearhit.cache.policy.solver_path import LineSearchWatch
 
@@ -16,6 +17,7 @@ class SolverWatch:
     def __init__(self, gates: Gates, iterations: range | None, locations: int) -> None:
         self.check = DeclarationCheck(len(iterations or ())) if gates.lag else None
         self.line_search = LineSearchWatch()
+        self.swings = MomentumWatch()
         self.contrast = 1.0
         """The latest input's `share_of_cap`."""
         self._differences = np.zeros(locations)  # since each location last travelled whole
@@ -36,6 +38,7 @@ class SolverWatch:
         """
         self._differences += missing
         due = self._differences > _MOST_DIFFERENCES * self.contrast
+        due |= self.swings.seen
         if not decision.pooled:
             due |= (decision.path.bend > CAUTIOUS.bend) | (not decision.path.is_smooth)
         self._differences[due] = 0

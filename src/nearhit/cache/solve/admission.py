@@ -4,9 +4,10 @@ A location where reuse pays always uses it. The others are put on trial, each wh
 schedule says, and as many as the loss budget can carry. Once the trials have shown that a location
 will repay its trial, all are tried.
 
-A declared solver is believed only after a dozen calls in a row, and short trials before then are
-wasted. So one location, the scout, is followed from the start. Where chunks move between
-clients, all follow those with the lowest positions.
+A declared FISTA is believed only after a dozen calls in a row, and short trials before then are
+wasted. So one location, the scout, is followed from the start. For a fixed-step solver it is
+followed through the `opening`, in which momentum would show. Where chunks move between clients, all
+follow those with the lowest positions.
 """
 
 import math
@@ -61,6 +62,7 @@ class Admission:
         release: Callable[[Location], None],
         warn: Callable[[str], None],
         declared: bool,
+        opening: int = 0,
     ) -> None:
         self.counts, self.lock, self._release, self._warn = counts, lock, release, warn
         self._cost_rule, self._announced = context.cost_rule, len(context.iterations or ())
@@ -86,7 +88,7 @@ class Admission:
         self._costs: deque[float] = deque(maxlen=_COSTS_KEPT)  # of the latest calls on trial
         self._tried = [0.0, 0.0, 0.0]  # fading calls, hits and gain, at warm locations
         self._proven, self._proven_until = False, 0  # whether a trial is expected to be repaid
-        self._declared = declared
+        self._declared, self._opening = declared, opening
         self._scout: Location | None = None
         self._scouted = 0.0  # the share of the positions that stand in for it
         self._invested = 0.0  # seconds that have gone on new memory
@@ -147,7 +149,7 @@ class Admission:
             place = self.places[site] = Location(unplaced)
             if site in self._last_unknown:
                 place.iteration = self.iteration - 1
-            if self._declared and len(self.places) == 1:
+            if (self._declared or self._opening) and len(self.places) == 1:
                 self._scout = place
             if len(self.places) > MAX_LOCATIONS:
                 self.places.pop(next(iter(self.places)))
@@ -235,6 +237,8 @@ class Admission:
         self.budget.next_round()
         if self.told and self.iteration == 1:
             self.budget.round_work = self.budget.work
+        if not (self._declared or (self.round < self._opening and self.budget.is_ample)):
+            self._scout = None
         self._plan_trials()
         self._promised, self._tried = 0, [_MEMORY * each for each in self._tried]
         if self.round % _ROUNDS_TO_A_WARNING == 0 and (why := self._why_aside()):

@@ -1,6 +1,6 @@
 """`lookup` and `put` that go straight to the store, without gates or a cost rule."""
 
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -13,11 +13,16 @@ from nearhit.cache.operator_entries import Hits, OperatorEntries, deadline_for
 from nearhit.cache.solve.inputs import Input, RawInput
 from nearhit.cache.solve.keeping import Result
 
+_RIVALS = 3  # keys can't tell an identical input from one that differs by less than their rounding
+
 
 class Direct:
     """One operator's ungated calls. The caller takes the last look at the clock."""
 
-    def __init__(self, entries: OperatorEntries) -> None:
+    def __init__(self, entries: OperatorEntries, pass_up: Callable[[], None]) -> None:
+        """`pass_up` is called when an entry is refused for being only near."""
+        self._pass_up, self._exact_only = pass_up, entries.declared.checked
+        self._wanted = _RIVALS if self._exact_only else 1
         self._entries, self._store, self._usage = entries, entries.context.store, entries.usage
 
     def put(self, request: RawInput, result: Result) -> bool:
@@ -42,12 +47,12 @@ class Direct:
         near: list[Entry] = []
         if x := Input.of(request, self._entries):
             key, _, radius, _ = x.encoded
-            near = self._store.find(x.scope, key, radius, 1, deadline, self._usage)
-        for entry in near:
-            if (out := self._entries.read(entry, deadline, copy)) is not None:
-                self._count(1, 1, hits := [[entry]])
-                return _as_put(entry, out), hits, deadline + entry.grace
-        self._count(1, len(near), [])
+            near = self._store.find(x.scope, key, radius, self._wanted, deadline, self._usage)
+        entry = self._choose(near, request.arrays)
+        if entry and (out := self._entries.read(entry, deadline, copy)) is not None:
+            self._count(1, 1, hits := [[entry]])
+            return _as_put(entry, out), hits, deadline + entry.grace
+        self._count(1, bool(near), [])
         return None, [], deadline
 
     def look_up_many(
@@ -63,9 +68,12 @@ class Direct:
         store, usage = self._store, self._usage
         hits: Hits = []
         near: dict[int, Entry] = {}
+        answers: list[list[Entry] | None] = []
         if asked:
-            answers = store.find_many(scopes, keys, radii, 1, deadline, usage=usage)
-            near = {i: entries[0] for i, entries in zip(asked, answers, strict=True) if entries}
+            answers = store.find_many(scopes, keys, radii, self._wanted, deadline, usage=usage)
+        for i, entries in zip(asked, answers, strict=True):
+            if entries and (entry := self._choose(entries, RawInput.of(xs[i], None, None).arrays)):
+                near[i] = entry
         if near:
             outs = [self._entries.space_for(entry, copy) for entry in near.values()]
             verified = store.read_many(list(near.values()), outs, deadline, usage=usage)
@@ -73,9 +81,20 @@ class Direct:
                 if good:
                     results[i] = _as_put(entry, self._entries.as_given(entry, out, copy))
                     hits.append([entry])
-        self._count(len(xs), len(near), hits)
+        self._count(len(xs), sum(map(bool, answers)), hits)
         grace = max([entry.grace for (entry,) in hits if entry.size > PIECE], default=0.0)
         return results, hits, deadline + grace
+
+    def _choose(self, near: list[Entry], arrays: list[np.ndarray]) -> Entry | None:
+        """The entry that may answer an input, of those within its tolerance."""
+        if not (near and self._exact_only):
+            return near[0] if near else None
+        digest = self._entries.context.sketch.digest(*map(values.in_memory_order, arrays))
+        for entry in near:
+            if read_metadata(entry.metadata).input_digest == digest:
+                return entry
+        self._pass_up()
+        return None
 
     def _to_put(self, request: RawInput) -> Input | None:
         """Also frees what the location has left behind, so that the new result replaces it."""

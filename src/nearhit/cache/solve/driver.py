@@ -15,7 +15,8 @@ from nearhit.cache.keys.key import Encoded
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Form, Metadata
 from nearhit.cache.operator_entries import OperatorEntries, deadline_for
-from nearhit.cache.policy.declaration import DeclarationCheck
+from nearhit.cache.policy.declaration import HAS_MOMENTUM, PASSED_UP, DeclarationCheck
+from nearhit.cache.policy.momentum import OPENING
 from nearhit.cache.policy.reuse import ReusePolicy
 from nearhit.cache.policy.slow_drift import SlowDrift
 from nearhit.cache.solve.admission import Admission
@@ -68,8 +69,10 @@ class Driver:
             self.keeper.abandon,
             self._warn_aside,
             gates.lag,
+            OPENING if self._declared.gated else 0,
         )
-        self._judge = Judge(self._declared, self._policy, self.admission)
+        first = (iterations or range(0)).start
+        self._judge = Judge(self._declared, self._policy, self.admission, self.warn, first)
         self._touching = 0.0, 0.0  # the arena's seconds that have been counted
         self._sees_repeats = False  # of an input within one iteration
         self._warnings: set[str] = set()
@@ -84,9 +87,8 @@ class Driver:
         started, arrays = time.perf_counter(), request.arrays
         outcome: Hit | Miss | None = None
         encoded = None
-        if (drifting := place.drifting) and (
-            keyed := drifting.in_memory_order(arrays[0])
-        ) is not None:
+        drifting = None if self._judge.exact_only else place.drifting
+        if drifting and (keyed := drifting.in_memory_order(arrays[0])) is not None:
             encoded = self._context.sketch.encode(keyed, self._context.tolerance, request.scale)
             outcome = self._drift_on(place, drifting, encoded, entered + drifting.seconds, copy)
         if outcome is None:
@@ -228,8 +230,12 @@ class Driver:
             self._warnings.add(message)
             log.warning(f"{about} %s: {message}", self._declared.name, *details)
 
+    def pass_up(self) -> None:
+        self.warn(PASSED_UP)
+
     def _warn_aside(self, why: str) -> None:
-        self.warn("%s", why, about="the cache is stepping aside for")
+        if not self._warnings & {PASSED_UP, HAS_MOMENTUM}:  # which have said why
+            self.warn("%s", why, about="the cache is stepping aside for")
 
     def _charge_arena(self) -> float:
         """Count the time that new memory has taken, and return the part that puts waited for."""

@@ -1,10 +1,14 @@
 """Follows the solver's path to each input, and applies the gates to what has been found for it."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
+
+import numpy as np
 
 from nearhit.cache.keys.contrast import contrast_of_array, share_of_cap
 from nearhit.cache.operator_entries import Declaration
+from nearhit.cache.policy.declaration import HAS_MOMENTUM, PASSED_UP, rules_out_swings
 from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import CAUTIOUS
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
@@ -16,6 +20,7 @@ from nearhit.cache.solve.locations import Location, Offer
 from nearhit.cache.solve.offers import NO_OFFER
 
 _LONG_GAP = 4  # bypassed calls, whose mean step would make the next look like a sharp bend
+_ALONE = 3  # rounds; after a swing, the gates stay shut for longer than this
 _CONTRAST_LASTS = 4  # calls
 # Hits start once a step is about as short as the gates' cap, or sooner on a straight path.
 _CAPS, _STRAIGHT = 2.0, 0.05
@@ -42,8 +47,18 @@ class Miss:
 class Judge:
     """Decides the calls of one operator. Hold the operator's lock."""
 
-    def __init__(self, declared: Declaration, policy: ReusePolicy, admission: Admission) -> None:
+    def __init__(
+        self,
+        declared: Declaration,
+        policy: ReusePolicy,
+        admission: Admission,
+        warn: Callable[[str], None],
+        first_iteration: int,
+    ) -> None:
         self._declared, self._policy, self._admission = declared, policy, admission
+        self._warn, self._first_iteration = warn, first_iteration
+        self.exact_only = declared.checked and not declared.gated
+        """Whether only identical inputs hit: for want of a declaration, or since it is false."""
 
     def decide(self, place: Location, x: Input, offer: Offer) -> Miss:
         """The call as a miss. If its decision is to reuse, a good read turns it into a hit."""
@@ -58,14 +73,27 @@ class Judge:
             miss.decision = Decision(path, 0, offer.fit, near, False, 0.0, 0.0, False, 0.0)
             return miss
         # An exact-match key is a hash, so treat that input as zero, which it usually is.
-        place.search.follow(0 * key if exact else key)
+        position = 0 * key if exact else key
+        if not self.exact_only and self._has_momentum(place, position):
+            self.exact_only = True
+            self._warn(HAS_MOMENTUM)
+        if self.exact_only:
+            is_near = bool(offer.entries) or 0 < step <= radius
+            if is_near and not (offer.identical or self._declared.gated):
+                self._warn(PASSED_UP)
+            miss.promising = None if path.change is None else offer.identical or not step
+            miss.decision = policy.decide(
+                path, admission.iteration, travel, 0.0, offer.fit, offer.identical, searching=True
+            )
+            return miss
+        place.search.follow(position)
         fading = policy.fading(admission.iteration)
         straight = path.seen_steps >= 2 and turn < _STRAIGHT * step
         if path.change is not None:
             short = step <= _CAPS * self._declared.gates.stride * norm * fading
             miss.promising = offer.identical or (step <= radius and (short or straight))
         plain = len(x.request.arrays) == 1 and not (exact or place.unplaced or admission.moving)
-        may_drift = straight and plain and self._declared.linear and not place.search.seen
+        may_drift = straight and plain and not place.search.seen
         size = 0.0  # its norm, less where most of that is background
         if may_drift or (offer.entries and not (offer.identical or exact)):
             if place.contrast is None or place.streak % _CONTRAST_LASTS == 0:
@@ -82,6 +110,18 @@ class Judge:
             miss.lag = steps_of_lag(step, turn, admission.pace, farthest)
         miss.decision, place.bears_lag = decision, decision.pooled
         return miss
+
+    def _has_momentum(self, place: Location, key: np.ndarray) -> bool:
+        """Whether the location's inputs swing as those of its declared solver can't."""
+        admission, sequence = self._admission, place.sequences[-1]
+        iteration = self._first_iteration + admission.iteration
+        if place.round != admission.round:
+            place.alone_for = place.alone_for + 1 if sequence is place.leading else 0
+            place.leading = sequence
+        if rules_out_swings(self._declared.solver, iteration):
+            place.swings.follow(key, admission.round)
+        # Without a location, what seems a swing may be several chunks that take turns.
+        return place.swings.seen and (not place.unplaced or place.alone_for >= _ALONE)
 
     def _follow(self, place: Location, x: Input) -> tuple[SolverPath, Each, bool]:
         """The input's path, what `follow` says of it, and whether this round has had it before."""

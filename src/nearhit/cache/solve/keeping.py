@@ -49,7 +49,7 @@ class Keeper:
 
     def needs_input(self, place: Location) -> bool:
         """Whether `examine` reads the input, beside the result."""
-        return self._declared.linear and self._declared.checked and place.corrects_energy
+        return self._declared.gated and place.corrects_energy
 
     def make_room(self, place: Location, offer: Offer, alone: bool = False) -> None:
         """Free what the location's next result replaces, so that it goes to the same memory."""

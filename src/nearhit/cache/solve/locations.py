@@ -12,6 +12,7 @@ from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Metadata
 from nearhit.cache.policy.budget import ProbeSchedule
 from nearhit.cache.policy.gates import Fit
+from nearhit.cache.policy.momentum import MomentumWatch
 from nearhit.cache.policy.solver_path import LineSearchWatch, SolverPath
 from nearhit.cache.solve.drifting import Drifting
 from nearhit.cache.solve.inputs import Input
@@ -77,6 +78,9 @@ class Location:
 
     sequences: list[InputSequence] = field(default_factory=list)  # the latest last
     search: LineSearchWatch = field(default_factory=LineSearchWatch)
+    swings: MomentumWatch = field(default_factory=MomentumWatch)
+    alone_for: int = 0  # rounds in a row whose first calls were of one sequence
+    leading: InputSequence | None = None  # that sequence
     squared_step: float = 0.0  # the last that was seen
     contrast: float | None = None  # a recent input's `share_of_cap`
     symmetric: bool = True  # as far as its results have shown

@@ -41,8 +41,9 @@ class Offers:
     def __init__(self, entries: OperatorEntries) -> None:
         self._entries, self._store, declared = entries, entries.context.store, entries.declared
         self._per_location = declared.per_location
-        self._blends = declared.linear and declared.checked
-        self.depth = max(declared.gates.depth, CAUTIOUS.depth) if self._blends else 1
+        self._blends = declared.gated
+        several = declared.linear and declared.checked
+        self.depth = max(declared.gates.depth, CAUTIOUS.depth) if several else 1
         """The most entries in an offer."""
 
     def repeated(self, place: Location, x: Input, now: int) -> Answer | None:
@@ -151,7 +152,7 @@ class Offers:
 
     def as_returned(self, place: Location, offer: Offer) -> Offer:
         """The offer, saying whether a hit on it would now be corrected."""
-        if offer.identical or not (offer.entries and place.corrects_energy):
+        if offer.identical or not (self._blends and offer.entries and place.corrects_energy):
             return offer
         used = compress(offer.described, offer.fit.used.tolist())
         return offer._replace(corrects=any(each.products for each in used))

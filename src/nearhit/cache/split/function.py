@@ -29,7 +29,7 @@ class SplitFunction:
         self._name, self._group, self._make = name, group, make
         self._function: Callable[[np.ndarray, int], Any] | None = None
         self._split: SplitOperator | None = None
-        self._told_of_iterations = False
+        self._marks = 0  # of iterations, by the caller
 
     def wrap(
         self, function: Callable[[np.ndarray, int], Any]
@@ -45,7 +45,7 @@ class SplitFunction:
         return self._call
 
     def next_iteration(self) -> None:
-        self._told_of_iterations = True
+        self._marks += 1
         if self._split:
             self._split.next_iteration()
 
@@ -60,7 +60,9 @@ class SplitFunction:
         x = np.ascontiguousarray(as_array(given, "the input"))
         if self._split is None:
             self._split = self._set_up(x)
-        elif not self._told_of_iterations:
+            for _ in range(self._marks):
+                self._split.next_iteration()
+        elif not self._marks:
             self._split.next_iteration()
         if (x.shape, x.dtype) != (self._shape, self._dtype):
             raise NearhitError(

@@ -17,21 +17,32 @@ import numpy as np
 
 from nearhit.cache.context import Context
 from nearhit.cache.keys.contrast import contrast_of_array, contrast_of_rows, share_of_cap
-from nearhit.cache.keys.key import RESOLUTION, accepted_distance
+from nearhit.cache.keys.key import RESOLUTION, accepted_distance, fingerprint
 from nearhit.cache.local.codes import PIECE
 from nearhit.cache.policy import rounding
 from nearhit.cache.policy.counts import Counts
-from nearhit.cache.policy.gates import Gates, fit_blends, inner_products
+from nearhit.cache.policy.declaration import (
+    FIXED_STEP,
+    HAS_MOMENTUM,
+    PASSED_UP,
+    is_gated,
+    rules_out_swings,
+)
+from nearhit.cache.policy.gates import Fit, Gates, fit_blends, inner_products
+from nearhit.cache.policy.momentum import OPENING
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.policy.solver_watch import SolverWatch
 from nearhit.cache.split.group import Group, sums
 from nearhit.cache.split.near_misses import NearMisses, Stages, time_link
 from nearhit.cache.split.payoff import Payoff
+from nearhit.cache.split.repeats import Repeats
 from nearhit.cache.split.results import InPlace, SplitLayout, Stored
 from nearhit.cache.split.stream import Stream
 
 log = logging.getLogger("nearhit.cache")
+
+_DIGEST = 16  # bytes
 
 
 class _Measurements(NamedTuple):
@@ -58,6 +69,7 @@ class SplitOperator:
         name: str,
         group: Group,
         layout: SplitLayout,
+        solver: str | None,
         gates: Gates,
         norm: float,
         blend: bool,
@@ -65,29 +77,34 @@ class SplitOperator:
     ) -> None:
         self.counts = Counts()
         self._context, self._group, self._layout = context, group, layout
-        self._name, self._warned = name, False
+        self._name, self._solver, self._gated = name, solver, is_gated(solver, linear=True)
+        self._warnings: set[str] = set()
+        self._iteration = 0
+        shared = self._shared_results() if blend and self._gated else None
+        watch &= self._gated
         watches = [
             SolverWatch(gates, context.iterations, layout.locations) if watch else None
             for _ in range(layout.streams)
         ]
+        results = [shared or InPlace(context, layout) for _ in watches]
         self._streams = [
             Stream(
                 group,
                 ReusePolicy(gates, context.iterations, norm, each.check if each else None),
                 SolverPath(layout.locations),
-                InPlace(context, layout),
+                kept,
                 each,
+                Repeats(group, kept.sums),
+                np.full((layout.locations, _DIGEST), np.nan, np.float32),
             )
-            for each in watches
+            for each, kept in zip(watches, results, strict=True)
         ]
-        self._payoff = Payoff(context, gates.lag)
+        self._payoff = Payoff(context, gates.lag, OPENING if solver == FIXED_STEP else 0)
         self._unsummed: _Measurements | None = None
         self._key_seconds = 0.0
         self._contrast = np.zeros(2)  # of the rows whose keys were made last
         # The seconds that a whole location takes to travel, or 0 if they aren't worth saving.
         self._travelling: float | None = None
-        if blend:
-            self._start_blending()
 
     def keys(
         self,
@@ -108,8 +125,12 @@ class SplitOperator:
             keys = self._context.sketch.of_rows(rows, first, pool)
             keys = matrix(keys) if callable(matrix) else matrix.reshape(-1, len(keys)) @ keys
             self._contrast = contrast_of_rows(rows.__getitem__, rows.shape, first)
+        keys = keys.reshape(self._layout.locations, -1)
+        if self._solver is None:  # each input is made of all the rows
+            common = fingerprint(rows, keys if callable(matrix) else matrix)
+            keys = _with_digests(keys, [common] * len(keys))
         self._key_seconds = time.perf_counter() - started
-        return keys.reshape(self._layout.locations, -1)
+        return keys
 
     def keys_of(self, inputs: np.ndarray) -> np.ndarray | None:
         """`keys` for inputs that exist: float32 or complex64 `inputs[locations, r, ...]`."""
@@ -119,8 +140,11 @@ class SplitOperator:
         lines = inputs.reshape(-1).view(np.float32).reshape(len(inputs), layout.rows, layout.width)
         keys = self._context.sketch.of_rows(lines.swapaxes(0, 1), layout.first_row)
         self._contrast = contrast_of_array(inputs)
+        keys = np.pad(keys, ((0, 0), (0, (layout.images - 1) * keys.shape[1])))
+        if self._solver is None:
+            keys = _with_digests(keys, list(map(fingerprint, inputs)))
         self._key_seconds = time.perf_counter() - started
-        return np.pad(keys, ((0, 0), (0, (layout.images - 1) * keys.shape[1])))
+        return keys
 
     def apply(
         self,
@@ -136,17 +160,24 @@ class SplitOperator:
         `compute(missed)` must fill `out[missed]` exactly; it is not called if everything hits.
         Pass a stream the same `out` each time: a result that is no longer there is a miss.
         With `stages`, which every node must give alike, misses go through those instead if their
-        exchange proves slow. Results that are blended can't use them.
+        exchange proves slow. Results that are blended, or of no declared solver, can't use them.
         """
         started = time.perf_counter()
         solve, count = self._streams[stream], len(out)
+        if keys is not None and solve.repeats.answer(keys, out, lambda: compute(np.arange(count))):
+            self.counts.bypassed += count
+            return
         if solve.watch:
             solve.watch.count_call()
-        if not stages:  # this call renews results, but not the inputs that differences start from
+        digests = None
+        if keys is not None and self._solver is None:
+            keys, digests = keys[:, :-_DIGEST], keys[:, -_DIGEST:]
+        if not (stages and self._gated):
+            # This call renews results, but not the inputs that differences start from.
             solve.near = None
         elif keys is not None and not solve.near:
             self._start_near_misses(solve, out, stages)
-        decision = None if keys is None else self._decide(solve, keys)
+        decision = None if keys is None else self._decide(solve, keys, digests)
         if keys is None or decision is None:
             self._bypass(solve, count)
             compute(np.arange(count))
@@ -162,6 +193,10 @@ class SplitOperator:
         else:
             done = solve.by_computing(decision, keys, out, compute, pool)
         hit, measured, squares, computing = done
+        if digests is not None:
+            solve.digests = digests.copy()
+        elif self._iteration:  # or nothing says where an iteration ends
+            solve.repeats.remember(keys, approximate=bool(hit.any() or solve.near))
         solve.hits.append(hit)
         self.counts.lookups += count
         self.counts.near += int(decision.fit.used.any(1).sum())
@@ -174,8 +209,10 @@ class SplitOperator:
         )
 
     def next_iteration(self) -> None:
+        self._iteration += 1
         self._payoff.next_round()
         for solve in self._streams:
+            solve.repeats.next_iteration()
             if solve.watch:
                 solve.watch.next_iteration()
 
@@ -200,8 +237,9 @@ class SplitOperator:
         }
 
     def _asks_for_keys(self) -> bool:
+        may_repeat = any(solve.repeats.first for solve in self._streams)
         return self._context.tolerance >= RESOLUTION and bool(
-            self._travelling or self._payoff.uses_cache
+            self._travelling or may_repeat or self._payoff.uses_cache
         )
 
     def _start_near_misses(self, solve: Stream, out: np.ndarray, stages: Stages) -> None:
@@ -224,42 +262,71 @@ class SplitOperator:
         solve.near = None  # its results are about to be overwritten
         self._payoff.bypass()
 
-    def _decide(self, solve: Stream, keys: np.ndarray) -> Decision | None:
+    def _decide(
+        self, solve: Stream, keys: np.ndarray, digests: np.ndarray | None
+    ) -> Decision | None:
         """Sum what the nodes know, and ask the policy. None if the keys are out of range."""
         last, self._unsummed = self._unsummed, None
-        watch = solve.watch
-        gram, travel, contrast, retreat, *measured = sums(
+        watch, sample = solve.watch, keys[:, ::4].flatten()
+        now = self._iteration or len(solve.hits)
+        iteration = (self._context.iterations or range(0)).start + now
+        swings = watch.swings if watch and rules_out_swings(self._solver, iteration) else None
+        gram, travel, contrast, retreat, swing, changed, *measured = sums(
             self._group,
             inner_products(keys, solve.results.keys),
             solve.path.follow(2 * keys[:, ::4]),  # a sample of each key is enough
             self._contrast,
-            watch.line_search.measure(keys[:, ::4].flatten()) if watch else np.zeros(0),
+            watch.line_search.measure(sample) if watch else np.zeros(0),
+            swings.measure(sample, now) if swings else np.zeros(0),
+            np.zeros(0) if digests is None else 1.0 * (digests != solve.digests).any(1),
             *((last.squares, last.seconds) if last else ()),
         )
         if last:
             # The sums are the same bits on every node, so the nodes' policies stay alike.
             last.stream.policy.learn(last.decision, last.missed, measured[0])
             self._account(last, *(measured[1] / self._group.size).tolist())
+        if swings:
+            swings.judge(swing)
         squares = gram[:, 0, 0]
         if not 1e-12 < math.sqrt(squares.max()) < 1e17 or not np.isfinite(gram).all():
             return None
         scale = math.sqrt(squares.mean())
         radius = accepted_distance(self._context.tolerance * scale, scale)
         fit = fit_blends(gram, radius, linear=solve.results.blends)
+        if not self._gated:
+            return self._without_gates(solve, fit, changed)
         solve.contrast = share_of_cap(contrast)
         size = fit.norm * solve.contrast
-        decide = partial(solve.policy.decide, solve.path, len(solve.hits), travel, size, fit)
+        done = max(len(solve.hits), self._iteration)
+        decide = partial(solve.policy.decide, solve.path, done, travel, size, fit)
         if not watch:
             return decide()
         if solve.path.turns_back(travel):
             self._payoff.warm_up = 0
         watch.contrast = solve.contrast
         watch.line_search.judge(retreat)
-        decision = decide(again=watch.again, searching=watch.line_search.seen)
-        if solve.policy.doubt and not self._warned and self._group.rank == 0:
-            self._warned = True
-            log.warning("the operator %s: less is reused, since %s", self._name, solve.policy.doubt)
+        decision = decide(again=watch.again, searching=watch.line_search.seen or watch.swings.seen)
+        if watch.swings.seen:
+            self._warn(HAS_MOMENTUM)
+        elif solve.policy.doubt:
+            self._warn("less is reused, since %s", solve.policy.doubt)
         return decision
+
+    def _without_gates(self, solve: Stream, fit: Fit, changed: np.ndarray) -> Decision:
+        """Any entry within the tolerance if unchecked, and else only that of the same input."""
+        reuse = near = fit.used.any(1)
+        if self._solver is None:
+            reuse = near & (changed == 0)
+            if (near & ~reuse).any():
+                self._warn(PASSED_UP)
+        none = np.zeros(len(fit.used))
+        return Decision(solve.path, 0, fit, reuse, none > 0, none, none, False, none)
+
+    def _warn(self, message: str, *details: object) -> None:
+        """Once for each message, and on one node."""
+        if message not in self._warnings and self._group.rank == 0:
+            self._warnings.add(message)
+            log.warning(f"the operator %s: {message}", self._name, *details)
 
     def _account(self, last: _Measurements, computing: float, spent: float) -> None:
         """Count one call's seconds, which are means over the nodes."""
@@ -270,12 +337,17 @@ class SplitOperator:
             whole = computing / missed + saved * (self._travelling or 0) * self._layout.locations
             payoff.recompute = min(payoff.recompute or math.inf, whole)
         gain = payoff.recompute - computing if last.bits else payoff.recompute * (1 - missed)
-        payoff.record(spent, gain, hopeless=not last.decision.fit.used.any())
+        usable = last.decision.fit.used if self._gated else last.decision.reuse
+        payoff.record(spent, gain, hopeless=not usable.any())
 
-    def _start_blending(self) -> None:
-        """Move to the store, if every node has room."""
+    def _shared_results(self) -> Stored | None:
+        """Entries in the store, if every node has room."""
         room = np.array([float(Stored.fits(self._context, self._layout))])
-        if self._group.allreduce(room)[0] == self._group.size:
-            shared = Stored(self._context, self._layout)
-            for solve in self._streams:
-                solve.results = shared
+        fits = self._group.allreduce(room)[0] == self._group.size
+        return Stored(self._context, self._layout) if fits else None
+
+
+def _with_digests(keys: np.ndarray, digests: list[bytes]) -> np.ndarray:
+    """Equal keys don't prove equal inputs, so each is followed by the bytes of a digest."""
+    numbers = np.frombuffer(b"".join(digests), np.uint8).reshape(-1, _DIGEST)
+    return np.concatenate([keys, numbers], axis=1)

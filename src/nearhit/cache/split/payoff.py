@@ -13,7 +13,9 @@ _WARM_UP = 0.15  # of a declared FISTA's iterations, whose steps are too long fo
 class Payoff:
     """One loss budget and one probe schedule, for all locations together."""
 
-    def __init__(self, context: Context, declared: bool) -> None:
+    def __init__(self, context: Context, declared: bool, opening: int) -> None:
+        """The first `opening` rounds are followed without a rest, if the budget allows."""
+        self._opening = opening
         rounds = len(context.iterations or ())
         self.recompute = 0.0
         """The seconds that a call takes without the cache, or 0 until that is known."""
@@ -30,9 +32,8 @@ class Payoff:
         budget, schedule = self._budget, self._schedule
         if not self._cost_rule or self._round < self.warm_up or budget.spent <= _GRACE:
             return True
-        return schedule.paying or (
-            self._round >= schedule.resume and budget.balance > self._reserve
-        )
+        is_due = self._round >= schedule.resume or (self._round < self._opening and budget.is_ample)
+        return schedule.paying or (is_due and budget.balance > self._reserve)
 
     def record(self, spent: float, saved: float, hopeless: bool) -> None:
         """Count a call that used the cache. It was `hopeless` if no entry was near."""

@@ -166,6 +166,8 @@ class Stored(SplitResults):
         verified[whole] = self._context.store.blend_many(
             [sets[i] for i in whole], weights[whole], [out[p] for p in places[whole]], pool
         )
+        blended = places[verified]
+        self._in_runs(lambda part: self.sums.seal(out, blended[part]), len(blended), pool)
         return verified
 
     def _hold(

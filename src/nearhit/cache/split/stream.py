@@ -19,6 +19,7 @@ from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.cache.policy.solver_watch import SolverWatch
 from nearhit.cache.split.group import Group, any_node, sums
 from nearhit.cache.split.near_misses import NearMisses, Stages, Work
+from nearhit.cache.split.repeats import Repeats
 from nearhit.cache.split.results import SplitResults
 
 # Codes take tiny differences for zero, and single precision must hold the squares of differences.
@@ -43,6 +44,8 @@ class Stream:
     path: SolverPath
     results: SplitResults
     watch: SolverWatch | None
+    repeats: Repeats
+    digests: np.ndarray  # of this node's rows of the stored inputs, where only identical ones hit
     hits: list[np.ndarray] = field(default_factory=list)
     contrast: float = 0.0  # the `share_of_cap` of its last inputs
     near: NearMisses | None = None

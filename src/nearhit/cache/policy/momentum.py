@@ -1,0 +1,72 @@
+"""Notices momentum in a solver that is declared to have none.
+
+Momentum keeps the error of a hit in the solver's speed for many steps, and so multiplies it. It
+also makes the solver swing: it passes the minimum along its stiffest direction, slows down, and
+comes back nearly as fast. The steps of ISTA never lengthen. Those of ADMM lengthen, but don't turn
+back, and the swings of a primal-dual method die out quickly, as errors then do too.
+"""
+
+import math
+
+import numpy as np
+
+OPENING = 24
+"""Iterations in which the swings show best, so that the cache follows them if it can afford to."""
+
+_DECAY = 0.95  # of a swing in one step, under a momentum of 0.9
+_BACK = 0.6  # of the speed that such a swing would have left
+_LASTING = 6  # steps; a primal-dual method may start with one quick swing
+_REBOUND = 1.2  # times the shortest step since, which the errors of keys don't reach
+
+
+class MomentumWatch:
+    """Compares each step with the fastest of late."""
+
+    __slots__ = ("_age", "_fastest", "_last", "_round", "_shortest", "_step", "_swinging")
+
+    def __init__(self) -> None:
+        self._swinging = 0  # the steps that its swings have lasted
+        self._last: np.ndarray | None = None
+        self._step: np.ndarray | None = None
+        self._fastest: np.ndarray | None = None
+        self._round, self._age, self._shortest = -1, 0, math.inf
+
+    @property
+    def seen(self) -> bool:
+        return self._swinging >= _LASTING
+
+    def follow(self, key: np.ndarray, now: int) -> None:
+        self.judge(self.measure(key, now))
+
+    def measure(self, key: np.ndarray, now: int) -> np.ndarray:
+        """Take in a key of round `now`. Returns inner products that add up over an input's parts.
+
+        Only a round's first call counts, and only if the round before was seen too.
+        """
+        self._step = None
+        if now == self._round:
+            return np.zeros(3)
+        last, self._last = self._last if now == self._round + 1 else None, key
+        self._round = now
+        if last is None:
+            self._fastest = None
+            return np.zeros(3)
+        with np.errstate(all="ignore"):
+            self._step = step = key - last
+            fastest = step if self._fastest is None else self._fastest
+            return np.array([step.dot(step), fastest.dot(fastest), step.dot(fastest)], float)
+
+    def judge(self, products: np.ndarray) -> None:
+        step, self._step = self._step, None
+        if step is None:
+            return
+        own, fastest, both = products.tolist()
+        self._age += 1
+        left, swung = _DECAY**self._age, False
+        if self._fastest is not None:
+            rebounds = own > _REBOUND**2 * self._shortest
+            swung = rebounds and -both > _BACK * left * fastest
+            self._swinging += self._age * swung
+            self._shortest = min(self._shortest, own)
+        if self._fastest is None or swung or not own <= left * left * fastest:
+            self._fastest, self._age, self._shortest = step, 0, math.inf

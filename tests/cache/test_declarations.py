@@ -1,0 +1,157 @@
+"""Near hits need a declared solver, through `wrap`, `lookup` and split operators alike."""
+
+import numpy as np
+import pytest
+
+import nearhit
+from benchmarks.reuse.families import Setting, measure
+
+SHAPE = 2, 8, 256
+GAINS = (1 / (1 + np.arange(2048) / 4)).reshape(SHAPE[1:]).astype(np.float32)
+DATA = GAINS**1.75 * np.random.default_rng(0).random(SHAPE, np.float32)
+WAYS = ["wrap", "lookup", "split"]
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    for module in ("operator_entries", "reader", "split.results"):
+        monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
+
+
+def connect(**options):
+    options = {"tolerance": 0.1, "cost_rule": False, "memory": 1 << 24} | options
+    return nearhit.connect(None, job="j", geometry={}, **options)
+
+
+def exact(x, _=None):
+    return GAINS * x
+
+
+def through(cache, way, solver, **options):
+    if way == "split":
+        return cache.split_operator("n", None, solver=solver, blend=True).wrap(exact)
+    op = cache.operator("n", solver=solver, **{"linear": True} | options)
+
+    def look_up(x, location):
+        if (y := op.lookup(x, location)) is None:
+            op.put(x, y := exact(x), location)
+        return y
+
+    one = op.wrap(exact) if way == "wrap" else look_up
+    return lambda xs: np.array([one(x, location=p) for p, x in enumerate(xs)])
+
+
+def descend(apply, tick=lambda: None, momentum=0.0, iterations=150):
+    x = last = np.zeros_like(DATA)
+    for _ in range(iterations):
+        x, last = x - apply(x) + DATA + np.float32(momentum) * (x - last), x
+        tick()
+    return x
+
+
+def drift(x, other):
+    return np.linalg.norm(x - other) / np.linalg.norm(other)
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("told", [False, True])
+def test_without_a_declaration_the_solve_is_exact_and_one_warning_says_why(way, told, caplog):
+    with connect(iterations=150 if told else None) as cache:
+        x = descend(through(cache, way, None), cache.next_iteration if told else lambda: None)
+        assert cache.stats()["hits_local"] == cache.stats()["near_misses"] == 0
+    np.testing.assert_array_equal(x, descend(exact))
+    (warning,) = caplog.messages
+    assert all(name in warning for name in ("fixed-step", "plain-fista", "unchecked"))
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_without_a_declaration_an_identical_input_hits_but_not_one_with_the_same_key(way, caplog):
+    x = DATA.copy()
+    x[:, -1, -1] = 0
+    with connect() as cache:
+        apply = through(cache, way, None)
+        apply(x), apply(x.copy())
+        assert cache.stats()["hits_local"] == 2 and not caplog.messages
+        x[0, -1, -1] = 1e-20
+        np.testing.assert_array_equal(apply(x), exact(x))
+        assert cache.stats()["hits_local"] == 3
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_declared_loop_is_gated_although_it_never_names_its_iterations(way, caplog):
+    with connect() as cache:
+        x = descend(through(cache, way, "fixed-step"))
+        assert cache.stats()["hits_local"] > 0.3 * cache.stats()["lookups"]
+    assert drift(x, descend(exact)) < 1e-3 and not caplog.messages
+
+
+@pytest.mark.parametrize("way", ["lookup", "split"])
+def test_for_an_unchecked_solver_the_tolerance_is_the_only_gate(way):
+    with connect() as cache:
+        apply = through(cache, way, "unchecked")
+        first = apply(DATA)
+        np.testing.assert_array_equal(apply(1.02 * DATA), first)
+        np.testing.assert_array_equal(apply(1.2 * DATA), exact(1.2 * DATA))
+
+
+@pytest.mark.parametrize("solver", [None, "fixed-step", "plain-fista"])
+@pytest.mark.parametrize("way", ["wrap", "lookup"])
+def test_an_operator_that_is_not_linear_hits_only_on_identical_inputs(way, solver, caplog):
+    with connect(iterations=60) as cache:
+        apply = through(cache, way, solver, linear=False, per_location=False)
+        for i in range(60):
+            x = np.float32(1 + 1e-3 * i) * DATA[0] + np.float32([0, 1e-7])[:, None, None]
+            np.testing.assert_array_equal(apply(x), exact(x))
+            cache.next_iteration()
+    assert "linear" in caplog.text
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
+def test_momentum_that_was_not_declared_ends_near_hits(way, solver, caplog):
+    with connect(iterations=150) as cache:
+        x = descend(through(cache, way, solver), cache.next_iteration, 0.97)
+    np.testing.assert_array_equal(x, descend(exact, momentum=0.97))
+    assert "momentum" in caplog.text
+
+
+@pytest.mark.parametrize("kind", ["undersampled", "background"])
+@pytest.mark.parametrize("family", ["Primal-dual", "ADMM, inner gradient steps", "Linearized ADMM"])
+def test_the_swings_of_a_fixed_step_solver_are_not_taken_for_momentum(family, kind, caplog):
+    assert measure(Setting(family, kind, 3, 0.1, False, False)).on_course
+    assert "momentum" not in caplog.text
+
+
+@pytest.mark.parametrize("way", WAYS)
+@pytest.mark.parametrize("declared_at", [0, 40])
+def test_an_operator_that_is_first_used_in_mid_solve_knows_the_iteration(way, declared_at):
+    x = ahead = np.zeros_like(DATA)
+    with connect(iterations=80) as cache:
+        for i in range(80):
+            if i == declared_at:
+                apply = through(cache, way, "plain-fista")
+            new = ahead - (apply if i >= 40 else exact)(ahead) + DATA
+            x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
+            cache.next_iteration()
+        assert cache.stats()["hits_local"] > 10
+
+
+@pytest.mark.parametrize("blend", [False, True])
+@pytest.mark.parametrize("between", [0, 2])
+def test_a_split_operator_repeats_its_answer_within_an_iteration(blend, between):
+    calls, approximate = iter(range(150)), []
+
+    def apply(x):
+        y = wrapped(x)
+        if next(calls) % 29 == 28:
+            others = [wrapped((2 + i) * x) for i in range(between)]
+            np.testing.assert_array_equal(wrapped(x), y)
+            for i, other in enumerate(others):
+                np.testing.assert_array_equal(wrapped((2 + i) * x), other)
+            approximate.append(not np.array_equal(y, exact(x)))
+        return y
+
+    with connect(iterations=150) as cache:
+        wrapped = cache.split_operator("n", None, solver="fixed-step", blend=blend).wrap(exact)
+        assert drift(descend(apply, cache.next_iteration), descend(exact)) < 1e-3
+    assert any(approximate)
