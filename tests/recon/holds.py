@@ -3,11 +3,13 @@
 import time
 from pathlib import Path
 
+from nearhit.cluster import jobs
 from nearhit.recon import driver
 from nearhit.recon.command import stopping
 from nearhit.recon.worker import elector, epoch, finishing, saving
 from nearhit.state.saves.saver import Saver
 from tests.faults.recorder import around
+from tests.recon.jobs import wait_for
 
 SAVE_EVERY, HELD_AT, ITERATIONS = 5, 12, 22
 
@@ -43,13 +45,7 @@ def install(folder):
     if phase in ("slow save", "stuck"):
         around(epoch.Epoch, "_post")(_without_patience)
     if phase == "slow save":
-
-        @around(Saver, "commit")
-        def _(commit, self, iteration, *arguments):
-            if iteration > HELD_AT:  # it comes as the copy of the one before is being made
-                hold(lambda: any(Path(folder).glob("work/handoff/state/*/*.pack")))
-            return commit(self, iteration, *arguments)
-
+        _commit_late(Path(folder))
     if phase == "opening":
         hold_at(driver, "screen")
     if phase == "electing":
@@ -62,6 +58,29 @@ def install(folder):
         def _(_run, self, *__):
             self.saving.wait_until_idle()
             hold() if self.workspace.mesh.rank == 0 else time.sleep(3600)
+
+
+def _commit_late(folder):
+    """The last save comes once the job has given up on it, and before its workers are ended."""
+    waiting, ending, tried = (folder / name for name in ("waiting", "ending", "tried"))
+
+    @around(Saver, "commit")
+    def _(commit, self, iteration, *arguments):
+        if iteration <= HELD_AT:
+            return commit(self, iteration, *arguments)
+        waiting.touch()
+        wait_for(ending.exists, "the end of the job")
+        try:
+            return commit(self, iteration, *arguments)
+        finally:
+            tried.touch()
+
+    @around(jobs, "deactivate")
+    def _(deactivate, *arguments):
+        if waiting.exists():
+            ending.touch()
+            wait_for(tried.exists, "the late commit")
+        return deactivate(*arguments)
 
 
 def _without_patience(post, self, *arguments):
