@@ -23,6 +23,7 @@ from nearhit.errors import NearhitError
 from nearhit.wire import WireError, WireTimeout, frames
 from nearhit.wire.connection import Connection
 from tests.cache.storage_rig import costing, eventually, floats, get, scope, scrape, soon
+from tests.wire.sealing import sealed
 
 MB = 1 << 20
 COUNT = 20_000  # floats of a payload that is too large to travel with its key
@@ -400,7 +401,7 @@ def test_damaged_requests_leave_the_cache_process_serving(own_cluster, join):
         frame = bytearray(frames.encode_head(request, 16) + bytes(16))
         frame[random.integers(frames.PREFIX.size, len(frame))] = random.integers(256)
         with Connection.open(member.cache, own_cluster.secret) as link:
-            link.socket.sendall(frame)
+            link.socket.sendall(sealed(link, frame))
             try:
                 link.receive(protocol.Reply)
             except WireError as error:

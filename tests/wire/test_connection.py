@@ -60,16 +60,6 @@ def test_a_payload_past_32_bits_arrives_whole():
         connection.close()
 
 
-def test_part_of_a_file_is_sent_and_a_short_file_fails(server, tmp_path):
-    (tmp_path / "f").write_bytes(b"0123456789")
-    with Connection.open(server.address, SECRET) as connection, open(tmp_path / "f", "rb") as file:
-        connection.send_file(Note("f"), file, 4, offset=3)
-        connection.receive(Note)
-        assert connection.receive_bytes() == b"3456"
-        with pytest.raises(WireError, match="early"):
-            connection.send_file(Note("f"), file, 11)
-
-
 def test_another_secret_is_refused(server):
     with pytest.raises(Unauthenticated, match="secret"):
         Connection.open(server.address, b"other")

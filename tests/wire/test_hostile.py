@@ -18,6 +18,7 @@ from nearhit.wire.connection import Connection
 from nearhit.wire.handshake import Handshake
 from nearhit.wire.server import MAX_STRANGERS, Server
 from nearhit.wire.stream import FrameProtocol
+from tests.wire.sealing import sealed
 
 SECRET = b"s" * 32
 LIMIT = 1 << 20
@@ -135,7 +136,7 @@ def raw_frame(header):
 @example(data=raw_frame(b"\x82\xa4type\xa5Other\xa8anything\x81\xa1a\xd7\xff" + b"\xff" * 8))
 def test_any_bytes_from_a_member_end_in_answers_or_a_hang_up(address, data):
     with Connection.open(address, SECRET, timeout=30) as connection:
-        exchange(connection.socket, data)
+        exchange(connection.socket, sealed(connection, data))
     assert still_serves(address)
 
 
@@ -143,12 +144,14 @@ def test_any_bytes_from_a_member_end_in_answers_or_a_hang_up(address, data):
 def test_a_stranger_gets_at_most_a_challenge(address, polite, data):
     opening = Handshake(b"guess", client=True).opening if polite else b""
     with socket.create_connection(address) as sock:
-        assert len(exchange(sock, opening + data + frame(Note("let me in")))) <= 56
+        answer = exchange(sock, opening + data + frame(Note("let me in")))
+    assert len(answer) <= 56
+    assert not any(answer[24:]), "a proof would let it guess the secret at leisure"
 
 
 def test_frames_split_at_every_byte_are_reassembled(address):
     with Connection.open(address, SECRET, timeout=30) as connection:
-        for byte in frame(Note("a"), b"one") + frame(Other(), b"two"):
+        for byte in sealed(connection, frame(Note("a"), b"one") + frame(Other(), b"two")):
             connection.socket.send(bytes([byte]))
             time.sleep(0.001)
         for expected in [(Note("Note"), b"one"), (Note("Other"), b"two")]:
@@ -168,7 +171,7 @@ def test_frames_split_at_every_byte_are_reassembled(address):
 def test_sizes_that_are_too_large_are_refused_before_they_arrive_or_are_allocated(address, data):
     with Connection.open(address, SECRET, timeout=30) as connection:
         tracemalloc.start()
-        connection.socket.sendall(data)
+        connection.socket.sendall(sealed(connection, data))
         answer = until_hang_up(connection.socket)
         _, peak = tracemalloc.get_traced_memory()
         tracemalloc.stop()
@@ -181,10 +184,12 @@ def test_a_recorded_handshake_cannot_be_replayed_or_reflected(address):
     with socket.create_connection(address) as sock:
         sock.sendall(client.opening)
         recorded = client.feed(sock.recv(client.wanted, socket.MSG_WAITALL))
-    for proof in (lambda challenge: recorded, lambda challenge: challenge[-32:]):
+        servers = sock.sendall(recorded) or sock.recv(32, socket.MSG_WAITALL)
+    for proof in (recorded, servers):
         with socket.create_connection(address) as sock:
             sock.sendall(client.opening)
-            assert exchange(sock, proof(sock.recv(56, socket.MSG_WAITALL)) + frame(Other())) == b""
+            sock.recv(24, socket.MSG_WAITALL)
+            assert not any(exchange(sock, proof + frame(Other())))
 
 
 def test_a_stranger_that_trickles_is_dropped_at_the_deadline(address, monkeypatch):
@@ -205,5 +210,5 @@ def test_silent_strangers_do_not_lock_members_out(address):
 def test_another_protocol_version_is_named():
     opening = bytearray(Handshake(SECRET, client=True).opening)
     opening[7] += 1
-    with pytest.raises(Unauthenticated, match="version 2, not 1"):
+    with pytest.raises(Unauthenticated, match="version 3, not 2"):
         Handshake(SECRET, client=False).feed(bytes(opening))

@@ -14,6 +14,7 @@ from nearhit.cluster.registry.base import Registry
 from nearhit.cluster.registry.folder import FolderRegistry
 from nearhit.cluster.resources import machine_identity
 from nearhit.errors import NearhitError
+from nearhit.wire import handshake
 
 __all__ = ["Cluster", "Member"]
 
@@ -34,6 +35,7 @@ class Cluster:
         self.spec = spec
         self.registry = registry
         self.secret = secret
+        handshake.stretched(secret)  # now, and not within the deadline of a lookup
         self.folder = folder
         self.roster = Roster(registry)
 

@@ -1,6 +1,5 @@
 """The `recon` command's side of a job: submit it or attach to it, watch it, collect its report."""
 
-import socket
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
@@ -14,7 +13,7 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon.command import rivals
+from nearhit.recon.command import reaching, rivals
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.same_request import Asked, named
 from nearhit.recon.command.serving import Relay
@@ -68,6 +67,7 @@ def drive(
         if options.slices:
             check_thickness(spec.problem.geometry)
         cluster = ready()
+        reaching.check_releases(cluster)
         laps.end("nodes")
         with stamp.unchanged():
             run = _Run(cluster, Asked(cluster, scan, options, spec), options)
@@ -83,7 +83,9 @@ def drive(
             notices = run.check_rivals()
             run.check_room(nodes)
             served = Relay(job, spec, scan, stamp)
-            server = stack.enter_context(Server(_facing(nodes), cluster.secret, served.answer))
+            server = stack.enter_context(
+                Server(reaching.facing(nodes), cluster.secret, served.answer)
+            )
             orders = Orders(Settings(options.save_every, options.nodes), (server.address,))
             watch = Watch(cluster, job, run.ticket(), orders, served, watcher)
             stalls.follow(watch)
@@ -331,11 +333,3 @@ def _check_report(path: Path, others: list[str]) -> None:
     if path.resolve() in [Path(other).resolve() for other in others]:
         raise NearhitError(f"--report {path} would replace the scan or the volume")
     outputs.check(path, "report", "--report")
-
-
-def _facing(nodes: list[Member]) -> str:
-    """This machine's address on the route to the nodes. No packet is sent."""
-    family, _, _, _, address = socket.getaddrinfo(*nodes[-1].agent, type=socket.SOCK_DGRAM)[0]
-    with socket.socket(family, socket.SOCK_DGRAM) as probe:
-        probe.connect(address)
-        return str(probe.getsockname()[0])

@@ -7,15 +7,23 @@ beyond a frame's end, so the socket can be handed on afterwards.
 import asyncio
 import socket
 from collections.abc import Callable, Coroutine
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from nearhit.clock import awake
 from nearhit.wire import frames
-from nearhit.wire.frames import Address, NotListening, WireError, WireTimeout
+from nearhit.wire.frames import Address, NotListening, Unauthenticated, WireError, WireTimeout
 from nearhit.wire.handshake import Handshake
+from nearhit.wire.seal import MARK_SIZE, UNCHECKED, leaves_machine
 
 _LOOK_SECONDS = 0.1
 Result = TypeVar("Result")
+
+
+class Line(NamedTuple):
+    """An authenticated socket, and the handshake that holds its seals."""
+
+    sock: socket.socket
+    seals: Handshake
 
 
 async def within(seconds: float, call: Coroutine[Any, Any, Result]) -> Result:
@@ -32,7 +40,7 @@ async def within(seconds: float, call: Coroutine[Any, Any, Result]) -> Result:
 
 async def connect(
     address: Address, secret: bytes, trying: Callable[[socket.socket], None] = lambda _: None
-) -> socket.socket:
+) -> Line:
     """An authenticated connection to the first of the host's addresses that takes one."""
     loop, (host, port) = asyncio.get_running_loop(), address
     failure: type[WireError] = WireError
@@ -45,8 +53,8 @@ async def connect(
         trying(sock)
         try:
             await loop.sock_connect(sock, place)
-            await authenticate(sock, Handshake(secret, client=True))
-            return sock
+            handshake = Handshake(secret, client=True, signs=leaves_machine(sock))
+            return await authenticate(sock, handshake)
         except BaseException as error:
             sock.close()
             if not isinstance(error, OSError):
@@ -56,29 +64,41 @@ async def connect(
     raise failure(f"cannot connect to {host}:{port}: {cause}")
 
 
-async def authenticate(sock: socket.socket, handshake: Handshake) -> None:
+async def authenticate(sock: socket.socket, handshake: Handshake) -> Line:
     loop = asyncio.get_running_loop()
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     await loop.sock_sendall(sock, handshake.opening)
     while handshake.wanted:
-        await loop.sock_sendall(sock, handshake.feed(await _exactly(sock, handshake.wanted)))
+        try:
+            answer = handshake.feed(await _exactly(sock, handshake.wanted))
+        except Unauthenticated as error:
+            await loop.sock_sendall(sock, error.answer)
+            raise
+        await loop.sock_sendall(sock, answer)
+    return Line(sock, handshake)
 
 
-async def send(sock: socket.socket, header: Any) -> None:
-    await asyncio.get_running_loop().sock_sendall(sock, frames.encode_head(header, 0))
+async def send(line: Line, header: Any) -> None:
+    head = frames.encode_head(header, 0)
+    mark = line.seals.sending.mark(head, UNCHECKED)
+    await asyncio.get_running_loop().sock_sendall(line.sock, head + mark)
 
 
-async def receive(sock: socket.socket, kind: Any) -> Any:
+async def receive(line: Line, kind: Any) -> Any:
     """The header of a frame that has no payload."""
-    size, _ = frames.decode_prefix(await _exactly(sock, frames.PREFIX.size), max_payload=0)
-    return frames.decode_header(await _exactly(sock, size), kind)
+    prefix = await _exactly(line.sock, frames.PREFIX.size)
+    size, _ = frames.decode_prefix(prefix, max_payload=0)
+    rest = await _exactly(line.sock, size + MARK_SIZE)
+    line.seals.receiving.check(prefix + rest[:size], rest[size:])
+    return frames.decode_header(rest[:size], kind)
 
 
 async def ask(address: Address, secret: bytes, request: Any, kind: Any) -> Any:
     """One request and its answer, on a connection of their own."""
-    with await connect(address, secret) as sock:
-        await send(sock, request)
-        return await receive(sock, kind)
+    line = await connect(address, secret)
+    with line.sock:
+        await send(line, request)
+        return await receive(line, kind)
 
 
 async def _exactly(sock: socket.socket, size: int) -> bytes:

@@ -1,20 +1,26 @@
 """A blocking, authenticated connection that carries frames without copying payloads."""
 
-import os
 import socket
 import struct
 import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from typing import IO, Any, Self
+from typing import Any, Self
 
 from nearhit.wire import frames
-from nearhit.wire.frames import Address, Buffer, NotListening, WireError, WireTimeout
+from nearhit.wire.frames import (
+    Address,
+    Buffer,
+    NotListening,
+    Unauthenticated,
+    WireError,
+    WireTimeout,
+)
 from nearhit.wire.handshake import Handshake
+from nearhit.wire.seal import MARK_SIZE, PayloadCheck, leaves_machine
 
 _MAX_VECTORS = 1024  # IOV_MAX
-_MAX_SENDFILE = 1 << 30
 _SLICES = 8
 """A timeout is waited out in this many parts, so that a pause of this process uses up only one."""
 _ROUND_TRIP = struct.Struct("=148xI")  # the shortest so far, in microseconds
@@ -32,6 +38,9 @@ class Connection:
     this process was paused or had no core doesn't count. A `WireError` closes the connection, since
     its place in the stream is no longer known.
     """
+
+    seals: Handshake
+    _payload: PayloadCheck
 
     def __init__(self, sock: socket.socket, peer: Address) -> None:
         sock.setblocking(True)
@@ -52,7 +61,8 @@ class Connection:
         except OSError as error:
             kind = _CONNECT_ERRORS.get(type(error), WireError)
             raise kind(f"cannot connect to {host}:{port}: {error}") from None
-        connection.authenticate(Handshake(secret, client=True), timeout)
+        signs = leaves_machine(connection.socket)
+        connection.authenticate(Handshake(secret, client=True, signs=signs), timeout)
         connection.settimeout(timeout)
         return connection
 
@@ -77,9 +87,12 @@ class Connection:
             self._move([memoryview(message)], receive_some, self._receiving, "authenticating with")
             try:
                 answer = handshake.feed(bytes(message))
-            except WireError as error:
+            except Unauthenticated as error:
+                with suppress(WireError):
+                    self._send_views(frames.byte_views([error.answer]))
                 raise self._failure(error, "authenticating with") from None
             self._send_views(frames.byte_views([answer]))
+        self.seals = handshake
         self.settimeout(None)
 
     def settimeout(self, seconds: float | None) -> None:
@@ -100,32 +113,16 @@ class Connection:
         with suppress(OSError, struct.error):  # it is closed, or the kernel is older than 4.6
             info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ROUND_TRIP.size)
             window = max(round(_ROUND_TRIP.unpack(info)[0] * 1e-6 * _TRICKLE_RATE), _LEAST_WINDOW)
-            here = self.socket.getsockname()[0] == self.socket.getpeername()[0]
-            if window <= _MOST_WINDOW and not here:
+            if window <= _MOST_WINDOW and leaves_machine(self.socket):
                 self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, window // 2)  # doubled
 
-    def send(self, header: Any, *buffers: Buffer) -> None:
+    def send(self, header: Any, *buffers: Buffer, checked: bool = True) -> None:
         """Send one frame whose payload is the C-contiguous buffers, one after another."""
         views = frames.byte_views(buffers)
-        self._send_views([memoryview(frames.encode_head(header, sum(map(len, views)))), *views])
-
-    def send_file(self, header: Any, file: IO[bytes], size: int, offset: int | None = None) -> None:
-        """Send `size` bytes from `offset`, by default the file's position, which is not moved."""
-        position = file.tell() if offset is None else offset
-        end = position + size
+        head = frames.encode_head(header, sum(map(len, views)))
+        digest = self.seals.sending.digest(views if checked else ())
         with self._sending:
-            self._send_views([memoryview(frames.encode_head(header, size))])
-            try:
-                while position < end:
-                    count = min(end - position, _MAX_SENDFILE)
-                    sent = _patiently(os.sendfile, self.fileno(), file.fileno(), position, count)
-                    if not sent:
-                        raise WireError(f"the file ends {end - position} bytes early")
-                    position += sent
-                return
-            except OSError as error:
-                cause = error
-        raise self._failure(cause, "sending a file to")
+            self._send_views([memoryview(head + self.seals.sending.mark(head, digest)), *views])
 
     def receive(self, kind: Any) -> tuple[Any, int]:
         """The next header and its payload's size. Read all of the payload before the next one."""
@@ -133,18 +130,23 @@ class Connection:
             raise self._failure(WireError("the last payload was not read"), "receiving from")
         prefix = self._receive_exactly(frames.PREFIX.size)
         header_size, payload_size = self._checked(frames.decode_prefix, prefix)
-        header = self._checked(frames.decode_header, self._receive_exactly(header_size), kind)
+        rest = memoryview(self._receive_exactly(header_size + MARK_SIZE))
+        encoded, mark = rest[:header_size], rest[header_size:]
+        self._payload = self._checked(self.seals.receiving.check, prefix + encoded, mark)
+        header = self._checked(frames.decode_header, encoded, kind)
         self._unread = payload_size
         return header, payload_size
 
     def receive_into(self, *buffers: Buffer) -> None:
-        """Fill the buffers with the next bytes of the current payload."""
+        """Fill the buffers with the next bytes of the current payload. Its end verifies it."""
         views = frames.byte_views(buffers)
         if (size := sum(map(len, views))) > self._unread:
             problem = WireError(f"expected {size} bytes, but the payload has {self._unread} left")
             raise self._failure(problem, "receiving from")
-        self._move(views, self._receive_some, self._receiving, "receiving from")
+        self._move(list(views), self._receive_some, self._receiving, "receiving from")
         self._unread -= size
+        if size:
+            self._checked(self._payload.update if self._unread else self._payload.finish, *views)
 
     def receive_bytes(self, limit: int = 1 << 30) -> bytearray:
         """The rest of the current payload in a new buffer, unless it is over `limit`."""

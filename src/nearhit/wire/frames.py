@@ -1,7 +1,7 @@
 """The frame format, without any I/O.
 
 A frame is a 12-byte prefix (header size as uint32, payload size as uint64, little-endian), a
-MessagePack header, and a raw payload.
+MessagePack header, and a raw payload. On a connection, a `Seal`'s mark follows the header.
 """
 
 import struct
@@ -33,6 +33,13 @@ class NotListening(WireError):
 
 class Unauthenticated(WireError):
     """The peer speaks another protocol or does not have the cluster's secret."""
+
+    answer = b""
+    """What to send before hanging up, so that the peer can tell why."""
+
+
+class Damaged(WireError):
+    """A message is not as it was sent."""
 
 
 def byte_views(buffers: Iterable[Buffer]) -> list[memoryview]:

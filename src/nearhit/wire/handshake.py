@@ -1,63 +1,104 @@
 """Mutual challenge and response with the cluster's secret, without any I/O.
 
-    client -> server    magic, version, client's nonce
-    server -> client    magic, version, server's nonce, HMAC("server", both nonces)
-    client -> server    HMAC("client", both nonces), and frames may follow at once
+    client -> server    magic, version, whether to sign, client's nonce
+    server -> client    the same, with the server's nonce
+    client -> server    HMAC("client", both messages)
+    server -> client    HMAC("server", both messages), or zeros if it refuses
 
-It costs one round trip. Every message has a fixed size, so a stranger can make a node read 56
-bytes and no more. It authenticates the connection; it does not encrypt what follows.
+The client proves first, so a stranger who calls gets nothing with which to guess the secret. Every
+message has a fixed size, so a stranger can make a node read 56 bytes and no more. Each direction
+then has a `Seal`. Nothing is encrypted.
 """
 
+import hashlib
 import hmac
 import os
+import socket
+from contextlib import suppress
+from functools import cache
 
-from nearhit.wire.frames import Unauthenticated
+from nearhit.wire.frames import Address, Unauthenticated
+from nearhit.wire.seal import Seal
 
-VERSION = 1
+VERSION = 2
+"""Of this and of every message between processes. Releases that differ in it can't cooperate."""
 TIMEOUT = 5.0  # seconds that a server waits for a peer to prove itself
 
 _MAGIC = b"nearhit"
-_NONCE_SIZE = 16
+_NONCE_SIZE = 15
 _PROOF_SIZE = 32
-_HELLO_SIZE = len(_MAGIC) + 1 + _NONCE_SIZE
+_SIGNS = len(_MAGIC) + 1
+_HELLO_SIZE = _SIGNS + 1 + _NONCE_SIZE  # the same in every version, so that each can name another
+_LONG_SECRET = 32
 
 
 class Handshake:
-    """One end's progress. Send `opening`, then `feed` it `wanted` bytes until that is 0."""
+    """One end's progress. Send `opening`, then `feed` it `wanted` bytes until that is 0.
 
-    def __init__(self, secret: bytes, *, client: bool) -> None:
-        self._secret = secret
+    The client says whether the connection `signs`. Afterwards there are the two seals.
+    """
+
+    sending: Seal
+    receiving: Seal
+
+    def __init__(self, secret: bytes, *, client: bool, signs: bool = True) -> None:
+        self._key = stretched(secret)
         self._client = client
-        self._hello = _MAGIC + bytes([VERSION]) + os.urandom(_NONCE_SIZE)
+        self._hello = _hello(VERSION, signs)
         self._transcript = b""
         self.opening = self._hello if client else b""
-        self.wanted = _HELLO_SIZE + _PROOF_SIZE if client else _HELLO_SIZE
+        self.wanted = _HELLO_SIZE
 
     def feed(self, message: bytes) -> bytes:
         """Take the peer's next message and return what to send back, which may be nothing."""
-        if self._client:
-            self._transcript = self._hello + _checked(message[:_HELLO_SIZE])
-            self._verify(b"server", message[_HELLO_SIZE:])
-            return self._proof(b"client")
+        own, other = (b"client", b"server") if self._client else (b"server", b"client")
         if not self._transcript:
-            self._transcript = _checked(message) + self._hello
+            self._check_version(message)
+            self._transcript = self._hello + message if self._client else message + self._hello
             self.wanted = _PROOF_SIZE
-            return self._hello + self._proof(b"server")
-        self._verify(b"client", message)
-        return b""
+            return self._derive(own) if self._client else self._hello
+        if not hmac.compare_digest(message, self._derive(other)):
+            raise self._refusal("the peer has a different cluster secret", bytes(_PROOF_SIZE))
+        self.wanted, signs = 0, bool(self._transcript[_SIGNS])
+        self.sending = Seal(self._derive(b"from " + own), signs=signs)
+        self.receiving = Seal(self._derive(b"from " + other), signs=signs)
+        return b"" if self._client else self._derive(own)
 
-    def _proof(self, role: bytes) -> bytes:
-        return hmac.digest(self._secret, role + self._transcript, "sha256")
+    def _derive(self, purpose: bytes) -> bytes:
+        return hmac.digest(self._key, purpose + self._transcript, "sha256")
 
-    def _verify(self, role: bytes, proof: bytes) -> None:
-        if not hmac.compare_digest(proof, self._proof(role)):
-            raise Unauthenticated("the peer has a different cluster secret")
-        self.wanted = 0
+    def _check_version(self, hello: bytes) -> None:
+        if not hello.startswith(_MAGIC):
+            raise Unauthenticated("the peer is not a nearhit node")
+        if (version := hello[len(_MAGIC)]) != VERSION:
+            why = f"the peer speaks protocol version {version}, not {VERSION}"
+            raise self._refusal(why, self._hello + bytes(_PROOF_SIZE))
+
+    def _refusal(self, why: str, answer: bytes) -> Unauthenticated:
+        error = Unauthenticated(why)
+        error.answer = b"" if self._client else answer
+        return error
 
 
-def _checked(hello: bytes) -> bytes:
-    if not hello.startswith(_MAGIC):
-        raise Unauthenticated("the peer is not a nearhit node")
-    if (version := hello[len(_MAGIC)]) != VERSION:
-        raise Unauthenticated(f"the peer speaks protocol version {version}, not {VERSION}")
-    return hello
+@cache
+def stretched(secret: bytes) -> bytes:
+    """Whoever poses as a server gets a proof, so each guess at a short secret must take long.
+
+    So does the first call, about 50 ms.
+    """
+    if len(secret) >= _LONG_SECRET:
+        return secret
+    return hashlib.scrypt(secret, salt=b"nearhit wire", n=1 << 14, r=8, p=1)
+
+
+def speaks(address: Address, version: int, timeout: float) -> bool:
+    """Whether a server of that version of the protocol is listening there."""
+    hello = _hello(version, True)
+    with suppress(OSError), socket.create_connection(address, timeout) as sock:
+        sock.sendall(hello)
+        return sock.recv(_HELLO_SIZE).startswith(hello[:_SIGNS])
+    return False
+
+
+def _hello(version: int, signs: bool) -> bytes:
+    return _MAGIC + bytes([version, signs]) + os.urandom(_NONCE_SIZE)

@@ -4,7 +4,8 @@ import asyncio
 from typing import Any, cast
 
 from nearhit.wire import frames, handshake
-from nearhit.wire.frames import Buffer, WireError, WireTimeout
+from nearhit.wire.frames import Buffer, Unauthenticated, WireError, WireTimeout
+from nearhit.wire.seal import MARK_SIZE
 
 
 class FrameProtocol(asyncio.Protocol):
@@ -15,6 +16,8 @@ class FrameProtocol(asyncio.Protocol):
     """
 
     transport: asyncio.Transport
+    unchecked: tuple[type, ...] = ()
+    """The headers whose payloads carry checksums of their own, and may change as they are sent."""
 
     def __init__(
         self, secret: bytes, kind: Any, *, client: bool = False, max_payload: int = 64 << 20
@@ -40,9 +43,15 @@ class FrameProtocol(asyncio.Protocol):
 
     def send(self, header: Any, *buffers: Buffer) -> None:
         """Queue one frame. The loop may hold on to the buffers until they have been sent."""
+        views = frames.byte_views(buffers)
+        head = frames.encode_head(header, sum(map(len, views)))
+        self.send_encoded(head, *views, checked=not isinstance(header, self.unchecked))
+
+    def send_encoded(self, head: bytes, *views: memoryview, checked: bool = True) -> None:
         if not self.transport.is_closing():
-            views = frames.byte_views(buffers)
-            self.transport.writelines([frames.encode_head(header, sum(map(len, views))), *views])
+            seal = self._handshake.sending
+            mark = seal.mark(head, seal.digest(views if checked else ()))
+            self.transport.writelines([head + mark, *views])
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
@@ -102,14 +111,20 @@ class FrameProtocol(asyncio.Protocol):
             return 0
         header_size, payload_size = frames.decode_prefix(view, self._max_payload)
         middle = frames.PREFIX.size + header_size
-        end = middle + payload_size
+        start = middle + MARK_SIZE
+        end = start + payload_size
         if len(view) < end:
             self._needed = end
             return 0
+        self._handshake.receiving.check(view[:middle], view[middle:start]).finish(view[start:end])
         header = frames.decode_header(view[frames.PREFIX.size : middle], self._kind)
-        self.frame_received(header, view[middle:end])
+        self.frame_received(header, view[start:end])
         return end
 
     def _refuse(self, error: WireError) -> None:
         self._error = error
-        self.transport.abort()
+        if isinstance(error, Unauthenticated) and error.answer:
+            self.transport.write(error.answer)
+            self.transport.close()
+        else:
+            self.transport.abort()

@@ -178,12 +178,14 @@ class CacheService:
             for session in list(self.subscribers.get(topic, ())):
                 if session.transport.get_write_buffer_size() > _BACKLOG:
                     session.transport.abort()
-                elif not session.transport.is_closing():
-                    session.transport.write(frame)
+                else:
+                    session.send_encoded(frame)
 
 
 class ClientSession(FrameProtocol):
     """One client's link."""
+
+    unchecked = (protocol.Payloads,)
 
     def __init__(self, service: CacheService) -> None:
         super().__init__(service.secret, protocol.Request, max_payload=_MOST_KEY_BYTES)

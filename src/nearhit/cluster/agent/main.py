@@ -26,7 +26,7 @@ from nearhit.cluster.options import NodeOptions
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.resources import machine_identity, machine_memory
 from nearhit.errors import NearhitError
-from nearhit.wire import Address
+from nearhit.wire import Address, handshake
 from nearhit.wire.connection import Connection
 from nearhit.wire.server import Server, listen
 
@@ -224,6 +224,7 @@ class Agent:
             cache_memory=options.cache_memory,
             machine_memory=self._machine_memory,
             pids=Pids(os.getpid(), cache_pid),
+            protocol=handshake.VERSION,
         )
 
     def _health(self) -> control.Health:

@@ -32,3 +32,4 @@ class Member(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     machine_memory: int = 0  # of its whole machine or container; 0 if it did not say
     pids: Pids = Pids()
     life: str = ""  # new whenever the node starts or returns; a verdict names the life it ends
+    protocol: int = 1  # the `handshake.VERSION` of its release

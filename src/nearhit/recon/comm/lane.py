@@ -10,6 +10,7 @@ import numpy as np
 
 from nearhit.recon.comm.links import Inbox, Landing, Outbox, Poller, Tag
 from nearhit.wire.frames import byte_views
+from nearhit.wire.seal import Seal
 
 Handler = Callable[[int, Tag, np.ndarray], None]
 _NOTHING = np.empty(0, np.uint8)
@@ -38,9 +39,9 @@ class Lane:
         self._expected: dict[tuple[int, Tag], Sequence[np.ndarray]] = {}
         self._handlers: dict[str, Handler] = {}
 
-    def accept(self, peer: int, sock: socket.socket) -> None:
+    def accept(self, peer: int, sock: socket.socket, seal: Seal) -> None:
         land, lost = partial(self._land, peer), partial(self._lost, peer)
-        self.inboxes[peer] = Inbox(sock, self._poller, land, lost)
+        self.inboxes[peer] = Inbox(sock, seal, self._poller, land, lost)
 
     def post(self, peer: int, tag: Tag, *payload: np.ndarray) -> Future[None]:
         return (self.outboxes.get(peer) or self._new_outbox(peer)).post(tag, payload)

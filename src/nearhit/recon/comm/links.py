@@ -1,7 +1,8 @@
 """One-way connections that never block, and the thread that serves many of them.
 
 A message is a head of fixed size and then its bytes. So the read that ends one message can also
-fetch the next head, and no byte passes through a buffer on its way to its array.
+fetch the next head, and no byte passes through a buffer on its way to its array. The head ends with
+a `Seal`'s mark, and a message counts as arrived only once that has verified it.
 """
 
 import os
@@ -17,7 +18,8 @@ from contextlib import suppress
 import numpy as np
 
 from nearhit.clock import awake
-from nearhit.wire.frames import Buffer, WireError, byte_views
+from nearhit.wire.frames import Buffer, Damaged, WireError, byte_views
+from nearhit.wire.seal import MARK_SIZE, PayloadCheck, Seal
 
 Tag = tuple[str, int, int]
 Landing = tuple[list[memoryview], Callable[[], None]]
@@ -25,6 +27,7 @@ Landing = tuple[list[memoryview], Callable[[], None]]
 
 _KIND_BYTES = 40
 _HEAD = struct.Struct(f"<{_KIND_BYTES}sqqQ")  # the tag, and the size of the rest
+_HEAD_SIZE = _HEAD.size + MARK_SIZE
 _MAX_VECTORS = 1024  # IOV_MAX
 _TURN_BYTES = 1 << 20
 """Once a connection has moved this much, the others that are ready get their turn."""
@@ -98,32 +101,40 @@ class Outbox:
         """The socket on which the connection is being made."""
         self._poller, self._lost = poller, lost
         self._socket: socket.socket | None = None
+        self._seal: Seal | None = None
         self._queue: deque[tuple[list[memoryview], Future[None]]] = deque()
         self._lock = threading.Lock()
         self._error: Callable[[], Exception] | None = None
-        self._head_left = _HEAD.size
+        self._head_left = _HEAD_SIZE
         self._used = True
         self._unanswered_since: float | None = None
 
-    def connect(self, sock: socket.socket) -> None:
+    def connect(self, sock: socket.socket, seal: Seal) -> None:
         with self._lock:
-            self._socket, self._unanswered_since = sock, None
+            for views, _ in self._queue:
+                head = bytes(views[0])
+                views[0] = memoryview(head + seal.mark(head, seal.digest(views[1:])))
+            self._socket, self._seal, self._unanswered_since = sock, seal, None
             self._poller.watch(sock, _WRITABLE, self._on_ready)
 
     def post(self, tag: Tag, payload: tuple[np.ndarray, ...]) -> Future[None]:
-        """Most messages go at once, and then cost neither views nor a future of their own."""
+        """Most messages go at once, and then cost no future of their own."""
         kind, size, count = tag[0].encode(), sum([part.nbytes for part in payload]), 0
         if len(kind) > _KIND_BYTES:
             raise ValueError(f"the kind {tag[0]!r} is longer than {_KIND_BYTES} bytes")
-        parts: list[Buffer] = [_HEAD.pack(kind, tag[1], tag[2], size), *payload]
+        head, views = _HEAD.pack(kind, tag[1], tag[2], size), byte_views(payload)
+        digest = self._seal.digest(views) if self._seal else None  # slow, so not under the lock
         with self._lock:
+            if self._seal:
+                head += self._seal.mark(head, digest or self._seal.digest(views))
+            parts: list[Buffer] = [memoryview(head), *views]
             if self._socket and not (self._queue or self._error):
                 self._used = True
                 try:
                     count = self._socket.sendmsg(parts[:_MAX_VECTORS], (), socket.MSG_NOSIGNAL)
                 except OSError:  # the poller tries again, and reports a broken connection
                     count = 0
-                if count == _HEAD.size + size:
+                if count == _HEAD_SIZE + size:
                     self.posted += size
                     self.sent += size
                     return _SENT
@@ -132,7 +143,7 @@ class Outbox:
             if self._error:
                 future.set_exception(self._error())
                 return future
-            self._queue.append((byte_views(parts), future))
+            self._queue.append((parts, future))
             self.posted += size
             if self._socket and len(self._queue) == 1:
                 self._note_sent(count)
@@ -195,7 +206,7 @@ class Outbox:
                 return
             done.append(future)
             queue.popleft()
-            self._head_left = _HEAD.size
+            self._head_left = _HEAD_SIZE
             if queue and self.sent >= turn_ends:
                 return
         self._poller.change(sock, select.EPOLLRDHUP)
@@ -214,16 +225,17 @@ class Inbox:
     def __init__(
         self,
         sock: socket.socket,
+        seal: Seal,
         poller: Poller,
         land: Callable[[Tag, int], Landing],
         lost: Callable[[OSError], None],
     ) -> None:
         self.heard = awake()
-        self._socket, self._land, self._lost = sock, land, lost
-        self._head = memoryview(bytearray(_HEAD.size))
+        self._socket, self._seal, self._land, self._lost = sock, seal, land, lost
+        self._head = memoryview(bytearray(_HEAD_SIZE))
         self._views = [self._head]
         """The rest of the message that is arriving, and then the next head."""
-        self._arrived: Callable[[], None] | None = None
+        self._arriving: tuple[PayloadCheck, Landing] | None = None
         poller.watch(sock, select.EPOLLIN, self._on_ready)
 
     def has_unread(self) -> bool:
@@ -232,6 +244,12 @@ class Inbox:
         return False
 
     def _on_ready(self, _: int) -> None:
+        try:
+            self._read()
+        except Damaged as error:
+            self._lost(error)
+
+    def _read(self) -> None:
         self.heard, moved, views = awake(), 0, self._views
         while moved < _TURN_BYTES:
             try:
@@ -243,16 +261,18 @@ class Inbox:
                 return self._lost(error)
             moved += count
             _drop(views, count)
-            if self._arrived and len(views) <= 1:
-                arrived, self._arrived = self._arrived, None
+            if self._arriving and len(views) <= 1:
+                (check, (into, arrived)), self._arriving = self._arriving, None
+                check.finish(*into)
                 arrived()
             if views:
                 return
-            kind, first, second, size = _HEAD.unpack(self._head)
+            check = self._seal.check(self._head[: _HEAD.size], self._head[_HEAD.size :])
+            kind, first, second, size = _HEAD.unpack_from(self._head)
             into, arrived = self._land((kind.rstrip(b"\0").decode(), first, second), size)
             views += [*into, self._head]
             if size:
-                self._arrived = arrived
+                self._arriving = check, (into, arrived)
             else:
                 arrived()
 

@@ -51,6 +51,9 @@ class _Errand(msgspec.Struct, tag=True):
     request: msgspec.Raw
 
 
+_Request = _Join | _Probe | _Errand
+
+
 class Answer(msgspec.Struct):
     """A worker's reply to a probe."""
 
@@ -125,10 +128,11 @@ class Listener:
             while True:
                 try:
                     with ExitStack() as stack:
-                        sock = await calls.connect(endpoints[peer].address, self._secret, trying)
-                        await calls.send(stack.enter_context(sock), join)
+                        line = await calls.connect(endpoints[peer].address, self._secret, trying)
+                        stack.enter_context(line.sock)
+                        await calls.send(line, join)
                         stack.pop_all()
-                    return outbox.connect(sock)
+                    return outbox.connect(line.sock, line.seals.sending)
                 except NotListening as error:
                     mesh.unreached.add(name)
                     return mesh.end(f"cannot reach node {name}: {error}", name, Evidence.CLOSED)
@@ -167,18 +171,18 @@ class Listener:
     async def _admit(self, sock: socket.socket) -> None:
         sock.setblocking(False)
         with sock, suppress(OSError):
-            incarnation, request = await self._introduction(sock)
+            line, incarnation, request = await self._introduction(sock)
             if incarnation != self.endpoint.incarnation:
                 if isinstance(request, _Probe):
-                    await calls.send(sock, Answer(False))
+                    await calls.send(line, Answer(False))
             elif isinstance(request, _Errand):
                 if self.on_errand and not self.retired:
-                    await calls.send(sock, await self.on_errand(request.request))
+                    await calls.send(line, await self.on_errand(request.request))
             elif isinstance(request, _Probe):
                 self._hear_of(request.epoch, request.reason)
                 ending = self._mesh.ending if self._mesh else None
                 state = not self.retired, self.serving, set(self.unreached), self._epoch, ending
-                await calls.send(sock, Answer(*state))
+                await calls.send(line, Answer(*state))
             else:
                 self._hear_of(request.epoch)
                 while self._epoch < request.epoch:
@@ -186,9 +190,9 @@ class Listener:
                 if self._mesh and self._epoch == request.epoch:
                     own = socket.socket(fileno=sock.detach())
                     own.setblocking(False)
-                    self._mesh.lanes[request.lane].accept(request.rank, own)
+                    self._mesh.lanes[request.lane].accept(request.rank, own, line.seals.receiving)
 
-    async def _introduction(self, sock: socket.socket) -> tuple[str, _Join | _Probe | _Errand]:
+    async def _introduction(self, sock: socket.socket) -> tuple[calls.Line, str, _Request]:
         """A caller may be starved, so it gets long. Silent ones must not lock others out."""
         task = asyncio.current_task()
         assert task
@@ -198,11 +202,9 @@ class Listener:
             oldest.cancel()
         try:
             async with asyncio.timeout(LONGEST_STARVATION):
-                await calls.authenticate(sock, Handshake(self._secret, client=False))
-                found: tuple[str, Any] = await calls.receive(
-                    sock, tuple[str, _Join | _Probe | _Errand]
-                )
-                return found
+                line = await calls.authenticate(sock, Handshake(self._secret, client=False))
+                incarnation, request = await calls.receive(line, tuple[str, _Request])
+                return line, incarnation, request
         finally:
             self._strangers.pop(task, None)
 

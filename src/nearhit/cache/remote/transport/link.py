@@ -11,6 +11,7 @@ from typing import TypeVar
 from nearhit.cache.remote.transport import protocol
 from nearhit.wire import Address, Buffer, WireError, frames
 from nearhit.wire.handshake import Handshake
+from nearhit.wire.seal import MARK_SIZE, PayloadCheck, leaves_machine
 
 Sinks = Callable[[protocol.Reply], list[memoryview]]
 """Given a reply, the buffers that its payload is to fill."""
@@ -26,6 +27,8 @@ frames.decode_header(frames.encode_head(protocol.Done(), 0)[frames.PREFIX.size :
 class Link:
     """A connection to a cache process, for one thread at a time. Close it after any `OSError`."""
 
+    _payload: PayloadCheck
+
     def __init__(self, address: Address, secret: bytes) -> None:
         self.socket = socket.socket(socket.AF_INET6 if ":" in address[0] else socket.AF_INET)
         self.socket.setblocking(False)
@@ -34,12 +37,12 @@ class Link:
             self.socket.close()
             raise OSError(error, os.strerror(error))
         self.header: protocol.Reply | None = None  # of the reply that is arriving
-        self.received = 0  # bytes of its payload
-        self._handshake = Handshake(secret, client=True)
+        self.received = 0  # bytes of its payload that may be used
+        self._handshake = Handshake(secret, client=True, signs=leaves_machine(self.socket))
         self._outgoing = [memoryview(self._handshake.opening)]
-        self._held: list[memoryview] = []  # a request that waits for the handshake
+        self._held: list[list[memoryview]] = []  # requests that wait for the handshake
         self._incoming = bytearray()
-        self.unread = 0
+        self.unread = self._size = 0
         self._choose_sinks: Sinks | None = None
         self._sinks: list[memoryview] = []
 
@@ -57,14 +60,17 @@ class Link:
         """`payload` is a buffer, or a list of them."""
         views = frames.byte_views(payload if isinstance(payload, list) else [payload])
         head = memoryview(frames.encode_head(request, sum(map(len, views))))
-        (self._held if self.fresh else self._outgoing).extend([head, *views])
+        if self.fresh:
+            self._held.append([head, *views])
+        else:
+            self._queue(head, *views)
         self._choose_sinks, self.received = sinks, 0
         self._write()
 
     def abandon(self) -> None:
         """Stop using the caller's buffers. The rest of the reply will be discarded."""
         self._choose_sinks, self._sinks = None, []
-        for unsent in (self._outgoing, self._held):
+        for unsent in (self._outgoing, *self._held):
             unsent[:] = [memoryview(bytes(view)) for view in unsent]
 
     def advance(self, until: float = float("inf")) -> protocol.Reply | None:
@@ -80,12 +86,17 @@ class Link:
                     return None
         except BlockingIOError:
             return None
-        reply, self.header = self.header, None
+        self._payload.finish()
+        reply, self.header, self.received = self.header, None, self._size
         self._choose_sinks = None  # or an idle link would keep the caller's buffers in memory
         return reply
 
     def close(self) -> None:
         self.socket.close()
+
+    def _queue(self, head: memoryview, *views: memoryview) -> None:
+        seal = self._handshake.sending
+        self._outgoing += [head, memoryview(seal.mark(head, seal.digest(views))), *views]
 
     def _write(self) -> None:
         while self._outgoing:
@@ -105,22 +116,25 @@ class Link:
                 return False
             proof = self._handshake.feed(bytes(incoming[:wanted]))
             del incoming[:wanted]
-            self._outgoing += [memoryview(proof), *self._held]
-            self._held = []
+            self._outgoing += frames.byte_views([proof])
+            while self._held and not self.fresh:
+                self._queue(*self._held.pop(0))
             self._write()
             return True
         if len(incoming) < frames.PREFIX.size:
             return False
         size, unread = frames.decode_prefix(incoming)
-        if len(incoming) < (end := frames.PREFIX.size + size):
+        if len(incoming) < (end := frames.PREFIX.size + size) + MARK_SIZE:
             return False
+        mark = incoming[end : end + MARK_SIZE]
+        self._payload = self._handshake.receiving.check(incoming[:end], mark)
         header = frames.decode_header(incoming[frames.PREFIX.size : end], protocol.Reply)
-        del incoming[:end]
+        del incoming[: end + MARK_SIZE]
         if self._choose_sinks is not None:
             self._sinks = [sink for sink in self._choose_sinks(header) if sink]
             if sum(map(len, self._sinks)) != unread:
                 raise WireError("the payload is not of the size that was asked for")
-        self.header, self.unread = header, unread
+        self.header, self.unread, self._size = header, unread, unread
         return True
 
     def _fill(self) -> None:
@@ -131,7 +145,8 @@ class Link:
         else:
             count = self._checked(self.socket.recv_into(sink))
         self.unread -= count
-        self.received += count
+        self._payload.update(sink[:count])
+        self.received += 0 if self._payload.is_needed else count
         if self._sinks:
             self._sinks[:1] = [sink[count:]] if count < len(sink) else []
 
