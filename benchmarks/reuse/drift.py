@@ -87,6 +87,17 @@ HARD_CASES = [
         for contrast, dose in ((0.03, 100), (0.1, 100), (0.1, 1e3), (0.3, 100), (0.3, 1e3))
     ),
     *(Case(phantom, tv=tv) for phantom in ("chip", "tissue") for tv in (10, 30)),
+    # Markers that make up most of the norm, on scans that leave the solve unsettled.
+    *(
+        Case("tissue", contrast=0.33, dose=1e7, bright=bright, **scan)
+        for bright in (10, 60, 300, 10_000)
+        for scan in (
+            {"arc": 120},
+            {"angles": 32},
+            {"arc": 150, "tilt": 35, "nonnegative": False, "markers": 6},
+            {"arc": 180, "markers": 25, "marker_radius": 0.05},
+        )
+    ),
 ]
 ROUTES = ("stacked", "streamed", "latest answers")
 PLAIN_HITS = 0.6
@@ -107,7 +118,7 @@ def main() -> None:
     parser.add_argument("--scale", type=float, default=1, help="of the 128-pixel detector")
     parser.add_argument("--seed", type=int, default=11)
     parser.add_argument(
-        "--hard", action="store_true", help="only weak structure, few angles, strong TV"
+        "--hard", action="store_true", help="only weak structure, few angles, strong TV, markers"
     )
     options = parser.parse_args()
     cases = [case for case in CASES if case.phantom != "head" or head_file()]

@@ -30,6 +30,7 @@ from nearhit.scans.volumes.drift import (
 )
 
 Result = TypeVar("Result")
+_MARKERS_ATTENUATION = 2.5
 
 
 @dataclass(frozen=True)
@@ -43,7 +44,11 @@ class Case:
     width: float | None = None  # of the sample, in detector widths
     contrast: float = 1.0  # of the structure, against the plate that holds it
     plate: float = 1.0  # the plate's thickness, in that of the structure; 1.25 fills the slab
+    bright: float = 0.0  # the density of a few markers, in that of the plate
+    markers: int = 1
+    marker_radius: float = 0.03  # in detector widths
     angles: int = 0
+    arc: float = 360.0
     slices: int = 0
     iterations: int = 80
     nonnegative: bool = True
@@ -98,6 +103,7 @@ def simulator_of(case: Case) -> Simulator:
         dose=case.dose,
         sample_width=case.width,
         angles=case.angles,
+        arc=case.arc,
         slices=case.slices,
         seed=case.seed,
     )
@@ -107,7 +113,27 @@ def simulator_of(case: Case) -> Simulator:
     shapes = phantom.shapes.copy()
     shapes[1:, projector.DENSITY] *= case.contrast
     shapes[0, projector.HALF][2] *= case.plate
-    return Simulator(simulation, replace(phantom, shapes=shapes))
+    simulator = Simulator(simulation, replace(phantom, shapes=shapes))
+    if case.bright:
+        simulator.phantom = _with_markers(simulator.phantom, case)
+    return simulator
+
+
+def _with_markers(phantom: phantoms.Phantom, case: Case) -> phantoms.Phantom:
+    """Dense balls clear of the faint features. All is then thinned until the beam gets through."""
+    radius, reach = case.marker_radius * case.size, min(phantom.radius, case.size / 2)
+    rng, taken = np.random.default_rng([case.seed, 1]), phantom.faint * [1, 1, 1, 2]
+    for centre in rng.uniform(-1, 1, (5000, 3)) * [reach, reach, phantom.thickness / 2 - radius]:
+        gaps = np.linalg.norm(taken[:, :3] - centre, axis=1) - taken[:, 3]
+        if np.hypot(*centre[:2]) < reach - radius and (gaps > radius + 1).all():
+            taken = np.vstack([taken, [*centre, radius]])
+    centres = taken[len(phantom.faint) :][: case.markers, :3]
+    density = case.bright * phantom.shapes[0, projector.DENSITY]
+    markers = projector.shapes(projector.Kind.ELLIPSOID, centres, radius, density)
+    shapes = np.concatenate([phantom.shapes, markers])
+    thickest = 2 * radius * density * case.markers ** (1 / 3)
+    shapes[:, projector.DENSITY] *= min(_MARKERS_ATTENUATION / thickest, 1.0)
+    return replace(phantom, shapes=shapes)
 
 
 class Trial:

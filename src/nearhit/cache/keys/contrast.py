@@ -6,6 +6,8 @@ geometric mean of second differences relative to the values, weighted by the val
 standard deviation, it is not dominated by the sample's edges or the empty margin around it.
 
 Noise passes for structure in that measure. So rows are also measured in means over small patches.
+
+The same sample gives the `bulk` of the values, and the cap follows whichever asks for less.
 """
 
 import math
@@ -14,10 +16,15 @@ from functools import lru_cache
 
 import numpy as np
 
+from nearhit.cache.keys.bulk import LEVELS, bulk_share, levels_of
+
+SUMS = 4 + LEVELS
+"""The length of an input's sums."""
 _ORDINARY = 0.045  # the least contrast at which the whole cap is safe
 _STEEPNESS = 1.5
 # The same for patches. Errors hardly shrink until the cap is a small share, so it falls steeply.
 _ORDINARY_PATCHES, _PATCHES_STEEPNESS, _PATCHES_LEAST = 0.04, 4.0, 0.05
+_BULK_STEEPNESS = 3.0  # a bright part also leaves streaks, which pass for structure
 _PATCH = 8  # the most values along a side
 _SHORT = 64  # in lines no longer than this, patches blur ordinary structure as much as noise
 _FLOOR = 1e-4
@@ -29,10 +36,12 @@ def contrast_of_rows(
     lines_at: Callable[[tuple[np.ndarray, np.ndarray]], np.ndarray],
     shape: tuple[int, ...],
     first_row: int,
+    squares: float = 0.0,
 ) -> np.ndarray:
-    """Four sums, for one line of each row of an array `[r, m, n]` and for the patches along it.
+    """The sums for one line of each row of an array `[r, m, n]` and for the patches along it.
 
-    `lines_at` indexes its first two axes. The sums add up over blocks of rows.
+    `lines_at` indexes its first two axes. The sums add up over blocks of rows, and over all blocks
+    the `squares` must add up to the array's squared norm.
     """
     (count, m, n), lag = shape, _lag(shape[-1])
     numbers, side = np.arange(count), max(min(lag - 1, _PATCH), 1)
@@ -42,26 +51,39 @@ def contrast_of_rows(
     bands = lines_at((numbers[:, None], first[:, None] + np.arange(depth))).sum(1)
     singles = np.array([lines[:, : -2 * lag], lines[:, lag:-lag], lines[:, 2 * lag :]])
     patches = _sums(bands.T[_patches(n, side)].sum(0))
-    return np.concatenate([_sums(singles), patches * (n > _SHORT)])
+    levels = levels_of(lines, math.prod(shape), squares)
+    return np.concatenate([_sums(singles), patches * (n > _SHORT), levels])
 
 
-def contrast_of_array(x: np.ndarray) -> np.ndarray:
-    """The sums for a whole array of any shape."""
+def contrast_of_array(x: np.ndarray, squares: float = 0.0) -> np.ndarray:
+    """The sums for a whole array of any shape, whose squared norm is `squares`."""
     lag = _lag(x.shape[-1] if x.ndim and x.shape[-1] >= 16 else x.size)
     if (starts := x.size - 2 * lag) <= 0:
-        return np.zeros(2)
+        return np.zeros(SUMS)
     at = _sample(starts, lag)
-    return _sums(x.take(at) if x.flags.c_contiguous else x.flat[at])
+    values = x.take(at) if x.flags.c_contiguous else x.flat[at]
+    return np.concatenate([_sums(values), [0, 0], levels_of(values[1], x.size, squares)])
 
 
-def share_of_cap(sums: np.ndarray) -> float:
-    """How much of the cap on errors an input with these sums can bear."""
-    logs, weight, *patches = sums.tolist()
+def sums_of_norm(squares: float) -> np.ndarray:
+    """What a squared norm adds to the sums of rows that were measured without it."""
+    return np.concatenate([np.zeros(4), levels_of(np.zeros(0), 0, squares)])
+
+
+def levels_in(sums: np.ndarray) -> np.ndarray:
+    return sums[4:]
+
+
+def share_of_cap(sums: np.ndarray, air: float = 0.0) -> float:
+    """How much of the cap on errors an input with these sums can bear.
+
+    Values up to `air` are known to be mere noise.
+    """
+    logs, weight, patch_logs, patch_weight = sums[:4].tolist()
     share = _share(logs, weight, _ORDINARY) ** _STEEPNESS
-    if patches:
-        smooth = _share(patches[0], patches[1], _ORDINARY_PATCHES) ** _PATCHES_STEEPNESS
-        share = min(share, max(smooth, _PATCHES_LEAST))
-    return share
+    smooth = _share(patch_logs, patch_weight, _ORDINARY_PATCHES) ** _PATCHES_STEEPNESS
+    bulk = bulk_share(levels_in(sums), air) ** _BULK_STEEPNESS
+    return min(share, max(smooth, _PATCHES_LEAST), bulk)
 
 
 def _share(logs: float, weight: float, ordinary: float) -> float:

@@ -15,7 +15,8 @@ from typing import Any, NamedTuple
 import numpy as np
 import xxhash
 
-from nearhit.cache.keys.contrast import share_of_cap
+from nearhit.cache.keys.bulk import bulk_share, mean_square
+from nearhit.cache.keys.contrast import levels_in, share_of_cap
 from nearhit.cache.keys.key import accepted_distance
 from nearhit.cache.local.codes import WHOLE, Damaged
 from nearhit.cache.policy import rounding
@@ -27,6 +28,7 @@ from nearhit.cache.split.owners import MOST_LOAD, evened_hits
 _MARGIN = 0.9  # of the tolerance, for an extrapolated key
 _FIRST_LATE = 10  # the iteration from which answers may be late
 _FAINT, _FAINTEST = 0.5, 0.05  # shares of the cap
+_EVEN = 0.8  # of `bulk_share`
 _LONGEST_UNDAMPED = 16
 """Iterations between fresh starts of an undamped solve. A sum of differences keeps single
 precision's errors, and momentum amplifies an error that lasts."""
@@ -55,6 +57,8 @@ class Planner:
 
     `cap` is the solve's share of the cap on errors. If it is `damped`, a regulariser removes noise
     from what the operator doesn't see. With `owners`, misses are evened out among those.
+    The regulariser is too weak for inputs whose root mean square is over `most_damped`. Their
+    values up to `air` are mere noise.
     """
 
     def __init__(
@@ -66,17 +70,21 @@ class Planner:
         cap: float,
         damped: bool,
         owners: np.ndarray | None = None,
+        most_damped: float = math.inf,
+        air: float = 0.0,
     ) -> None:
         self.late_answers = 0
         self.hits: list[np.ndarray] = []
         self.contrast = 1.0
         """The latest inputs' `share_of_cap`."""
+        self.damped = damped
         self.early: Plan | None = None
         """The plan for the iteration after the one that was judged last."""
         self.owners = owners
         self._policy = ReusePolicy(Gates(), range(iterations), norm)
         self._path = SolverPath(locations)
-        self._count, self._tolerance, self._cap, self._damped = locations, tolerance, cap, damped
+        self._count, self._tolerance, self._cap = locations, tolerance, cap
+        self._most_damped, self._air = most_damped, air
         self._stored: np.ndarray | None = None  # this node's share of the keys of the entries
         self._keys: np.ndarray | None = None
         self._decision: Decision | None = None  # behind the early plan
@@ -113,7 +121,8 @@ class Planner:
             squares = np.array([changes, changes, sizes])[:, self._lesson[1]]
             self._policy.learn(*self._lesson, squares)
         self.late_answers += int(np.count_nonzero(late))
-        self.contrast = share_of_cap(contrast)
+        self.contrast = share_of_cap(contrast, self._air)
+        self.damped &= self._damps(levels_in(contrast))
         scale = math.sqrt(own.mean()) if 1e-24 < own.max() < 1e34 else math.nan
         radius = accepted_distance(self._tolerance * scale, scale)
         norm, distance = np.sqrt(own), np.sqrt(apart)
@@ -151,6 +160,11 @@ class Planner:
     def report(self) -> dict[str, Any]:
         return self._policy.report()
 
+    def _damps(self, levels: np.ndarray) -> bool:
+        """Rounding follows the norm, so that must be within reach of both the bulk and TV."""
+        is_even = bulk_share(levels, self._air) >= _EVEN
+        return is_even and math.sqrt(mean_square(levels)) <= self._most_damped
+
     def _decide(self, iteration: int, travel: np.ndarray, fit: Fit) -> tuple[Decision, Plan]:
         size = fit.norm * _steepened(self.contrast) * self._cap
         self._path.has_reused = False  # or a short step could pass for a restart, and end all reuse
@@ -159,7 +173,7 @@ class Planner:
         if self.owners is not None and self._is_ordinary(decision):
             reuse = evened_hits(decision.load, self.owners) & ~decision.audited
             self._path.reused = reuse.copy()
-        stale = not self._damped and self._since_fresh >= _LONGEST_UNDAMPED
+        stale = not self.damped and self._since_fresh >= _LONGEST_UNDAMPED
         if self._stored is None or stale:
             self._path.reused[:] = False
             decision = decision._replace(fit=_fit(fit.norm, fit.norm, -1.0), audited=reuse & False)
@@ -168,7 +182,7 @@ class Planner:
 
     def _plan(self, missed: np.ndarray, decision: Decision) -> Plan:
         places, bits = np.flatnonzero(missed), WHOLE
-        if self._damped:
+        if self.damped:
             distance, allowed = decision.fit.distance * missed, decision.allowed_rounding
             ordinary = self._is_ordinary(decision)
             bits = rounding.bits_for(distance, allowed, decision.pooled, True, ordinary)

@@ -36,6 +36,8 @@ class Survey(msgspec.Struct, frozen=True):
     """The detector's edges that cut the shadow: left, right, top or bottom."""
     is_barely_cut: bool = False
     """Whether only one edge of one view cuts it, as noise alone may seem to."""
+    small_peak: float = 0.0
+    """The brightest pixel, if a small sample in air of exactly zero leaves `peak` at zero."""
 
     @property
     def is_wide(self) -> bool:
@@ -67,7 +69,8 @@ def survey(projections: np.ndarray, tilt: float) -> Survey:
 
     cuts = {edge: views for edge, rim in rims.items() if (views := views_cut(rim))}
     grid = wide_grid(width, tilt) if cuts else None
-    return Survey(grid, noise, peak, tuple(cuts), sum(cuts.values()) == 1)
+    small_peak = 0.0 if peak else float(np.abs(projections).max())
+    return Survey(grid, noise, peak, tuple(cuts), sum(cuts.values()) == 1, small_peak)
 
 
 def choose_grid(
@@ -88,8 +91,13 @@ def wide_grid(width: int, tilt: float) -> int:
 
 def tv_threshold(geometry: Geometry, survey: Survey, lipschitz: float, tv_weight: float) -> float:
     """The weight of the TV proximal step, in proportion to the noise in the data term."""
-    noise = math.hypot(survey.noise, _LEAST_NOISE * survey.peak)
+    noise = math.hypot(survey.noise, _LEAST_NOISE * (survey.peak or survey.small_peak))
+    return tv_weight * _TV_PER_NOISE * noise * noise_gain(geometry) / lipschitz
+
+
+def noise_gain(geometry: Geometry) -> float:
+    """The noise in a voxel of the data term, over that in a pixel."""
     gain = math.sqrt(len(geometry.angles) * np.mean(misfit_weights(geometry) ** 2))
     if geometry.offset_scan:  # a column that counts twice brings twice its noise
         gain *= math.sqrt(np.mean(column_shares(geometry) ** 2))
-    return tv_weight * _TV_PER_NOISE * noise * gain / lipschitz
+    return gain

@@ -7,10 +7,15 @@ import math
 from collections.abc import Sequence
 
 from nearhit.lamino.geometry import Geometry
-from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, Survey
+from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, Survey, noise_gain
 
 DAMPING_TV_WEIGHT = 0.3
 """The least that keeps the noise of coarse rounding out of the missing cone."""
+_LEAST_DAMPING = 3e-4
+"""The same for TV's threshold, as a share of the volume's root mean square. TV follows the noise
+and the bulk of the sample, but rounding follows the norm, which a dense bead can set."""
+_AIR = 1.2
+"""Times the noise that one step adds to a voxel. Empty space stays under this."""
 _STRONGEST_TV_WEIGHT = 5.0
 """Under stronger TV, a faint feature moves the dual by less than its ten bits can show."""
 _NOISIEST = 0.06
@@ -41,6 +46,16 @@ def must_widen(contrast: float, steps: int, survey: Survey, tv_weights: Sequence
     """
     strength = max(tv_weights) * survey.noise / (_USUAL_NOISE * survey.peak or math.inf)
     return steps >= _BLURRED_STEPS and contrast < _FAINTEST * max(strength, 1.0) ** _STEEPNESS
+
+
+def most_damped(tv_threshold: float) -> float:
+    """The largest root mean square of a volume whose rounding this much TV keeps down."""
+    return tv_threshold / _LEAST_DAMPING
+
+
+def air_level(geometry: Geometry, survey: Survey, lipschitz: float) -> float:
+    """Voxels up to this are too faint to hold any feature that the scan could show."""
+    return _AIR * survey.noise * noise_gain(geometry) / lipschitz
 
 
 def cap_share(tv_weight: float, geometry: Geometry, survey: Survey) -> float:

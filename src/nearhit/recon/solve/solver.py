@@ -86,9 +86,10 @@ class Solver:
         done, iterations = self._at
         cached = [solve for solve in self._stepping if isinstance(solve, CachedSolve)]
         contrast = min((solve.planner.contrast for solve in cached), default=1.0)
+        undamped = not all(solve.planner.damped for solve in cached)
         spec = self._workspace.spec
         faint = error_limits.must_widen(contrast, done, spec.survey, spec.problem.tv_weights)
-        if self.narrow and faint and done < iterations:
+        if self.narrow and (faint or undamped) and done < iterations:
             with self._workspace.timer.timed("widen"):
                 self._widen()
         return sums, total[mine.size :]

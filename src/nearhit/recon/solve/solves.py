@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from nearhit.cache.keys.contrast import contrast_of_rows
+from nearhit.cache.keys.contrast import SUMS, contrast_of_rows, sums_of_norm
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.local.codes import WHOLE, Codes, narrow_values
 from nearhit.cache.split.planner import Planner, Verdict
@@ -18,7 +18,7 @@ from nearhit.lamino.solver.state import State
 from nearhit.lamino.solver.survey import tv_threshold
 from nearhit.parallel import in_rounds
 from nearhit.recon.comm.socket_exchange import SocketExchange
-from nearhit.recon.job.error_limits import DAMPING_TV_WEIGHT, cap_share
+from nearhit.recon.job import error_limits
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.partition import length
 from nearhit.recon.solve.entries import Entries
@@ -42,6 +42,7 @@ class Solve:
         w, norm = workspace, workspace.operator.lipschitz
         self._workspace, self.state, self._data_term = w, state, data_term
         threshold = tv_threshold(w.geometry, w.spec.survey, norm, weight)
+        self._threshold = threshold
         self.fista = Fista(w.local, state, 1 / norm, threshold, w.spec.problem.nonnegative)
         self._halos: Halos | None = None
 
@@ -115,16 +116,18 @@ class CachedSolve(Solve):
         self._room = room
         w, g, problem = workspace, workspace.geometry, workspace.spec.problem
         assert problem.tolerance is not None
-        damped = weight >= DAMPING_TV_WEIGHT
+        damped = weight >= error_limits.DAMPING_TV_WEIGHT
         self.entries = Entries(w, state.narrow, rounded=damped)
         owners = w.partition.owner_of(np.arange(g.planes)) if w.is_streaming else None
         self.planner = Planner(
             g.planes, problem.iterations, problem.tolerance, w.operator.norm,
-            cap_share(weight, g, w.spec.survey), damped, owners,
+            error_limits.cap_share(weight, g, w.spec.survey), damped, owners,
+            error_limits.most_damped(self._threshold),
+            error_limits.air_level(g, w.spec.survey, w.operator.lipschitz),
         )  # fmt: skip
         self._sketch = Sketch(w.seed)
         self._keys: np.ndarray | None = None  # of the rows of `ahead`, for each z
-        self._contrast = np.zeros(4)
+        self._contrast = np.zeros(SUMS)
         self._verdict = Verdict(None, np.zeros(0, bool))
         self._coming: NearMisses | None = None  # planned for the coming step
         self._used: list[NearMisses] = []  # by the last step
@@ -160,8 +163,10 @@ class CachedSolve(Solve):
             answers[2, misses.late] = 1
         self._overdue, self._used = [misses for misses in self._used if len(misses.late)], []
         with w.timer.timed("cache"):
-            keys = w.z.of_row(self._read_keys() if self._keys is None else self._keys)
-            return self.planner.measure(keys.reshape(len(keys), -1), self._contrast, answers)
+            slices = self._read_keys() if self._keys is None else self._keys
+            keys = w.z.of_row(slices)
+            contrast = self._contrast + sums_of_norm(np.square(slices, dtype=float).sum())
+            return self.planner.measure(keys.reshape(len(keys), -1), contrast, answers)
 
     def judge(self, total: np.ndarray, done: int, iterations: int) -> None:
         if done == iterations:
@@ -187,7 +192,7 @@ class CachedSolve(Solve):
             self._coming.begin_stack(order, self._room // 2)
             w.stacks.release()
         self._keys = np.zeros((self.state.shape[1], self._sketch.size), np.float32)
-        self._contrast = np.zeros(4)
+        self._contrast = np.zeros(SUMS)
 
     def reader(self, start: int) -> object:
         assert self._keys is not None

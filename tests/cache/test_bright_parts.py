@@ -1,0 +1,73 @@
+"""A few bright values must not set the error budget. `benchmarks/reuse/` has many more cases."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from benchmarks.reuse.one_node import iterate, one_node
+from benchmarks.reuse.trials import Case, Trial
+from nearhit.cache.keys.contrast import contrast_of_array, contrast_of_rows, share_of_cap
+from nearhit.lamino.solver.survey import Survey, survey, tv_threshold
+
+pytestmark = pytest.mark.usefixtures("one_blas_thread")
+TEXTURE = np.random.default_rng(0).random((48, 16, 64), np.float32)
+
+
+def shares(x, air=0.0):
+    squares = float(np.square(np.abs(x), dtype=float).sum())
+    both = contrast_of_array(x, squares), contrast_of_rows(x.__getitem__, x.shape, 0, squares)
+    return [share_of_cap(sums, air) for sums in both]
+
+
+@pytest.mark.parametrize("scale", [1, -1e-9, 1e12, 1j])
+@pytest.mark.parametrize("bright", [np.s_[7, 3, 9], np.s_[:, :, :4]], ids=["one value", "a part"])
+def test_a_bright_part_shrinks_the_cap_even_if_no_sampled_line_meets_it(scale, bright):
+    x = TEXTURE.copy()
+    assert shares(scale * x) == [1, 1]
+    x[bright] = 1000
+    assert max(shares(scale * x)) < 0.01
+
+
+def test_air_is_no_bulk():
+    x = np.pad(TEXTURE[:, :, :12], ((0, 0), (0, 0), (26, 26)))
+    assert shares(x) == [1, 1]
+    noisy = x + 1e-3 * TEXTURE[::-1]
+    assert shares(noisy, air=2e-3) == [1, 1]
+    assert max(shares(noisy)) < 0.01  # which may as well be a faint sample around a dense part
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        Case("tissue", 64, bright=1000, arc=120, seed=1),
+        Case("tissue", 64, bright=300, angles=16, seed=2),
+        Case("tissue", 64, bright=100, markers=6, arc=120, tilt=40, nonnegative=False, seed=3),
+        Case("tissue", 64, bright=10_000, markers=25, marker_radius=0.05, arc=180, seed=4),
+    ],
+    ids=str,
+)
+def test_markers_leave_the_faint_features_beside_them_alone(case):
+    trial = Trial(Case(**vars(case) | {"contrast": 0.33, "dose": 1e7}))
+    for outcome in trial.on_both_routes():
+        assert outcome.on_course and outcome.contrast < 0.07, outcome
+
+
+def test_tv_that_is_nominal_only_does_not_pass_for_damping():
+    """As in a stored job whose survey saw only air."""
+    trial = Trial(Case("particles", 48, nonnegative=False, iterations=200))
+    volumes = []
+    for tolerance in None, 0.1:
+        with one_node(trial.problem(tolerance), Survey(None, 0, 0), trial.data_term) as solver:
+            tally = iterate(solver, 200)
+            volumes.append(solver.volumes[0].floats(slice(None)).copy())
+    assert not solver.narrow and not tally.near_misses
+    assert np.linalg.norm(volumes[1] - volumes[0]) < 0.01 * np.linalg.norm(volumes[0])
+
+
+def test_a_small_sample_in_clean_air_gets_tv_unless_its_job_was_stored_without():
+    geometry, frames = Trial(Case(size=24, iterations=1)).geometry, np.zeros((16, 64, 64))
+    frames[:, 30:33, 20:23] = 1
+    found = survey(frames, 20)
+    assert found.peak == found.noise == 0 < tv_threshold(geometry, found, 1, 1)
+    stored = msgspec.json.decode(b'{"grid":null,"noise":0,"peak":0}', type=Survey)
+    assert tv_threshold(geometry, stored, 1, 1) == 0
