@@ -208,6 +208,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-misread-job-of-first-release-resumes](bug-misread-job-of-first-release-resumes.md) | A job that 0.1.0 began on a misread scan was resumed |
 | [bug-missing-mapped-parts](bug-missing-mapped-parts.md) | Missing parts of virtual and external datasets were read as zeros |
 | [bug-moved-work-folder-starts-afresh](bug-moved-work-folder-starts-afresh.md) | A saved job started from nothing if its folder was moved or mounted elsewhere |
+| [bug-nodes-that-returned-one-by-one-failed-the-job](bug-nodes-that-returned-one-by-one-failed-the-job.md) | After `cluster down`, nodes that came back more than 30 s apart failed the unfinished jobs |
 | [bug-oblong-pixels](bug-oblong-pixels.md) | Pixels that were declared oblong were recorded as cubes |
 | [bug-one-dead-disk-stopped-every-recovery](bug-one-dead-disk-stopped-every-recovery.md) | One dead or stalled disk under the cluster's folder stopped every recovery |
 | [bug-other-programs-files-passed-as-ours](bug-other-programs-files-passed-as-ours.md) | Any Matplotlib picture, ImageJ slice or bare float32 volume passed as nearhit's own, and was replaced |

@@ -6,6 +6,7 @@
 To the others, what it posted there looked like nothing.
 
 **Fix.** Only rank 0 makes the folder. The others open it anew at each look, change nothing in opening it, and answer no call that has ended.
+That also ends a race on NFS 4, found by the second such test, in which a rank took another's new secret for a file of the user's.
 
 **Cost.** If rank 0 can't use the folder, the others wait out their two minutes, unless the launcher ends them.
 

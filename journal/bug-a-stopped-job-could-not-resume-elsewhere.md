@@ -8,7 +8,7 @@ or the loss of rank 0.
 
 **Cause.** The leader made the copy from inside the solver's loop, of the manifest that it happened to hold. Other phases never looked
 at the order, only rank 0 could give it, and nothing stopped a later commit, whose collection deleted the copy. A pack that was already
-in the folder was trusted by its name. SIGUSR1 was ignored while the nodes started.
+in the folder was trusted by its name. SIGUSR1 was ignored while the nodes started, and killed a late task that waited for its place.
 
 **Fix.** `recon/command/stopping.py` orders a last save, waits for as long as the leader says that it needs, and sets the status
 `interrupted`, which refuses commits. It then reads the record and has the agents check or make each copy; if none can, it copies by itself.

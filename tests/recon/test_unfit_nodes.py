@@ -11,9 +11,11 @@ import pytest
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership.member import Member
+from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import read_spec
 from nearhit.recon.queue import capacity
 from nearhit.state.ledger import Ledger, list_jobs
+from tests.cluster.rig import up_names
 from tests.recon.jobs import command, distance, read, start_recon, wait_for
 from tests.recon.test_last_steps import at_start, finish
 
@@ -65,7 +67,7 @@ def nodes_with(tmp_path, memories):
             stack.enter_context(nodes[name])
             stack.callback(nodes[name].kill)
         cluster = Cluster.open(tmp_path / "cluster", create=True)
-        wait_for(lambda: len(cluster.members()) == len(nodes), "the nodes")
+        wait_for(lambda: nodes.keys() <= up_names(cluster), "the nodes")
         yield cluster, nodes
 
 
@@ -124,3 +126,28 @@ def test_a_node_without_room_for_its_part_is_left_out(scan, tmp_path, monkeypatc
     parts = [name.split(":") for name in json.loads((tmp_path / "run.json").read_text())["volumes"]]
     assert [node for node, _ in parts] == ["node0", "node2"]
     assert sum(read(path).shape[1] for _, path in parts) == 64
+
+
+def test_a_job_waits_for_nodes_that_return_one_by_one(scan, tmp_path, monkeypatch):
+    impatient = "    from nearhit.recon.worker import election\n    election.LOST_AFTER = 0\n"
+    at_start(tmp_path, monkeypatch, HOLD.format(go=str(go := tmp_path / "go")) + impatient)
+    with nodes_with(tmp_path, dict.fromkeys("abc", "600M")) as (cluster, _):
+        words = "--iterations", 20, "--save-every", 10, "--cluster", cluster.spec
+        with start_recon(scan, tmp_path / "v.h5", *words) as recon:
+            wait_for(lambda: any(r.saved for r in list_jobs(cluster.registry).values()), "a save")
+            recon.kill()
+        local.down(cluster.spec)
+    go.touch()
+    [job] = list_jobs(cluster.registry)
+    records = JobRecords(cluster.registry, job)
+
+    def has_missed_the_save():
+        return (
+            records.progress.peek().state == "waiting" or records.ledger.read().status != "running"
+        )
+
+    with nodes_with(tmp_path, {"a": "600M"}):
+        wait_for(has_missed_the_save, "the first node")
+        with nodes_with(tmp_path, dict.fromkeys("bc", "600M")):
+            wait_for(lambda: records.ledger.read().status != "running", "the end")
+    assert records.ledger.read().status == "done"

@@ -17,16 +17,18 @@ from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.records import JobRecords, Progress
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue import capacity
+from nearhit.recon.queue.admission import Queue
 from nearhit.recon.worker import election
 from nearhit.recon.worker.canvass import Canvasser, Seats
 from nearhit.recon.worker.election import Election, Event, Instruction, Join, Leave, State, Worker
-from nearhit.recon.worker.listener import Listener
+from nearhit.recon.worker.listener import PROBE_SECONDS, Listener
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import available
+from nearhit.wire.connection import Connection
 
 log = logging.getLogger(__name__)
 
@@ -110,7 +112,7 @@ class Elector:
                 solving = progress and progress.iteration < progress.iterations
                 if solving and not (orders and orders.suspend):
                     self._listener.start(self._listener.probe(leader, epoch + 1, reason)).result()
-            case election.ReportLoss(record, text, final=True):
+            case election.ReportLoss(record, text, final=True) if not self._is_starting_up():
                 self.refuse(record.epoch, text)
             case election.ReportLoss(record, text):
                 assert record.saved
@@ -125,6 +127,22 @@ class Elector:
         """Whether the disks knew of a later save, as they do after a registry is restored."""
         nodes = [worker.node for worker in self._free if worker.state is State.FREE]
         return Recall(self._cluster, self._job, nodes).catch_up(record) != record
+
+    def _is_starting_up(self) -> bool:
+        """Whether a standing cluster has been down as a whole, and no command waits for the job.
+
+        Its nodes may then return in their own time, and nobody would resume a job that had failed.
+        """
+        lives = {node.life for node in self._candidates()}
+        if any(node.life in lives for node in self._team.members):
+            return False
+        if all(ticket.job != self._job for ticket in Queue(self._cluster).tickets()):
+            return False
+        orders = self._job_records.orders.peek()
+        for address in orders.relays if orders else ():
+            with suppress(OSError), Connection.open(address, self._cluster.secret, PROBE_SECONDS):
+                return False
+        return True
 
     def _read_record(self) -> JobRecord | None:
         """With its whole team."""
