@@ -5,18 +5,20 @@ is stored as *bands*, ranges of the second axis, each holding its part of every 
 the first axis. A band is one long read. A group of layers is a few short reads from each band.
 """
 
+import errno
 import math
 import os
 import weakref
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future
 from itertools import accumulate, repeat
 
 import numpy as np
+import xxhash
 from numpy.typing import DTypeLike
 
 from nearhit.state.errors import DiskFailed
-from nearhit.state.offload.mapping import HUGE_PAGE
+from nearhit.state.offload.mapping import DAMAGED, HUGE_PAGE
 from nearhit.state.offload.transfers import MOST_AT_ONCE, Transfer, transfer
 from nearhit.state.packs import aligned_buffer, whole_pages
 
@@ -30,7 +32,7 @@ class Banded:
 
     A pass reads only if `read`, and keeps changes only if `write`. Without `read`, the caller must
     fill what it is given. It holds two steps in memory, or three if it both reads and writes.
-    A pass that writes must be run to its end.
+    A pass that writes must be run to its end. What it reads is verified, or it raises `DiskFailed`.
     """
 
     def __init__(
@@ -44,6 +46,7 @@ class Banded:
     ) -> None:
         self.shape, self.dtype, self.cuts = shape, np.dtype(dtype), bands
         self._disk = disk
+        self._checksums: dict[int, int] = {}  # of each piece that was written, by its offset
         row = math.prod(shape[2:]) * self.dtype.itemsize
         self._pitches = [whole_pages((band.stop - band.start) * row) for band in bands]
         self._starts = [0, *accumulate(pitch * shape[0] for pitch in self._pitches)]
@@ -67,8 +70,8 @@ class Banded:
         With `only`, a rising list, no other layers are moved, and the caller must leave them alone.
         """
         count, chosen = self.shape[0], range(len(self.cuts)) if order is None else order
-        runs = [(0, 0, count)] if only is None else [(p, p, n) for p, _, n in _runs(only)]
-        steps = [self._transfers(band, runs, 0) for band in chosen]
+        places = [(layer, layer) for layer in (range(count) if only is None else only)]
+        steps = [self._pieces(band, places, 0) for band in chosen]
         size = count * max(self._pitches[self._kept :], default=0)
         for buffer, band in zip(self._pass(steps, size, read, write), chosen, strict=True):
             yield self._view(band, count, buffer)
@@ -83,7 +86,7 @@ class Banded:
             [
                 part
                 for band, pitches in zip(on_disk, before, strict=False)
-                for part in self._transfers(band, _runs(group), len(group) * pitches)
+                for part in self._pieces(band, enumerate(group), len(group) * pitches)
             ]
             for group in groups
         ]
@@ -99,11 +102,17 @@ class Banded:
                 for index, layer in enumerate(group)
             ]
 
-    def _transfers(self, band: int, runs: list[tuple[int, int, int]], at: int) -> list[Transfer]:
+    def _pieces(self, band: int, places: Iterable[tuple[int, int]], at: int) -> list[Transfer]:
+        """For each place in the buffer and its layer. Every pass cuts a layer in the same way."""
         if band < self._kept:
             return []
         start, pitch = self._starts[band] - self.resident, self._pitches[band]
-        return [(start + layer * pitch, at + place * pitch, n * pitch) for layer, place, n in runs]
+        parts = [(part, min(_TASK_BYTES, pitch - part)) for part in range(0, pitch, _TASK_BYTES)]
+        return [
+            (start + layer * pitch + part, at + place * pitch + part, size)
+            for place, layer in places
+            for part, size in parts
+        ]
 
     def _view(self, band: int, layers: int, buffer: memoryview) -> np.ndarray:
         """A band that stays in memory ignores the buffer."""
@@ -145,30 +154,42 @@ class Banded:
             settle(slot)
 
     def _move(self, buffer: memoryview, task: list[Transfer], write: bool) -> None:
+        def checksums() -> dict[int, int]:
+            return {at: xxhash.xxh3_64_intdigest(buffer[p : p + size]) for at, p, size in task}
+
         try:
-            transfer(self._file, buffer, task, write)
+            if write:
+                self._checksums.update(checksums())
+            joined = _joined(task)
+            for first in range(0, len(joined), MOST_AT_ONCE):
+                transfer(self._file, buffer, joined[first : first + MOST_AT_ONCE], write)
+            if not write and any(self._checksums.get(at, c) != c for at, c in checksums().items()):
+                raise OSError(errno.EIO, DAMAGED)
         except OSError as error:
             raise DiskFailed(f"the disk of offloaded state failed: {error.strerror}") from None
 
 
-def _runs(layers: Sequence[int]) -> list[tuple[int, int, int]]:
-    """Each run of consecutive layers: its first, that one's place in the list, and its length."""
-    starts = [i for i, layer in enumerate(layers) if i == 0 or layer != layers[i - 1] + 1]
-    ends = [*starts[1:], len(layers)]
-    return [(layers[i], i, end - i) for i, end in zip(starts, ends, strict=False)]
-
-
-def _tasks(transfers: list[Transfer]) -> Iterator[list[Transfer]]:
-    """Work for one thread at a time: long transfers are cut, and short ones share a task."""
+def _tasks(pieces: list[Transfer]) -> Iterator[list[Transfer]]:
+    """Work for one thread at a time. Short pieces share a task."""
     task: list[Transfer] = []
     room = _TASK_BYTES
-    for offset, at, size in transfers:
-        while size:
-            part = min(size, room)
-            task.append((offset, at, part))
-            offset, at, size, room = offset + part, at + part, size - part, room - part
-            if not room or len(task) == MOST_AT_ONCE:
-                yield task
-                task, room = [], _TASK_BYTES
+    for piece in pieces:
+        if piece[2] > room:
+            yield task
+            task, room = [], _TASK_BYTES
+        task.append(piece)
+        room -= piece[2]
     if task:
         yield task
+
+
+def _joined(pieces: list[Transfer]) -> list[Transfer]:
+    """Pieces that follow one another, in the file and in the buffer, as one transfer."""
+    joined = pieces[:1]
+    for offset, at, size in pieces[1:]:
+        last_offset, last_at, last_size = joined[-1]
+        if (offset, at) == (last_offset + last_size, last_at + last_size):
+            joined[-1] = last_offset, last_at, last_size + size
+        else:
+            joined.append((offset, at, size))
+    return joined

@@ -5,7 +5,7 @@ import os
 import threading
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -57,6 +57,9 @@ class Pager:
 
     Those asked for first get the memory. Memory and disk come back when an array and its views are
     gone. On top of the budget come the parts in use, being read ahead, and being written behind.
+
+    What comes back from the disk is verified. Once a transfer has failed, no array can be trusted,
+    and every `using` raises `DiskFailed`.
     """
 
     def __init__(self, folder: Path, budget: int | None) -> None:
@@ -69,13 +72,14 @@ class Pager:
         self._writes = ThreadPoolExecutor(_QUEUE_DEPTH, "write-behind")
         self._writing: dict[int, list[Future[None]]] = {}  # by the thread that started them
         self._abandoned: list[list[_Span]] = []  # still pinned, until the next use
+        self._failure: OSError | None = None
 
     def array(
         self, name: str, shape: tuple[int, ...], dtype: DTypeLike, own: int | None = None
     ) -> np.ndarray:
         """An ordinary array, right to read and write at any time, for use in ranges of rows.
 
-        Only what is touched inside `using` or `stream` is taken out of memory afterwards.
+        Only what is touched inside `using` or `stream` is verified, and then taken out of memory.
         With a budget of its `own`, it takes nothing from the pager's.
         """
         size = math.prod(shape) * np.dtype(dtype).itemsize
@@ -126,8 +130,7 @@ class Pager:
             self._claim(used)
             reading: set[Future[None]] = set()
             for mapping, pages in used:
-                # A read that ended after its pages were dropped would bring them back for good.
-                reading.update(filter(None, (mapping.reads.pop(page, None) for page in pages)))
+                reading.update(mapping.moves[page] for page in pages)
                 for page in pages:
                     mapping.pins[page] += 1
                 mapping.wanted.difference_update(pages)
@@ -137,6 +140,7 @@ class Pager:
         try:
             for future in reading:
                 future.result()
+            self._check()
             yield
         except GeneratorExit:
             # The collector may close a `stream` in a thread that holds any lock, such as a pool's.
@@ -218,8 +222,34 @@ class Pager:
             unread = _ranges(mapping.idle(pages))
             mapping.wanted.update(pages)
             for start, stop in unread:
-                read = self._reads.submit(mapping.read, start, stop)
-                mapping.reads |= dict.fromkeys(range(start // HUGE_PAGE, stop // HUGE_PAGE), read)
+                self._start(self._reads, mapping, mapping.read, start, stop)
+
+    def _start(
+        self,
+        pool: ThreadPoolExecutor,
+        mapping: Mapping,
+        move: Callable[[int, int], None],
+        start: int,
+        stop: int,
+    ) -> Future[None]:
+        """Each page's moves keep their order, so none changes while it is being summed."""
+        pages = range(start // HUGE_PAGE, stop // HUGE_PAGE)
+        earlier = {mapping.moves[page] for page in pages if page in mapping.moves}
+
+        def run() -> None:
+            wait(earlier)
+            try:
+                if not self._failure:  # the kernel takes a page whose write failed for written
+                    move(start, stop)
+            except OSError as error:
+                self._failure = self._failure or error
+
+        mapping.moves |= dict.fromkeys(pages, future := pool.submit(run))
+        return future
+
+    def _check(self) -> None:
+        if error := self._failure:
+            raise DiskFailed(f"the disk of {self._folder} failed: {error.strerror}")
 
     def _release(self, used: list[_Span]) -> None:
         """Start writing these out, and wait for the writes that this thread started last."""
@@ -230,11 +260,9 @@ class Pager:
                     mapping.pins[page] -= 1
                 idle = _ranges(mapping.idle(pages))
                 with suppress(RuntimeError):  # closed, by a failure that abandoned a `stream`
-                    writing += [self._writes.submit(mapping.evict, *part) for part in idle]
+                    writing += [self._start(self._writes, mapping, mapping.evict, *r) for r in idle]
             earlier = self._writing.get(threading.get_ident(), [])
             self._writing[threading.get_ident()] = writing
-        try:
-            for future in earlier:
-                future.result()
-        except OSError as error:
-            raise DiskFailed(f"cannot write to {self._folder}: {error.strerror}") from None
+        for future in earlier:
+            future.result()
+        self._check()
