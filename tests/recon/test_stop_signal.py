@@ -108,10 +108,10 @@ def job(scan, tmp_path):
     allocation.kill()
 
 
-def check_resume(job, volume, iteration):
+def check_resume(job, volume, *iterations):
     said = job.said()
     resumed = job.resume_elsewhere()
-    assert resumed == iteration
+    assert resumed in iterations
     assert said.count(f"stopped with iteration {resumed} saved; run the command again") == 1, said
     assert distance(read(job.folder / "v.h5"), volume) < 1e-4
 
@@ -159,7 +159,7 @@ def test_the_next_rank_stands_in_for_rank_0(job, volume, lost_first):
         job.signal(signal.SIGKILL, job.tasks[:1])
     job.signal(signal.SIGTERM, job.tasks[1:])
     job.signal(signal.SIGKILL, job.tasks[:1])
-    check_resume(job, volume, BEFORE)
+    check_resume(job, volume, BEFORE, BEFORE + 1)  # the others may recover in time to save again
 
 
 def test_a_damaged_copy_in_the_work_folder_is_made_again(job, volume):
