@@ -196,6 +196,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-finished-parts-deleted](bug-finished-parts-deleted.md) | A finished `--out-on-nodes` volume was deleted by a rerun, or by restoring the registry |
 | [bug-full-disk-blocks-cancel](bug-full-disk-blocks-cancel.md) | On a full disk, `jobs cancel` could not free it |
 | [bug-full-registry-leaks-saves](bug-full-registry-leaks-saves.md) | A job that finished while etcd was full left its saves on the disks for good |
+| [bug-futile-recoveries-were-miscounted](bug-futile-recoveries-were-miscounted.md) | After any earlier recovery, 25 recoveries from one save did not stop the job |
 | [bug-growable-rows](bug-growable-rows.md) | An HDF5 scan that may grow along its rows or columns was read as garbage |
 | [bug-hdf5-tracebacks](bug-hdf5-tracebacks.md) | Odd or damaged HDF5 metadata, or over 1,000 source files, ended in a traceback |
 | [bug-holes-shift-angles](bug-holes-shift-angles.md) | A hole in the frames shifted every later angle |

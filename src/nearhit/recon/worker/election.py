@@ -378,7 +378,8 @@ class Election:
         recoveries = [*old.recoveries, recovery] if old.endpoints or self._record.saved else []
         endpoints = [worker.endpoint for worker in chosen if worker.endpoint]
         team = Team([worker.node for worker in chosen], endpoints, recoveries, left_out)
-        if len(recoveries) % FUTILE == 0 and len({r.iteration for r in recoveries[-FUTILE:]}) == 1:
+        in_vain = sum(earlier.iteration == recovery.iteration for earlier in recoveries)
+        if in_vain and in_vain % FUTILE == 0:
             futile = f"the job failed {FUTILE} times without a new save, last because "
             futile += recovery.reason
             return Propose(self._record, team, futile)
