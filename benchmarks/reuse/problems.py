@@ -29,7 +29,7 @@ class Problem:
             operator = _filter(n, kept) @ aslinearoperator(coil)
         else:
             angles = np.linspace(0, rng.uniform(0.7, 1) * np.pi, n, endpoint=False)
-            operator = _projection(n, angles, ramp=kind == "ramp-weighted")
+            operator = projection(n, angles, ramp=kind == "ramp-weighted")
         start = rng.random(min(operator.shape))
         operator = operator * (1 / svds(operator, 1, tol=1e-3, v0=start)[1][0] / 1.001)
         self.forward, self.adjoint = operator.matvec, operator.rmatvec
@@ -60,7 +60,7 @@ def _filter(n: int, response: np.ndarray) -> LinearOperator:
     return LinearOperator((n * n, n * n), apply, apply, dtype=float)
 
 
-def _projection(n: int, angles: np.ndarray, ramp: bool) -> LinearOperator:
+def projection(n: int, angles: np.ndarray, ramp: bool) -> LinearOperator:
     """Each pixel is shared between its two nearest detector bins."""
     y, x = np.indices((n, n)).reshape(2, -1) - (n - 1) / 2
     bins = 3 * n // 2

@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from benchmarks.reuse.bright_parts import WAYS, Setting, Solve
 from benchmarks.reuse.one_node import iterate, one_node
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.keys.contrast import contrast_of_array, contrast_of_rows, share_of_cap
@@ -11,6 +12,13 @@ from nearhit.lamino.solver.survey import Survey, survey, tv_threshold
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
 TEXTURE = np.random.default_rng(0).random((48, 16, 64), np.float32)
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    """On a busy machine late hits would become misses, and change the course."""
+    monkeypatch.setattr("nearhit.cache.reader.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.split.results.DEADLINE", 10.0)
 
 
 def shares(x, air=0.0):
@@ -71,3 +79,32 @@ def test_a_small_sample_in_clean_air_gets_tv_unless_its_job_was_stored_without()
     assert found.peak == found.noise == 0 < tv_threshold(geometry, found, 1, 1)
     stored = msgspec.json.decode(b'{"grid":null,"noise":0,"peak":0}', type=Survey)
     assert tv_threshold(geometry, stored, 1, 1) == 0
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [
+        Setting("markers", 231, 48, 24, 120, bound="box", iterations=600, seed=97),
+        Setting("markers", 48, 48, 12, iterations=300, side=2, seed=237),
+        Setting("plate", 34, 48, 45, 90, iterations=300, seed=78),
+        Setting("background", 302, 48, 45, 90, iterations=300, seed=115),
+    ],
+    ids=lambda setting: setting.kind,
+)
+def test_a_declared_fista_keeps_its_course_beside_bright_parts(setting):
+    solve = Solve(setting)
+    for way in WAYS:
+        assert (outcome := solve.through(way)).on_course, (way, outcome)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="the bound holds the sample at zero, where it looks like air"
+)
+def test_a_sample_that_large_markers_hide_until_late_in_the_solve_keeps_its_course():
+    setting = Setting("markers", 879, 48, 45, 120, bound="box", iterations=80, side=6, seed=5)
+    assert Solve(setting).through("wrap").on_course
+
+
+def test_without_a_bright_part_it_still_hits():
+    outcome = Solve(Setting("plain", 0, 48)).through("wrap")
+    assert outcome.on_course and outcome.hits > 0.3, outcome

@@ -81,7 +81,7 @@ def test_without_a_declaration_an_identical_input_hits_but_not_one_with_the_same
 def test_a_declared_loop_is_gated_although_it_never_names_its_iterations(way, caplog):
     with connect() as cache:
         x = descend(through(cache, way, "fixed-step"))
-        assert cache.stats()["hits_local"] > 0.3 * cache.stats()["lookups"]
+        assert cache.stats()["hits_local"] > 0.25 * cache.stats()["lookups"]
     assert drift(x, descend(exact)) < 1e-3 and not caplog.messages
 
 

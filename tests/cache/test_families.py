@@ -26,7 +26,7 @@ def test_each_solver_ends_where_it_would_without_the_cache(family, way):
 
 
 @pytest.mark.parametrize("told", [True, False])
-@pytest.mark.parametrize(("family", "least"), [("FISTA, declared", 0.45), ("SIRT", 0.3)])
+@pytest.mark.parametrize(("family", "least"), [("FISTA, declared", 0.3), ("SIRT", 0.3)])
 def test_solvers_that_move_steadily_still_hit(family, least, told):
     hits = [measure(Setting(family, kind, 3, 0.1, told, told)).hits for kind in KINDS]
     assert np.mean(hits) >= least
@@ -81,7 +81,7 @@ def test_steps_that_shrink_quickly_before_the_first_hit_are_no_restart():
     [
         ("ADMM, inner gradient steps", "blur", "more than once"),
         ("ADMM, inner gradient steps", "tomography", "more than once"),
-        ("FISTA with restarts, never stopping", "blur", "restarts"),
+        ("FISTA with restarts, never stopping", "tomography", "restarts"),
     ],
 )
 def test_a_false_declaration_is_noticed(family, kind, reason, caplog):

@@ -2,19 +2,22 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 import nearhit
-from nearhit.cache.policy.gates import Gates
+from nearhit.cache.policy.gates import CHECKED, Gates
 
 PLANES, NY, NX = 12, 20, 48
 SPECTRA = 1 / (1 + np.arange(NY * NX) / 4).reshape(NY, 1, NX) / (1 + np.arange(PLANES))[:, None]
 MATRIX = np.linalg.qr(np.random.default_rng(0).standard_normal((PLANES, PLANES)))[0].astype("f4")
-# In place, and blending. This solve ends with long steps, which lower the cap on errors.
-LEAST_HITS = {False: 0.28, True: 0.4}
+# This solve ends with long steps, and a few values make up its norm. Both lower the cap on errors,
+# so that the usual gates allow no hits in place. These let the tests reach them.
+GATES = replace(CHECKED, forgets=True)
+LEAST_HITS = {False: 0.25, True: 0.4}  # in place, and blending
 
 
 class Threads:
@@ -68,7 +71,7 @@ def solve(
             outs[stream, missed, :, 0] = exact.swapaxes(0, 1)[missed]
 
         settings = {"tolerance": 0.1, "iterations": 80, "cost_rule": False, "memory": 1 << 24}
-        settings |= options(rank)
+        settings |= {"gates": GATES if solver == "plain-fista" else None} | options(rank)
         with nearhit.connect(None, job="j", geometry={}, **settings) as cache:
             op = cache.split_operator(
                 "planes",
@@ -112,6 +115,12 @@ def test_many_planes_hit_and_the_solve_stays_on_course(cuts, blend):
     assert stats["hits_local"] > LEAST_HITS[blend] * stats["lookups"]
     assert np.sum(stats["streams"][0]["hits"]) == stats["hits_local"]
     assert 0 < stats["streams"][0]["audit_error_max"] < 0.2
+
+
+def test_the_usual_gates_keep_a_solve_with_bright_values_far_closer(blend):
+    x, stats = solve(options=lambda rank: {"gates": None}, blend=blend)
+    assert drift(x) < 0.001
+    assert not blend or stats["hits_local"] > 0.35 * stats["lookups"]
 
 
 def test_nodes_that_would_decide_differently_still_agree(blend):
@@ -189,6 +198,6 @@ def test_each_stream_of_a_sweep_stays_on_its_own_course(blend):
 def test_a_solver_that_is_declared_fixed_step_gets_only_close_blends():
     x, stats = solve((0, 9, NY), blend=True, solver="fixed-step")
     assert stats["blending"]
-    assert stats["hits_local"] > 0.4 * stats["lookups"]
+    assert stats["hits_local"] > 0.3 * stats["lookups"]
     assert drift(x) < 0.002
     assert solve((0, 9, NY), blend=False, solver="fixed-step")[1]["hits_local"] == 0

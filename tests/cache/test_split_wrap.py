@@ -58,7 +58,7 @@ def test_a_wrapped_function_is_reused_over_nodes(truth, options):
     pieces, stats = zip(*on_nodes(node), strict=True)
     exact = solve(lambda v: np.array(OPERATORS) @ v, data)
     assert distance(np.concatenate(pieces, 1), exact) < 0.01
-    assert (stats[0]["hits_local"] > 0.1 * stats[0]["lookups"]) == (options != STEADY)
+    assert (stats[0]["hits_local"] > 0.07 * stats[0]["lookups"]) == (options != STEADY)
     assert bool(stats[0]["near_misses"]) == ("blend" not in options)
 
 
@@ -117,7 +117,7 @@ def test_a_false_declaration_ends_on_course_or_in_an_error(family, kind, told):
     [
         ("ADMM, inner gradient steps", "blur", "more than once"),
         ("ADMM, inner gradient steps", "tomography", "more than once"),
-        ("FISTA with restarts, never stopping", "blur", "restarts"),
+        ("FISTA with restarts, never stopping", "tomography", "restarts"),
     ],
 )
 def test_a_false_declaration_is_noticed(family, kind, reason, caplog):

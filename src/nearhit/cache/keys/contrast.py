@@ -79,11 +79,14 @@ def share_of_cap(sums: np.ndarray, air: float = 0.0) -> float:
 
     Values up to `air` are known to be mere noise.
     """
+    return min(share_for_contrast(sums), bulk_share(levels_in(sums), air) ** _BULK_STEEPNESS)
+
+
+def share_for_contrast(sums: np.ndarray) -> float:
+    """The same if no bright part is taken into account."""
     logs, weight, patch_logs, patch_weight = sums[:4].tolist()
-    share = _share(logs, weight, _ORDINARY) ** _STEEPNESS
     smooth = _share(patch_logs, patch_weight, _ORDINARY_PATCHES) ** _PATCHES_STEEPNESS
-    bulk = bulk_share(levels_in(sums), air) ** _BULK_STEEPNESS
-    return min(share, max(smooth, _PATCHES_LEAST), bulk)
+    return min(_share(logs, weight, _ORDINARY) ** _STEEPNESS, max(smooth, _PATCHES_LEAST))
 
 
 def _share(logs: float, weight: float, ordinary: float) -> float:

@@ -52,6 +52,8 @@ class Gates:
     stride: float = 0.0027  # no step counts for more than this share of the input, at the end
     blend_stride: float = 0.0013  # the same for blends, whose errors are oscillation, not mere lag
     ceiling: float | None = 0.22  # on the error in a result, as a share of that cap
+    forgets: bool = True
+    """Whether early errors fade. Momentum with no regulariser that we know of amplifies them."""
     lag: bool = True
     """Whether the solver bears results that lag behind it. If so, gains are shares of the
     operator's norm. If not, they are measured against the change in the result itself."""
@@ -74,7 +76,9 @@ CAUTIOUS = Gates(
 )
 # For a solver that is only declared to be plain FISTA. One with a stopping rule makes the same
 # calls until it stops, so errors stay well under a step, and leave the steps' lengths true.
-CHECKED = Gates(depth=4, step=2.5, gain=0.35, stride=0.005, blend_stride=0.006, ceiling=None)
+CHECKED = Gates(
+    depth=4, step=2.5, gain=0.35, stride=0.005, blend_stride=0.006, ceiling=None, forgets=False
+)
 
 
 def inner_products(keys: np.ndarray, stored: np.ndarray) -> np.ndarray:

@@ -10,7 +10,8 @@ itself but an *allowance*, which four measurements cut down:
   stay shut until the path has been steady for a few calls.
 - **Stride.** Drift is about as large as the last allowances, so they are capped at a share of the
   input's size. The cap is higher while there are iterations left in which errors fade, and lower
-  for a faint input on a bright background, or while the steps are much longer than the cap.
+  for a faint input on a bright background or beside a bright part, or while the steps are much
+  longer than the cap. Where momentum keeps errors, the cap falls throughout the solve.
 - **Trust.** The riskiest hits are now and then computed anyway. An error well beyond what the
   gates predicted cuts the allowance, and so does a solver that swerves after a hit. It recovers
   only through clean audits.
@@ -26,6 +27,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from nearhit.cache.keys.bulk import bulk_share
+from nearhit.cache.keys.contrast import levels_in, share_for_contrast
 from nearhit.cache.keys.key import ROUNDING
 from nearhit.cache.policy.declaration import DeclarationCheck, nears_a_restart
 from nearhit.cache.policy.each import ONE, Each
@@ -47,6 +50,7 @@ _ROUNDING = {True: 0.5, False: 1e-4}  # of the step and the cap, where lag is bo
 _BEFORE_A_RESTART = 0.1  # of the allowance: about what a solver of unknown kind gets
 # In FISTA, a chunk's step counts as this share of the others', up to this share of its own size.
 _BESIDE, _SLOW = 0.3, 1e-3
+_FULL_CAP_AT = 20  # the iteration, where errors don't fade
 _DOUBTFUL = 0.1  # of full trust
 
 
@@ -178,7 +182,18 @@ class ReusePolicy:
 
     def fading(self, done: int) -> float:
         """How many times the cap on errors is allowed after `done` iterations, as they fade."""
-        return max(self._iterations.stop / (self._iterations.start + done + 1), 1.0)
+        iteration = self._iterations.start + done + 1
+        if not self.gates.forgets:  # momentum carries an error on for about as long as it has run
+            return _FULL_CAP_AT / iteration
+        return max(self._iterations.stop / iteration, 1.0)
+
+    def share_of_cap(self, sums: np.ndarray) -> float:
+        """For an input with these sums of `contrast`.
+
+        Where nothing damps streaks and noise, they pass for structure and raise the share.
+        """
+        contrast = share_for_contrast(sums) ** (1 if self.gates.forgets else 2)
+        return min(contrast, bulk_share(levels_in(sums)))
 
     def lessons(self) -> Lessons:
         check = self._check

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from nearhit.cache.keys.contrast import contrast_of_array, share_of_cap
+from nearhit.cache.keys.contrast import contrast_of_array
 from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy.declaration import HAS_MOMENTUM, PASSED_UP, rules_out_swings
 from nearhit.cache.policy.each import Each
@@ -97,7 +97,7 @@ class Judge:
         size = 0.0  # its norm, less where most of that is background
         if may_drift or (offer.entries and not (offer.identical or exact)):
             if place.contrast is None or place.streak % _CONTRAST_LASTS == 0:
-                place.contrast = share_of_cap(contrast_of_array(x.keyed))
+                place.contrast = policy.share_of_cap(contrast_of_array(x.keyed, norm * norm))
             size = norm * place.contrast
         seen = offer.identical, again, place.search.seen, admission.pace
         decision = policy.decide(path, admission.iteration, travel, size, offer.fit, *seen)

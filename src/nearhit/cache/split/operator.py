@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from nearhit.cache.context import Context
-from nearhit.cache.keys.contrast import contrast_of_array, contrast_of_rows, share_of_cap
+from nearhit.cache.keys.contrast import SUMS, contrast_of_array, contrast_of_rows
 from nearhit.cache.keys.key import RESOLUTION, accepted_distance, fingerprint
 from nearhit.cache.local.codes import PIECE
 from nearhit.cache.policy import rounding
@@ -102,7 +102,7 @@ class SplitOperator:
         self._payoff = Payoff(context, gates.lag, OPENING if solver == FIXED_STEP else 0)
         self._unsummed: _Measurements | None = None
         self._key_seconds = 0.0
-        self._contrast = np.zeros(2)  # of the rows whose keys were made last
+        self._contrast = np.zeros(SUMS)  # of the rows whose keys were made last
         # The seconds that a whole location takes to travel, or 0 if they aren't worth saving.
         self._travelling: float | None = None
 
@@ -123,8 +123,9 @@ class SplitOperator:
         first = self._layout.first_row
         with np.errstate(all="ignore"):
             keys = self._context.sketch.of_rows(rows, first, pool)
+            squares = np.square(keys, dtype=float).sum()
             keys = matrix(keys) if callable(matrix) else matrix.reshape(-1, len(keys)) @ keys
-            self._contrast = contrast_of_rows(rows.__getitem__, rows.shape, first)
+            self._contrast = contrast_of_rows(rows.__getitem__, rows.shape, first, squares)
         keys = keys.reshape(self._layout.locations, -1)
         if self._solver is None:  # each input is made of all the rows
             common = fingerprint(rows, keys if callable(matrix) else matrix)
@@ -139,7 +140,7 @@ class SplitOperator:
         started, layout = time.perf_counter(), self._layout
         lines = inputs.reshape(-1).view(np.float32).reshape(len(inputs), layout.rows, layout.width)
         keys = self._context.sketch.of_rows(lines.swapaxes(0, 1), layout.first_row)
-        self._contrast = contrast_of_array(inputs)
+        self._contrast = contrast_of_array(inputs, np.square(keys, dtype=float).sum())
         keys = np.pad(keys, ((0, 0), (0, (layout.images - 1) * keys.shape[1])))
         if self._solver is None:
             keys = _with_digests(keys, list(map(fingerprint, inputs)))
@@ -295,7 +296,7 @@ class SplitOperator:
         fit = fit_blends(gram, radius, linear=solve.results.blends)
         if not self._gated:
             return self._without_gates(solve, fit, changed)
-        solve.contrast = share_of_cap(contrast)
+        solve.contrast = solve.policy.share_of_cap(contrast)
         size = fit.norm * solve.contrast
         done = max(len(solve.hits), self._iteration)
         decide = partial(solve.policy.decide, solve.path, done, travel, size, fit)
