@@ -18,7 +18,7 @@ from tests.cluster.network import machines
 from tests.cluster.rig import eventually, living, up_names
 
 PROGRAM = """
-import json, os, signal, sys
+import json, os, psutil, signal, sys
 from nearhit.cluster import jobs
 from nearhit.cluster.launch import ranks, tasks
 from nearhit.cluster.status import live_members
@@ -37,6 +37,8 @@ with ranks.cluster_of_ranks(folder, tasks.detect(), **options) as (cluster, rank
             eventually(lambda: told)
             jobs.activate(cluster, "save")
             eventually(lambda: all(seen(cluster, "save", m.name) for m in cluster.members()))
+        own = [c.laddr.ip for c in psutil.net_connections("tcp") if c.status == "LISTEN"]
+        assert not os.environ.get("ALONE") or set(own) == {cluster.members()[0].control[0]}, own
         print(json.dumps({m.name: m.control[0] for m in live_members(cluster) if m.up}))
 """
 
@@ -142,6 +144,7 @@ def test_ranks_use_the_fastest_network_or_the_named_one(
 ):
     several_networks.throttle(1, slow)
     monkeypatch.setenv("INTERFACE", interface)
+    monkeypatch.setenv("ALONE", "1")  # on its machine, where it must listen on one address only
     processes = srun(start, 2, tmp_path / "work", "done", several_networks.on)
     addresses = {f"node{i}": expected.format(i + 1) for i in range(2)}
     assert json.loads(processes[0].stdout.read()) == addresses

@@ -6,6 +6,7 @@ folder can be taken for this one's. They begin with the name of the ranks' group
 launch may come to the same folder.
 """
 
+import ipaddress
 import os
 import signal
 import sys
@@ -79,8 +80,7 @@ def cluster_of_ranks(
         call = answers[0].call
         try:
             node = _node(cluster, answers, ranks.rank, memory, cache_memory, programs or Programs())
-            listen = address if interface or address == LOOPBACK else _EVERYWHERE
-            node = msgspec.structs.replace(node, listen=listen, advertise=address)
+            node = msgspec.structs.replace(node, listen=_to_listen_on(address), advertise=address)
             stack.enter_context(local.tied_nodes(cluster, [node], lock)).wait_until_ready()
         except NearhitError as error:
             cluster.registry.post("ranks/failed", call + f"rank {ranks.rank}: {error}".encode())
@@ -95,6 +95,14 @@ def cluster_of_ranks(
         if ranks.rank and not meeting.await_end(call):
             stack.callback(meeting.adjourn, call)
             deputise(cluster)
+
+
+def _to_listen_on(address: str) -> str:
+    """A host name that this machine can't place on one of its interfaces might lead to any."""
+    try:
+        return str(ipaddress.ip_address(address))
+    except ValueError:
+        return _EVERYWHERE
 
 
 class _Meeting:

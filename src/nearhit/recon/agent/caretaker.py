@@ -24,6 +24,8 @@ _log = logging.getLogger(__name__)
 def start(cluster: Cluster, options: NodeOptions) -> None:
     guard = IdleGuard(cluster, options.name, Path(options.data_dir))
     _repeat("idle copies", lambda: guard.look(awake()), _COPIES_SECONDS)
+    scrubber = IdleGuard(cluster, options.name, Path(options.data_dir), scrubs=True)
+    _repeat("idle copies' bits", lambda: scrubber.look(awake()), _COPIES_SECONDS)
     _repeat("queue", _QueueKeeper(cluster, options.name).look, _QUEUE_SECONDS)
     _repeat("parts of volumes", _PartsKeeper(cluster, options.data_dir).look, _PARTS_SECONDS)
 

@@ -21,7 +21,7 @@ from nearhit.recon.worker.save_schedule import Schedule
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.records import JobRecord, Manifest, Tile
-from nearhit.state.saves.guard import LOOK_SECONDS, CopyGuard
+from nearhit.state.saves.guard import LOOK_SECONDS, SCRUB_SECONDS, CopyGuard
 from nearhit.state.saves.saver import Saver, Staged
 
 log = logging.getLogger(__name__)
@@ -276,11 +276,18 @@ class Saving:
         self._guard.follow(manifest)
         if first:
             threading.Thread(target=self._guard_copies, name="copies", daemon=True).start()
+            threading.Thread(target=self._scrub_copies, name="scrub", daemon=True).start()
 
     def _guard_copies(self) -> None:
         with self._ending_the_epoch():
             while not self._mesh.ended.wait(LOOK_SECONDS):
                 self._guard.look(awake())
+
+    def _scrub_copies(self) -> None:
+        with self._ending_the_epoch():
+            pause = SCRUB_SECONDS
+            while not self._mesh.ended.wait(pause):
+                pause = self._guard.scrub()
 
     @contextmanager
     def _ending_the_epoch(self) -> Iterator[None]:

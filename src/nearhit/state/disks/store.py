@@ -34,6 +34,10 @@ _stalled: dict[Path, threading.Thread] = {}
 """Listings that did not end in time. Their folders are passed by until they do."""
 
 
+def is_pack_of(pack: str, epoch: int, iteration: int) -> bool:
+    return pack.split("-")[:2] == new_pack_name(epoch, iteration).split("-")[:2]
+
+
 def new_pack_name(epoch: int, iteration: int) -> str:
     return f"{epoch}-{iteration}-{os.urandom(8).hex()}.pack"
 

@@ -116,6 +116,19 @@ class Copies:
                 self._peers.silent.clear()  # they are needed, so next time they are worth the wait
                 raise error
 
+    def damaged(self, packs: list[PackContents]) -> list[PackContents]:
+        """Those of which some disk holds a copy that is not intact. Every copy is read through."""
+        answered, good = self._list({contents.pack: contents.extents() for contents in packs})
+        held = self._list()[1]  # afterwards, since a later save may have replaced them meanwhile
+        return [
+            contents
+            for contents in packs
+            if any(
+                disk.id in answered and disk not in good.get(contents.pack, ())
+                for disk in held.get(contents.pack, ())
+            )
+        ]
+
     def hand_off(self, packs: list[PackContents]) -> None:
         """See to it that the cluster's folder holds the packs.
 

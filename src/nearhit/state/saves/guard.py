@@ -1,5 +1,8 @@
 """Keeping the last save on two disks until the next one replaces it."""
 
+from contextlib import suppress
+
+from nearhit.clock import awake
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.state.errors import SaveDelayed, StateLost
 from nearhit.state.records import Manifest
@@ -9,13 +12,20 @@ LOOK_SECONDS = 0.25
 _RETRY_SECONDS = 2.0
 _RECOUNT_SECONDS = 30.0
 """Files can also vanish from a node that stays up, which only asking the disks shows."""
+SCRUB_SECONDS = 5.0
+_SCRUBBING_SHARE = 0.02
+"""The copies are read through after a pause of `SCRUB_SECONDS`, or for this share of the time."""
+
+
+def pause_after_scrub(seconds: float) -> float:
+    return max(SCRUB_SECONDS, seconds / _SCRUBBING_SHARE)
 
 
 class CopyGuard:
     """Restores the last save's second copies when any node that may hold one is lost.
 
     A holder need not be solving, so its loss need not end the epoch. The leader calls `follow`
-    with each save, and `look` every `LOOK_SECONDS` from one thread.
+    with each save, and `look` every `LOOK_SECONDS` from one thread. Another calls `scrub`.
     """
 
     def __init__(self, saver: Saver) -> None:
@@ -52,3 +62,11 @@ class CopyGuard:
         self._due = now + (_RETRY_SECONDS if problem else _RECOUNT_SECONDS)
         if manifest is self._manifest:
             self.problem, self.lost = problem, lost
+
+    def scrub(self) -> float:
+        """Mend a copy that has rotted, while the other is sound. Returns how long to pause."""
+        assert self._manifest
+        began = awake()
+        with suppress(RegistryUnavailable, OSError, SaveDelayed, StateLost):  # `look` reports it
+            self._saver.scrub(self._manifest)
+        return pause_after_scrub(awake() - began)

@@ -27,7 +27,7 @@ from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
 from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers, cause
 from nearhit.state.disks.protocol import Disk
-from nearhit.state.disks.store import PackStore, handoff_store, shared_stores
+from nearhit.state.disks.store import PackStore, handoff_store, is_pack_of, shared_stores
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.ledger import Ledger, may_delete
 from nearhit.state.offload.pager import Pager
@@ -174,12 +174,19 @@ class Saver:
         return [replace(tile, holders=staged.holders).sealed() for tile in staged.tiles]
 
     def commit(self, iteration: int, tiles: list[Tile], meta: bytes) -> Manifest:
-        """Make `tiles` and `meta` the job's last save, and delete what it replaces."""
+        """Make `tiles` and `meta` the job's last save, and delete what it replaces.
+
+        Tiles that are carried over from an earlier save may have rotted, so they are verified.
+        """
         if any(tile != tile.sealed() for tile in tiles):
             raise SaveDelayed("a list of tiles was damaged on its way")
         if repeated := [name for name, n in Counter(t.name for t in tiles).items() if n > 1]:
             raise ValueError(f"A save can't have two tiles named {repeated[0]}")
         manifest = Manifest(iteration, self._epoch, list(tiles), meta)
+        carried = [tile for tile in tiles if not is_pack_of(tile.pack, self._epoch, iteration)]
+        if carried and (damaged := self._copies(refresh=True).damaged(by_pack(carried))):
+            with self._committing, self._waiting("second copies"):
+                self._copies().ensure_two(damaged, verify=True)
         with self._committing:
             self._reached("commit.started", iteration)
             saved = Saved(iteration, self._epoch, self._store_manifest(manifest))
@@ -254,6 +261,15 @@ class Saver:
             packs = self._packs_of(manifest)
             self._copies(refresh=True).ensure_two(packs, verify=self._repair_failed)
             self._repair_failed = False
+
+    def scrub(self, manifest: Manifest) -> None:
+        """Read every copy of the last save, and mend any damage. Commits wait only for that."""
+        if damaged := self._copies(refresh=True).damaged(self._packs_of(manifest)):
+            with self._committing, self._waiting("second copies of the last save"):
+                self._repair_failed, before = True, self._repair_failed
+                kept = {contents.pack for contents in self._packs_of(manifest)}
+                self._copies().ensure_two([c for c in damaged if c.pack in kept], verify=True)
+                self._repair_failed = before
 
     def disks_up(self) -> set[tuple[str, str]]:
         """Changes whenever a node ends, starts or returns, or its disk is replaced."""

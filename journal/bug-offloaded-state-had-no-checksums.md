@@ -1,0 +1,16 @@
+# A bit that flipped in offloaded state was computed on, and saved with a good checksum
+
+**Found by** the independent review of the manual, run by a model.
+
+**Cause.** Neither the paged nor the banded arrays verified what the disk gave back.
+
+**Fix.** Both keep an XXH3 sum of each piece that goes out, and raise `DiskFailed` before a damaged one is used. A page's reads and evictions now keep their
+order, and every user waits for the latest, so no page changes while it is summed.
+
+A paged array may still be touched outside a `using`. A page that is found in memory is therefore not held against its sum: that would have stopped a sound
+job. A probe in the solver's tests showed no such touch but the tests' own. Explicit reads into ordinary memory were considered. They would also cover a page that the
+kernel swaps during its use, but any forgotten `using` would then read zeros in silence.
+
+**Cost.** One pass of XXH3 over each byte moved. A page that is wanted again just after its release now waits for the write and the read.
+
+**Test.** `tests/state/test_offload_damage.py`.

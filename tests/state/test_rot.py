@@ -1,0 +1,76 @@
+"""A copy that rots is mended while the other is sound, so that one crash then loses nothing."""
+
+from pathlib import Path
+
+import pytest
+
+from nearhit.state.errors import StateLost
+from nearhit.state.packs import PAGE
+from nearhit.state.saves.guard import CopyGuard
+from nearhit.state.saves.idle_guard import IdleGuard
+from tests.state.rig import flip
+
+
+@pytest.fixture
+def saved(make_rig):
+    rig = make_rig("abc")
+    savers = rig.new_epoch()
+    data = rig.secure(savers, 0, "data")
+    return rig, savers, data, rig.save(savers, 1, data)
+
+
+def rot(rig, pack, holder=0):
+    """Returns the other holder."""
+    holders = rig.holders(pack)
+    flip(rig.store(holders.pop(holder)).folder / pack, PAGE + 9)
+    return holders[0]
+
+
+@pytest.mark.parametrize("holder", [0, 1])
+def test_a_new_save_verifies_the_data_term_that_it_carries(saved, holder):
+    rig, savers, data, _ = saved
+    other = rot(rig, data[0].pack, holder)
+    rig.save(savers, 2, data)
+    rig.wipe(other)
+    assert rig.resume(repair=False)[1].iteration == 2
+
+
+def test_it_is_not_called_saved_if_both_copies_have_rotted(saved):
+    rig, savers, data, _ = saved
+    rot(rig, data[0].pack, 0), rot(rig, data[0].pack, 1)
+    with pytest.raises(StateLost):
+        rig.save(savers, 2, data)
+
+
+def idle_scrubbers(rig, *_):
+    rig.roster = type(
+        "Roster", (), {"view": type("View", (), {"jobs": (), "in_order": rig.members()})}
+    )
+    for node in rig.members():
+        guard = IdleGuard(rig, node.name, Path(node.data_dir), scrubs=True)
+        guard.look(0), guard.look(60)
+
+
+def leader(rig, savers, manifest):
+    (guard := CopyGuard(savers[0])).follow(manifest)
+    guard.scrub()
+
+
+@pytest.mark.parametrize("scrub", [leader, idle_scrubbers])
+@pytest.mark.parametrize("part", ["state", "data term", "manifest"])
+@pytest.mark.parametrize("holder", [0, 1])
+def test_between_saves_every_copy_is_read_and_mended(saved, scrub, part, holder):
+    rig, savers, data, manifest = saved
+    stored = rig.ledger.read().saved.manifest
+    tile = {"state": manifest.tiles[0], "data term": data[0], "manifest": stored}[part]
+    other = rot(rig, tile.pack, holder)
+    scrub(rig, savers, manifest)
+    rig.wipe(other)
+    rig.resume(repair=False)
+
+
+@pytest.mark.xfail(strict=True, raises=StateLost, reason="two copies can't bear two faults")
+def test_rot_and_a_crash_before_the_next_scrub_lose_nothing(saved):
+    rig, _, data, _ = saved
+    rig.wipe(rot(rig, data[0].pack))
+    rig.resume(repair=False)
