@@ -38,6 +38,8 @@ class Spoilt:
     rng: np.random.Generator
     bad: set[tuple[str, int]] = field(default_factory=set)
     beam: np.ndarray | None = None
+    flicker: np.ndarray | None = None
+    """A beam that may be followed or left alone."""
     stops: bool = False
 
     def run(self, length: int) -> np.ndarray:
@@ -53,8 +55,10 @@ def clean(scan: Spoilt) -> None:
 
 
 def flicker(scan: Spoilt) -> None:
-    for frames in (scan.data, scan.flats):
-        frames *= scan.rng.normal(1, 0.02, (len(frames), 1, 1))
+    beams = [scan.rng.normal(1, 0.02, len(frames)) for frames in (scan.data, scan.flats)]
+    scan.data *= beams[0][:, None, None]
+    scan.flats *= beams[1][:, None, None]
+    scan.flicker = beams[0] / beams[1].mean()
 
 
 def no_beam(scan: Spoilt) -> None:
@@ -146,7 +150,8 @@ def outcome(
     found = {(frame.kind, frame.index) for frame in mends.left_out}
     if found - spoilt.bad:
         return "good frames left out"
-    wanted = 1 if spoilt.beam is None else spoilt.beam
+    wanted = spoilt.flicker if mends.beam and spoilt.beam is None else spoilt.beam
+    wanted = np.ones(1) if wanted is None else wanted
     if (
         spoilt.stops
         or spoilt.bad - found

@@ -174,6 +174,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-node-that-may-not-write-failed-the-job](bug-a-node-that-may-not-write-failed-the-job.md) | A node that saw the output but could not write there failed the job after its last iteration |
 | [bug-a-page-showed-another-runs-volume](bug-a-page-showed-another-runs-volume.md) | `report` showed another run's slices as this run's |
 | [bug-a-power-loss-forgot-a-finished-job](bug-a-power-loss-forgot-a-finished-job.md) | After a power loss, a job that had finished without its command could not be collected |
+| [bug-a-range-of-projections-gets-the-wrong-beam](bug-a-range-of-projections-gets-the-wrong-beam.md) | With `--start-proj`, screening allowed for the wrong beam, and a wide plate came out 41% too dense |
 | [bug-a-renewed-certificate-ended-every-node](bug-a-renewed-certificate-ended-every-node.md) | Once a renewed client certificate's predecessor had expired, any new connection to etcd ended the node |
 | [bug-a-second-launch-took-the-first-ones-ranks](bug-a-second-launch-took-the-first-ones-ranks.md) | A second launch with the same work folder gave its ranks to the first, and both failed |
 | [bug-a-series-of-scans-under-mpirun-stalled](bug-a-series-of-scans-under-mpirun-stalled.md) | A series of scans under mpirun, with one work folder, stalled for 120 s and failed |
@@ -181,6 +182,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-stalled-log-held-up-the-election](bug-a-stalled-log-held-up-the-election.md) | With one node's disk stalled, the crash of another node's worker stopped the job |
 | [bug-a-stopped-job-could-not-resume-elsewhere](bug-a-stopped-job-could-not-resume-elsewhere.md) | After SIGTERM or SIGUSR1 the work folder often lacked the save that the record named |
 | [bug-a-stranger-got-a-proof](bug-a-stranger-got-a-proof.md) | A stranger got the server's proof before proving anything, and could guess a short secret offline |
+| [bug-an-edge-or-a-fringe-taken-for-the-beam](bug-an-edge-or-a-fringe-taken-for-the-beam.md) | Screening took a strip's edge for a falling beam, and missed a beam that sagged and recovered |
 | [bug-an-open-volume-was-called-foreign](bug-an-open-volume-was-called-foreign.md) | A volume that a notebook had open in h5py was called another program's file |
 | [bug-an-unreachable-node-gave-a-traceback](bug-an-unreachable-node-gave-a-traceback.md) | `recon --cluster` ended in a traceback if the last node's name or network was out of reach |
 | [bug-angle-tables](bug-angle-tables.md) | Angle files were read as other numbers |
@@ -232,6 +234,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-the-whole-depth-was-solved-unasked](bug-the-whole-depth-was-solved-unasked.md) | By default a tilted sample in full view was solved in the whole depth, and read up to 40% low |
 | [bug-tiff-order](bug-tiff-order.md) | TIFF names were sorted into an order that contradicted the angles |
 | [bug-tiff-orientation](bug-tiff-orientation.md) | TIFF's Orientation tag was ignored |
+| [bug-two-plates-taken-for-a-decay](bug-two-plates-taken-for-a-decay.md) | Two plates on a short arc were "corrected" as a decay, and a curved decay behind a plate was followed wrongly |
 | [bug-two-scans-merged](bug-two-scans-merged.md) | Two scans in one folder were merged |
 | [bug-unattended-job-keeps-saves](bug-unattended-job-keeps-saves.md) | A job that finished without its command kept its saves for up to a minute |
 | [bug-unwritten-angles](bug-unwritten-angles.md) | Angles that were never written were used as 0° |

@@ -100,7 +100,12 @@ def test_a_small_sample_that_leaves_the_view_loses_no_frame(tmp_path):
 def test_a_decay_is_told_from_a_plate_on_a_short_arc(tmp_path, arc, start):
     plate = 0.3 / np.sqrt(1 - 0.67 * np.sin(np.radians(start + TIME * arc)) ** 2)
     made, truth = wide_scan(arc, BEAMS["straight"], base=plate)
-    assert offset(write_exchange(tmp_path / "s.h5", made), truth) < 0.02
+    path, answer = write_exchange(tmp_path / "s.h5", made), None
+    if (arc, start) == (120, 90):  # two plates and a steady beam fit these views as well
+        with pytest.raises(NearhitError, match="--beam changing"):
+            mends_of(path)
+        answer = "changing"
+    assert offset(path, truth, beam=answer) < 0.02
 
 
 def test_a_steady_weak_beam_is_the_same_scan_as_a_thicker_sheet(tmp_path):

@@ -11,6 +11,7 @@ from nearhit.scans.mends import Mends
 AngleUnits = Literal["degrees", "radians"]
 Normalised = Literal["transmission", "attenuation"]
 Flip = Literal["none", "left-right", "up-down", "both"]
+Beam = Literal["steady", "changing"]
 StripeMethod = Literal["none", "fw", "ti", "vo-all"]
 
 FILE_FIELDS = ("path", "flat_file_name", "dark_file_name", "angles_file")
@@ -44,6 +45,7 @@ class ScanSource(msgspec.Struct, frozen=True):
     """Not an option: `screening.screen` sets it, so that every node reads the mended scan."""
     bright_ratio: float | None = None
     flip: Flip | None = None
+    beam: Beam | None = None
 
     @property
     def bin_factor(self) -> int:

@@ -30,7 +30,7 @@ KEPT = ("problem", "survey", "tiles", "request", "out_on_nodes", "format", "sett
 RENEWED = ("source", "scan_stamp", "glimpse", "family", "placeless", "home", "volumes")
 """Those that a later command renews: where the same files now lie, and the volumes' labels."""
 
-_NOT_SELECTING = (*FILE_FIELDS, "pixel_size", "mends")  # the mends are in the family
+_NOT_SELECTING = (*FILE_FIELDS, "pixel_size", "beam", "mends")  # the mends are in the family
 OTHER = "another scan or other options"
 MISREAD = "a scan that nearhit 0.1.0 read without today's corrections"
 MISFILLED = "a wide sample to which an earlier release gave false layers"

@@ -12,6 +12,8 @@ from nearhit.scans.frames import Frames
 
 LEAST_CHANGE = 0.005
 """A beam that changes by less is left alone."""
+REPEATS = np.radians(200)
+"""From this arc on, half a turn's repeats tell any sample from a beam."""
 
 _UNLIT = 0.3  # of the brightest flat
 _ODD_FLAT = 0.08  # in mean attenuation, against the flats taken with it
@@ -35,6 +37,13 @@ def unexplained(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
     turns = np.outer(angles, 2 * np.arange(1 + min(_HARMONICS, len(angles) // 8)))
     smooth = np.hstack([np.cos(turns), np.sin(turns[:, 1:])])
     return attenuation - smooth @ np.linalg.lstsq(smooth, attenuation, rcond=1e-6)[0]
+
+
+def beside_smooth_beam(attenuation: np.ndarray, times: np.ndarray) -> np.ndarray:
+    """What is left after a beam that settles towards a level, at the best pace."""
+    passed, course = np.exp(-attenuation), (times - times[0]) / np.ptp(times)
+    ways = (np.exp(-pace * course) for pace in (0.01, 0.5, 1, 1.5, 2, 3, 4, 6, 9, 14))
+    return min((np.polyval(np.polyfit(x, passed, 1), x) / passed - 1 for x in ways), key=np.std)
 
 
 def lit_darks(darks: np.ndarray, flat_level: float) -> np.ndarray:
@@ -91,12 +100,17 @@ class FlatVerdict:
 
 
 def judge_flats(
-    flats: np.ndarray, taken_at: np.ndarray | None, times: np.ndarray, misfit: Misfit, least: float
+    flats: np.ndarray,
+    taken_at: np.ndarray | None,
+    times: np.ndarray,
+    end: int,
+    misfit: Misfit,
+    least: float,
 ) -> FlatVerdict:
     """`flats` are levels above the dark, divided by the declared beam.
 
     `times` counts the projections taken before each projection, and `taken_at` those before each
-    flat. Without it, flats may be in two groups, from before and after, if the projections agree.
+    flat. Without it, flats may be in two groups, from 0 and from `end`, if the projections agree.
     `least` is a level that the projections reach even where their beam is weakest.
     """
     level = flats.mean(axis=1)
@@ -116,7 +130,6 @@ def judge_flats(
         guesses, allowed = [taken_at[lit]], 2.0
     else:
         later = np.arange(len(lit)) > np.abs(np.diff(level[lit])).argmax()
-        end = times[-1] + 1
         guesses, allowed = [end * later, end * ~later], 0.7
     for guess in guesses:
         groups = {float(at): lit[guess == at] for at in np.unique(guess)}

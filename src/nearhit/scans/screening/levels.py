@@ -6,6 +6,7 @@ A frame's levels depend on that frame alone, so any process may measure any fram
 from dataclasses import replace
 from functools import partial
 from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,6 +15,21 @@ from nearhit.scans.frames import Frames, in_threads
 _SAMPLED_ROWS = 32
 _GRID = (4, 16)
 _SMALLEST_PATCH = 8  # columns
+_DEEP = 6  # rows of a patch, which a phase fringe can't fill
+
+
+class Places(NamedTuple):
+    """The row and the column of each of some patches, and how many rows of pixels one samples."""
+
+    rows: np.ndarray
+    columns: np.ndarray
+    depth: int
+
+    def exceed_a_fringe(self, patches: np.ndarray) -> bool:
+        """Whether these cover more than the bright side of a level edge can."""
+        rows, columns = np.unique(self.rows[patches]), np.unique(self.columns[patches])
+        across = len(columns) > 0.75 * len(np.unique(self.columns))
+        return bool((np.diff(rows) == 1).any()) or (across and self.depth >= _DEEP)
 
 
 class Patches:
@@ -26,6 +42,10 @@ class Patches:
         down, across = min(_GRID[0], rows), max(1, min(_GRID[1], columns // _SMALLEST_PATCH))
         self._starts = np.arange(down) * rows // down, np.arange(across) * columns // across
         self.count = down * across
+
+    def places(self, chosen: np.ndarray) -> Places:
+        rows, columns = np.divmod(np.flatnonzero(chosen), len(self._starts[1]))
+        return Places(rows, columns, len(self._usable) // len(self._starts[0]))
 
     def levels(self, frames: np.ndarray) -> np.ndarray:
         """`[frame, patch]`. A patch with no finite pixel is NaN."""

@@ -2,11 +2,15 @@
 
 For a job, screening sees some rows of every projection, in the fingerprint's pass if there is one.
 Where frames are dear to read, it reads a few, and then more around each one that may be bad.
+
+The flats belong to the whole scan, so the beam is judged on all of it, whatever range was chosen.
 """
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 
 from nearhit.errors import NearhitError
@@ -26,6 +30,7 @@ SMALL_SCAN = 16 << 20
 
 _NO_SAMPLE = "no sample in view, or overexposed"
 _PROBES = 24
+_OUTSIDE = 360  # frames spread over the whole scan, of which only a part was chosen
 _DARKEST = 0.003  # transmission; anything darker counts as this
 _NO_BEAM = 0.02  # of the usual transmission
 _MOST_LEFT_OUT = 1 / 3
@@ -51,11 +56,26 @@ def screen(scan: Scan, checks: bool = True, fingerprint: bool = True) -> Scan:
     return scan if mends == Mends() else scan.mended(mends)
 
 
+def _whole(scan: Scan) -> Scan:
+    """The scan with the projections around the chosen ones too, as far as they have angles."""
+    source = scan.source
+    if len(scan.numbers) < len(scan.layout.projections):
+        for start, end in ((0, -1), (0, source.end_proj), (source.start_proj, -1)):
+            with suppress(NearhitError):
+                wider = msgspec.structs.replace(source, start_proj=start, end_proj=end)
+                return Scan(wider, scan.layout)
+    return scan
+
+
 class _Screening:
-    """Reads the levels of one scan's frames, and collects the verdicts on them."""
+    """Reads the levels of one scan's frames, and collects the verdicts on them.
+
+    `_scan` is the whole scan until the beam is known, and then only the `_chosen` part of it.
+    """
 
     def __init__(self, scan: Scan, checks: bool) -> None:
-        self._scan, self._checks = scan, checks
+        self._part, self._scan, self._checks = scan, _whole(scan), checks
+        self._chosen = np.isin(self._scan.numbers, scan.numbers)
         self._left_out: list[LeftOut] = []
         self._notes = list(scan.layout.notes)
         if any(flips := scan.layout.flips):
@@ -72,24 +92,30 @@ class _Screening:
         self._patches = Patches(
             usable[rows_read.start - scan.projections.rows.start :][: len(rows_read)]
         )
-        self._levels = np.full((len(scan.angles), self._patches.count), np.nan)
-        self._seen = np.zeros(len(scan.angles), bool)
+        self._levels: np.ndarray = np.full((len(self._chosen), self._patches.count), np.nan)
+        self._seen: np.ndarray = np.zeros(len(self._chosen), bool)
         self._dark, self._open = np.zeros(self._patches.count), np.ones(self._patches.count)
-        self._beam = np.ones(len(scan.angles))
+        self._beam: np.ndarray = np.ones(len(self._chosen))
         self._doubtful: list[int] = []
 
     def run(self, fingerprint: bool) -> Mends:
-        scan = self._scan
+        scan = self._part
         if fingerprint and scan.is_large:
-            self._see(np.full(len(self._seen), not scan.projections.stack.has_stored_digest))
+            self._see(self._chosen & (not scan.projections.stack.has_stored_digest))
         elif fingerprint:
             scan.fingerprint(None if self._band else self._visit)
-        self._see(self._first_look())
+        first = np.zeros(len(self._chosen), bool)
+        first[self._chosen] = self._first_look()
+        self._see(first)
+        self._look_outside()
         if scan.flats:
             self._judge_references(scan.flats)
         else:
-            self._doubtful = list(self._lost())
+            self._doubt_lost()
             self._follow_projections((0, -1))
+        self._scan, chosen = scan, self._chosen
+        self._levels, self._seen = self._levels[chosen], self._seen[chosen]
+        self._beam, self._chosen = self._beam[chosen], chosen[chosen]
         reasons = self._judge_projections()
         self._doubtful = list(reasons)
         if self._checks and self._seen.all():
@@ -105,6 +131,7 @@ class _Screening:
         return Mends(left_out, strengths, self._gap_values, notes, self._dark_light)
 
     def _visit(self, start: int, frames: np.ndarray) -> None:
+        start += int(self._chosen.argmax())
         self._levels[start : start + len(frames)] = self._patches.levels(frames)
         self._seen[start : start + len(frames)] = True
 
@@ -115,7 +142,7 @@ class _Screening:
         """Measure the marked projections. False if all were known."""
         projections = self._scan.projections
         blocks = projections.indices // (projections.stack.decoded_together or (1, 1))[0]
-        new = np.isin(blocks, blocks[wanted]) & ~self._seen
+        new = np.isin(blocks, blocks[wanted]) & ~self._seen & (self._chosen | wanted)
         if new.any():
             self._levels[new] = self._measure(projections.only(new))
             self._seen |= new
@@ -123,9 +150,9 @@ class _Screening:
 
     def _first_look(self) -> np.ndarray:
         """Frames spread over the scan, and those that compress unlike their neighbours."""
-        projections = self._scan.projections
+        projections = self._part.projections
         count = len(projections)
-        if self._small or self._band or self._seen.all():
+        if self._small or self._band or self._seen[self._chosen].all():
             return np.ones(count, bool)
         depth = (projections.stack.decoded_together or (1, 1))[0]
         wanted = np.zeros(count, bool)
@@ -136,6 +163,25 @@ class _Screening:
             jumps = steps > max(0.003, 6 * usual)
             wanted |= _widened(np.r_[jumps, False], 6)
         return wanted
+
+    def _look_outside(self) -> None:
+        """Measure frames before and after the chosen ones, as densely as is cheap."""
+        projections, count = self._scan.projections, len(self._chosen)
+        depth = (projections.stack.decoded_together or (1, 1))[0]
+        dear = projections.stack.has_stored_digest and not (self._small or self._band)
+        spread = np.linspace(0, count - 1, max(3, _PROBES // depth) if dear else _OUTSIDE)
+        wanted = np.isin(np.arange(count), spread.astype(int)) & ~self._chosen
+        before = np.arange(count) < self._chosen.argmax()
+        for side in (before, ~before):
+            with suppress(NearhitError):  # damaged frames may be why the user left them out
+                self._see(wanted & side)
+
+    def _doubt_lost(self) -> None:
+        """Note the lost frames, and forget those at the scan's ends that the user cut off."""
+        self._doubtful = list(self._lost())
+        sound = np.flatnonzero(self._seen)[self._sound()]
+        outer = np.r_[: sound[0], sound[-1] + 1 : len(self._seen)]
+        self._seen[outer] &= self._chosen[outer]
 
     def _judge_references(self, flats: Frames) -> None:
         scan = self._scan
@@ -152,15 +198,17 @@ class _Screening:
 
         exposed, on_flats = beam.declared_beam(scan.projections, flats, monitor=False)
         declared = self._beam = exposed
-        self._doubtful = list(self._lost())
+        self._doubt_lost()
         if scan.projections.monitor is not None:
             declared, on_flats = self._follow_monitor(flats, levels, on_flats)
-        if np.abs(exposed - 1).max() > beam.LEAST_CHANGE:
+        if np.abs(exposed[self._chosen] - 1).max() > beam.LEAST_CHANGE:
             self._note_beam("allowed for unequal exposure times", exposed)
 
         everything = scan.layout.projections
         mixed = flats.stack is everything.stack
         shown = self._shown_beam(declared)
+        if shown and shown.absolute and not shown.proven:
+            shown = None  # the flats say more than air that the sample crosses
         passed = np.quantile(self._transmission(declared), 0.9, axis=1)
 
         def misfit(drift: np.ndarray) -> np.ndarray:
@@ -171,7 +219,8 @@ class _Screening:
         verdict = beam.judge_flats(
             levels[:, lit] / on_flats[:, None],
             np.searchsorted(everything.indices, flats.indices) if mixed else None,
-            scan.numbers if mixed else np.arange(len(scan.numbers)),
+            scan.numbers,
+            len(everything),
             misfit,
             np.quantile(passed[self._sound()], 0.05) * brightest[lit].mean(),
         )
@@ -182,7 +231,7 @@ class _Screening:
         before = not mixed or flats.indices[kept[0]] < everything.indices[-1]
         if (verdict.drift == 1).all():
             self._follow_projections((0, -1)[: 2 - mixed] if before else (-1,))
-        elif shown and shown.any_shape and misfit(verdict.drift)[0] > _OFF_THE_LINE:
+        elif shown and shown.refines(verdict.drift) and misfit(verdict.drift)[0] > _OFF_THE_LINE:
             end = 0 if not mixed or flats.indices[kept[0]] < everything.indices[0] else -1
             self._allow(shown.action, verdict.drift[end] * np.exp(shown.added[end] - shown.added))
         else:
@@ -242,10 +291,11 @@ class _Screening:
 
     def _shown_beam(self, strengths: np.ndarray) -> undeclared_beam.Shown | None:
         attenuation, scan = self._attenuation(strengths), self._scan
-        if np.abs(attenuation).max() > _MOST_ATTENUATION:
+        if np.abs(attenuation).max() > _MOST_ATTENUATION or scan.source.beam == "steady":
             return None
+        places = self._patches.places(self._counted())
         return undeclared_beam.shown(
-            attenuation, self._sound(), self._seen, scan.numbers, scan.angles
+            attenuation, self._sound(), self._seen, scan.numbers, scan.angles, places
         )
 
     def _follow_projections(self, flats_at: tuple[int, ...]) -> None:
@@ -255,7 +305,16 @@ class _Screening:
         """
         if (shown := self._shown_beam(self._beam)) is None:
             return
-        added = shown.added
+        added, source = shown.added, self._scan.source
+        if not (shown.proven or source.beam):
+            if self._checks:
+                raise NearhitError(
+                    f"the brightness of the projections of {source.path} changes by "
+                    f"{-np.expm1(-np.ptp(added)):.0%}, and they don't show how much of that is "
+                    "the beam and how much the turning sample. Pass --beam steady to leave them "
+                    "as they are, or --beam changing to scale them by the likeliest beam"
+                )
+            return
         if not shown.absolute:
             steady = self._attenuation(self._beam * np.exp(-added))[self._sound()]
             light = np.median(np.quantile(steady, 0.15, axis=1))
@@ -263,14 +322,16 @@ class _Screening:
             least = -max(_BRIGHTER, np.ptp(added) / 4)
             end = next((at for at in flats_at if light + added[at] > least), flats_at[0])
             added = added - added[end]
-        self._allow(shown.action, np.exp(-added))
+        if self._chosen.all() or np.abs(added[self._chosen]).mean() > beam.LEAST_CHANGE:
+            self._allow(shown.action, np.exp(-added))
 
     def _allow(self, action: str, strengths: np.ndarray) -> None:
         self._beam = self._beam * strengths
         self._note_beam(action, strengths)
 
     def _note_beam(self, action: str, strengths: np.ndarray) -> None:
-        low, high = (f"{value:.1%}" for value in (strengths.min(), strengths.max()))
+        own = strengths[self._chosen]
+        low, high = (f"{value:.1%}" for value in (own.min(), own.max()))
         span = low if low == high else f"{low} to {high}"
         self._notes.append(f"{action}: the projections' beam is {span} of the mean flat's")
 
@@ -283,7 +344,7 @@ class _Screening:
         empty = never_filled(darks, levels, flats, self._checks)
         reasons = dict.fromkeys(np.flatnonzero(empty).tolist(), "empty")
         means = []
-        for frames in (self._scan.projections, flats):
+        for frames in (self._part.projections, flats):
             own = np.flatnonzero(darks_for(frames, darks) & ~empty)
             own = own if len(own) else np.flatnonzero(~empty)
             lit = beam.lit_darks(levels[own], flat_level)
@@ -299,13 +360,15 @@ class _Screening:
                 means = [means[0] - light * (flat_levels[usual].mean(axis=0) - means[0])] * 2
         return means[0], means[1]
 
+    def _counted(self) -> np.ndarray:
+        """The lit patches, or all if none is."""
+        counted = np.isfinite(self._open) & np.isfinite(self._levels[self._seen]).any(axis=0)
+        return counted | (not counted.any())
+
     def _transmission(self, strengths: np.ndarray) -> np.ndarray:
         """`[seen projection, lit patch]`."""
-        levels = self._levels[self._seen]
-        counted = np.isfinite(self._open) & np.isfinite(levels).any(axis=0)
-        counted |= not counted.any()
-        passed = (levels - self._dark) / self._open / strengths[self._seen, None]
-        return np.nan_to_num(passed[:, counted])
+        passed = (self._levels[self._seen] - self._dark) / self._open / strengths[self._seen, None]
+        return np.nan_to_num(passed[:, self._counted()])
 
     def _misfit(self, strengths: np.ndarray) -> np.ndarray:
         """The unevenness of the mean attenuation and of the least, in frames that aren't lost."""
@@ -334,8 +397,10 @@ class _Screening:
                 return {}
         tall = len(self._band or self._scan.projections.rows) > _FRINGE_ROWS
         if self._checks and tall and self._scan.source.normalised != "attenuation":
-            bright = np.median(np.quantile(self._transmission(self._beam), 0.75, axis=1))
-            if bright > _TOO_BRIGHT:
+            passed, places = self._transmission(self._beam), self._patches.places(self._counted())
+            bright = np.median(np.quantile(passed, 0.75, axis=1))
+            brighter = np.median(passed, axis=0) > 1 + _BRIGHTER
+            if bright > _TOO_BRIGHT and places.exceed_a_fringe(brighter):
                 raise NearhitError(
                     f"the projections of {path} are {bright:.2g} times as bright as the open beam, "
                     "and nothing in the files says why. Pass flats with the same beam and exposure "

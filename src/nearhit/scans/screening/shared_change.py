@@ -6,23 +6,23 @@ A beam falls between abrupt refills, or only rises. A plate repeats every half t
 
 import numpy as np
 
-from nearhit.scans.screening.beam import unexplained
+from nearhit.scans.screening import plates
+from nearhit.scans.screening.beam import REPEATS, beside_smooth_beam, unexplained
 
 _LEAST_VIEWS, _LEAST_PATCHES = 12, 4
 _LEAST_CHANGE = 0.02  # in attenuation
 _ALIKE = 2.5  # how much more the patches must change together than apart
 _BETTER = 2  # and how much better a beam must fit than a sample
-_AS_WELL = 1.3
-_CLEAR = 0.015  # attenuation too small for anything to cover the detector
+_A_LITTLE, _AS_WELL, _CLEARLY = 1.1, 1.3, 1.5  # other ratios of misfits
+_SAME = 0.007  # the root mean square between two courses of the beam
+_PACES = (-0.6, -0.25, 0.01, 0.3, 0.6, 1, 1.5, 2, 2.5, 3, 4, 5, 7, 10, 14)  # e-folds in the scan
 _REFILL = 6  # times the usual step
-_SLANTS = (0.1, 0.3, 0.5, 0.6, 0.7, 0.75, 0.8, 0.85, 0.9, 0.97, 0.9999)  # the largest sin²
-_REPEATS = np.radians(200)  # from this arc on, half a turn's repeats tell any sample from a beam
 
 
 def from_shared_change(
     attenuation: np.ndarray, times: np.ndarray, angles: np.ndarray
-) -> np.ndarray | None:
-    """What the beam adds to each projection, but for a constant."""
+) -> tuple[np.ndarray, bool] | None:
+    """What the beam adds to each projection, but for a constant, and whether that is proven."""
     if len(times) < _LEAST_VIEWS or attenuation.shape[1] < _LEAST_PATCHES:
         return None
     ordered = np.sort(attenuation, axis=1)
@@ -34,23 +34,46 @@ def from_shared_change(
         return None
     beam = min(_falling(shared), _monotone(shared, False), key=lambda way: (shared - way).std())
     left = max(float((shared - beam).std()), apart / 2, 1e-3)
-    covered = np.abs(ordered[[0, -1], 0]).min() > _CLEAR
+    covered = np.abs(ordered[[0, -1], 0]).min() > plates.CLEAR
     by_sample = _left_by_sample(shared, angles) if covered else shared.std()
-    if covered and np.ptp(angles) > _REPEATS:
+    if covered and np.ptp(angles) > REPEATS:
         behind, rest = _behind_sample(shared, times, angles)
         if 2 * _BETTER * (rest := max(rest, apart / 2, 1e-3)) < min(by_sample, 2 * left):
             beam, left = behind, rest
     elif covered:
-        behind, rest = _behind_plate(shared, levels[:, 0], times, angles)
+        behind, rest = _behind_plate(shared, levels[:, 0], times, plates.paths(angles))
         floor = max(apart / 2, 1e-3)
         rest = max(rest, floor)
-        rivals = min(by_sample, max(left, _left_by_smooth_beam(shared, times)))
+        rivals = min(by_sample, max(left, float(beside_smooth_beam(shared, times).std())))
         # Enough plates fit any decay on a short arc, so they win only by fitting better.
         if _BETTER * rest < rivals and rest < _AS_WELL * max(
-            floor, _left_by_plates(shared, angles)
+            floor, plates.left_by_plates(shared, angles)
         ):
             beam, left = behind, rest
-    return beam if by_sample > _BETTER * left and np.ptp(beam) > _LEAST_CHANGE else None
+    found = by_sample > _BETTER * left and np.ptp(beam) > _LEAST_CHANGE
+    if not covered:
+        return (beam, True) if found else None
+    fits = _decays_behind_plate(shared, levels[:, 0], times, angles)
+    smooth = float(beside_smooth_beam(shared, times).std())
+    best, proven = min(smooth, fits[0][1]), True
+    two = plates.left_by_two_plates(shared, angles) if np.ptp(angles) <= REPEATS else np.inf
+    if not found:
+        beam, left = fits[0][0], max(fits[0][1], apart / 2, 1e-3)
+        if min(by_sample, two) <= _BETTER * left or np.ptp(beam) <= _LEAST_CHANGE:
+            return None
+    if two < _BETTER * left:
+        # A monotone course fits whatever only darkens, so plates are held against smooth beams.
+        if _A_LITTLE * two < best:
+            return None
+        proven = two > _CLEARLY * best
+    near = [course for course, rest in fits if rest <= _AS_WELL * best]
+    noise = np.diff(shared, 2).std() / np.sqrt(6)
+    # What was taken for the beam alone, or for a straight decay, may hold a part of the plate.
+    is_behind = near and smooth > max(_CLEARLY * best, apart) and best < _BETTER * max(left, noise)
+    if is_behind and (not found or (beam - near[0]).std() > _SAME):
+        beam = near[0]
+        proven &= all((beam - course).std() < _BETTER * _SAME for course in near)
+    return beam, bool(proven)
 
 
 def _monotone(values: np.ndarray, increasing: bool) -> np.ndarray:
@@ -78,52 +101,42 @@ def _behind_sample(
     return courses @ amounts, float((wanted - own @ amounts).std())
 
 
-def _behind_plate(
+def _decays_behind_plate(
     shared: np.ndarray, lightest: np.ndarray, times: np.ndarray, angles: np.ndarray
+) -> list[tuple[np.ndarray, float]]:
+    """Decays of each pace with their misfits, the best first."""
+    few = slice(None, None, 1 + len(times) // 400)
+    paths, passed = plates.paths(angles[few]), (times - times[0]) / np.ptp(times)
+    fits = []
+    for pace in _PACES:
+        course = -np.expm1(-pace * passed) / pace
+        fitted, rest = _behind_plate(shared[few], lightest[few], course[few], paths)
+        fits.append((course * fitted.std() / course[few].std(), rest))
+    return sorted(fits, key=lambda fit: fit[1])
+
+
+def _behind_plate(
+    shared: np.ndarray, lightest: np.ndarray, course: np.ndarray, paths: np.ndarray
 ) -> tuple[np.ndarray, float]:
-    """The steady decay that explains the most together with a plate, and their misfit."""
-    course = (times - times.mean()) / times.std()
-    paths = _paths(angles)
+    """The decay along `course` that explains the most together with a plate, and their misfit."""
+    course = (course - course.mean()) / course.std()
     both = np.vstack([shared, paths])
     slopes = both @ course / len(course)
     bends = both - both.mean(axis=1, keepdims=True) - slopes[:, None] * course
     amounts = bends[1:] @ bends[0] / np.maximum((bends[1:] ** 2).sum(axis=1), 1e-12)
     # A plate absorbs, and no more than the lightest part of any view shows.
-    amounts = amounts.clip(0, np.maximum((lightest / paths).min(axis=1), 0) + _CLEAR)
+    amounts = amounts.clip(0, np.maximum((lightest / paths).min(axis=1), 0) + plates.CLEAR)
     rates = slopes[0] - amounts * slopes[1:]
     rests = np.where(rates > 0, (bends[0] - amounts[:, None] * bends[1:]).std(axis=1), np.inf)
     return rates[rests.argmin()] * course, float(rests.min())
 
 
-def _left_by_smooth_beam(shared: np.ndarray, times: np.ndarray) -> float:
-    """The misfit of a beam that settles towards a level, at the best pace."""
-    passed, course = np.exp(-shared), (times - times[0]) / np.ptp(times)
-    ways = (np.exp(-pace * course) for pace in (0.01, 0.5, 1, 1.5, 2, 3, 4, 6, 9, 14))
-    return min(float((np.polyval(np.polyfit(x, passed, 1), x) / passed).std()) for x in ways)
-
-
-def _left_by_plates(shared: np.ndarray, angles: np.ndarray) -> float:
-    """The misfit of any number of plates, such as a sample's own and a window."""
-    from scipy.optimize import nnls  # slow to import, and seldom needed
-
-    few = slice(None, None, 1 + len(shared) // 200)
-    paths = _paths(angles[few])[::3]
-    model = np.vstack([paths, np.ones(paths.shape[1])]).T
-    return float(nnls(model, shared[few] + _CLEAR, maxiter=10_000)[1] / np.sqrt(len(model)))
-
-
-def _paths(angles: np.ndarray) -> np.ndarray:
-    """`[plate, view]`: the beam's path through plates of unit thickness, however they are held."""
-    sines = np.sin(angles + np.radians(np.arange(0, 180, 1))[:, None]) ** 2
-    return np.concatenate([1 / np.sqrt(1 - slant * sines) for slant in _SLANTS])
-
-
 def _left_by_sample(shared: np.ndarray, angles: np.ndarray) -> float:
     """The misfit of the best plate, or over a long arc of anything that turns with the stage."""
-    values, paths = shared - shared.mean(), _paths(angles)
+    values, paths = shared - shared.mean(), plates.paths(angles)
     paths -= paths.mean(axis=1, keepdims=True)
     explained = (paths @ values) ** 2 / np.maximum((paths**2).sum(axis=1), 1e-12)
     left = float(np.sqrt(max(values @ values - explained.max(), 0) / len(values)))
-    if np.ptp(angles) > _REPEATS:
+    if np.ptp(angles) > REPEATS:
         left = min(left, float(unexplained(shared, angles).std()))
     return left

@@ -8,13 +8,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from nearhit.scans.screening.air import from_air
 from nearhit.scans.screening.beam import unevenness
+from nearhit.scans.screening.levels import Places
 from nearhit.scans.screening.shared_change import from_shared_change
 
 _LEAST_DECAY = 0.01  # in attenuation
-_AIR = 0.01  # the most attenuation that air shows next to the flats
-_BRIGHT_AIR = 0.03  # negative attenuation that only a stronger beam than the flats' explains
-_LEAST_AIR_PATCHES = 3
 _LEAST_VIEWS = 12
 _END_VIEWS, _SEAM = 6, np.radians(8)  # at each end of a half turn, and how nearly they must meet
 _UNEVEN = 0.15  # of the range of a view's patches
@@ -27,13 +26,20 @@ _SHALLOW, _MANY = 0.35, 0.1  # in attenuation, and of the scan
 class Shown:
     """What the beam adds to each projection: if not `absolute`, but for a constant.
 
-    Without `any_shape`, only the whole change was measured, and it is taken as steady.
+    Without `any_shape`, only the whole change was measured, and it is taken as steady. Unless it is
+    `proven`, a sample could cause it, or a part of it.
     """
 
     action: str
     added: np.ndarray
     absolute: bool = False
     any_shape: bool = True
+    proven: bool = True
+
+    def refines(self, drift: np.ndarray) -> bool:
+        """Whether it gives the course of a beam whose `drift` was interpolated between flats."""
+        left = self.added + np.log(drift)
+        return self.any_shape and (self.proven or abs(left[-1] - left[0]) < _LEAST_DECAY)
 
 
 def shown(
@@ -42,6 +48,7 @@ def shown(
     seen: np.ndarray,
     every: np.ndarray,
     angles: np.ndarray,
+    places: Places,
 ) -> Shown | None:
     """`seen` marks the projections that `attenuation` has, and `every` gives the times of all."""
     times, angles = every[seen], angles[seen]
@@ -53,43 +60,30 @@ def shown(
     empty = (mean < np.median(mean) / 2) & (spread < _EMPTY * np.median(spread))
     if empty.mean() < 2 * _MANY and (sound & ~empty).any():
         sound, dim = sound & ~empty, dim & ~empty
+    doubtful = None
     for kept in (sound | dim, sound) if dim.mean() > _MANY else (sound,):
         views, when = attenuation[kept], times[kept]
-        if (air := from_air(views, when)) is not None:
-            return Shown("followed the air beside the sample", np.interp(every, when, air), True)
-        if (shared := from_shared_change(views, when, angles[kept])) is not None:
+        if air := from_air(views, when, angles[kept], places):
+            action, added = "followed the air beside the sample", np.interp(every, when, air.added)
+            if air.proven:
+                return Shown(action, added, absolute=True)
+            doubtful = Shown(action, added, absolute=True, proven=False)
+        if shared := from_shared_change(views, when, angles[kept]):
             action = "followed the change that the whole frame shows"
-            return Shown(action, np.interp(every, when, shared))
+            doubtful = Shown(action, np.interp(every, when, shared[0]), proven=shared[1])
+            if doubtful.proven:
+                return doubtful
     angles = angles[sound]
     if not (rate := from_repeats(views, when, angles) or from_half_turn(views, when, angles)):
-        return None
+        return doubtful
     even = rate * (every - every[0])
     straight = -np.log(np.interp(every, every[[0, -1]], np.exp(-even[[0, -1]])))
     added = min(
         even, straight, key=lambda way: unevenness((mean - way[seen])[sound, None], angles)[0]
     )
+    if doubtful and not doubtful.absolute and (doubtful.added - added).std() > _LEAST_DECAY:
+        return doubtful  # like views give the whole change, but not its course
     return Shown("followed the decay between like views", added, any_shape=False)
-
-
-def from_air(attenuation: np.ndarray, times: np.ndarray) -> np.ndarray | None:
-    """What the beam adds to each projection, if patches that only ever see air show a change."""
-    if len(times) < _LEAST_VIEWS or attenuation.shape[1] < _LEAST_AIR_PATCHES:
-        return None
-    clearest = attenuation[:, np.argsort(attenuation.mean(axis=0), kind="stable")]
-    apart = clearest - np.median(clearest[:, :_LEAST_AIR_PATCHES], axis=1, keepdims=True)
-    noise = np.median(np.abs(np.diff(clearest[:, 0] - clearest[:, 1]))) / 1.35
-    alike = (apart.std(axis=0) < 2 * noise + 1e-3) & (apart.mean(axis=0) < 2 * noise + _AIR / 2)
-    if alike.sum() < _LEAST_AIR_PATCHES:
-        return None
-    air = clearest[:, alike].mean(axis=1)
-    ends = np.polynomial.Polynomial.fit(times, air, 3)(times[[0, -1]])
-    error = 4 * noise / np.sqrt(alike.sum() * len(times))
-    if np.median(air) < -_BRIGHT_AIR - 3 * noise:
-        return air
-    # A plate that covers the detector absorbs at both ends of the scan. Air matches the flats.
-    if np.abs(ends).min() > _AIR + 3 * error or np.ptp(ends) < max(_LEAST_DECAY, _SURE * error):
-        return None
-    return air
 
 
 def from_repeats(attenuation: np.ndarray, times: np.ndarray, angles: np.ndarray) -> float | None:

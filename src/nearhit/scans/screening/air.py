@@ -1,0 +1,133 @@
+"""A beam's change, read from the patches that only ever see air.
+
+The clearest patches also darken when the edge of a strip sweeps over them, or behind a thin window,
+and phase fringes brighten them. So their change is the beam's only if no sample explains it.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from nearhit.scans.screening.beam import REPEATS, beside_smooth_beam, unexplained
+from nearhit.scans.screening.levels import Places
+from nearhit.scans.screening.plates import paths
+
+_LEAST_VIEWS, _LEAST_PATCHES = 12, 3
+_LEAST_CHANGE = 0.01  # in attenuation
+_AIR = 0.01  # the most attenuation that air shows next to the flats
+_BRIGHT_AIR = 0.03  # negative attenuation that only a stronger beam than the flats' explains
+_SURE = 8  # standard errors
+_SHARED = 0.5  # how much the rest of the frame may stray from the air's course, over its change
+_IN_STEP = 0.15  # and how much other air, or a fitted course
+_LEAST_COLUMNS, _LEAST_SPREAD = 3, 0.004  # of patches, and in attenuation, for an edge to show
+
+
+class Air(NamedTuple):
+    """What the beam adds to each projection. Unless `proven`, some of it may be the sample's."""
+
+    added: np.ndarray
+    proven: bool = True
+
+
+def from_air(
+    attenuation: np.ndarray, times: np.ndarray, angles: np.ndarray, places: Places
+) -> Air | None:
+    """None if there is no air, or if nothing shows that the beam differs from the flats'."""
+    if len(times) < _LEAST_VIEWS or attenuation.shape[1] < _LEAST_PATCHES:
+        return None
+    order = np.argsort(attenuation.mean(axis=0), kind="stable")
+    clearest = attenuation[:, order]
+    apart = clearest - np.median(clearest[:, :_LEAST_PATCHES], axis=1, keepdims=True)
+    noise = np.median(np.abs(np.diff(clearest[:, 0] - clearest[:, 1]))) / 1.35
+    alike = (apart.std(axis=0) < 2 * noise + 1e-3) & (apart.mean(axis=0) < 2 * noise + _AIR / 2)
+    if alike.sum() < _LEAST_PATCHES:
+        return None
+    air = clearest[:, alike].mean(axis=1)
+    bright = np.median(air) < -_BRIGHT_AIR - 3 * noise
+    if bright and _is_no_fringe(order[alike], attenuation.mean(axis=0), places):
+        return Air(air)
+    error = np.sqrt(_noise(clearest[:, alike] - air[:, None]).mean() / (alike.sum() - 1))
+    if not _leaves_the_flats(air, times, error) or _is_a_window(air, angles, error):
+        return None
+    rest = clearest[:, alike if alike.all() else ~alike].mean(axis=1)
+    close = _IN_STEP**2 * (air.var() - error**2)
+    # An edge comes, covers a patch and goes, whereas a decay never pauses or turns.
+    steady = _slow(beside_smooth_beam(air, times)) < close
+    if steady or _is_shared(air, rest, error) or _in_step(air, close, attenuation, places.columns):
+        return Air(air)
+    # A sample changes slowly, and repeats. What else both parts share is the beam's.
+    both = np.stack([air, rest], axis=1)
+    quick = np.diff(both, axis=0)
+    shown = np.abs(quick).min(axis=1).max() > 2 * _LEAST_CHANGE
+    if _is_shared(quick[:, 0], quick[:, 1], np.sqrt(2) * error):
+        if _slow(air) < _SHARED**2 * air.var():
+            return Air(air)
+        return Air(air, False) if shown else None
+    once = unexplained(both, angles)
+    if np.ptp(angles) > REPEATS and _is_shared(once[:, 0], once[:, 1], error):
+        return Air(air, False)
+    return None
+
+
+def _noise(values: np.ndarray) -> np.ndarray:
+    """The variance of the noise in values that otherwise change slowly down their columns."""
+    return (np.diff(values, axis=0) ** 2).mean(axis=0) / 2
+
+
+def _slow(values: np.ndarray) -> np.ndarray:
+    """The most variance that they may have beyond that noise."""
+    return values.var(axis=0) - _noise(values) * (1 - 1 / np.sqrt(len(values)))
+
+
+def _is_no_fringe(patches: np.ndarray, levels: np.ndarray, places: Places) -> bool:
+    """Fringes are uneven and thin, and border on air that matches the flats."""
+    own = levels[patches]
+    if np.ptp(own) > -own.mean() / 2 or np.count_nonzero(np.abs(levels) < _AIR) > 2 * len(own):
+        return False
+    return places.exceed_a_fringe(patches)
+
+
+def _leaves_the_flats(air: np.ndarray, times: np.ndarray, error: float) -> bool:
+    """Whether `air` changes beyond its noise, and unlike a plate matches the flats at times."""
+    cubic = np.polynomial.Polynomial.fit(times, air, 3)(times)
+    blur = 4 * error / np.sqrt(len(air))
+    changes = np.ptp(cubic) > max(_LEAST_CHANGE, _SURE * blur)
+    for views in (1, 4, _LEAST_VIEWS):
+        means = np.convolve(air, np.ones(views) / views, "valid")
+        changes |= np.ptp(means) > max(_LEAST_CHANGE, 1.3 * _SURE * error / np.sqrt(views))
+    changes |= air.std() > max(_LEAST_CHANGE / 2, error * (1 + _SURE / np.sqrt(2 * len(air))))
+    low, high = np.quantile(air, [0.02, 0.98])
+    low = min(cubic.min() - 3 * blur, low + 2 * error)
+    high = max(cubic.max() + 3 * blur, high - 2 * error)
+    return bool(changes and low < _AIR and high > -_AIR)
+
+
+def _is_a_window(air: np.ndarray, angles: np.ndarray, error: float) -> bool:
+    """Whether a thin plate that covers the detector explains the change."""
+    few = slice(None, None, 1 + len(air) // 400)
+    through, air = paths(angles[few]), air[few]
+    amounts = np.maximum(through @ air / (through**2).sum(axis=1), 0)
+    lefts = air - amounts[:, None] * through
+    left, change = lefts[lefts.std(axis=1).argmin()], air.var() - error**2
+    return bool(_slow(left) < _IN_STEP**2 * change and left.var() - error**2 < _SHARED**2 * change)
+
+
+def _is_shared(air: np.ndarray, rest: np.ndarray, error: float) -> bool:
+    """Whether `rest` surely has the course of `air`, and little else."""
+    (own, common), (_, others) = np.cov(air, rest)
+    change = own - error**2
+    sure = common > _SURE * error * np.sqrt(others / len(air))
+    return bool(sure and change - 2 * common + others < _SHARED**2 * change)
+
+
+def _in_step(air: np.ndarray, close: float, attenuation: np.ndarray, columns: np.ndarray) -> bool:
+    """Whether the change comes at once in several columns, which an edge would reach one by one."""
+    apart = attenuation - air[:, None]
+    if np.quantile(apart.min(axis=1), 0.05) < -np.ptp(air) / 2 - 4 * np.sqrt(_noise(apart).min()):
+        return False  # at times other patches are clearer
+    spread = apart.std(axis=0)
+    quiet = (spread < max(2 * spread.min(), _SHARED * air.std())) | (_slow(apart) < 0.3 * spread**2)
+    quiet &= spread < 3 * np.sort(spread)[_LEAST_PATCHES - 1] + _SHARED * air.std()
+    each = [apart[:, quiet & (columns == at)].mean(axis=1) for at in np.unique(columns[quiet])]
+    large = close > (_IN_STEP * _LEAST_SPREAD) ** 2
+    return bool(large and sum(_slow(column) < close for column in each) >= _LEAST_COLUMNS)

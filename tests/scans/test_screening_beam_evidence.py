@@ -1,0 +1,102 @@
+"""A beam is corrected where no sample explains the change, and whichever projections are chosen."""
+
+import numpy as np
+import pytest
+
+from benchmarks import bar_scans, plain_scans, varied_scans
+from nearhit.errors import NearhitError
+from nearhit.scans.mends import Mends
+from nearhit.scans.screening import screen as screening
+from tests.scans.making import write_exchange
+from tests.scans.test_screening import COUNT, TRUTH, WIDTH, mends_of, scan_with, write_keyed
+from tests.scans.test_screening_arcs import BEAMS, TIME, offset, wide_scan
+
+IN_AIR = np.exp(TRUTH * (np.arange(WIDTH) < 8))
+COURSES = {
+    "sag": 1 - 0.03 * np.sin(np.pi * TIME),
+    "waves": 1 + 0.02 * np.sin(4 * np.pi * TIME),
+    "flicker": np.random.default_rng(0).normal(1, 0.015, COUNT),
+    "top-ups": 1.02 - 0.05 * (3.4 * TIME % 1),
+}
+
+
+def plate(arc, start, slant, thickness=0.3):
+    return thickness / np.sqrt(1 - slant * np.sin(np.radians(start + TIME * arc)) ** 2)
+
+
+def write_lit(path, scan, beam):
+    data = np.rint((scan.data - 100.0) * beam[:, None, None] + 100).astype("u2")
+    varied_scans.VariedScan(**vars(scan) | {"data": data}).write(path)
+    return path
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_an_edge_that_sweeps_over_the_air_is_no_beam(tmp_path, seed):
+    bar_scans.make(seed).write(tmp_path / "s.h5")
+    assert mends_of(tmp_path / "s.h5") == Mends()
+
+
+@pytest.mark.parametrize("kind, seed", [(varied_scans, 1135), (plain_scans, 1115)])
+def test_a_bright_fringe_is_no_beam(tmp_path, kind, seed):
+    kind.make(seed).write(tmp_path / "s.h5")
+    assert mends_of(tmp_path / "s.h5") == Mends()
+
+
+def test_a_thin_window_is_no_beam(tmp_path):
+    window = plate(360, 0, 0.9, 0.008)[:, None, None]
+    assert (
+        mends_of(write_exchange(tmp_path / "s.h5", scan_with(IN_AIR / np.exp(window)))) == Mends()
+    )
+
+
+@pytest.mark.parametrize("course", COURSES)
+def test_air_gives_a_beam_that_ends_where_it_began(tmp_path, course):
+    path = write_exchange(tmp_path / "s.h5", scan_with(COURSES[course][:, None, None] * IN_AIR))
+    np.testing.assert_allclose(mends_of(path).beam, COURSES[course], atol=0.003)
+    assert mends_of(path, beam="steady") == Mends()
+
+
+def test_a_flicker_beside_a_sweeping_edge_is_asked_about(tmp_path):
+    scan = bar_scans.make(1010)
+    beam = np.random.default_rng(0).normal(1, 0.02, len(scan.data))
+    path = write_lit(tmp_path / "s.h5", scan, beam)
+    with pytest.raises(NearhitError, match=r"--beam steady.*--beam changing"):
+        mends_of(path)
+    assert mends_of(path, beam="steady") == mends_of(path, checks=False) == Mends()
+    assert mends_of(path, beam="changing").beam
+
+
+def test_two_plates_on_a_short_arc_are_no_beam(tmp_path):
+    for starts in np.random.default_rng(0).uniform(0, 180, (40, 2)):
+        base = plate(100, starts[0], 0.72) + plate(100, starts[1], 0.6)
+        assert mends_of(write_exchange(tmp_path / "s.h5", wide_scan(100, base=base)[0])) == Mends()
+
+
+@pytest.mark.parametrize("arc", [180, 270])
+@pytest.mark.parametrize("start", [0, 50, 90])
+def test_a_curved_decay_is_told_from_a_plate(tmp_path, arc, start):
+    made, truth = wide_scan(arc, BEAMS["fast at first"], base=plate(arc, start, 0.67))
+    assert offset(write_exchange(tmp_path / "s.h5", made), truth, beam="changing") < 0.02
+
+
+@pytest.mark.parametrize("large", [False, True])
+@pytest.mark.parametrize("flats", ["before", "both", "both, dated"])
+@pytest.mark.parametrize("start, end", [(45, 90), (0, 45), (30, 60), (80, 88)])
+def test_a_range_gets_the_whole_scans_beam(tmp_path, monkeypatch, large, flats, start, end):
+    if large:
+        monkeypatch.setattr(screening, "SMALL_SCAN", 0)
+    beam, lit = 1 - 0.1 * TIME, np.repeat([1, 1 if flats == "before" else 0.9], 4)
+    made, path = wide_scan(720, beam, lit)[0], tmp_path / "s.h5"
+    path = write_keyed(path, made, 4) if flats == "both, dated" else write_exchange(path, made)
+    mends = mends_of(path, start_proj=start, end_proj=end)
+    assert not mends.left_out
+    np.testing.assert_allclose(mends.beam, beam[start:end] / lit.mean(), atol=0.006)
+
+
+@pytest.mark.parametrize("passed", [0, 0.5, 0.8])
+@pytest.mark.parametrize("bad, chosen", [(np.s_[:20], (20, 90)), (np.s_[70:], (0, 70))])
+def test_bad_frames_that_the_user_cut_off_change_nothing(tmp_path, passed, bad, chosen):
+    beam = np.ones(COUNT)
+    beam[bad] = passed
+    path = write_exchange(tmp_path / "s.h5", wide_scan(360, beam)[0])
+    assert mends_of(path, start_proj=chosen[0], end_proj=chosen[1]) == Mends()
