@@ -136,6 +136,61 @@ def test_an_operator_that_is_first_used_in_mid_solve_knows_the_iteration(way, de
         assert cache.stats()["hits_local"] > 10
 
 
+def closes_quietly(way, gains, data, high=np.inf):
+    """Plain FISTA with a diagonal operator, or one of low rank. Closing raises on a false alarm."""
+    x = ahead = np.zeros((1, 1, len(data)), np.float32)
+
+    def normal(x, _=None):
+        return (x @ gains if gains.ndim == 2 else x * gains).astype(np.float32)
+
+    with connect(iterations=80) as cache:
+        if way == "split":
+            apply = cache.split_operator("n", None, solver="plain-fista").wrap(normal)
+        else:
+            apply = cache.operator("n", linear=True, solver="plain-fista").wrap(normal)
+        for i in range(80):
+            new = np.minimum(ahead - apply(ahead) + normal(data), high).astype(np.float32)
+            x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
+            cache.next_iteration()
+        return cache.stats()["hits_local"] + cache.stats()["near_misses"]
+
+
+@pytest.mark.parametrize("high", [np.inf, 0.6])
+def test_plain_fista_on_a_few_unknowns_gets_no_closing_error(high):
+    weakest = np.geomspace(1e-3, 0.1, 12)
+    assert sum(closes_quietly("wrap", np.array([1, w]), np.ones(2), high) for w in weakest)
+
+
+@pytest.mark.parametrize("way", ["wrap", "split"])
+def test_the_end_of_a_swing_of_plain_fista_is_not_taken_for_a_restart(way):
+    basis = np.linalg.qr(np.random.default_rng(0).standard_normal((256, 2)))[0]
+    weakest = np.geomspace(1e-3, 0.1, 12)
+    assert sum(closes_quietly(way, basis * [1, w] @ basis.T, basis.sum(1)) for w in weakest)
+
+
+@pytest.mark.xfail(strict=True, reason="the step that is taken back looks like a line search")
+def test_plain_fista_whose_values_all_meet_their_bound_at_once_gets_no_closing_error():
+    data = np.r_[np.random.default_rng(0).random(128) / 3, np.ones(128)]
+    for way, weak in [("wrap", 1e-3), ("split", 1e-3), ("split", 3e-3)]:
+        closes_quietly(way, np.repeat([1, weak], 128), data, 0.4)
+
+
+@pytest.mark.xfail(strict=True, reason="until the restart that hits hide, the calls are FISTA's")
+def test_fista_with_restarts_that_is_declared_plain_ends_on_course_or_in_an_error():
+    outcome = measure(Setting("FISTA with restarts", "ramp-weighted", 302), "plain-fista")
+    assert outcome.on_course or outcome.refused, outcome
+
+
+def test_momentum_with_short_steps_gets_no_hit_before_its_first_swing():
+    assert measure(Setting("Heavy ball, short steps", "blur", 3), "fixed-step").hits == 0
+
+
+@pytest.mark.xfail(strict=True, reason="bounds keep this solver from swinging back")
+def test_momentum_that_makes_no_swing_is_noticed(caplog):
+    measure(Setting("Heavy ball, short steps", "tomography", 3), "fixed-step")
+    assert "momentum" in caplog.text
+
+
 @pytest.mark.parametrize("blend", [False, True])
 @pytest.mark.parametrize("between", [0, 2])
 def test_a_split_operator_repeats_its_answer_within_an_iteration(blend, between):
@@ -155,3 +210,12 @@ def test_a_split_operator_repeats_its_answer_within_an_iteration(blend, between)
         wrapped = cache.split_operator("n", None, solver="fixed-step", blend=blend).wrap(exact)
         assert drift(descend(apply, cache.next_iteration), descend(exact)) < 1e-3
     assert any(approximate)
+
+
+@pytest.mark.xfail(strict=True, reason="only the first and the latest answer are kept")
+def test_a_split_operator_repeats_any_answer_of_an_iteration():
+    with connect() as cache:
+        wrapped, calls = through(cache, "split", "fixed-step"), []
+        cache.next_iteration()
+        descend(lambda x: calls.append((x, y := wrapped(x))) or y)
+        assert all(np.array_equal(wrapped(x), y) for x, y in calls)

@@ -68,11 +68,20 @@ def test_a_solve_of_known_length_may_wait_for_its_first_hits(overhead):
     assert run(1, overhead, lambda i: float(i >= 8), rounds=80, told=True) < 0.35
 
 
+@pytest.mark.xfail(strict=True, reason="the loss budget pays for too few trials of such dear calls")
+@pytest.mark.parametrize(
+    ("overhead", "chance", "start", "rounds", "told", "limit"),
+    [(0.2, 0.8, 100, 400, False, 0.7), (0.15, 1.0, 8, 80, True, 0.35)],
+)
+def test_one_location_with_dear_calls_finds_its_hits(overhead, chance, start, rounds, told, limit):
+    assert run(1, overhead, lambda i: chance * (i >= start), rounds, told) < limit
+
+
 @pytest.mark.parametrize("overhead", [0.05, 0.2, 0.5])
 @pytest.mark.parametrize("told", [False, True])
 @pytest.mark.parametrize("locations", [1, 16])
 def test_probing_costs_a_short_solve_little(overhead, told, locations):
-    assert run(locations, overhead, lambda i: 0, rounds=80, told=told) <= 1.026
+    assert run(locations, overhead, lambda i: 0, rounds=80, told=told) <= 1.021
 
 
 @pytest.mark.parametrize("overhead", [0.02, 0.05, 0.1])
@@ -141,11 +150,33 @@ def test_a_lockstep_job_that_never_hits_waits_little_for_its_slowest_client(
     assert np.mean(longest) <= (1.027 if rounds == 40 else 1.05)
 
 
+@pytest.mark.parametrize("told", [False, True])
+@pytest.mark.parametrize(
+    ("clients", "rounds", "hopeless", "limit"),
+    [(10, 80, False, 1.025), (64, 80, False, 1.025), (64, 40, True, 1.012)],
+)
+def test_dear_probes_of_moving_chunks_cost_a_lockstep_job_little(
+    clients, rounds, hopeless, limit, told
+):
+    rng, longest = np.random.default_rng(1), []
+    team = [Client(rounds, told) for _ in range(clients)]
+    for _ in range(rounds):
+        chunks, seconds = rng.permutation(100 * clients).reshape(clients, -1).tolist(), []
+        for client, own in zip(team, chunks, strict=True):
+            seconds.append(sum(client.call(p, rng.uniform(0.2, 0.6), None, hopeless) for p in own))
+            client.admission.next_iteration()
+        longest.append(max(seconds) / 100)
+    assert np.mean(longest) <= limit
+
+
 @pytest.mark.parametrize(
     ("miss", "hit", "rounds", "limit"),
     [
-        *((*costs, n, 1.05) for costs in [(1.0, 0.6), (1.5, 0.8)] for n in (10, 40)),
-        (0.2, 0.1, 20, 0.6),
+        *((*costs, n, 1.03) for costs in [(1.0, 0.6), (1.5, 0.8)] for n in (10, 40)),
+        (1.5, 0.6, 10, 1.03),
+        (1.5, 0.6, 40, 1.05),
+        pytest.param(1.5, 0.6, 40, 1.03, marks=pytest.mark.xfail(strict=True, reason="1.03003")),
+        (0.2, 0.1, 20, 0.55),
     ],
 )
 def test_clients_that_warm_up_in_turn_do_not_hold_the_job_up(miss, hit, limit, rounds):

@@ -200,6 +200,27 @@ def test_the_members_of_a_tuple_input_keep_their_types_and_shapes(iterations):
         assert op.lookup_many([one, other, (X, 1.5), (X, 2.5)]) == [1, None, 2, None]
 
 
+def test_a_member_too_faint_for_a_key_must_be_identical():
+    faint = np.full(6, 1e-29, np.float32)
+    with connect() as cache:
+        op = cache.operator("f", solver="unchecked")
+        op.put((X, faint), 1)
+        assert op.lookup_many([(X, faint), (X, 3 * faint)]) == [1, None]
+
+
+def test_a_hit_writes_to_a_tensor_as_pytorch_would():
+    torch = pytest.importorskip("torch")
+    x, out = torch.tensor(1j * X), torch.zeros(6, dtype=torch.complex128)
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(lambda x, out: out.copy_(2 * x))
+        wrapped(x, out=out)
+        version = out.zero_()._version
+        assert torch.equal(wrapped(x, out=out), 2 * x) and out._version > version
+        assert cache.stats()["hits_local"] == 1
+        with pytest.raises(nearhit.NearhitError, match="resolve_conj"):
+            wrapped(x, out=out.conj())
+
+
 @pytest.mark.parametrize("between", [0, 1, 5])
 def test_a_call_that_is_repeated_within_an_iteration_gets_the_same_bits(between):
     kept, calls = [], iter(range(1000))

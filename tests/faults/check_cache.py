@@ -15,6 +15,7 @@ STALL = 50_000
 
 def check(history, figures):
     yield from _answers(history, figures)
+    yield from _gated_answers(history, figures)
     yield from _times(history, figures)
     for event in history.of("load failed"):
         yield Violation("failures are misses", f"client {event.rank} raised {event.error}")
@@ -55,6 +56,30 @@ def _answers(history, figures):
                     yield Violation("near hit", f"{hit}, whose input is {distance:.4f} away")
 
 
+def _gated_answers(history, figures):
+    """The function keeps distances, and its inputs have a norm of one."""
+    tolerances = {event.rank: event.tolerance for event in history.of("load started")}
+    for event in history.of("gated lookups"):
+        for solver, *_, error in event.calls:
+            figures["gated lookups"] += 1
+            if error is None:
+                continue
+            figures["gated hits"] += 1
+            if not error <= (tolerances[event.rank] if solver else 0):
+                what = f"client {event.rank} at {event.t:.3f} got a result that is {error:.2g} off"
+                yield Violation("near hit", f"{what}, with solver={solver!r}")
+
+
+def _timed_calls(history):
+    """Each call's event, its four times, and whether it had a hit."""
+    for event in history.of("lookups"):
+        for _, *times, answers in event.calls:
+            yield event, times, any(answer[-1] for answer in answers)
+    for event in history.of("gated lookups"):
+        for _, *times, error in event.calls:
+            yield event, times, error is not None
+
+
 def _times(history, figures):
     """Time spent waiting for a core is the machine's, and is taken off a miss.
 
@@ -62,27 +87,26 @@ def _times(history, figures):
     first look at the clock or after its last excuses it, since the cache can't see those.
     """
     counts = Counter()
-    for event in history.of("lookups"):
-        for _, whole, without_core, before, afterwards, answers in event.calls:
-            own = whole - without_core
-            counts["lookup calls"] += 1
-            counts["calls over 5 ms by the wall clock"] += whole > DEADLINE
-            counts["calls that waited out the deadline"] += own > 0.8 * DEADLINE
-            if own > DEADLINE + AROUND_DEADLINE:
-                counts["overdue calls"] += 1
-            if whole > DEADLINE + AROUND_DEADLINE and any(answer[-1] for answer in answers):
-                late = whole - DEADLINE - AROUND_DEADLINE
-                if late <= min(without_core, afterwards):
-                    counts["late hits, descheduled after the last look at the clock"] += 1
-                elif late <= min(without_core, before + afterwards):
-                    counts["late hits, descheduled before the first look at the clock"] += 1
-                else:
-                    what = f"client {event.rank} got a hit after {whole} µs at {event.t:.3f}"
-                    yield Violation("deadline", what)
-            if own > STALL:
-                yield Violation(
-                    "deadline", f"a lookup of client {event.rank} took {own} µs at {event.t:.3f}"
-                )
+    for event, (whole, without_core, before, afterwards), hit in _timed_calls(history):
+        own = whole - without_core
+        counts["lookup calls"] += 1
+        counts["calls over 5 ms by the wall clock"] += whole > DEADLINE
+        counts["calls that waited out the deadline"] += own > 0.8 * DEADLINE
+        if own > DEADLINE + AROUND_DEADLINE:
+            counts["overdue calls"] += 1
+        if whole > DEADLINE + AROUND_DEADLINE and hit:
+            late = whole - DEADLINE - AROUND_DEADLINE
+            if late <= min(without_core, afterwards):
+                counts["late hits, descheduled after the last look at the clock"] += 1
+            elif late <= min(without_core, before + afterwards):
+                counts["late hits, descheduled before the first look at the clock"] += 1
+            else:
+                what = f"client {event.rank} got a hit after {whole} µs at {event.t:.3f}"
+                yield Violation("deadline", what)
+        if own > STALL:
+            yield Violation(
+                "deadline", f"a lookup of client {event.rank} took {own} µs at {event.t:.3f}"
+            )
     figures.update(counts)
     overdue, calls = counts["overdue calls"], counts["lookup calls"]
     if overdue > math.ceil(OVERDUE_SHARE * calls):

@@ -5,6 +5,9 @@
 Clients keep in lockstep by the wall clock, so the loss of one holds up no other. They use only the
 public interface. Every input is a point (a, b) of one plane through the origin, which lets the
 checker work out true distances. Every result starts with the story of its put and a checksum.
+
+Those lookups are unchecked, so that most of them hit. Others run as a user's do, behind the gates
+and the cost rule, for a linear function whose true results the client works out beside them.
 """
 
 import argparse
@@ -29,11 +32,13 @@ from tests.faults.history import Writer
 TOLERANCE = 0.01
 TENANTS = [("first", 20.0), ("second", 20.0), ("first", 30.0)]
 """Jobs and tilts. All ask for the same inputs."""
+_SOLVERS = ("fixed-step", None)
 _STORY = struct.Struct("<IIIidd")  # producer, number, tenant, location (-1 if any), a, b
 _SUM = struct.Struct("<I")
 _INPUT_SIZE = 1024
 _TURN = 0.1 * TOLERANCE  # by which the inputs move in each iteration
 _SCATTER = 0.7 * TOLERANCE
+_COMPUTING = 0.01  # seconds for a gated miss, so that reuse pays
 _WORTH_ASKING = 0.0002  # seconds; reading the waits would itself delay a lookup
 
 
@@ -109,6 +114,10 @@ class Client:
             )
             for cache in caches
         ]
+        self._gated = [
+            {solver: cache.operator(f"by {solver}", True, solver=solver) for solver in _SOLVERS}
+            for cache in caches
+        ]
         shared = np.random.default_rng(options.seed)
         self._plane = np.linalg.qr(shared.standard_normal((_INPUT_SIZE, 2)))[0]
         self._noise = shared.integers(256, size=max(options.sizes), dtype=np.uint8)
@@ -129,9 +138,11 @@ class Client:
             left -= batch
             sites = [self._site() for _ in range(batch)]
             asked = [self._point(iteration, site, anywhere) for site in sites]
-            call = self._lookup(self._operators[tenant][anywhere], asked)
-            calls.append([tenant, *call])
-            for site, (location, a, b, answer) in zip(sites, call[-1], strict=True):
+            xs, locations = [self._input(a, b) for _, a, b in asked], [each[0] for each in asked]
+            *times, results = self._lookup(self._operators[tenant][anywhere], xs, locations)
+            answers = [[*point, _describe(y)] for point, y in zip(asked, results, strict=True)]
+            calls.append([tenant, *times, answers])
+            for site, (location, a, b, answer) in zip(sites, answers, strict=True):
                 if answer is None and (options.keep == 1 or chance.random() < options.keep):
                     story = [self._producer, next(self._numbers), tenant, location, a, b]
                     puts.append((story, self._result(story, site)))
@@ -139,8 +150,22 @@ class Client:
         self._note("puts", puts=[[*story, zlib.crc32(y[_SUM.size :])] for story, y in puts])
         for (_, _, tenant, location, a, b), y in puts:
             self._operators[tenant][location < 0].put(self._input(a, b), y, location)
+        self._note("gated lookups", rank=options.rank, calls=list(self._solve(iteration)))
         for cache in self._caches:
             cache.next_iteration()
+
+    def _solve(self, iteration):
+        """All clients follow one path. Without a declaration it rests, so that inputs repeat."""
+        tenant = self._options.rank % len(self._caches)
+        for solver, operator in self._gated[tenant].items():
+            turn = _TURN * (iteration if solver else iteration // 4)
+            x = self._input(math.cos(turn), math.sin(turn))
+            exact = np.roll(x, 1 + tenant)
+            *times, (y,) = self._lookup(operator, [x], [0])
+            if y is None:
+                time.sleep(_COMPUTING)
+                operator.put(x, exact, 0)
+            yield solver, *times, None if y is None else float(np.linalg.norm(y - exact))
 
     def _site(self):
         options = self._options
@@ -165,22 +190,20 @@ class Client:
         _SUM.pack_into(y, 0, zlib.crc32(y[_SUM.size :]))
         return y
 
-    def _lookup(self, operator, asked):
-        """The call's times in microseconds, then the answers.
+    def _lookup(self, operator, xs, locations):
+        """The call's times in microseconds, then the results.
 
         They are the whole, the part without a core, the part of that before the cache's first look
         at the clock, and the idle time after its last.
         """
-        xs = [self._input(a, b) for _, a, b in asked]
-        look, locations = operator.lookup_many, [location for location, _, _ in asked]
+        look = operator.lookup_many
         began = self._looks.start(mark := self._waiting.mark())
         results = look(xs, locations)
         ended = self._looks.clock()  # at once: a function could begin by yielding to a thread
         idle = self._looks.stop(ended)
         seconds, before = ended - began, self._looks.without_core_before
         waited = self._waiting.since(mark) if seconds > 0.002 else 0
-        answers = [[*point, _describe(y)] for point, y in zip(asked, results, strict=True)]
-        return *(round(each * 1e6) for each in (seconds, waited, before, idle)), answers
+        return *(round(each * 1e6) for each in (seconds, waited, before, idle)), results
 
 
 def _describe(y):

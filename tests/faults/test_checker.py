@@ -44,6 +44,23 @@ def test_one_late_hit_fails_unless_descheduled_where_the_cache_cannot_see(
 
 
 @pytest.mark.parametrize(
+    ("solver", "whole", "error", "rules"),
+    [
+        ("fixed-step", 100, 0.005, []),
+        ("fixed-step", 100, 0.02, ["near hit"]),
+        (None, 100, 1e-6, ["near hit"]),
+        (None, 7_000, 0.0, ["deadline"]),
+    ],
+)
+def test_a_gated_hit_must_be_right_and_on_time(tmp_path, solver, whole, error, rules):
+    started = {"kind": "load started", "rank": 0, "tolerance": 0.01}
+    calls = [[solver, whole, 0, 0, 0, error]]
+    write(tmp_path, started, {"kind": "gated lookups", "rank": 0, "calls": calls})
+    found = check_cache.check(Reader(tmp_path).refresh(), Counter())
+    assert [violation.rule for violation in found] == rules
+
+
+@pytest.mark.parametrize(
     ("worked", "waited", "excused"),
     [(0, 20, 20), (20, 20, 0), (15, 20, 5), (0, 0, 0), (0, 5, 5)],
 )

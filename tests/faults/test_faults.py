@@ -98,6 +98,7 @@ def test_no_promise_is_broken(play, name):
     assert outcome.distance is not None and outcome.figures["commits"] > 1
     assert outcome.figures["reads of the record"] > 0
     assert outcome.figures["hits"] > 0 or not SHORT[name].clients
+    assert outcome.figures["gated lookups"] > 0 or not SHORT[name].clients
     assert outcome.figures["solver hits"] > 0 or not SHORT[name].cached
 
 

@@ -1,9 +1,8 @@
 """A user of the cache, who prints every call and its own measure of the time as lines of JSON.
 
-It takes turns at puts, lookups and solves with a wrapped function, and ends on SIGTERM.
+It takes turns at puts, lookups and solves through the gates, and ends on SIGTERM.
 """
 
-import inspect
 import json
 import signal
 import sys
@@ -25,6 +24,7 @@ TURNS = [0, 0.02, 0.06, 0.101, 0.125, 0.165, 0.4]
 WORDS = [1 << 9, 1 << 13, 1 << 15, 1 << 17, 1 << 19]
 """The results' lengths, by location: from 4 KB to 4 MB."""
 LENGTH = 4096
+SOLVERS = ["plain-fista", "fixed-step", None]
 
 
 def say(kind, **fields):
@@ -54,11 +54,11 @@ def point(turn):
     return (np.cos(turn) * spread / np.linalg.norm(spread) + np.sin(turn) * spikes).astype("f4")
 
 
-def by_tolerance_alone(cache, name):
+def declared(cache, name, solver, linear=False):
     try:
-        return cache.operator(name, solver="unchecked")
-    except (TypeError, nearhit.NearhitError):  # the lookups of earlier releases had no other gate
-        return cache.operator(name)
+        return cache.operator(name, linear=linear, solver=solver)
+    except (TypeError, nearhit.NearhitError):  # earlier releases did this without the declaration
+        return cache.operator(name, linear=linear)
 
 
 def puts_and_lookups(caches, me, clients, chance):
@@ -67,7 +67,7 @@ def puts_and_lookups(caches, me, clients, chance):
     for serial in count():
         scope, turn = int(chance.integers(len(SCOPES))), float(chance.choice(TURNS))
         job, geometry, name = SCOPES[scope]
-        operator = by_tolerance_alone(caches[job, geometry], name)
+        operator = declared(caches[job, geometry], name, "unchecked")
         size, putting = int(chance.integers(len(WORDS))), chance.random() < 0.3
         location = size * clients + (me if putting else int(chance.integers(clients)))
         asked = {"scope": scope, "location": location, "turn": turn}
@@ -88,35 +88,41 @@ def puts_and_lookups(caches, me, clients, chance):
         yield
 
 
-def fista(data, apply):
+def descend(data, apply, momentum):
     x = v = np.zeros_like(data)
     for i in range(80):
         new = np.maximum(v - [apply(row, place) for place, row in enumerate(v)] + data, 0)
-        x, v = new, new + i / (i + 3) * (new - x)
+        x, v = new, new + momentum * i / (i + 3) * (new - x)
         yield x
 
 
 def solves(cache, me, chance):
     gains = 1 / (1 + np.arange(LENGTH) / 4)
-    may_declare = "solver" in inspect.signature(cache.operator).parameters  # 0.1.0 can't
 
     def costly(x):
-        time.sleep(0.001)
+        time.sleep(0.003)
         return gains * x
 
-    def apply(x, place):
-        y, times = timed(wrapped, x, location=place)
+    def by_wrap(x, place):
+        y, times = timed(operator.wrap(costly), x, location=place)
         say("call", **times)
+        return y
+
+    def by_lookup(x, place):
+        y, times = timed(operator.lookup, x, location=place)
+        say("gated lookup", **times, hit=y is not None)
+        if y is None:
+            say("call", **timed(operator.put, x, y := costly(x), location=place)[1])
         return y
 
     for number in count():
         name, data = f"normal {me} {number}", gains**1.75 * chance.random((2, LENGTH))
-        declared = {"solver": "plain-fista"} if may_declare and (number + me) % 2 else {}
-        wrapped = cache.operator(name, linear=True, **declared).wrap(costly)
-        for x in fista(data, apply):
+        solver = SOLVERS[(number + me) % len(SOLVERS)]
+        operator, momentum = declared(cache, name, solver, linear=True), solver != "fixed-step"
+        for x in descend(data, by_lookup if (number + me) % 2 else by_wrap, momentum):
             cache.next_iteration()
             yield x
-        *_, exact = fista(data, lambda x, _: gains * x)
+        *_, exact = descend(data, lambda x, _: gains * x, momentum)
         drift = np.linalg.norm(x - exact) / np.linalg.norm(exact)
         say("solve", drift=drift, hits=cache.stats()["operators"][name]["hits_local"])
 
@@ -131,8 +137,8 @@ def main():
         (job, tilt): nearhit.connect(cluster, job=job, geometry={"tilt": tilt}, **options)
         for job, tilt in dict.fromkeys(scope[:2] for scope in SCOPES)
     }
-    # On a busy machine the cost rule would step aside, and no hit would be tested.
-    for_solves = nearhit.connect(cluster, job="solves", geometry={}, cost_rule=False, **options)
+    # On a busy machine the cost rule may step aside, so one client does without, to test hits.
+    for_solves = nearhit.connect(cluster, job="solves", geometry={}, cost_rule=me > 0, **options)
     solving, plain = solves(for_solves, me, chance), puts_and_lookups(caches, me, clients, chance)
     say("connected")
     while not ending:

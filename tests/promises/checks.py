@@ -98,10 +98,10 @@ def check_times(calls):
     def own(call):
         return call["seconds"] - call["waited"]
 
-    lookups = [call for call in calls if call["kind"] == "lookup"]
+    lookups = [call for call in calls if call["kind"] in ("lookup", "gated lookup")]
     late = [call for call in lookups if own(call) > DEADLINE + AROUND_A_LOOKUP]
     if len(late) > LATE_SHARE * len(lookups):
-        hits = sum("label" in call for call in late)
+        hits = sum(call.get("hit", "label" in call) for call in late)
         yield Broken("deadline", f"{len(late)} of {len(lookups)} lookups were late, {hits} as hits")
     if stalls := [call for call in calls if "seconds" in call and own(call) > STALL]:
         yield Broken("deadline", f"{len(stalls)} calls stalled, such as {max(stalls, key=own)}")

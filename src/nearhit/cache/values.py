@@ -21,6 +21,11 @@ def is_tensor(value: Any) -> bool:
     return (torch := sys.modules.get("torch")) is not None and isinstance(value, torch.Tensor)
 
 
+def is_lazy_view(value: Any) -> bool:
+    """Whether it is a tensor whose numbers are not those in its memory."""
+    return is_tensor(value) and (value.is_conj() or value.is_neg())
+
+
 def as_array(value: Any, what: str) -> np.ndarray:
     """The numbers in `value`, uncopied if possible. Refuses whatever has more to it than those."""
     if type(value) is np.ndarray:
@@ -62,6 +67,15 @@ def _numbers_of_tensor(tensor: Any) -> np.ndarray:
         raise TypeError("its dimensions have names; pass `tensor.rename(None)`")
     array: np.ndarray = tensor.resolve_conj().resolve_neg().numpy()
     return array
+
+
+def fill(out: Any, value: Any) -> None:
+    """Write to an array or a tensor. PyTorch must do it, to count the change for its gradients."""
+    numbers = as_array(value, "a stored result")
+    if is_tensor(out):
+        out.copy_(sys.modules["torch"].from_numpy(np.require(numbers, requirements="W")))
+    else:
+        np.copyto(out, numbers)
 
 
 def torch_modes() -> tuple[object, ...]:

@@ -115,7 +115,7 @@ class Sketch:
     ) -> Encoded | None:
         if scale is not None and not 0 <= scale < math.inf:
             raise NearhitError(f"scale must be finite and not negative, not {scale}")
-        if _SMALLEST < norm < _LARGEST:
+        if is_in_range(norm):
             reach = tolerance * (norm if scale is None else scale)
             if reach >= RESOLUTION * norm:
                 return Encoded(key, norm, accepted_distance(reach, norm), False)
@@ -127,6 +127,11 @@ class Sketch:
         """The key of an input that may match only itself, from the `fingerprint` of its bytes."""
         key = np.resize(np.frombuffer(digest, np.uint8), self.size).astype(np.float32)
         return Encoded(key, float(np.linalg.norm(key)), 0.5, True)
+
+
+def is_in_range(norm: float) -> bool:
+    """Whether a key can stand for an array of this norm."""
+    return _SMALLEST < norm < _LARGEST
 
 
 def fingerprint(*arrays: np.ndarray) -> bytes:

@@ -34,6 +34,8 @@ _EXPANDING = 1.5  # a denoiser that lengthened steps this much would diverge
 _BEFORE, _AFTER = 5, 3  # steps that are compared, on each side of a fall
 _SUDDEN = 0.5  # of the last step
 _LASTING = 0.35  # of the shortest step before
+_ABRUPT, _UNEVEN = 0.4, 3.0  # a fall in one step: of that step, and times the mean fall before
+_NARROW = 0.4  # of the recent steps
 _LATER, _DEEP = 8, 0.2  # a fall that takes this many steps must go this far
 _FINAL = 0.6  # the same, for a solver that stops before its step has finished falling
 _AGAINST = 0.25  # a cosine: at most 0 after a restart, but keys blur it by about 0.09
@@ -80,6 +82,24 @@ def _has_restarted(recent: list[tuple[float, bool]], within: int, after: int, sh
     return at_once or any(c < _LASTING * a for a, c in zip(falling, falling[2:], strict=False))
 
 
+def _is_beyond_doubt(path: SolverPath, within: int) -> bool:
+    """Whether a fall in the last `within` steps is one that plain FISTA can't make.
+
+    It can come to rest at the end of a swing, but does so evenly. And it can stop dead where values
+    meet their bounds, but only a few do that at once.
+    """
+    steps = [step for step, _ in path.recent[-_BEFORE - within :]]
+    floor = min(steps[:_BEFORE])  # a longer step may only have made up for stale results
+    fall = max(min(a, floor) - b for a, b in pairwise(steps[_BEFORE - 1 :]))
+    slowing = (steps[0] - steps[_BEFORE - 1]) / (_BEFORE - 1)
+    return _is_spread(path) and fall > max(_ABRUPT * floor, _UNEVEN * slowing)
+
+
+def _is_spread(path: SolverPath) -> bool:
+    """Whether many values make the path's steps. A few alone can move in any way."""
+    return path.narrowness < _NARROW
+
+
 def _after_hit(path: SolverPath, within: int, after: int) -> bool:
     """Whether a hit came soon enough to have caused the fall that `_has_restarted` found."""
     return any(hit for _, hit in path.recent[-_BEFORE - within :][: _BEFORE + within - after + 1])
@@ -107,12 +127,17 @@ def _against_momentum(path: SolverPath, travel: Each) -> bool:
 
 
 def _stopped_in_a_restart(path: SolverPath) -> bool:
+    if not _is_spread(path):
+        return False
     if path.since_reversal <= _LATER:
         steps, after = [step for step, _ in path.recent], int(path.since_reversal) + 1
         before = steps[:-after][-_BEFORE:]
-        if before and steps[-1] < (before[-1] if after == 1 else _FINAL * min(before)):
+        at_speed = before and before[-1] > _SUDDEN * before[0]  # not at the end of a swing
+        if at_speed and steps[-1] < (before[-1] if after == 1 else _FINAL * min(before)):
             return True
-    return _after_hit(path, _AFTER + 1, 1) and _has_restarted(path.recent, _AFTER + 1, 1, _FINAL)
+    within = _AFTER + 1
+    has_fallen = _after_hit(path, within, 1) and _has_restarted(path.recent, within, 1, _FINAL)
+    return has_fallen and _is_beyond_doubt(path, within)
 
 
 def _step(path: SolverPath) -> float:
@@ -153,7 +178,7 @@ class DeclarationCheck:
             self.plausible |= bool(slope < _WEAK * norm or slope > _EXPANDING)
             self.insensitive |= bool(slope > max(_STRONGEST * norm, _EXPANDING))
         self._reused |= path.has_reused
-        if searching and not path.searching and path.has_reused:
+        if searching and not path.searching and path.has_reused and _is_spread(path):
             steps = [step for step, _ in path.recent[-2:]]
             self._searched |= len(steps) == 2 and steps[1] > _SLOWING * steps[0]
         path.searching |= searching
@@ -169,7 +194,8 @@ class DeclarationCheck:
             self._witnesses.append(path)
         for within, share in ((_AFTER + 1, _LASTING), (_LATER + 1, _DEEP)):
             if _has_restarted(path.recent, within, _AFTER, share):
-                if not path.step_at_restart and _after_hit(path, within, _AFTER):
+                harmed = _after_hit(path, within, _AFTER) and _is_beyond_doubt(path, within)
+                if harmed and not path.step_at_restart:
                     path.step_at_restart = step
                 return True
         return False

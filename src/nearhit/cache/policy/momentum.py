@@ -4,6 +4,9 @@ Momentum keeps the error of a hit in the solver's speed for many steps, and so m
 also makes the solver swing: it passes the minimum along its stiffest direction, slows down, and
 comes back nearly as fast. The steps of ISTA never lengthen. Those of ADMM lengthen, but don't turn
 back, and the swings of a primal-dual method die out quickly, as errors then do too.
+
+With short steps the first swing is slow, and hits before its end would already do harm. So a solver
+that gathers speed gets none until a swing has had time to show.
 """
 
 import math
@@ -15,6 +18,7 @@ OPENING = 24
 
 _DECAY = 0.95  # of a swing in one step, under a momentum of 0.9
 _BACK = 0.6  # of the speed that such a swing would have left
+_GATHERED, _WAIT = 2.0, 4  # times its first speed; then wait so many times as long as that took
 _LASTING = 6  # steps; a primal-dual method may start with one quick swing
 _REBOUND = 1.2  # times the shortest step since, which the errors of keys don't reach
 
@@ -22,14 +26,18 @@ _REBOUND = 1.2  # times the shortest step since, which the errors of keys don't 
 class MomentumWatch:
     """Compares each step with the fastest of late."""
 
-    __slots__ = ("_age", "_fastest", "_last", "_round", "_shortest", "_step", "_swinging")
-
     def __init__(self) -> None:
         self._swinging = 0  # the steps that its swings have lasted
         self._last: np.ndarray | None = None
         self._step: np.ndarray | None = None
         self._fastest: np.ndarray | None = None
         self._round, self._age, self._shortest = -1, 0, math.inf
+        self._rise = 0, 0.0, math.inf  # steps that have each been longer; squares of first and last
+        self._wary_until = -1
+
+    @property
+    def is_wary(self) -> bool:
+        return self._round < self._wary_until
 
     @property
     def seen(self) -> bool:
@@ -61,6 +69,7 @@ class MomentumWatch:
         if step is None:
             return
         own, fastest, both = products.tolist()
+        self._follow_rise(own)
         self._age += 1
         left, swung = _DECAY**self._age, False
         if self._fastest is not None:
@@ -70,3 +79,10 @@ class MomentumWatch:
             self._shortest = min(self._shortest, own)
         if self._fastest is None or swung or not own <= left * left * fastest:
             self._fastest, self._age, self._shortest = step, 0, math.inf
+
+    def _follow_rise(self, square: float) -> None:
+        count, first, last = self._rise
+        rises = self._fastest is not None and 0 < last < square
+        count, first, _ = self._rise = (count + 1, first, square) if rises else (1, square, square)
+        if count > 2 and square > _GATHERED**2 * first:
+            self._wary_until = max(self._wary_until, self._round + _WAIT * count)

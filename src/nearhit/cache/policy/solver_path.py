@@ -17,6 +17,15 @@ _UNMISTAKABLE = 0.05  # a bend so slight that one step is enough
 _OBTUSE = 1.2  # at 1, two steps are at right angles
 _STRAIGHT_BACK = 0.99  # a cosine
 _LEAST_BACK = 0.02  # a smaller return is no trial, and one nearly in full is another sequence
+# Numbers of a key that carry a step. Each value of an input adds to four, and many give about 170.
+_FEW = 80
+_NARROW_MEMORY = 0.9  # it must outlast the eight steps that a restart takes to show
+
+
+def moments_of(step: np.ndarray) -> np.ndarray:
+    """The sums of the second and fourth powers of a change in whole keys."""
+    squares = np.square(step.ravel(), dtype=float)
+    return np.array([squares.sum(), squares.dot(squares)])
 
 
 class PathState(msgspec.Struct, array_like=True):
@@ -24,7 +33,7 @@ class PathState(msgspec.Struct, array_like=True):
 
     vectors: tuple[bytes, bytes, bytes, bytes]  # of float32; empty where none is known
     counts: tuple[int, int]
-    numbers: tuple[float, float, float, float, float, float, float]
+    numbers: tuple[float, float, float, float, float, float, float, float]
     flags: tuple[bool, bool, bool, bool]
     recent: list[tuple[float, bool]]
     speeds: list[float]
@@ -35,7 +44,16 @@ class PathState(msgspec.Struct, array_like=True):
 
 _VECTORS = "last", "change", "_heading", "_momentum"
 _COUNTS = "seen_steps", "_smooth_steps"
-_NUMBERS = "step", "since_reversal", "step_at_restart", "bend", "gain", "slope", "result_size"
+_NUMBERS = (
+    "step",
+    "since_reversal",
+    "narrowness",
+    "step_at_restart",
+    "bend",
+    "gain",
+    "slope",
+    "result_size",
+)
 _FLAGS = "reused", "has_reused", "cautious", "searching"
 
 
@@ -57,6 +75,7 @@ class SolverPath:
         self.recent: list[tuple[float, bool]] = []  # steps, and whether each followed a hit
         self._smooth_steps = 0  # in a row
         self.since_reversal = math.inf  # calls since a step against the momentum followed a hit
+        self.narrowness = 0.0  # the fading share of its steps that a few values alone have made
         self.speeds: list[float] = []  # the latest sizes of the momentum
         self.step_at_restart = 0.0  # of the first that came after a hit
         self.bend = each.full(locations, 1.0)  # the sharpest of late, fading
@@ -115,6 +134,12 @@ class SolverPath:
             self._smooth_steps = 0
         else:  # a step across unseen calls gets the benefit of the doubt
             self._smooth_steps += _SMOOTH_STEPS if turn < _UNMISTAKABLE * step else 1
+
+    def count_spread(self, moments: np.ndarray) -> None:
+        """Take in the latest step's `moments_of`, summed over the parts of an input."""
+        squares, fourths = moments.tolist()
+        is_narrow = squares * squares < _FEW * fourths
+        self.narrowness = is_narrow + _NARROW_MEMORY * (self.narrowness - is_narrow)
 
     def interrupt(self) -> None:
         """Forget the path, as the solver goes on unseen."""

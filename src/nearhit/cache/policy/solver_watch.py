@@ -6,7 +6,7 @@ from nearhit.cache.policy.declaration import DeclarationCheck
 from nearhit.cache.policy.gates import CAUTIOUS, Gates
 from nearhit.cache.policy.momentum import MomentumWatch
 from nearhit.cache.policy.reuse import Decision
-from nearhit.cache.policy.solver_path import LineSearchWatch
+from nearhit.cache.policy.solver_path import LineSearchWatch, moments_of
 
 _MOST_DIFFERENCES = 12
 
@@ -21,6 +21,7 @@ class SolverWatch:
         self.contrast = 1.0
         """The latest input's `share_of_cap`."""
         self._differences = np.zeros(locations)  # since each location last travelled whole
+        self._keys: np.ndarray | None = None  # of the last call
         self._iterations = 0
         self._calls = 0  # in this iteration
 
@@ -43,6 +44,12 @@ class SolverWatch:
             due |= (decision.path.bend > CAUTIOUS.bend) | (not decision.path.is_smooth)
         self._differences[due] = 0
         return due
+
+    def moments(self, keys: np.ndarray) -> np.ndarray:
+        """This node's share of `moments_of` the step to these keys."""
+        last, self._keys = self._keys, keys
+        with np.errstate(all="ignore"):
+            return np.zeros(2) if last is None or not self.check else moments_of(keys - last)
 
     def count_call(self) -> None:
         self._calls += 1

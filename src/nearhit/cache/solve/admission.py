@@ -36,6 +36,7 @@ _REPAID = 2  # times its cost, that a trial must be expected to gain before all 
 _MOST_LOSS = 3  # times the advance, that even such trials may lose
 _REFRESH_EVERY, _REFRESH_LOAD = 4, 0.3  # see `bearable_load`
 _SCOUT_LOSS = 0.5  # times the advance, by which the scout may overdraw it
+_OVERDRAFT = 0.5  # of a round's work
 _ROUNDS_TO_A_WARNING = 24
 
 Site = tuple[Hashable, ...]
@@ -126,7 +127,7 @@ class Admission:
                 if self._starts >= 1:
                     self._starts, self._promised = self._starts - 1, self._promised + TRIAL - 1
                     return place
-            elif streak < TRIAL:
+            elif streak < TRIAL and not self._is_overdrawn():
                 self._promised += TRIAL - 1 - streak
                 return place
             elif self._extensions > 0:
@@ -220,6 +221,13 @@ class Admission:
 
     def _all_were_called(self) -> bool:
         return self.calls >= min(len(self.places), MAX_LOCATIONS // 8)
+
+    def _is_overdrawn(self) -> bool:
+        """Whether even the trials that have begun must end, as nothing has hit yet."""
+        budget = self.budget
+        return (
+            not budget.saved and budget.balance + self._invested < -_OVERDRAFT * budget.round_work
+        )
 
     def _why_aside(self) -> str | None:
         """Why most calls of the last round bypassed the cache, if they did."""

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from nearhit.cache.keys.key import Encoded, Sketch, as_floats, fingerprint
+from nearhit.cache.keys.key import Encoded, Sketch, as_floats, fingerprint, is_in_range
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.operator_entries import OperatorEntries
 from nearhit.cache.values import as_array, in_memory_order, take_apart
@@ -119,6 +119,7 @@ def _encode_together(
     if request.scale is not None:
         scale = min(math.ldexp(request.scale, -max(powers)), scale)
     encoded = sketch.encode(x, tolerance, scale)
-    if encoded and encoded.exact:
+    unseen = any(not is_in_range(norm) and x.any() for x, norm in zip(floats, norms, strict=True))
+    if encoded and (encoded.exact or unseen):
         encoded = sketch.exact(fingerprint(*request.arrays))
     return x, encoded, digest(powers, [norm == 0 for norm in norms])

@@ -8,12 +8,12 @@ import numpy as np
 
 from nearhit.cache.keys.contrast import contrast_of_array
 from nearhit.cache.operator_entries import Declaration
-from nearhit.cache.policy.declaration import HAS_MOMENTUM, PASSED_UP, rules_out_swings
+from nearhit.cache.policy.declaration import FIXED_STEP, HAS_MOMENTUM, PASSED_UP, rules_out_swings
 from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import CAUTIOUS
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.slow_drift import steps_of_lag
-from nearhit.cache.policy.solver_path import SolverPath
+from nearhit.cache.policy.solver_path import SolverPath, moments_of
 from nearhit.cache.solve.admission import Admission
 from nearhit.cache.solve.inputs import Input
 from nearhit.cache.solve.locations import Location, Offer
@@ -93,13 +93,14 @@ class Judge:
             short = step <= _CAPS * self._declared.gates.stride * norm * fading
             miss.promising = offer.identical or (step <= radius and (short or straight))
         plain = len(x.request.arrays) == 1 and not (exact or place.unplaced or admission.moving)
-        may_drift = straight and plain and not place.search.seen
+        waits = place.search.seen or (self._declared.solver == FIXED_STEP and place.swings.is_wary)
+        may_drift = straight and plain and not waits
         size = 0.0  # its norm, less where most of that is background
         if may_drift or (offer.entries and not (offer.identical or exact)):
             if place.contrast is None or place.streak % _CONTRAST_LASTS == 0:
                 place.contrast = policy.share_of_cap(contrast_of_array(x.keyed, norm * norm))
             size = norm * place.contrast
-        seen = offer.identical, again, place.search.seen, admission.pace
+        seen = offer.identical, again, waits, admission.pace
         decision = policy.decide(path, admission.iteration, travel, size, offer.fit, *seen)
         if decision.reuse and not offer.identical and decision.load > admission.bearable_load:
             decision, path.reused = decision._replace(reuse=False), False
@@ -138,6 +139,8 @@ class Judge:
         # Calls may have gone to other clients, or past the cache.
         travel = path.follow(key, max(now - sequence.round, unseen + 1))
         sequence.round, sequence.unseen = now, place.bypassed
+        if self._declared.gates.lag and path.change is not None:
+            path.count_spread(moments_of(path.change))
         if path.change is not None and not x.encoded.exact and math.isfinite(travel[0]):
             place.squared_step = travel[0]
         admission.squared_steps += place.squared_step

@@ -272,12 +272,13 @@ class SplitOperator:
         now = self._iteration or len(solve.hits)
         iteration = (self._context.iterations or range(0)).start + now
         swings = watch.swings if watch and rules_out_swings(self._solver, iteration) else None
-        gram, travel, contrast, retreat, swing, changed, *measured = sums(
+        gram, travel, contrast, retreat, moments, swing, changed, *measured = sums(
             self._group,
             inner_products(keys, solve.results.keys),
             solve.path.follow(2 * keys[:, ::4]),  # a sample of each key is enough
             self._contrast,
             watch.line_search.measure(sample) if watch else np.zeros(0),
+            watch.moments(keys) if watch else np.zeros(0),
             swings.measure(sample, now) if swings else np.zeros(0),
             np.zeros(0) if digests is None else 1.0 * (digests != solve.digests).any(1),
             *((last.squares, last.seconds) if last else ()),
@@ -306,7 +307,10 @@ class SplitOperator:
             self._payoff.warm_up = 0
         watch.contrast = solve.contrast
         watch.line_search.judge(retreat)
-        decision = decide(again=watch.again, searching=watch.line_search.seen or watch.swings.seen)
+        solve.path.count_spread(moments)
+        is_wary = self._solver == FIXED_STEP and watch.swings.is_wary
+        waits = watch.line_search.seen or watch.swings.seen or is_wary
+        decision = decide(again=watch.again, searching=waits)
         if watch.swings.seen:
             self._warn(HAS_MOMENTUM)
         elif solve.policy.doubt:

@@ -118,6 +118,11 @@ class Arguments:
         arrays, form = values.take_apart(self._x, function.input_label)
         form = Form() if type(self._x) is np.ndarray else form  # its scope describes it
         if self.out is not None:
+            if any(map(values.is_lazy_view, values.members(self.out))):
+                raise NearhitError(
+                    f"`out` of {function.name} is a conjugated or negated view of a tensor; "
+                    "pass `out.resolve_conj().resolve_neg()`"
+                )
             given["out"] = (
                 values.check_result(self.out, f"`out` of {function.name}")[1],
                 [(each.dtype.str, each.shape) for each in self._outs()],
@@ -160,20 +165,21 @@ class Arguments:
         outs = [] if self.out is None else self._outs()
         return any(np.may_share_memory(y, x) for y in outs for x in self.request.arrays)
 
-    def endangered(self) -> list[tuple[np.ndarray, np.ndarray]]:
+    def endangered(self) -> list[tuple[Any, np.ndarray]]:
         """The parts of `out` that the function may also read, each with a copy as it is now."""
         if self.out is None:
             return []
         read = [*self.request.arrays, *_arrays_in(self._others)]
-        return [(y, y.copy()) for y in self._outs() if any(np.may_share_memory(y, x) for x in read)]
+        outs = zip(values.members(self.out), self._outs(), strict=True)
+        return [(out, y.copy()) for out, y in outs if any(np.may_share_memory(y, x) for x in read)]
 
     def deliver(self, stored: np.ndarray, form: Form) -> Any:
         """Return, and write to `out`, what the function would have."""
         result = values.rebuilt(stored, form)
         if self.out is None:
             return result
-        for target, source in zip(self._outs(), values.members(result), strict=True):
-            np.copyto(target, values.as_array(source, "a stored result"))
+        for target, source in zip(values.members(self.out), values.members(result), strict=True):
+            values.fill(target, source)
         return None if form.returns_none else self.out
 
     def _outs(self) -> list[np.ndarray]:

@@ -69,7 +69,7 @@ class Wrapper:
             driver.count(outcome)
             if is_past(outcome.due):
                 for array, before in overwritten:
-                    np.copyto(array, before)
+                    values.fill(array, before)
                 driver.withdraw(outcome)
                 return self._compute(call or Arguments(described, args, kwargs), None)
             return result

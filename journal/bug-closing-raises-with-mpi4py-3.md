@@ -1,0 +1,7 @@
+# With mpi4py 3.1, closing a cache that had a split operator raised `AttributeError`.
+
+The independent test of clients, run by a model, found it with Debian 12's package.
+
+`Comm.free` is new in version 4. `Free` is in both.
+
+Test: `tests/cache/test_old_mpi4py.py`.

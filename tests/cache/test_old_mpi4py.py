@@ -1,0 +1,13 @@
+"""A split operator uses only what mpi4py 3.1 has."""
+
+from unittest.mock import Mock
+
+import nearhit
+
+
+def test_closing_frees_the_communicators_copy():
+    communicator = Mock(spec=["Allreduce", "Dup", "Free", "Get_rank", "Get_size"])
+    communicator.Dup.return_value = communicator
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1) as cache:
+        cache.split_operator("normal", communicator)
+    communicator.Free.assert_called_once_with()
