@@ -18,6 +18,7 @@ from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.same_request import Asked, named
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.watching import StallWatch, Watch, Watcher
+from nearhit.recon.job.error_limits import check_tv_weights
 from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
@@ -79,6 +80,7 @@ def drive(
             if not (nodes := solving_nodes(cluster)):
                 raise NearhitError(f"the cluster {cluster.spec} has no node with a disk that is up")
             run.as_solved().check_thickness_is_known()
+            run.check_tv_weights()
             run.check_outputs(source.files)
             notices = run.check_rivals()
             run.check_room(nodes)
@@ -214,6 +216,11 @@ class _Run:
         if self._resumed:
             return as_solved(self._cluster.registry, self.spec, self._resumed)
         return self.spec
+
+    def check_tv_weights(self) -> None:
+        """A job that an earlier release began may go on."""
+        if not (self._resumed or self.spec.problem.direct):
+            check_tv_weights(self.spec.survey, self.spec.problem.tv_weights)
 
     def check_room(self, nodes: list[Member]) -> None:
         others = Queue(self._cluster).holdings(but=self.job)

@@ -199,7 +199,8 @@ class Planner:
         self.hits.append(~missed)
 
     def _is_ordinary(self, decision: Decision) -> bool:
-        return decision.pooled and rounding.is_ordinary(self._cap, self.contrast)
+        ordinary = rounding.is_ordinary(self._cap, self.contrast)
+        return ordinary and decision.pooled and self.damped  # a fresh start's answers can't be late
 
 
 def _steepened(contrast: float) -> float:

@@ -21,6 +21,9 @@ _PLANES = 12
 _ANGLES = 48
 _POWER_STEPS = 12
 _DOUBTFUL = 1.3
+_SHORTEST_ARC = 0.5  # radians: the estimate was fitted on longer ones
+_UNEVEN = 2.7
+"""The gaps' mean square over their squared mean: 1 if even, 2 if random, and k in bunches of k."""
 
 
 def lipschitz(geometry: Geometry, bunch: float = 1.0) -> float:
@@ -46,8 +49,12 @@ def lipschitz(geometry: Geometry, bunch: float = 1.0) -> float:
 
 
 def is_doubtful(geometry: Geometry) -> bool:
-    """Whether the angles come in such bunches that the estimate may be too low."""
+    """Whether the angles come in bunches or sectors, for which the estimate may be too low."""
     turn = np.sort(np.mod(geometry.angles, 2 * np.pi))
+    gaps = np.sort(np.diff(turn, append=turn[0] + 2 * np.pi))[:-1]  # without what the arc lacks
+    arc = math.fsum(gaps)
+    if len(gaps) and (arc < _SHORTEST_ARC or len(gaps) * math.fsum(gaps**2) > _UNEVEN * arc**2):
+        return True
     twice, reach = np.concatenate([turn, turn + 2 * np.pi]), 1 / geometry.n
     later = np.searchsorted(twice, turn + reach) - np.arange(1, len(turn) + 1)
     bunch = 1 + 2 * float(later.mean())

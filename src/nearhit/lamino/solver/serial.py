@@ -146,8 +146,10 @@ class Solver:
         self.iteration += 1
         doubtful = self.iteration == 1 and is_doubtful(operator.geometry)
         if self.shortening is None and (doubtful or step_size.turned_back(sums)):
-            norm = step_size.measure_norm(operator, self.data_term, self.exact_planes)
-            self.shortening = step_size.shortening(operator.planes.lipschitz, norm)
+            norm = step_size.measure_norm(
+                operator, self.data_term, self.exact_planes, (self.v, self.x)
+            )
+            self.shortening = step_size.shortening(operator.planes.lipschitz, norm, doubtful)
             for array in (self.v, self.x, self.dual):
                 array[...] = 0
             self.iteration = 0

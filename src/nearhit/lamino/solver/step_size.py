@@ -5,12 +5,13 @@ amplified pattern overshoots further in every iteration, so each step turns back
 first sign of that ends the attempt. The norm is then measured on the exact operator, and the solve
 starts again. The new step depends on the scan alone: not on the cache, nor on when the sign showed.
 
-Just past the edge of stability, the cache's errors can keep the sign from showing at all. So where
-the estimate is doubtful, the norm is measured after the first step, sign or no sign.
+Near the edge of stability, the cache's errors can hide the sign or set it off. So wherever the
+geometry makes the estimate doubtful, the norm is measured after the first step, sign or no sign.
+Elsewhere a sign changes no step that proves stable, and so none that the exact solve would keep.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -19,6 +20,7 @@ from nearhit.lamino.solver.fista import Domain, Sums
 _TURNING_BACK = 0.3  # of the last step; a pattern that grows goes back by more than all of it
 _ROUNDING = 1e-4  # of the volume; the direction of a shorter step means nothing
 _LONGEST = 1.2  # times one over the norm; FISTA is stable up to 4/3
+_STABLE = 1.3
 _LANCZOS_STEPS = 40
 _SETTLED = 1e-3  # the rise of the measured norm over three Lanczos steps
 
@@ -29,19 +31,23 @@ def turned_back(sums: Sums) -> bool:
     return moving and sums.along_last < -_TURNING_BACK * sums.last
 
 
-def shortening(estimate: float, norm: float) -> float:
+def shortening(estimate: float, norm: float, doubtful: bool) -> float:
     """The factor on a step of `1 / estimate`, rounded so that different processors agree on it."""
-    return 1.0 if norm <= _LONGEST * estimate else float(f"{_LONGEST * estimate / norm:.3g}")
+    kept = _LONGEST if doubtful else _STABLE
+    return 1.0 if norm <= kept * estimate else float(f"{_LONGEST * estimate / norm:.3g}")
 
 
 def measure_norm(
-    domain: Domain, data_term: np.ndarray, normal: Callable[[np.ndarray], object]
+    domain: Domain,
+    data_term: np.ndarray,
+    normal: Callable[[np.ndarray], object],
+    spare: Sequence[np.ndarray] = (),
 ) -> float:
     """The normal operator's largest eigenvalue, by Lanczos iteration from the data term.
 
-    `normal(rows)` gives the exact planes of a volume.
+    `normal(rows)` gives the exact planes of a volume. Two `spare` volumes save making new ones.
     """
-    latest, other = (domain.array(name, data_term.shape, np.float32) for name in "ab")
+    latest, other = spare or (domain.array(name, data_term.shape, np.float32) for name in "ab")
 
     def total(task: Callable[..., float], *volumes: np.ndarray) -> float:
         return _total(domain, domain.each_tile(task, None, list(volumes)))

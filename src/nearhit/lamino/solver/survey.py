@@ -44,6 +44,11 @@ class Survey(msgspec.Struct, frozen=True):
         """Whether the shadow surely leaves the detector."""
         return bool(self.cut_at) and not self.is_barely_cut
 
+    @property
+    def tv_noise(self) -> float:
+        """The noise that TV's weight is a multiple of."""
+        return math.hypot(self.noise, _LEAST_NOISE * (self.peak or self.small_peak))
+
     def is_cut_near(self, width: int, axis: float) -> bool:
         """Whether the edge that is nearer to the axis cuts the shadow."""
         return ("left" if 2 * axis < width else "right") in self.cut_at
@@ -91,8 +96,7 @@ def wide_grid(width: int, tilt: float) -> int:
 
 def tv_threshold(geometry: Geometry, survey: Survey, lipschitz: float, tv_weight: float) -> float:
     """The weight of the TV proximal step, in proportion to the noise in the data term."""
-    noise = math.hypot(survey.noise, _LEAST_NOISE * (survey.peak or survey.small_peak))
-    return tv_weight * _TV_PER_NOISE * noise * noise_gain(geometry) / lipschitz
+    return tv_weight * _TV_PER_NOISE * survey.tv_noise * noise_gain(geometry) / lipschitz
 
 
 def noise_gain(geometry: Geometry) -> float:

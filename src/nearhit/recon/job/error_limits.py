@@ -6,6 +6,7 @@
 import math
 from collections.abc import Sequence
 
+from nearhit.errors import NearhitError
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver.survey import DEFAULT_TV_WEIGHT, DEFAULT_WEIGHTING, Survey, noise_gain
 
@@ -20,6 +21,9 @@ _STRONGEST_TV_WEIGHT = 5.0
 """Under stronger TV, a faint feature moves the dual by less than its ten bits can show."""
 _NOISIEST = 0.06
 """TV grows with the noise too. This is the same limit on its weight times noise over peak."""
+_MOST_REUSED, _MOST_HELD = 0.25, 3.0
+"""Likewise, up to where a long solve bears hits, and up to where the wide dual's 16 bits are fine
+enough for the solve not to follow their rounding."""
 _NOISY, _USUAL_NOISE, _STEEPNESS = 0.04, 0.025, 1.6
 """Noise over peak: from where the cap falls, as this power of the usual noise over the scan's."""
 _FEW_VIEWS = 16
@@ -33,6 +37,15 @@ _BLURRED_STEPS = 10
 def starts_narrow(tolerance: float | None, tv_weights: Sequence[float]) -> bool:
     usual = all(DAMPING_TV_WEIGHT <= weight <= _STRONGEST_TV_WEIGHT for weight in tv_weights)
     return usual and tolerance is not None and tolerance >= _FINEST_TOLERANCE
+
+
+def check_tv_weights(survey: Survey, tv_weights: Sequence[float]) -> None:
+    if (strength := _tv_strength(survey, max(tv_weights))) > _MOST_HELD:
+        most = math.floor(max(tv_weights) * _MOST_HELD / strength)
+        raise NearhitError(
+            f"--tv-weight {max(tv_weights):g} is too strong for the solver's precision on this "
+            f"scan. Give at most {most}; weights from 0.3 to 10 are usual"
+        )
 
 
 def is_too_noisy(survey: Survey, tv_weights: Sequence[float]) -> bool:
@@ -64,9 +77,15 @@ def cap_share(tv_weight: float, geometry: Geometry, survey: Survey) -> float:
     Weak TV, weak weighting and very few views all remove errors more slowly. Strong noise passes
     for contrast, and so hides how faint the features beneath it are.
     """
+    if _tv_strength(survey, tv_weight) > _MOST_REUSED:
+        return 0.0
     weighted = geometry.weighting >= DEFAULT_WEIGHTING
     usual = weighted and tv_weight >= DEFAULT_TV_WEIGHT and len(geometry.angles) >= _FEW_VIEWS
     share = 1.0 if usual else 0.75 if tv_weight >= DAMPING_TV_WEIGHT else 0.3 if weighted else 0.2
     if survey.noise > _NOISY * survey.peak > 0:
         return min(share, (_USUAL_NOISE * survey.peak / survey.noise) ** _STEEPNESS)
     return share
+
+
+def _tv_strength(survey: Survey, tv_weight: float) -> float:
+    return tv_weight * survey.tv_noise / (survey.peak or survey.small_peak or math.inf)

@@ -34,13 +34,12 @@ class Solver:
         self._workspace, self._shape = w, (length(w.rows), w.geometry.nz, w.geometry.n)
         self._weights: Sequence[float] = () if problem.direct else problem.tv_weights
         if narrow is None:
-            narrow = bool(w.budget.wide) and not error_limits.is_too_noisy(
-                w.spec.survey, self._weights
-            )
+            too_noisy = error_limits.is_too_noisy(w.spec.survey, self._weights)
+            narrow = bool(w.budget.wide) and not (too_noisy or is_doubtful(w.geometry))
         self.narrow = narrow
         if not self.narrow:
             w.widen()
-        self.data_term = w.pager.array("data", self._shape, np.float32, w.budget.data)
+        self.data_term = self._new_data_term()
         self.states = [self._new_state(number) for number in range(len(self._weights))]
         self.solves: list[Solve] = []
         self._counted = Tally()  # by solves that have been given up
@@ -84,12 +83,7 @@ class Solver:
         total = self._sum(np.concatenate([mine.ravel(), votes]))
         sums = [Sums(*each) for each in total[: mine.size].reshape(-1, _SUMS).tolist()]
         done, iterations = self._at
-        cached = [solve for solve in self._stepping if isinstance(solve, CachedSolve)]
-        contrast = min((solve.planner.contrast for solve in cached), default=1.0)
-        undamped = not all(solve.planner.damped for solve in cached)
-        spec = self._workspace.spec
-        faint = error_limits.must_widen(contrast, done, spec.survey, spec.problem.tv_weights)
-        if self.narrow and (faint or undamped) and done < iterations:
+        if self.narrow and done < iterations and self._must_widen(done):
             with self._workspace.timer.timed("widen"):
                 self._widen()
         return sums, total[mine.size :]
@@ -102,8 +96,12 @@ class Solver:
             return
         with w.timer.timed("step size"):
             self.stop()
-            norm = step_size.measure_norm(w.local, self.data_term, self._exact)
-            tally.shortening = step_size.shortening(w.operator.lipschitz, norm)
+            if self.narrow:  # only a wide state and its budget have room for whole volumes
+                self._widen()
+                w.begin_iterating()
+            ahead, volume, _ = self.states[0].arrays.values()
+            norm = step_size.measure_norm(w.local, self.data_term, self._exact, (ahead, volume))
+            tally.shortening = step_size.shortening(w.operator.lipschitz, norm, doubtful)
             tally.discarded = iteration
             self.reset()
 
@@ -174,14 +172,29 @@ class Solver:
         ]
         self._judged = False
 
+    def _new_data_term(self) -> np.ndarray:
+        w = self._workspace
+        return w.pager.array("data", self._shape, np.float32, w.budget.data)
+
     def _new_state(self, number: int) -> State:
         return State(self._shape, self.narrow, self._workspace.local.array, str(number))
+
+    def _must_widen(self, done: int) -> bool:
+        planners = [solve.planner for solve in self._stepping if isinstance(solve, CachedSolve)]
+        contrast = min((planner.contrast for planner in planners), default=1.0)
+        faint = error_limits.must_widen(contrast, done, self._workspace.spec.survey, self._weights)
+        return faint or not all(planner.damped for planner in planners)
 
     def _widen(self) -> None:
         w = self._workspace
         self.stop()
+        room = w.budget.data
         w.widen()
         self.narrow = False
+        if w.budget.data < min(room, self.data_term.nbytes):
+            held, self.data_term = self.data_term, self._new_data_term()
+            w.local.each_tile(np.copyto, None, [self.data_term, held])
+            del held
         self.states = [self._widened(state, number) for number, state in enumerate(self.states)]
 
     def _widened(self, narrow: State, number: int) -> State:

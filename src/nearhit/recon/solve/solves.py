@@ -210,7 +210,8 @@ class CachedSolve(Solve):
         update = entries.gradient.update(fresh=fresh)
         self.steps, self.from_zero = self.steps + 1, self.from_zero + (not done)
         self._near_misses += sum(len(m.planes) for m in used if m.plan.bits.inputs < WHOLE)
-        lacking, self._used, self._overdue = [*self._overdue, *used], used, []
+        lacking = used if fresh else [*self._overdue, *used]
+        self._used, self._overdue = used, []
 
         def bands(order: list[int]) -> Iterator[tuple[Any, object]]:
             for rows, results in self._results(lacking, order):

@@ -1,6 +1,7 @@
 """What every phase of one worker's epoch works with."""
 
 import os
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -62,6 +63,8 @@ class Workspace:
         self.operator = Planes(geometry)
         self.kernels: dict[int, np.ndarray] = {}
         self._has_kernels = self._is_iterating = False
+        self.on_widening: Callable[[Budget], None] = lambda budget: None
+        """Is given the wide budget before that is spent, to free what it has no room for."""
         self._spend_budget()
         self.z = self.local.z
         self.use_threads(budget.threads.setup)
@@ -114,6 +117,9 @@ class Workspace:
     def widen(self) -> None:
         """Go over to the budget for a wide state. Nothing may be using the bands."""
         if self.budget.wide:
+            self.on_widening(self.budget.wide)
+            if self.budget.wide.kernels < self.budget.kernels:  # they are made again, for the disk
+                self.kernels, self._has_kernels = {}, False
             if self.local.pool is not self.pool:
                 self.local.pool.shutdown()
             self.budget, self._is_iterating = self.budget.wide, False

@@ -22,6 +22,7 @@ from nearhit.libc import keep_freed_arrays, return_freed_arrays
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
 from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.memory import Budget
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import Tally
@@ -118,6 +119,7 @@ class Epoch:
             stack.callback(saver.close)
             # Again, to unblock every thread before the callbacks above wait for them.
             stack.push(self._end_on_failure)
+            workspace.on_widening = partial(self._make_room, saver)
             self._solver = Solver(workspace, self._saved_narrow(saver))
             self._previews.show(workspace, self._solver)
             stack.callback(self._previews.hide)
@@ -143,6 +145,11 @@ class Epoch:
                 self._finish()
             else:
                 self._suspend()
+
+    def _make_room(self, saver: Saver, wide: Budget) -> None:
+        if self._started:
+            self._saving.wait()  # a running save holds its copy of the state
+        saver.resize_snapshots(wide.snapshot)
 
     def _shed_small_nodes(self) -> None:
         """The examination may have found that the job needs more than this team was chosen for."""

@@ -27,6 +27,7 @@ def touching(arrays: Iterable[np.ndarray], threads: int) -> Iterator[None]:
         for memory in (a.reshape(-1).view(np.uint8) for a in arrays if a.flags.c_contiguous)
         for start in range(0, len(memory), HUGE_PAGE)
     )
+    del arrays  # or they could not be freed before the block ends
 
     def touch() -> None:
         while True:
