@@ -197,6 +197,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-closing-raises-with-mpi4py-3](bug-closing-raises-with-mpi4py-3.md) | With mpi4py 3.1, closing a cache that had a split operator raised `AttributeError`. |
 | [bug-cluster-down-stopped-nothing-on-a-full-disk](bug-cluster-down-stopped-nothing-on-a-full-disk.md) | On a full disk, `cluster down` stopped nothing |
 | [bug-darks-in-sub-folders](bug-darks-in-sub-folders.md) | Darks in a TIFF scan's folder were silently taken as zero |
+| [bug-down-on-a-copy-killed-the-original](bug-down-on-a-copy-killed-the-original.md) | `cluster down` on a copy of a cluster's folder killed the original's nodes |
 | [bug-dropped-leader-replaces-report](bug-dropped-leader-replaces-report.md) | A dropped leader replaced a finished job's report with parts that don't exist |
 | [bug-dropped-nexus-declarations](bug-dropped-nexus-declarations.md) | Declared exposures, flips, image keys and the sense of rotation were dropped |
 | [bug-etcd-refused-a-certificate-with-a-login](bug-etcd-refused-a-certificate-with-a-login.md) | An etcd that wanted both a client certificate and a login refused every request |
@@ -229,11 +230,13 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-oblong-pixels](bug-oblong-pixels.md) | Pixels that were declared oblong were recorded as cubes |
 | [bug-offloaded-state-had-no-checksums](bug-offloaded-state-had-no-checksums.md) | A bit that flipped in offloaded state was computed on, and saved with a good checksum |
 | [bug-one-dead-disk-stopped-every-recovery](bug-one-dead-disk-stopped-every-recovery.md) | One dead or stalled disk under the cluster's folder stopped every recovery |
+| [bug-one-wrong-secret-ruined-a-new-cluster](bug-one-wrong-secret-ruined-a-new-cluster.md) | One wrong secret among nodes that started together ruined a new etcd cluster for good |
 | [bug-other-programs-files-passed-as-ours](bug-other-programs-files-passed-as-ours.md) | Any Matplotlib picture, ImageJ slice or bare float32 volume passed as nearhit's own, and was replaced |
 | [bug-out-on-nodes-redirects-a-job](bug-out-on-nodes-redirects-a-job.md) | A second command with `--out-on-nodes` redirected a running job |
 | [bug-out-was-a-link-or-a-mount-point](bug-out-was-a-link-or-a-mount-point.md) | An `--out` that was a link was replaced, and one that was a mount point failed after the whole solve |
 | [bug-pixel-size-of-the-camera](bug-pixel-size-of-the-camera.md) | A sample's pixel size in an unlisted unit was replaced by the camera's |
 | [bug-plain-fista-gets-the-closing-error](bug-plain-fista-gets-the-closing-error.md) | A true plain FISTA was told on closing that it had restarted or stopped early. |
+| [bug-plans-least-memory-was-refused](bug-plans-least-memory-was-refused.md) | `recon` refused the least `--memory` that `plan` had printed |
 | [bug-put-changes-tuples-and-tensors](bug-put-changes-tuples-and-tensors.md) | `lookup` returned a tuple as one promoted array, and a tensor as an array. |
 | [bug-python-refused-a-list-of-numpy-weights](bug-python-refused-a-list-of-numpy-weights.md) | `reconstruct` refused a list of NumPy numbers, and `find_geometry(out="/")` raised `ValueError` |
 | [bug-records-hide-attributes-from-scopes](bug-records-hide-attributes-from-scopes.md) | Two geometries shared results if a dataclass held more than its declared fields. |

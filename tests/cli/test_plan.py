@@ -6,7 +6,14 @@ import pytest
 from typer.testing import CliRunner
 
 from nearhit.cli.main import app
+from nearhit.cluster.resources import parse_size
 from nearhit.errors import NearhitError
+from nearhit.recon.command.make_job import make_job
+from nearhit.recon.job.memory import size_text
+from nearhit.recon.job.options import Options
+from nearhit.scans import open_scan
+from nearhit.scans.source import ScanSource
+from tests.recon.jobs import simulate
 from tests.scans.making import make, write_exchange
 
 
@@ -41,3 +48,22 @@ def test_without_nodes_it_plans_for_those_that_recon_starts_here(monkeypatch):
 def test_mistakes(words, message):
     with pytest.raises(NearhitError, match=message):
         plan(*words)
+
+
+def test_a_scans_least_memory_suffices_wherever_its_axis_is(tmp_path):
+    simulate(scan := tmp_path / "scan.h5", size=256, angles=60, sample_width=1.4, axis=66)
+    anywhere, middle, given = (
+        plan(scan, "--slices", 64, *axis)
+        for axis in ([], ["--rotation-axis", 128], ["--rotation-axis", 66])
+    )
+    source = ScanSource(str(scan))
+    options = Options(lamino_angle=20, out=str(tmp_path / "v.h5"), slices=64, rotation_axis=66)
+    with open_scan(source) as opened:
+        solved = make_job(source, opened, options)[1].problem.geometry
+    assert given["grid"] == [64, solved.n, solved.n]
+    assert anywhere["least_memory"] >= given["least_memory"] > middle["least_memory"]
+
+
+def test_a_printed_need_is_never_less_than_the_need():
+    for need in (1, 2**20 + 1, 2**30, 2**30 + 1, int(1.04 * 2**30), int(19.249 * 2**30)):
+        assert need <= parse_size(size_text(need).replace(" ", "")) < need + 0.11 * 2**30

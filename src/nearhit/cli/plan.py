@@ -38,6 +38,10 @@ def plan(
     memory: Annotated[
         str | None, Option(metavar="SIZE", help="Show how the job runs within this limit.")
     ] = None,
+    rotation_axis: Annotated[
+        float | None,
+        Option(metavar="COLUMN", help="As for recon; with --shape, after binning."),
+    ] = None,
     fits: Annotated[
         bool, Option("--sample-fits", help="The sample is narrower than the detector.")
     ] = False,
@@ -47,33 +51,45 @@ def plan(
     as_json: Annotated[bool, Option("--json", help="Print JSON, in bytes.")] = False,
 ) -> None:
     """Say how much memory and disk each node needs. `recon` makes the same check."""
-    angles, height, width = _views(source, shape)
+    angles, height, width, axis = _views(source, shape, rotation_axis)
     thickness = None if (given := parse_slices(slices)) == "all" else given
     if thickness is not None and not 1 <= thickness <= _MOST:
         raise NearhitError(f"--slices must be 1 to {_MOST} or all, not {slices}")
     stripes = stripes or bool(source and source.remove_stripe_method != "none")
 
     from nearhit.cluster.resources import default_nodes, machine_cores, parse_size, share_cores
-    from nearhit.lamino.geometry import make_geometry
-    from nearhit.lamino.solver.survey import wide_grid
+    from nearhit.lamino.geometry import Geometry, make_geometry
+    from nearhit.lamino.solver.survey import Survey, choose_grid, wide_grid
     from nearhit.recon.job.memory import MemoryNeeds, size_text
 
     if nodes is None:
         nodes = default_nodes()
         cores = cores or max(share_cores(machine_cores(), nodes))
     cores = cores or 8
-    grid = None if fits else wide_grid(width, lamino_angle)
-    geometry = make_geometry(angles, lamino_angle, height, width, slices=thickness, grid=grid)
-    if geometry.planes > _MOST:
-        raise NearhitError(f"a tilt of {lamino_angle:g}° needs more than {_MOST} planes")
-    needs = MemoryNeeds.of(geometry, nodes, cores, tv_weights, not no_cache, stripes)
+    cut = Survey(wide_grid(width, lamino_angle), 0, 0, ("left", "right"))
+
+    def plan_for(axis: float) -> tuple[Geometry, MemoryNeeds]:
+        grid, offset = choose_grid(
+            Survey(None, 0, 0) if fits else cut, angles, lamino_angle, width, axis
+        )
+        geometry = make_geometry(
+            angles, lamino_angle, height, width, axis, thickness, grid=grid, offset_scan=offset
+        )
+        if geometry.planes > _MOST:
+            raise NearhitError(f"a tilt of {lamino_angle:g}° needs more than {_MOST} planes")
+        return geometry, MemoryNeeds.of(geometry, nodes, cores, tv_weights, not no_cache, stripes)
+
+    geometry, needs = plan_for(width / 2 if axis is None else axis)
+    least = needs.least_memory
+    if axis is None:  # `recon` may find it at the edge, and solve twice the width
+        least = max(least, plan_for(0)[1].least_memory)
     budget = needs.budget(parse_size(memory) if memory else needs.memory, "--memory")
     side = geometry.crop.stop - geometry.crop.start
     rows = [
         ("state", needs.state, "solver state"),
         ("memory", needs.memory, "memory for full speed"),
         ("iterating_memory", needs.iterating_memory, "  for the iterations only"),
-        ("least_memory", needs.least_memory, "least --memory"),
+        ("least_memory", least, "least --memory"),
         ("saves_disk", needs.saves_disk, "disk for saves"),
         ("scratch_disk", needs.scratch_disk(budget), "disk for offloaded state"),
     ]
@@ -91,19 +107,22 @@ def plan(
         print(
             "Within this limit, the set-up uses {} cores, planes {} and rows {}.".format(*threads)
         )
+    if least > needs.least_memory:
+        print("The least --memory allows for any axis, and the rest for one in the middle.")
+        print("Pass --rotation-axis for the figures of your own.")
     if not needs.saves:
         print("With one node nothing is saved.")
 
 
 def _views(
-    source: ScanSource | None, shape: tuple[int, int, int] | None
-) -> tuple["np.ndarray", int, int]:
-    """The angles, and the rows and columns of a prepared frame. A shape stands for an even turn."""
+    source: ScanSource | None, shape: tuple[int, int, int] | None, axis: float | None
+) -> tuple["np.ndarray", int, int, float | None]:
+    """The angles, and a prepared frame's rows, columns and axis. A shape means an even turn."""
     if source and not shape:
         from nearhit.recon.job.synthetic import open_any
 
         with open_any(source) as scan:
-            return scan.angles, scan.height, scan.width
+            return scan.angles, scan.height, scan.width, None if axis is None else scan.axis(axis)
     if source or not shape:
         raise NearhitError("name either a scan or --shape ANGLES ROWS COLUMNS")
     if not 1 <= min(shape) <= max(shape) <= _MOST:
@@ -111,4 +130,4 @@ def _views(
 
     import numpy as np
 
-    return np.linspace(0, 2 * np.pi, shape[0], endpoint=False), shape[1], shape[2]
+    return np.linspace(0, 2 * np.pi, shape[0], endpoint=False), shape[1], shape[2], axis

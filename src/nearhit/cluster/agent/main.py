@@ -224,6 +224,7 @@ class Agent:
             cache_memory=options.cache_memory,
             machine_memory=self._machine_memory,
             pids=Pids(os.getpid(), cache_pid),
+            cluster=self._cluster.spec,
             protocol=handshake.VERSION,
         )
 

@@ -17,12 +17,12 @@ import msgspec
 from nearhit.cluster import cluster_folder, data_folder, resources
 from nearhit.cluster.agent import children
 from nearhit.cluster.data_folder import ClusterBusy
-from nearhit.cluster.handle import Cluster
+from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.launch.local_disks import take_over_saves
 from nearhit.cluster.membership import control, roster
 from nearhit.cluster.options import NodeOptions, Plan, Programs
 from nearhit.cluster.registry import etcd_url
-from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.cluster.registry.base import ForeignRows, RegistryUnavailable
 from nearhit.errors import NearhitError
 
 __all__ = ["ClusterBusy", "NodesFailed", "down", "private", "remove", "starting", "up"]
@@ -194,7 +194,11 @@ def down(place: Place) -> int:
     from nearhit.cluster.launch import running as local_processes
 
     cluster = Cluster.open(place)
-    members = cluster.members()
+    try:
+        members = [member for member in cluster.members() if not _serves_another(cluster, member)]
+    except ForeignRows as error:
+        _clear_lone_stranger(cluster, error)
+        return 0
     running = local_processes.of_members(members)
     unheard = None
     try:
@@ -210,6 +214,22 @@ def down(place: Place) -> int:
     if unheard and any(m.up and m.host != resources.machine_identity() for m in members):
         raise NearhitError(f"only the nodes on this machine were stopped, since {unheard}")
     return sum(member.up for member in members)
+
+
+def _serves_another(cluster: Cluster, member: Member) -> bool:
+    """A copy of a cluster's folder lists the original's nodes."""
+    if not (cluster.folder and member.cluster and member.host == resources.machine_identity()):
+        return False
+    theirs = Path(member.cluster)
+    return cluster_folder.holds_cluster(theirs) and not theirs.samefile(cluster.folder)
+
+
+def _clear_lone_stranger(cluster: Cluster, error: ForeignRows) -> None:
+    """One node with a mistyped secret may have come first. Without a job, nothing is lost."""
+    if sum(row.startswith("node/") for row in error.rows) > 1 or cluster.registry.keys("ledger/"):
+        raise error
+    for row in error.rows:
+        cluster.registry.withdraw(row)
 
 
 def open_folder(folder: Place) -> tuple[Cluster, Path]:

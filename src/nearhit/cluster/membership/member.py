@@ -32,4 +32,5 @@ class Member(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     machine_memory: int = 0  # of its whole machine or container; 0 if it did not say
     pids: Pids = Pids()
     life: str = ""  # new whenever the node starts or returns; a verdict names the life it ends
+    cluster: str = ""  # the folder or URL that it serves, as its own machine names that
     protocol: int = 1  # the `handshake.VERSION` of its release

@@ -2,7 +2,7 @@
 
 import hmac
 import os
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import NamedTuple, Protocol
 
 from nearhit.errors import NearhitError
@@ -78,6 +78,22 @@ class Cursor(NamedTuple):
         return (self.position << 8 * TAG_SIZE) + self.tag
 
 
+class Unsealed(NearhitError):
+    """A value is damaged, or was written with another secret."""
+
+
+class ForeignRows(NearhitError):
+    """Most of the roster was written with another secret."""
+
+    def __init__(self, rows: Collection[str]) -> None:
+        super().__init__(
+            f"the registry's record {max(rows, key=lambda row: row.startswith('node/'))!r} is "
+            "damaged or was written with another cluster secret. Use the secret of the other "
+            "nodes; if a lone node had a wrong one, stop it and run `nearhit cluster down`"
+        )
+        self.rows = sorted(rows)
+
+
 def seal(secret: bytes, key: str, value: bytes) -> bytes:
     """Add the format, a nonce that tells this write from any other, and a keyed checksum."""
     body = _MAGIC + bytes([FORMAT]) + os.urandom(_NONCE_SIZE) + value
@@ -89,7 +105,7 @@ def unseal(secret: bytes, key: str, sealed: bytes) -> bytes:
     if body.startswith(_MAGIC) and len(body) > len(_MAGIC):
         check_format(body[len(_MAGIC)], FORMAT, f"the registry's record {key!r}")
     if not hmac.compare_digest(digest, _digest(secret, key, body)):
-        raise NearhitError(
+        raise Unsealed(
             f"the registry's record {key!r} is damaged or was written with another cluster secret"
         )
     return body[len(_MAGIC) + 1 + _NONCE_SIZE :]

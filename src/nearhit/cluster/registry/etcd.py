@@ -18,8 +18,10 @@ from nearhit.cluster.registry import etcd_tls, etcd_url
 from nearhit.cluster.registry.base import (
     TAG_SIZE,
     Cursor,
+    ForeignRows,
     Record,
     RegistryUnavailable,
+    Unsealed,
     seal,
     unseal,
 )
@@ -68,6 +70,7 @@ class EtcdRegistry:
         self._current = 0
         self._tags = itertools.count(random.SystemRandom().randrange(_TAGS))
         self._secret = secret
+        self._is_own: dict[str, bool] = {}
         self._timeout = timeout
         self._idle: list[tuple[int, http.client.HTTPConnection]] = []
         self._records, self._posts, self._roster, self._head = (
@@ -144,8 +147,20 @@ class EtcdRegistry:
         vanished = known.tag and mark != known and mark.position <= known.position
         if latest.position < known.position or vanished:
             return 0, {}
-        sealed = {_name(found, self._roster): found for found in _found(answer)}
-        return latest.number, {row: self._value(row, found) for row, found in sealed.items()}
+        return latest.number, self._own_rows(_found(answer))
+
+    def _own_rows(self, changed: list[Json]) -> dict[str, bytes]:
+        """The rows that a node with a wrong secret wrote as it started don't stop the others."""
+        rows = {}
+        for found in changed:
+            row = _name(found, self._roster)
+            with suppress(Unsealed):
+                rows[row] = self._value(row, found)
+            self._is_own[row] = row in rows
+        known = self._is_own.copy()
+        if 2 * len(foreign := [row for row in known if not known[row]]) > len(known):
+            raise ForeignRows(foreign)
+        return rows
 
     def _mark(self, tag: int) -> str:
         """The key that shows, until a later write takes it, that the write with this tag stands."""

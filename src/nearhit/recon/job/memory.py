@@ -57,8 +57,12 @@ _LARGEST_WINDOW = 256 << 20
 _ANY = 1 << 62
 
 
-def size_text(size: float) -> str:
-    return f"{size / 2**30:.1f} GiB" if size >= 2**30 else f"{math.ceil(size / 2**20)} MiB"
+def size_text(size: float, *, is_room: bool = False) -> str:
+    """A need is rounded up, so that it suffices as a limit, and the room for it down."""
+    whole, size = (math.floor, size + 1) if is_room else (math.ceil, size)
+    if size >= 2**30:
+        return f"{whole(10 * size / 2**30) / 10:.1f} GiB"
+    return f"{whole(size / 2**20)} MiB"
 
 
 class Threads(NamedTuple):
@@ -253,7 +257,7 @@ class MemoryNeeds:
         if limit < self.least_memory:
             raise NearhitError(
                 f"this job needs at least {size_text(self.least_memory)} on each node, and {whose} "
-                f"is {size_text(limit)}. Allow more memory, or bin the scan."
+                f"is {size_text(limit, is_room=True)}. Allow more memory, or bin the scan."
             )
         cores = max(n for n in range(self.cores + 1) if not n or self._in_memory(n) <= limit)
         # The disk is so slow that half of the cores are worth more than all of them with it.
