@@ -77,7 +77,9 @@ def replay(team: lockstep.Team, options: argparse.Namespace, way: str, name: str
                 waited += extra if extra > _WAIT else 0.0
                 counts["lookups"] += 1
                 counts["hits"] += load.computed == computed
-                counts["wrong"] += not load.is_right(y)
+                counts["wrong"] += not (
+                    load.is_right(y) or ("wrap" in how and load.is_right_blend(y))
+                )
             waits.append(waited)
             if cache:
                 cache.next_iteration()

@@ -115,6 +115,22 @@ class Workload:
             and (y[rest] == self._doubled[rest] + _mark(y)).all()
         )
 
+    def is_right_blend(self, y: np.ndarray) -> bool:
+        """Whether `y` is the result of some input within the tolerance of the last one.
+
+        A blend is of no one input, so it has no name, and its rounding errors are its own.
+        """
+        location, iteration = self._asked
+        if y.shape != (self._floats[location],):
+            return False
+        self._checks += 1
+        rest = slice(_HEAD, len(y), _CHECK_STRIDE if self._checks % _FULL_CHECKS else 1)
+        asked = self._head(location, iteration)
+        change = y[:_HEAD] / 2 - asked
+        return bool(change @ change <= TOLERANCE**2 * (asked @ asked)) and np.allclose(
+            y[rest], self._doubled[rest] + _mark(y), rtol=TOLERANCE, atol=TOLERANCE * abs(_mark(y))
+        )
+
     def _make_head(self, location: int, iteration: int) -> np.ndarray:
         base, first, second = (self._noise[at : at + _HEAD] for at in self._starts[location])
         if self._useless[location]:
