@@ -243,6 +243,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-repeated-calls-differ](bug-repeated-calls-differ.md) | A call that was repeated within an iteration got another answer. |
 | [bug-restored-registry-loses-saves](bug-restored-registry-loses-saves.md) | After a registry was restored, a job that had saved since could not resume |
 | [bug-rot-showed-only-at-a-recovery](bug-rot-showed-only-at-a-recovery.md) | Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save |
+| [bug-saves-took-a-third-more-disk](bug-saves-took-a-third-more-disk.md) | A job's saves took a third more disk than `plan` said, and `--memory` leaves some things out |
 | [bug-second-machine-gets-no-volume](bug-second-machine-gets-no-volume.md) | The same command on a second machine said that it wrote a volume that it never got |
 | [bug-slab-rows-under-binning](bug-slab-rows-under-binning.md) | Under binning, `--lamino-start-row` and `--lamino-end-row` chose other slices |
 | [bug-sound-tiffs-refused](bug-sound-tiffs-refused.md) | Sound TIFF scans were refused |

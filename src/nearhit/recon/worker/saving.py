@@ -212,14 +212,35 @@ class Saving:
         if Order.REGROUP in order:
             self._clear_the_way()
         self._began = awake()
-        staged: list[Staged] | str
+        staged: list[list[Staged]] | str
         try:
-            staged = self._saver.stage_all(iteration, tiles, pool)
+            staged = self._stage(iteration, tiles, pool)
         except (OSError, SaveDelayed) as error:
             staged = self._blame(error)
         self._in_background(lambda: self._complete(iteration, order, staged, meta))
         if Order.REGROUP in order:
             self._end_after_saving(iteration)
+
+    def _stage(
+        self, iteration: int, tiles: Mapping[str, np.ndarray], pool: Executor
+    ) -> list[list[Staged]]:
+        """The data term has packs of its own, or it would keep this state on disk to the end."""
+        lasting = {name: tile for name, tile in tiles.items() if name.startswith(CONSTANT)}
+        passing = {name: tile for name, tile in tiles.items() if name not in lasting}
+        groups: list[list[Staged]] = []
+        try:
+            for some in filter(None, (lasting, passing)):
+                groups.append(self._saver.stage_all(iteration, some, pool))
+        except BaseException:
+            _release(groups)
+            raise
+        return groups
+
+    def _secure(self, groups: list[list[Staged]]) -> list[Tile]:
+        try:
+            return [tile for packs in groups for tile in self._saver.secure_all(packs)]
+        finally:
+            _release(groups)
 
     def _clear_the_way(self) -> None:
         """Collective. A save that is running would wait for the slow node as a partner too."""
@@ -244,11 +265,11 @@ class Saving:
         self._mesh.check()
 
     def _complete(
-        self, iteration: int, order: Order, staged: list[Staged] | str, meta: bytes
+        self, iteration: int, order: Order, staged: list[list[Staged]] | str, meta: bytes
     ) -> None:
         mine: list[Tile] | str
         try:
-            mine = staged if isinstance(staged, str) else self._saver.secure_all(staged)
+            mine = staged if isinstance(staged, str) else self._secure(staged)
         except (OSError, SaveDelayed) as error:
             mine = self._blame(error)
         parts = self._mesh.gather(mine, list[Tile] | str, (_SAVED, iteration, 0))
@@ -329,3 +350,9 @@ class Saving:
 
         self._idle.clear()
         threading.Thread(target=run, daemon=True).start()
+
+
+def _release(groups: list[list[Staged]]) -> None:
+    for packs in groups:
+        for staged in packs:
+            staged.release()
