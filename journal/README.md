@@ -205,6 +205,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-fewer-ranks-could-not-reach-their-machines-saves](bug-fewer-ranks-could-not-reach-their-machines-saves.md) | Fewer ranks could not reach the saves on their own machine |
 | [bug-finished-job-begins-again](bug-finished-job-begins-again.md) | A job that finished as its command came back began again from nothing |
 | [bug-finished-parts-deleted](bug-finished-parts-deleted.md) | A finished `--out-on-nodes` volume was deleted by a rerun, or by restoring the registry |
+| [bug-fork-keeps-the-work-folders-lock](bug-fork-keeps-the-work-folders-lock.md) | A program that forked during `reconstruct` got an error for a finished job |
 | [bug-full-disk-blocks-cancel](bug-full-disk-blocks-cancel.md) | On a full disk, `jobs cancel` could not free it |
 | [bug-full-registry-leaks-saves](bug-full-registry-leaks-saves.md) | A job that finished while etcd was full left its saves on the disks for good |
 | [bug-futile-recoveries-were-miscounted](bug-futile-recoveries-were-miscounted.md) | After any earlier recovery, 25 recoveries from one save did not stop the job |
@@ -241,6 +242,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-python-refused-a-list-of-numpy-weights](bug-python-refused-a-list-of-numpy-weights.md) | `reconstruct` refused a list of NumPy numbers, and `find_geometry(out="/")` raised `ValueError` |
 | [bug-records-hide-attributes-from-scopes](bug-records-hide-attributes-from-scopes.md) | Two geometries shared results if a dataclass held more than its declared fields. |
 | [bug-repeated-calls-differ](bug-repeated-calls-differ.md) | A call that was repeated within an iteration got another answer. |
+| [bug-report-follows-a-change-of-folder](bug-report-follows-a-change-of-folder.md) | A relative `report` followed the calling program's change of folder |
 | [bug-restored-registry-loses-saves](bug-restored-registry-loses-saves.md) | After a registry was restored, a job that had saved since could not resume |
 | [bug-rot-showed-only-at-a-recovery](bug-rot-showed-only-at-a-recovery.md) | Damage at rest showed only at a recovery, so one rotten copy and one crash lost a save |
 | [bug-saves-took-a-third-more-disk](bug-saves-took-a-third-more-disk.md) | A job's saves took a third more disk than `plan` said, and `--memory` leaves some things out |

@@ -2,7 +2,7 @@
 
 - **Found by:** the check of promises, run by a model: 42 of 80 reruns after a power cut.
 - **How it showed:** The volume was right, but the command ended with an error.
-- **Cause:** The report is not synced, and without it the job was not collected. It also counted as collected before the
+- **Cause:** The report was not synced, and without it the job was not collected. It also counted as collected before the
   nodes were stopped, and an interruption removed the work folder.
 - **Fix:** A finished job is collected even without its report, with a notice. It counts as collected only as the
   command's last step, and the work folder stays until then.

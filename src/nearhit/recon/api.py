@@ -47,7 +47,7 @@ def reconstruct(
     with limits.heeding():
         source, parsed = source.checked(), parse_options(options)
         check_modes(msgspec.structs.asdict(source) | msgspec.structs.asdict(parsed))
-        return run(source, parsed, progress or (lambda _: None), began)
+        return run(source, _anchored(parsed), progress or (lambda _: None), began)
 
 
 def run(
@@ -76,6 +76,16 @@ def run(
             options = msgspec.structs.replace(options, restart=False)
             group.regroup()
     return None
+
+
+def _anchored(options: Options) -> Options:
+    """With absolute paths, since the program may change its folder while the job runs."""
+    paths = {}
+    for name in ("out", "report", "work_dir", "cluster"):
+        if (given := getattr(options, name)) and not is_url(given):
+            path = os.path.expanduser(given)
+            paths[name] = path if os.path.isabs(path) else os.path.join(os.getcwd(), path)
+    return msgspec.structs.replace(options, **paths)
 
 
 def parse_options(given: dict[str, Any]) -> Options:

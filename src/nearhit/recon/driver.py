@@ -172,7 +172,7 @@ class _Run:
         return report
 
     def _report_without_figures(self, record: JobRecord) -> RunReport:
-        """A report is not synced, so a power cut can take it and leave the volume."""
+        """Earlier releases did not sync a report, so a power cut could leave only the volume."""
         with open_volume(self.spec.volumes[0].path) as volume:
             parameters = dict(volume.parameters)
         return RunReport(

@@ -1,5 +1,6 @@
 """Starting and stopping a cluster on this machine."""
 
+import fcntl
 import os
 import re
 import select
@@ -249,7 +250,11 @@ def take_over(cluster: Cluster, path: Path) -> Iterator[BinaryIO]:
             rows |= roster.job_state(job, active=False)
         if rows:
             cluster.registry.publish(rows)
-        yield lock
+        try:
+            yield lock
+        finally:
+            with suppress(OSError):
+                fcntl.flock(lock, fcntl.LOCK_UN)  # closing is not enough if the program has forked
 
 
 @contextmanager

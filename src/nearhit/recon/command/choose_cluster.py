@@ -6,6 +6,7 @@ from functools import partial
 from pathlib import Path
 
 from nearhit.cluster.cluster_folder import marked_standing
+from nearhit.cluster.data_folder import ClusterBusy
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local, ranks
 from nearhit.cluster.launch.stop_signal import Interrupted, StopSignal
@@ -90,8 +91,10 @@ def _tidy(folder: Path, succeeded: bool) -> None:
         not may_delete(run, records.get(job_of(run))) for run in _saved_runs(folder)
     )
     if not is_needed and (succeeded or all(each.peek() for each in collected)):
-        local.remove(folder)
-    elif succeeded:
+        with suppress(ClusterBusy):  # no reason to fail a finished job
+            local.remove(folder)
+            return
+    if succeeded:
         with suppress(RegistryUnavailable):
             for each in collected:
                 each.post(True)
