@@ -7,6 +7,8 @@ from typing import Literal
 import msgspec
 
 Kind = Literal["projection", "flat", "dark"]
+Block = tuple[int, int, int, int]
+"""The start and the stop of some rows and then of some columns, in frames as they are stored."""
 
 _MOST_RUNS = 12
 
@@ -31,6 +33,8 @@ class Mends(msgspec.Struct, frozen=True):
     """For the user: why `beam` and `gap_values` are set, and what the files declared."""
     dark_light: float = 0.0
     """The light that reached every dark, as a share of flat less dark."""
+    dead: tuple[Block, ...] = ()
+    """Pixels that measured nothing in the projections, whatever they hold."""
 
     def dropped(self, kind: Kind) -> list[int]:
         return [frame.index for frame in self.left_out if frame.kind == kind]

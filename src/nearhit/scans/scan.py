@@ -142,7 +142,7 @@ class Scan:
     def references(self) -> References:
         if self._references is None:
             frames = self.projections, self.flats, self.darks
-            self._references = measure_references(*frames, self._view)
+            self._references = measure_references(*frames, self._view, self._mends.dead)
         return self._references
 
     def fingerprint(self, visit: Callable[[int, np.ndarray], None] | None = None) -> str:
@@ -169,6 +169,8 @@ class Scan:
         changes = (mends.left_out, mends.beam, mends.gap_values, *self.layout.flips)
         if mends.dark_light:
             digest.update(repr(mends.dark_light).encode())
+        if mends.dead:
+            digest.update(repr(mends.dead).encode())
         if any(changes):
             digest.update(msgspec.msgpack.encode(changes))
         return digest.hexdigest()

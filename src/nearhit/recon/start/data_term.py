@@ -3,7 +3,7 @@
 In a filtered backprojection they are filtered first, and the data term is the volume.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -19,7 +19,7 @@ from nearhit.recon.job.memory import BATCH_BYTES
 from nearhit.recon.job.relay import Files, FrameSource
 from nearhit.recon.partition import batches, length, shifted
 from nearhit.recon.solve.workspace import Workspace
-from nearhit.recon.start.gaps import Gaps
+from nearhit.recon.start.gaps import Gaps, sample_in_solve, sample_in_views, spread_views
 from nearhit.recon.start.refill import Refill
 from nearhit.recon.start.spectra_routes import StackedSpectra, StreamedSpectra
 from nearhit.scans.content import added, content_part
@@ -50,16 +50,37 @@ class _Projections:
         w, g = self._workspace, self._workspace.geometry
         if w.spec.request is None:
             return  # a job that 0.1.0 began
-        missing = np.zeros((g.height, g.width), np.uint8)
-        if self.angles.start == 0 < self.angles.stop:
-            missing[:] = self._preparer.missing(self._frames.read_raw(0, 1)[0])
-        lines = w.mesh.allreduce(np.r_[missing.mean(axis=1), missing.mean(axis=0)])
-        gaps = Gaps(lines[: g.height], lines[g.height :])
+        gaps = Gaps(self._missing([0]))
+        if gaps.has_blocks:  # the shadow of something opaque may be one, until it moves
+            gaps = Gaps(self._missing(spread_views(g)) | gaps.lines)
         if gaps.wide:
             with w.timer.timed("margin"):
                 self._gaps = gaps, gaps.solve(g, self, self.angles, w.mesh, w.pool)
-            if w.spec.request.checks:
-                gaps.check(g, self._gaps[1], w.spec.source.path)
+        if gaps.thick and w.spec.request.checks:
+            gaps.check(g, self._sample(), w.spec.source.path)
+
+    def _missing(self, views: Iterable[int]) -> np.ndarray:
+        """Collective. The pixels that measured nothing in any of these views."""
+        g = self._workspace.geometry
+        measured = np.zeros((g.height, g.width), np.uint8)
+        for view in views:
+            if self.angles.start <= view < self.angles.stop:
+                measured |= ~self._preparer.missing(self._frames.read_raw(view, view + 1)[0])
+        mesh = self._workspace.mesh
+        if mesh.allreduce(np.array([measured.all()], np.float64))[0]:
+            return np.zeros(measured.shape, bool)
+        return mesh.allreduce(measured) == 0
+
+    def _sample(self) -> np.ndarray:
+        """Collective. The pixels that show the sample in some view."""
+        w, g = self._workspace, self._workspace.geometry
+        if self._gaps:
+            return sample_in_solve(g, self._gaps[1])
+        total = np.zeros((g.height, g.width), np.float32)
+        for view in np.subtract(spread_views(g), self.angles.start).tolist():
+            if 0 <= view < length(self.angles):
+                total += self._prepare(slice(view, view + 1))[0][0]
+        return sample_in_views(w.mesh.allreduce(total))
 
     def __getitem__(self, index: int) -> np.ndarray:
         g = self._workspace.geometry

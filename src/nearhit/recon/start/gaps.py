@@ -14,31 +14,42 @@ from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver import margin
 from nearhit.scans.mends import numbered
+from nearhit.scans.prepare.repair import fill_across
 
 _LEAST_SHARE = 0.01  # of the pixels; interpolation does for less
 _EFFORT = margin.Effort(columns=96, most_layers=32, views=95, iterations=60, reach=1.0)
 _WIDE_EFFORT = _EFFORT._replace(columns=64)
 _FINE = 128  # columns
 _WHOLE_LINE = 0.9
-_AIR = 0.1  # of the peak
+_THICK = 3  # pixels
+_AIR, _SURE = 0.1, 6  # of the peak, and standard errors
 _MOST_UNSEEN = 0.07  # of the columns
 _MOST_UNSEEN_DISC = 0.07  # its diameter, in detector widths
 _SMALL_DISC, _SMALL_SHARE = 16, 0.16  # pixels, and widths: this much does no harm either
 
 
 class Gaps:
-    """The rows and the columns of the prepared frames that measured (almost) nothing."""
+    """The rows, columns and blocks of the prepared frames that measured (almost) nothing."""
 
-    def __init__(self, rows: np.ndarray, columns: np.ndarray) -> None:
-        """From the share of each row and of each column that is missing."""
-        self.rows, self.columns = rows > _WHOLE_LINE, columns > _WHOLE_LINE
-        self.mask = self.rows[:, None] | self.columns
+    def __init__(self, missing: np.ndarray) -> None:
+        self.rows, self.columns = (missing.mean(axis=axis) > _WHOLE_LINE for axis in (1, 0))
+        self.lines = self.rows[:, None] | self.columns
+        self._blocks = _thick(missing & ~self.lines)
+        self.has_blocks = bool(self._blocks.any())
+        # Corners, such as those of a round scintillator, are only a smaller detector.
+        self._filled = self._blocks & (_between(~missing) | _between(~missing.T).T)
+        self.mask = self.lines | self._filled
 
     @property
     def wide(self) -> bool:
         """Whether interpolation would lose too much."""
-        thick = any((lines[1:] & lines[:-1]).any() for lines in (self.rows, self.columns))
-        return thick and _LEAST_SHARE < self.mask.mean() < 1
+        return self.thick and _LEAST_SHARE < self.mask.mean() < 1
+
+    @property
+    def thick(self) -> bool:
+        """Whether they are more than single lines and pixels, and so may hide something."""
+        lines = any((lines[1:] & lines[:-1]).any() for lines in (self.rows, self.columns))
+        return (lines or self.has_blocks) and not self.mask.all()
 
     @property
     def needs_refill(self) -> bool:
@@ -65,33 +76,40 @@ class Gaps:
         for frame, angle in zip(frames, geometry.angles[angles], strict=True):
             shadow = upright(margin.shadow(coarse, angle)[None], geometry.axis, -geometry.roll)[0]
             misfit = frame - shadow
+            if self._filled.any():
+                misfit[self._filled] = np.nan
+                fill_across(misfit, *np.nonzero(self._filled))
             _bridge(misfit, self.rows)
             _bridge(misfit.T, self.columns)
             np.copyto(frame, shadow + misfit, where=self.mask)
 
-    def check(self, geometry: Geometry, coarse: margin.Coarse, path: str) -> None:
-        """Stop if a gap hides a part of the sample that no other view makes up for."""
+    def check(self, geometry: Geometry, sample: np.ndarray, path: str) -> None:
+        """Stop if a gap hides a part of the `sample`'s pixels that no other view makes up for."""
         g = geometry
         turn = np.sort(np.mod(g.angles, 2 * math.pi))
-        shadows = [margin.shadow(coarse, angle) for angle in turn[:: max(len(turn) // 8, 1)]]
-        depth = np.abs(shadows).max(axis=0)
-        sample = depth > _AIR * depth.max()
         beside = np.convolve(sample.any(axis=1), [1, 1, 1])[1:-1] > 0
         # Voxels near the axis move up and down too little to leave a gap between rows.
         disc = max(_MOST_UNSEEN_DISC * g.width, min(_SMALL_DISC, _SMALL_SHARE * g.width))
         thickest = max(disc * abs(math.sin(g.tilt)), 1)
-        for run in np.split(np.arange(g.height), np.flatnonzero(np.diff(self.rows)) + 1):
-            inner = not g.tilt or (run[0] > 0 and run[-1] < g.height - 1)
-            if self.rows[run[0]] and inner and len(run) > thickest and beside[run].any():
+        mirror = np.rint(2 * g.axis - np.arange(g.width)).astype(int)
+        full = np.diff(turn, append=turn[0] + 2 * math.pi).max() < math.pi / 2
+        missing = self.mask | self._blocks
+        opposite = (mirror >= 0) & (mirror < g.width) & ~missing[:, mirror.clip(0, g.width - 1)]
+        inside = _between(~missing) | (np.abs(np.arange(g.width) - g.axis) < g.width / 4)
+        lost = missing & ~(opposite & full) & inside & sample
+        blind = self.rows | ((lost.mean(axis=1) > _MOST_UNSEEN) & (lost & self._blocks).any(axis=1))
+        for run in np.split(np.arange(g.height), np.flatnonzero(np.diff(blind)) + 1):
+            inner = run[0] > 0 and run[-1] < g.height - 1
+            inner |= not g.tilt and (self.wide or not self.rows[run].all())
+            inner |= bool(self._filled[run].any())
+            if blind[run[0]] and inner and len(run) > thickest and beside[run].any():
                 raise NearhitError(
-                    f"prepared {numbered('row', run.tolist())} of {path} lie in a detector gap, "
+                    f"prepared {numbered('row', run.tolist())} of {path} cross a detector gap, "
                     "and no view measured the part of the sample behind it. Scan again with the "
                     "sample clear of the gap"
                     + ("" if g.tilt else ", or choose other rows with --start-row and --end-row")
                 )
-        mirror = np.rint(2 * g.axis - np.arange(g.width)).astype(int)
         seen = (mirror >= 0) & (mirror < g.width) & ~self.columns[mirror.clip(0, g.width - 1)]
-        full = np.diff(turn, append=turn[0] + 2 * math.pi).max() < math.pi / 2
         measured = np.flatnonzero(~self.columns)
         hidden = self.columns & ~(seen & full) & sample.any(axis=0)
         hidden[: measured[0]] = hidden[measured[-1] :] = False  # that is only a narrower detector
@@ -101,6 +119,43 @@ class Gaps:
                 "a detector gap, and no opposite view measured those rays. Scan a full turn, with "
                 "the axis placed so that no gap lies on it or mirrors another"
             )
+
+
+def spread_views(geometry: Geometry) -> list[int]:
+    """The numbers of a few views around the turn."""
+    order = np.argsort(np.mod(geometry.angles, 2 * math.pi), kind="stable")
+    return order[:: max(len(order) // 8, 1)].tolist()
+
+
+def sample_in_solve(geometry: Geometry, coarse: margin.Coarse) -> np.ndarray:
+    """The pixels on which the small solve casts a shadow."""
+    angles = np.array(geometry.angles)[spread_views(geometry)]
+    depth = np.abs([margin.shadow(coarse, angle) for angle in angles]).max(axis=0)
+    return depth > _AIR * depth.max()
+
+
+def sample_in_views(total: np.ndarray) -> np.ndarray:
+    """The same from the sum of the `spread_views`, with their gaps interpolated."""
+    from scipy.ndimage import uniform_filter  # slow to import, and seldom needed
+
+    depth = np.abs(uniform_filter(total, (_THICK, 3 * _THICK)))
+    noise = np.median(np.abs(np.diff(total))) / (3 * _THICK**2) ** 0.5
+    return depth > max(_AIR * depth.max(), _SURE * noise)
+
+
+def _thick(marks: np.ndarray) -> np.ndarray:
+    """The marks that lie in full rectangles of two rows and some columns."""
+    if not (marks[1:, 1:] & marks[:-1, :-1]).any():
+        return np.zeros_like(marks)
+    from scipy.ndimage import binary_opening  # slow to import, and seldom needed
+
+    return binary_opening(marks, np.ones((2, _THICK + 1), bool))
+
+
+def _between(marks: np.ndarray) -> np.ndarray:
+    """The pixels that have marked ones on both sides in their row."""
+    after = np.logical_or.accumulate(marks, axis=1)
+    return after & np.logical_or.accumulate(marks[:, ::-1], axis=1)[:, ::-1]
 
 
 def _bridge(frame: np.ndarray, missing: np.ndarray) -> None:

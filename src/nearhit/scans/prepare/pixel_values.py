@@ -15,6 +15,7 @@ _MOST_GAP_VALUES = 4
 _OUT_OF_SCALE = 8  # times an ordinary bright pixel
 _BRIGHT = 100  # counts
 _SHORTEST_LINE = 4
+_NEARLY = 0.95  # of a ceiling
 _EDGE = 0.2  # of the brightness: the least step from a gap to the pixels beside it
 _SPECKLED = 0.01  # the share of lone pixels, on the border between clipped and unclipped ones
 _SAMPLED_PIXELS = 1 << 16
@@ -63,6 +64,30 @@ def find_gaps(projections: np.ndarray, flats: np.ndarray | None) -> dict[float, 
     return gaps
 
 
+def is_ceiling(
+    value: float, pixels: np.ndarray, projections: np.ndarray, flats: np.ndarray, exposed: float
+) -> bool:
+    """Whether much light was clipped to the value that `find_gaps` found in these pixels.
+
+    `exposed` is the projections' declared exposure over the flats'.
+    """
+    held = projections == projections.dtype.type(value)
+    if np.median(held.mean(axis=(1, 2))) <= _MOST_SATURATED / 2 or value < _BRIGHT:
+        return False
+    if np.mean(_thinned(projections) > value) > _MOST_SATURATED:
+        return False
+    usual = np.median(flats[:, pixels], axis=0)
+    if np.mean((usual != value) & (usual * exposed > value)) > 0.5:
+        return True
+    # Light rises to a ceiling, whereas a gap's neighbours are far below its mark.
+    rim = np.zeros_like(held)
+    for ahead, behind in ((np.s_[1:], np.s_[:-1]), (np.s_[:-1], np.s_[1:])):
+        rim[:, ahead] |= held[:, behind]
+        rim[:, :, ahead] |= held[:, :, behind]
+    beside = projections[rim & ~held]
+    return bool(np.mean(beside > _NEARLY * value) > 0.1) if beside.size else False
+
+
 def _fixed_lines(frames: np.ndarray) -> list[float]:
     """Values that fill whole rows of every frame, and that the rows beside them are far from."""
     if frames.shape[2] < _SHORTEST_LINE:
@@ -80,6 +105,11 @@ def _fixed_lines(frames: np.ndarray) -> list[float]:
     return found
 
 
+def is_full_scale(top: float) -> bool:
+    """Whether this may be the largest count of some number of bits."""
+    return bool(top >= 255 and 2 ** np.ceil(np.log2(top + 1.0)) - top <= max(1, top / 4000))
+
+
 def _ceiling(frames: np.ndarray, usable: np.ndarray, noisy: bool) -> float | None:
     """The value at which many pixels are clipped. Frames made without noise pile up unclipped."""
     values = _thinned(frames)[:, _thinned(usable[None])[0]]
@@ -89,9 +119,8 @@ def _ceiling(frames: np.ndarray, usable: np.ndarray, noisy: bool) -> float | Non
     # Hot pixels may lie above a ceiling that the detector's electronics set.
     top = np.quantile(values, 1 - _MOST_SATURATED / 2, method="lower")
     at_top = np.count_nonzero(values == top)
-    full_scale = top >= 255 and 2 ** np.ceil(np.log2(top + 1.0)) - top <= max(1, top / 4000)
     below = np.unique(values[(values < top) & (values > 0.9 * top)], return_counts=True)[1]
-    full_scale &= at_top > below.max(initial=0)
+    full_scale = is_full_scale(top) and at_top > below.max(initial=0)
     piled_up = noisy and len(below) > 3 and at_top > 5 * below.max()
     clipped = (full_scale or piled_up) and at_top > _MOST_SATURATED * len(values)
     return float(top) if clipped else None

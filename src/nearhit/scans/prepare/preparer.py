@@ -38,8 +38,10 @@ class Preparer:
                 dark, response = dark - light * response, (1 + light) * response
             self._dark = np.where(dead, np.float32(0), dark)
             self._gain = 1 / np.where(dead, np.float32(1), response)
+        elif references.response:
+            dead = references.frame(references.response) == 0
         self._dead = dead
-        gaps = bool(self._mends.gap_values)
+        gaps = bool(self._mends.gap_values or self._mends.dead)
         self._repairer = Repairer(dead, references.noise, self._take_log, gaps)
 
     def prepare(self, raw: np.ndarray, first: int | None = None) -> tuple[np.ndarray, int]:

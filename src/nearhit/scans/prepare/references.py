@@ -5,12 +5,14 @@ import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames, in_threads, thread_count
+from nearhit.scans.mends import Block
 
 
 class References(msgspec.Struct, frozen=True):
     """Unbinned float32 frames: the mean dark, and the mean flat less that dark.
 
-    Both are empty for normalised data. `noise` is that of one flat, relative to its signal.
+    Both are empty for normalised data, unless it has dead blocks, where the response is always 0.
+    `noise` is that of one flat, relative to its signal.
     """
 
     dark: bytes = b""
@@ -32,11 +34,18 @@ def darks_for(frames: Frames, darks: Frames) -> np.ndarray:
 
 
 def measure_references(
-    projections: Frames, flats: Frames | None, darks: Frames | None, view: tuple[slice, slice]
+    projections: Frames,
+    flats: Frames | None,
+    darks: Frames | None,
+    view: tuple[slice, slice],
+    dead: tuple[Block, ...] = (),
 ) -> References:
     """`view` turns a stored frame the right way round."""
     if flats is None:
-        return References()
+        if not dead:
+            return References()
+        response = _without(dead, np.ones(projections.frame_shape, "<f4"), projections.rows)
+        return References(b"", response[view].tobytes(), projections.frame_shape)
     dark = under_flats = np.zeros(flats.frame_shape, "<f4")
     if darks is not None:
         own, others = darks_for(projections, darks), darks_for(flats, darks)
@@ -52,7 +61,14 @@ def measure_references(
             "and --end-row"
         )
     noise = _noise(first_flats, response)
+    response = _without(dead, response, projections.rows)
     return References(dark[view].tobytes(), response[view].tobytes(), dark.shape, noise)
+
+
+def _without(dead: tuple[Block, ...], response: np.ndarray, rows: range) -> np.ndarray:
+    for top, bottom, left, right in dead:
+        response[max(top - rows.start, 0) : max(bottom - rows.start, 0), left:right] = 0
+    return response
 
 
 def _mean(frames: Frames) -> tuple[np.ndarray, list[np.ndarray]]:

@@ -117,10 +117,15 @@ def _fill_regions(frames: np.ndarray, indices: np.ndarray, opaque: np.ndarray) -
         darkest = np.nanmin(frame)
         rows, columns = np.divmod(places[own & ~opaque], frame.shape[1])
         if len(rows):
-            along, width = _bridge(frame, rows, columns)
-            down, height = _bridge(frame.T, columns, rows)
-            frame[rows, columns] = np.where(width <= height, along, down)
+            fill_across(frame, rows, columns)
         frame.flat[places[own & opaque]] = darkest
+
+
+def fill_across(frame: np.ndarray, rows: np.ndarray, columns: np.ndarray) -> None:
+    """Interpolate these NaN pixels the shorter way across their gap, in place."""
+    along, width = _bridge(frame, rows, columns)
+    down, height = _bridge(frame.T, columns, rows)
+    frame[rows, columns] = np.where(width <= height, along, down)
 
 
 def _bridge(

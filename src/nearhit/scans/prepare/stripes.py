@@ -1,6 +1,7 @@
 """Removing the stripes in sinograms that become rings in slices, through algotom."""
 
 import importlib.util
+from contextlib import suppress
 
 import numpy as np
 
@@ -9,6 +10,7 @@ from nearhit.scans.source import StripeMethod
 
 _FEWEST_ANGLES = 16
 _FEWEST_COLUMNS = 32
+_MOST_ATTENUATION = 10  # larger values are phase
 
 
 def check_usable(method: StripeMethod, angles: int, width: int) -> None:
@@ -54,5 +56,15 @@ def _clean(method: StripeMethod, sinogram: np.ndarray) -> np.ndarray:
             sinogram, alpha=max(12.8 / width, 0.005), apply_log=False, sort=False
         )
     large, small = (min(size, max(5, width // part | 1)) for size, part in ((51, 16), (21, 48)))
-    transmission = removal.remove_all_stripe(np.exp(-sinogram), 3.0, large, small)
-    return -np.log(np.maximum(transmission, np.exp(-sinogram.max())))
+    peak = np.abs(sinogram).max()
+    scale = peak if peak > _MOST_ATTENUATION else np.float32(1)
+    transmission = np.exp(-sinogram / scale)
+    darkest = transmission.min()
+    # The steps of `remove_all_stripe`. Two raise if most columns are just like their neighbours'
+    # median, as on any smooth slope, and so give no scale by which to tell a stripe.
+    with suppress(ValueError):
+        transmission = removal.remove_dead_stripe(transmission, 3.0, large, residual=False)
+    with suppress(ValueError):
+        transmission = removal.remove_large_stripe(transmission, 3.0, large)
+    transmission = removal.remove_stripe_based_sorting(transmission, small)
+    return -scale * np.log(np.maximum(transmission, darkest))

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from nearhit.scans.frames import Frames
+from nearhit.scans.prepare.pixel_values import is_full_scale
 
 LEAST_CHANGE = 0.005
 """A beam that changes by less is left alone."""
@@ -54,6 +55,17 @@ def lit_darks(darks: np.ndarray, flat_level: float) -> np.ndarray:
     allowed = max(_LIT_DARK * (flat_level - level[lowest]), 0.05 * abs(level[lowest]))
     excess = level - level[lowest]
     return (excess > allowed) & (excess > min(8 * noise, 10 * allowed))
+
+
+def overexposed_flats(flats: np.ndarray) -> np.ndarray:
+    """Marks a few flats that are clipped or have a wild pixel, and so would outshine the others."""
+    top, middle = flats.max(), np.median(flats, axis=1)
+    full_scale = is_full_scale(top)
+    clipped = full_scale & (middle == top) & (flats.shape[1] > 1)
+    peaks = flats.max(axis=1) / middle
+    wild = (peaks > np.median(peaks) / _UNLIT) & (flats.max(axis=1) * _UNLIT > np.median(middle))
+    marked = clipped | (wild & (middle > _UNLIT * middle.max()))
+    return marked & (marked.mean() < 0.5)
 
 
 def declared_beam(

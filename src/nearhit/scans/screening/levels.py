@@ -55,6 +55,8 @@ class Patches:
         counted = self._usable[None]
         if sampled.dtype.kind == "f":
             counted = counted & np.isfinite(sampled)
+        elif sampled.dtype.itemsize >= 4:  # counters mark an overflow with their largest values
+            counted = counted & (sampled < np.iinfo(sampled.dtype).max - 3)
         with np.errstate(all="ignore"):
             return self._sums(np.where(counted, sampled, 0)) / self._sums(counted)
 

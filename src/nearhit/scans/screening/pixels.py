@@ -1,32 +1,59 @@
 """Screening the single pixels of a few frames."""
 
+from typing import NamedTuple
+
 import numpy as np
 
+from nearhit.errors import NearhitError
+from nearhit.scans.frames import Frames
+from nearhit.scans.mends import Block
 from nearhit.scans.prepare import pixel_values
 from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.scan import Scan
+from nearhit.scans.screening import beam, dead_blocks
+
+_FEW, _MORE = 5, 15  # projections
 
 
-def look_at_pixels(
-    scan: Scan, checks: bool, small: bool
-) -> tuple[tuple[float, ...], np.ndarray, list[str]]:
-    """The values that mark gaps, which pixels are in none, and notes for the user."""
+class Pixels(NamedTuple):
+    """The values and the blocks that mark gaps, the pixels that are in none, and notes.
+
+    `saturation` is the error to raise, unless the frames that gave it prove to be bad ones.
+    """
+
+    gap_values: tuple[float, ...]
+    dead: tuple[Block, ...]
+    usable: np.ndarray
+    notes: list[str]
+    saturation: NearhitError | None
+
+
+def look_at_pixels(scan: Scan, checks: bool, small: bool) -> Pixels:
     source = scan.source
-    together = scan.projections.stack.decoded_together
-    projections = scan.projections
-    if together and together[0] > 1 and not small:
-        projections = projections.only(np.arange(len(projections) // 2, len(projections))[:3])
-    frames = few_of(projections, 5)
+    frames = few_of(_cheap(scan.projections, small), _FEW)
     flats = few_of(scan.flats, 3) if scan.flats else None
+    darks = few_of(scan.darks, 2) if scan.darks else np.zeros_like(frames[:1])
     gaps = {}
     if source.normalised != "attenuation":
         gaps = pixel_values.find_gaps(frames, flats)
+    if gaps and scan.flats and flats is not None:
+        exposed = beam.declared_beam(scan.projections, scan.flats, monitor=False)[0].max()
+        gaps = {
+            value: pixels
+            for value, pixels in gaps.items()
+            if not pixel_values.is_ceiling(value, pixels, frames, flats, exposed)
+        }
     usable = ~np.any([np.zeros(frames.shape[1:], bool), *gaps.values()], axis=0)
+    dead = _dead(frames, flats, darks, source.normalised) & usable
+    usable &= ~dead
     if checks and source.normalised:
         pixel_values.check_quantity(source.path, frames, source.normalised)
-    darks = few_of(scan.darks, 2) if scan.darks else np.zeros_like(frames[:1])
+    saturation = None
     if checks and flats is not None:
-        pixel_values.check_saturation(source.path, frames, flats, darks, usable)
+        try:
+            pixel_values.check_saturation(source.path, frames, flats, darks, usable)
+        except NearhitError as error:
+            saturation = error
     if gaps and flats is not None:
         responds = flats.max(axis=0) > darks[0]  # the others are repaired as dead pixels
         gaps = {value: pixels for value, pixels in gaps.items() if (pixels & responds).any()}
@@ -34,4 +61,35 @@ def look_at_pixels(
         f"filled detector gaps: {np.count_nonzero(pixels)} pixels a frame hold {value:.10g}"
         for value, pixels in gaps.items()
     ]
-    return tuple(gaps), usable, notes
+    if dead.any():
+        notes.append(f"filled detector gaps: {dead.sum()} pixels measured nothing in any view")
+    blocks = dead_blocks.as_blocks(dead, scan.projections.rows.start)
+    return Pixels(tuple(gaps), blocks, usable, notes, saturation)
+
+
+def check_saturation(mended: Scan, usable: np.ndarray, small: bool) -> None:
+    """Stop if counts are clipped in the frames that screening kept."""
+    assert mended.flats
+    frames = few_of(_cheap(mended.projections, small), _MORE)
+    darks = few_of(mended.darks, 2) if mended.darks else np.zeros_like(frames[:1])
+    flats = few_of(mended.flats, _FEW)
+    pixel_values.check_saturation(mended.source.path, frames, flats, darks, usable)
+
+
+def _cheap(projections: Frames, small: bool) -> Frames:
+    """All of them or, if many are decoded together, a few from the middle."""
+    together = projections.stack.decoded_together
+    if together and together[0] > 1 and not small:
+        return projections.only(np.arange(len(projections) // 2, len(projections))[:3])
+    return projections
+
+
+def _dead(
+    frames: np.ndarray, flats: np.ndarray | None, darks: np.ndarray, normalised: str | None
+) -> np.ndarray:
+    if len(frames) < 3:
+        return np.zeros(frames.shape[1:], bool)
+    if normalised == "attenuation":
+        return dead_blocks.in_attenuation(frames)
+    flat = np.ones_like(frames[0]) if flats is None else flats.max(axis=0)
+    return dead_blocks.in_counts(frames, flat.astype("f4"), darks.min(axis=0).astype("f4"))

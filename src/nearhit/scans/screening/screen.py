@@ -23,12 +23,13 @@ from nearhit.scans.scan import Scan
 from nearhit.scans.screening import beam, lost_frames, monitor, seams, undeclared_beam
 from nearhit.scans.screening.blank_darks import never_filled
 from nearhit.scans.screening.levels import Patches, cheap_band
-from nearhit.scans.screening.pixels import look_at_pixels
+from nearhit.scans.screening.pixels import check_saturation, look_at_pixels
 
 SMALL_SCAN = 16 << 20
 """Bytes of projections that are cheap enough to read in any case."""
 
 _NO_SAMPLE = "no sample in view, or overexposed"
+_BRIGHT_FLAT = "brighter than the flats taken with it"
 _PROBES = 24
 _OUTSIDE = 360  # frames spread over the whole scan, of which only a part was chosen
 _DARKEST = 0.003  # transmission; anything darker counts as this
@@ -52,8 +53,7 @@ def screen(scan: Scan, checks: bool = True, fingerprint: bool = True) -> Scan:
     with ThreadPoolExecutor(1) as beside, np.errstate(all="ignore"):
         if scan.is_large:  # most scans need no mend, and then their mean flat and dark stand
             beside.submit(scan.references)
-        mends = _Screening(scan, checks).run(fingerprint)
-    return scan if mends == Mends() else scan.mended(mends)
+        return _Screening(scan, checks).mend(fingerprint)
 
 
 def _whole(scan: Scan) -> Scan:
@@ -85,9 +85,9 @@ class _Screening:
         rows, columns = scan.projections.frame_shape
         self._small = len(scan.angles) * rows * columns * stack.dtype.itemsize <= SMALL_SCAN
         self._band = None if self._small else cheap_band(scan.projections)
-        self._gap_values, usable, notes = look_at_pixels(scan, checks, self._small)
-        self._notes += notes
-        self._usable, self._dark_light = usable, 0.0
+        self._pixels = look_at_pixels(scan, checks, self._small)
+        self._notes += self._pixels.notes
+        usable, self._dark_light = self._pixels.usable, 0.0
         rows_read = self._band or scan.projections.rows
         self._patches = Patches(
             usable[rows_read.start - scan.projections.rows.start :][: len(rows_read)]
@@ -98,7 +98,20 @@ class _Screening:
         self._beam: np.ndarray = np.ones(len(self._chosen))
         self._doubtful: list[int] = []
 
-    def run(self, fingerprint: bool) -> Mends:
+    def mend(self, fingerprint: bool) -> Scan:
+        scan, saturation = self._part, self._pixels.saturation
+        try:
+            mends = self._judge(fingerprint)
+        except NearhitError as error:
+            raise saturation or error from None  # clipping may be the cause of anything else
+        if saturation and not mends.left_out:
+            raise saturation
+        mended = scan if mends == Mends() else scan.mended(mends)
+        if saturation:
+            check_saturation(mended, self._pixels.usable, self._small)
+        return mended
+
+    def _judge(self, fingerprint: bool) -> Mends:
         scan = self._part
         if fingerprint and scan.is_large:
             self._see(self._chosen & (not scan.projections.stack.has_stored_digest))
@@ -128,7 +141,8 @@ class _Screening:
         # Rounded, so that the job's id doesn't hang on the last digits of a sum.
         strengths = tuple(kept.round(5).tolist()) if changes else ()
         left_out, notes = tuple(self._left_out), tuple(self._notes)
-        return Mends(left_out, strengths, self._gap_values, notes, self._dark_light)
+        pixels = self._pixels
+        return Mends(left_out, strengths, pixels.gap_values, notes, self._dark_light, pixels.dead)
 
     def _visit(self, start: int, frames: np.ndarray) -> None:
         start += int(self._chosen.argmax())
@@ -186,6 +200,8 @@ class _Screening:
     def _judge_references(self, flats: Frames) -> None:
         scan = self._scan
         levels = self._measure(flats)
+        overexposed = beam.overexposed_flats(np.nan_to_num(levels))
+        levels[overexposed] = 0
         if scan.darks:
             self._dark, under_flats = self._judge_darks(scan.darks, flats, levels)
             levels = levels - under_flats
@@ -224,7 +240,9 @@ class _Screening:
             misfit,
             np.quantile(passed[self._sound()], 0.05) * brightest[lit].mean(),
         )
-        self._left_out += [LeftOut("flat", at, why) for at, why in sorted(verdict.reasons.items())]
+        too_bright = dict.fromkeys(np.flatnonzero(overexposed).tolist(), _BRIGHT_FLAT)
+        reasons = sorted((verdict.reasons | too_bright).items())
+        self._left_out += [LeftOut("flat", at, why) for at, why in reasons]
         kept = np.delete(np.arange(len(flats)), list(verdict.reasons))
         self._open = np.where(lit, levels[kept].mean(axis=0), np.nan)
         self._beam = declared / on_flats[kept].mean()
@@ -354,7 +372,7 @@ class _Screening:
         if (means[0] == means[1]).all():
             usual = np.argsort(np.nan_to_num(flat_levels).mean(axis=1))[len(flats) // 2 :][:2]
             pair = few_of(flats.only(np.sort(usual)), 2), few_of(darks.only(own[~lit]), 2)
-            if light := light_in_darks(*pair, self._usable):
+            if light := light_in_darks(*pair, self._pixels.usable):
                 self._dark_light = light
                 self._notes.append(f"took {light / (1 + light):.1%} of the beam out of the darks")
                 means = [means[0] - light * (flat_levels[usual].mean(axis=0) - means[0])] * 2

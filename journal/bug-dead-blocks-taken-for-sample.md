@@ -1,0 +1,20 @@
+# Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed
+
+Found by the independent test of clients and files, run by a model. Five columns of 0 in corrected frames gave volumes 52 to 62% off, and a block
+that was dead only in the projections 27%. A bead behind a dead module, or behind 6 rows of 640, vanished. All ended with exit status 0.
+
+**Cause.** Gaps were found only as large values, or as whole lines beside flats. The check for a hidden sample knew only whole lines, and ran only if they were 1% of the frame.
+
+**Fix.** `screening/dead_blocks.py` finds them, and `Mends.dead` lists them by place, since 0 may also be air or an opaque part.
+`Gaps` has a mask of pixels, fills blocks as it does lines, and checks every thick gap row by row. A block must be missing in views all around the turn.
+Under a tilt of 20°, a block of 12×16 pixels now leaves a volume 2.7% from the clean one.
+
+**What failed.** An opaque disc on the axis also casts a fixed rectangle, and the first rule took 10 of 2,700 sound scans for dead.
+Now each side must end within one pixel, and something else must be in view.
+
+**Still open.** A block that reads the dark's own level and stands on the top or bottom edge, or spans the width, gives the counts of an opaque pin or plate.
+It is left alone, unless it is whole lines of one fixed value.
+
+**Cost.** A job with a thick gap reads up to 16 more frames.
+
+**Tests.** tests/scans/test_screening_pixels.py and tests/recon/test_gap_blocks.py.

@@ -1,0 +1,145 @@
+"""Clipped, overflowed and dead pixels are told from one another, and from an opaque sample."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from nearhit.errors import NearhitError
+from nearhit.scans import open_scan
+from nearhit.scans.mends import Mends
+from nearhit.scans.prepare.preparer import Preparer
+from nearhit.scans.prepare.stripes import remove_stripes
+from nearhit.scans.screening.screen import screen
+from nearhit.scans.source import ScanSource
+from tests.scans.making import write_exchange
+from tests.scans.test_screening import (
+    COUNT,
+    DARK,
+    GAIN,
+    OPEN,
+    TRUTH,
+    WIDTH,
+    assert_mended,
+    each,
+    mends_of,
+    scan_with,
+)
+from tests.scans.test_screening_arcs import TIME, wide_scan
+from tests.scans.test_screening_patterns import REFERENCES
+
+ACROSS = np.arange(WIDTH) - WIDTH / 2
+BLOCKS = {"block": np.s_[:, 8:14, 30:40], "corner": np.s_[:, :6, :7], "lines": np.s_[:, :, 30:34]}
+
+
+def corrected(made, holds):
+    passed = ((made.frames.astype("f4") - DARK) / (OPEN * GAIN)).astype("f4")
+    return passed if holds == "transmission" else -np.log(passed)
+
+
+@pytest.mark.parametrize("rim", ["round", "sharp"])
+def test_saturated_air_is_no_gap(tmp_path, rim):
+    rod = np.sqrt(np.maximum(22**2 - ACROSS**2, 0)) / 10 if rim == "round" else abs(ACROSS) < 21
+    made = scan_with(5 * np.exp(-1.5 * rod) * np.ones_like(TRUTH), dtype="u4")
+    made.frames, made.flats = np.minimum(made.frames, 65535).astype("u2"), made.flats.astype("u2")
+    path = write_exchange(tmp_path / "s.h5", made)
+    with pytest.raises(NearhitError, match="saturated"):
+        mends_of(path, bright_ratio=0.2)
+
+
+def test_a_saturated_middle_of_the_beam_is_no_gap(tmp_path):
+    profile = 3.7 * np.exp(-((ACROSS / 14) ** 2) / 2) * np.ones_like(TRUTH)
+    made = scan_with(profile * np.exp(TRUTH), profile[:6], dtype="u4")
+    made.frames, made.flats = (np.minimum(a, 65535).astype("u2") for a in (made.frames, made.flats))
+    with pytest.raises(NearhitError, match="saturated"):
+        mends_of(write_exchange(tmp_path / "s.h5", made))
+
+
+@pytest.mark.parametrize("kind, at", [("projection", 9), ("projection", 45), ("flat", 3)])
+@pytest.mark.parametrize("beam", [1, 0.5])
+def test_one_overexposed_frame_is_left_out_wherever_it_is(tmp_path, kind, at, beam):
+    made = scan_with(beam, (beam,) * 6)
+    (made.flats if kind == "flat" else made.frames)[at] = 65535
+    left_out = mends_of(write_exchange(tmp_path / "s.h5", made)).left_out
+    assert [(frame.kind, frame.index) for frame in left_out] == each(kind, [at])
+
+
+@pytest.mark.parametrize("dtype, value", [("u4", 2**32 - 1), ("i4", 2**30), ("f4", 1e10)])
+def test_one_wild_pixel_costs_no_other_flat(tmp_path, dtype, value):
+    made = scan_with(dtype=dtype)
+    made.flats[2, 9, 30] = value
+    assert mends_of(write_exchange(tmp_path / "s.h5", made)).dropped("flat") in ([], [2])
+
+
+def test_an_overflow_in_a_projection_hides_no_change_of_beam(tmp_path):
+    made = scan_with(1 - 0.2 * TIME, dtype="u4")
+    made.frames[20, 9, 30] = 2**32 - 1
+    assert_mended(write_exchange(tmp_path / "s.h5", made), tolerance=0.005)
+
+
+@pytest.mark.parametrize("where", ["block", "corner"])
+@pytest.mark.parametrize("reads", ["zero", "the dark"])
+def test_a_block_that_died_after_the_flats_is_a_gap(tmp_path, where, reads):
+    made = scan_with()
+    made.frames[BLOCKS[where]] = 0 if reads == "zero" else scan_with(0.0).frames[BLOCKS[where]]
+    path = write_exchange(tmp_path / "s.h5", made)
+    wanted = np.zeros(TRUTH.shape, bool)
+    wanted[BLOCKS[where]] = True
+    with open_scan(ScanSource(str(path), start_row=2, flip="both")) as opened:
+        scan = screen(opened)
+        preparer = Preparer(scan.source, scan.references())
+        missing = preparer.missing(scan.read_raw(0, 1)[0])
+        assert scan.fingerprint() != opened.fingerprint()
+    np.testing.assert_array_equal(missing[::-1, ::-1], wanted[0, 2:])
+
+
+@pytest.mark.parametrize("holds", ["transmission", "attenuation"])
+@pytest.mark.parametrize("value", [0, -1])
+@pytest.mark.parametrize("where", ["block", "lines"])
+def test_masked_gaps_in_corrected_frames_are_filled_like_nan(tmp_path, holds, value, where):
+    found = []
+    for mark in (value, np.nan):
+        made = wide_scan(360)[0]
+        made.frames = corrected(made, holds)
+        made.frames[BLOCKS[where]] = mark
+        path = write_exchange(tmp_path / f"{mark}.h5", made, without=REFERENCES)
+        with open_scan(ScanSource(str(path), normalised=holds)) as opened:
+            scan = screen(opened)
+            preparer = Preparer(scan.source, scan.references())
+            found.append(preparer.prepare(scan.read_raw(0, COUNT), 0)[0])
+    assert (found[0] - found[1]).std() < 0.01
+
+
+@pytest.mark.parametrize("shadow", [np.s_[:, 10:, 20:28], np.s_[:, 10:14]], ids=["pin", "plate"])
+def test_an_opaque_part_that_keeps_its_place_is_no_gap(tmp_path, shadow):
+    beam = np.ones(TRUTH.shape)
+    beam[shadow] = 0
+    assert mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Mends()
+
+
+def test_air_that_is_stored_as_zero_is_no_gap(tmp_path):
+    made = scan_with()
+    made.frames = corrected(made, "attenuation") * (TRUTH > 0.05)
+    path = write_exchange(tmp_path / "s.h5", made, without=REFERENCES)
+    assert mends_of(path, normalised="attenuation") == Mends()
+
+
+def test_mends_that_were_stored_without_dead_blocks_still_decode():
+    stored = b'{"left_out":[],"beam":[0.9],"gap_values":[],"notes":[],"dark_light":0.0}'
+    assert msgspec.json.decode(stored, type=Mends) == Mends(beam=(0.9,))
+
+
+@pytest.mark.parametrize("scale", [1, -100, 100])
+def test_stripes_are_removed_from_a_smooth_rod_and_from_phase(scale):
+    rod = np.sqrt(np.maximum(60**2 - (np.arange(128) - 64) ** 2, 0)) / 30
+    clean = scale * np.random.default_rng(0).normal(rod, 0.005, (120, 1, 128)).astype("f4")
+    striped = clean.copy()
+    striped[..., 66] += 0.1 * scale
+    remove_stripes("vo-all", striped)
+    assert np.abs((striped - clean).mean(axis=0)).max() < 0.03 * abs(scale)
+
+
+@pytest.mark.xfail(strict=True, reason="it gives the counts of the opaque pin above")
+def test_a_dead_block_on_the_bottom_edge_that_reads_the_dark_is_a_gap(tmp_path):
+    beam = np.ones(TRUTH.shape)
+    beam[:, 10:, 20:28] = 0
+    assert mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam))).dead
