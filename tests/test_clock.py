@@ -31,3 +31,10 @@ def test_a_pause_is_left_out():
         reader.send_signal(signal.SIGCONT)
         counted = float(reader.communicate(b"\n")[0])
     assert counted < time.monotonic() - began - 1.5
+
+
+def test_a_program_that_fakes_the_time_does_not_set_it_back(monkeypatch):
+    before = awake()
+    monkeypatch.setattr(time, "monotonic", lambda: 0.0)
+    time.sleep(0.3)
+    assert awake() >= before

@@ -6,7 +6,7 @@ silent, though nobody was listening. This one leaves such time out.
 
 import os
 import threading
-import time
+from time import monotonic, sleep
 
 _TICK = 0.1
 _LONGEST_STEP = 1.5 * _TICK
@@ -17,7 +17,7 @@ class _Clock:
     """Counts the ticks of a thread of its own, which starts at the first reading."""
 
     def __init__(self) -> None:
-        self._last = (0.0, time.monotonic())  # the reading at the last tick, and when that was
+        self._last = (0.0, monotonic())  # the reading at the last tick, and when that was
         self.forget_thread()
         os.register_at_fork(after_in_child=self.forget_thread)
 
@@ -28,12 +28,12 @@ class _Clock:
         if self._unstarted.acquire(blocking=False):
             threading.Thread(target=self._tick, name="clock", daemon=True).start()
         reading, at = self._last
-        return reading + min(time.monotonic() - at, _LONGEST_STEP)
+        return reading + min(monotonic() - at, _LONGEST_STEP)
 
     def _tick(self) -> None:
         while True:
-            self._last = (self.read(), time.monotonic())
-            time.sleep(_TICK)
+            self._last = (self.read(), monotonic())
+            sleep(_TICK)
 
 
 _clock = _Clock()
