@@ -252,6 +252,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-second-machine-gets-no-volume](bug-second-machine-gets-no-volume.md) | The same command on a second machine said that it wrote a volume that it never got |
 | [bug-slab-rows-under-binning](bug-slab-rows-under-binning.md) | Under binning, `--lamino-start-row` and `--lamino-end-row` chose other slices |
 | [bug-sound-tiffs-refused](bug-sound-tiffs-refused.md) | Sound TIFF scans were refused |
+| [bug-the-floor-empties-a-layer-beside-fringes](bug-the-floor-empties-a-layer-beside-fringes.md) | With the true slices, the floor at zero empties a plain layer beside strong phase fringes |
 | [bug-the-step-depended-on-the-cache](bug-the-step-depended-on-the-cache.md) | With angles in sectors, only the cached solve shortened its step |
 | [bug-the-whole-depth-was-solved-unasked](bug-the-whole-depth-was-solved-unasked.md) | By default a tilted sample in full view was solved in the whole depth, and read up to 40% low |
 | [bug-threads-raise-inside-the-cache](bug-threads-raise-inside-the-cache.md) | Threads that shared an operator got `ZeroDivisionError` and `RuntimeError` from the cache. |

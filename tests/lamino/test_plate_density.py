@@ -17,10 +17,16 @@ ENDLESS, SQUARE, STRIP = (1e4, 1e4), (128, 128), (320, 38)
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
 
 
-def densities(tilt, slices, offset, half_widths):
-    """Each slice's mean over the true one, in the middle half of the field."""
+def densities(tilt, slices, offset, half_widths, fringes=0):
+    """Each slice's mean over the true one, in the middle half of the field.
+
+    With `fringes`, the top slices get that many dense and as many negative spots.
+    """
     half = [*half_widths, slices / 2]
     plate = projector.shapes(projector.Kind.BOX, [0, 0, offset - 0.5], half, DENSITY)
+    at = np.random.default_rng(1).uniform(-100, 100, (2 * fringes, 2))
+    centres, values = np.c_[at, np.full(len(at), slices / 2 - 3)], np.tile([0.03, -0.03], fringes)
+    plate = np.r_[plate, projector.shapes(projector.Kind.ELLIPSOID, centres, 2, values)]
     scan = projector.project(plate, ANGLES, math.radians(tilt), HEIGHT, WIDTH)
     scan += np.random.default_rng(0).normal(0, 0.004, scan.shape)
     found = survey.survey(scan[::5], tilt)
@@ -50,3 +56,13 @@ def test_a_plate_has_no_false_layers(tilt, slices, offset, half_widths):
 @pytest.mark.xfail(strict=True, reason="nearly level rays hardly show how far a strip reaches")
 def test_nor_has_a_thick_strip_under_a_very_slight_tilt():
     np.testing.assert_allclose(densities(2, 32, 0, STRIP), 1, atol=0.05)
+
+
+@pytest.mark.xfail(strict=True, reason="level rays fit a narrower, denser sample as well")
+def test_an_untilted_sample_of_four_widths_gets_its_density():
+    np.testing.assert_allclose(densities(0, 8, 0, SQUARE), 1, atol=0.05)
+
+
+@pytest.mark.xfail(strict=True, reason="the floor at zero draws mass into a layer with fringes")
+def test_a_plain_layer_beside_strong_phase_fringes_is_not_emptied():
+    assert densities(20, 16, 0, ENDLESS, fringes=900).min() > 0.5
