@@ -229,6 +229,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-near-hits-for-unknown-solvers](bug-near-hits-for-unknown-solvers.md) | Solvers of which nothing was declared got near hits, and some ended 2 to 6% off. |
 | [bug-near-misses-after-a-call-without-stages](bug-near-misses-after-a-call-without-stages.md) | After one `apply` without `stages`, near misses added a step twice. |
 | [bug-near-misses-flush-small-results](bug-near-misses-flush-small-results.md) | Near misses rounded results under about 1e-27 to zero, and a solve ended 33% off. |
+| [bug-new-checks-refused-sound-files](bug-new-checks-refused-sound-files.md) | The new checks of holes, angle tables and unwritten angles refused some sound files |
 | [bug-nodes-that-returned-one-by-one-failed-the-job](bug-nodes-that-returned-one-by-one-failed-the-job.md) | After `cluster down`, nodes that came back more than 30 s apart failed the unfinished jobs |
 | [bug-oblong-pixels](bug-oblong-pixels.md) | Pixels that were declared oblong were recorded as cubes |
 | [bug-offloaded-state-had-no-checksums](bug-offloaded-state-had-no-checksums.md) | A bit that flipped in offloaded state was computed on, and saved with a good checksum |

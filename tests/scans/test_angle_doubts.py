@@ -112,3 +112,17 @@ def test_invalid_frames_amid_the_projections(tmp_path):
     np.testing.assert_allclose(read(path, angle_step=15.0, end_proj=10)[1], np.arange(10) * 15)
     with pytest.raises(NearhitError, match="cannot tell whether the 23 angles"):
         read(path, skip_angles=1)
+
+
+@pytest.mark.parametrize(
+    "heading, line",
+    [
+        ("Position, Grad\n", lambda n, a: f"{a:.1f}".replace(".", ",")),
+        ("Sample: chip, scan date: Monday\n", lambda n, a: f"{a:.1f}".replace(".", ",")),
+        ("index,theta,phi\n", lambda n, a: f"{n},{a},{20 + n % 3 / 1000}"),
+        ("index,lamino_rot [rad]\n", lambda n, a: f"{n},{np.radians(a)}"),
+    ],
+)
+def test_titles_and_other_axes_leave_no_doubt(tmp_path, heading, line):
+    degrees = np.arange(180) * 1.5
+    np.testing.assert_allclose(from_table(tmp_path, degrees, heading, line), degrees)

@@ -200,3 +200,20 @@ def test_two_scans_of_one_stack_each(tmp_path, made, step):
     write_tiffs(tmp_path, made.flats, "flat_{}.tif")
     with pytest.raises(NearhitError, match=r"starts again at sample1\.tif"):
         read(tmp_path, angle_step=step)
+
+
+@pytest.mark.parametrize(
+    "step, names",
+    [
+        (15.0, [f"p_{n:04d}_{1_799_300_049 + 0.5 * n + 7 * (n > 9):.3f}" for n in STEPS]),
+        (15.0, [f"p_{n:04d}_{1.503 * n + 0.02 * (n % 3) + 2.2 * (n > 9):.3f}s" for n in STEPS]),
+        (0.12, [f"p_{n:04d}_{0.12 * n:.1f}deg" for n in STEPS]),
+        (1.5, [f"p_{1.5 * n:06.2f}".replace(".", "_") for n in STEPS]),
+        (1.25, [f"p_{int(1.25 * n):03d}" for n in STEPS]),
+    ],
+)
+def test_times_and_rounded_angles_in_names_make_no_hole(tmp_path, step, names):
+    assert_reads_as(folder(tmp_path, names, step * STEPS), tmp_path, angle_step=step)
+    (tmp_path / f"{names[12]}.tif").unlink()
+    with pytest.raises(NearhitError, match=r"a file is missing after"):
+        read(tmp_path, angle_step=step)

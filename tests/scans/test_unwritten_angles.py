@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from nearhit.errors import NearhitError
+from nearhit.lamino.simulation import projector
 from tests.scans.making import Made, read, write_exchange
 
 
@@ -62,3 +63,14 @@ def test_unwritten_angles_in_random_order(tmp_path):
     true = np.arange(96) * 137.5 % 360
     with pytest.raises(NearhitError, match="angle of projection"):
         read(scan(tmp_path / "s.h5", true, np.r_[true[:80], np.full(16, np.nan)]))
+
+
+@pytest.mark.parametrize(
+    "true", [np.delete(np.arange(120) * 1.5, 1), np.r_[0:60:3.0, 60:120, 120:180:3]]
+)
+def test_a_true_zero_at_which_the_sample_is_square_to_the_beam(tmp_path, true):
+    pillar = projector.shapes(projector.Kind.BOX, [0, 0, 0], [14, 14, 12], 0.02)
+    frames = 1e4 * np.exp(-projector.project(pillar, np.radians(true), 0, 48, 64))
+    made = Made(frames.astype("u2"), np.full((2, 48, 64), 10_000, "u2"), None, true, None)
+    path = write_exchange(tmp_path / "s.h5", made, without=("data_dark",))
+    np.testing.assert_allclose(read(path)[1], true)

@@ -14,6 +14,7 @@ from nearhit.scans.read.angles import REMEDY
 from nearhit.scans.scan import Scan
 
 _JUMP = 1.5  # usual steps
+_LEAST_JUMP = 2.5  # more than a lost frame leaves. Near a symmetry, frames hardly differ
 _ALIKE = 0.7
 _MOST_JUMPS = 8
 _RUN = 4  # frames
@@ -32,7 +33,9 @@ def check(scan: Scan) -> None:
     edges = np.flatnonzero(filled[1:] != filled[:-1])
     for edge in edges[-_MOST_JUMPS:].tolist():
         doubted, beside = (edge, edge + 1) if filled[edge] else (edge + 1, edge)
-        jumps = _apart(angles[doubted], angles[beside]) > _JUMP * step
+        onward = np.clip(2 * beside - doubted, 0, len(angles) - 1)
+        local = 0 if filled[onward] else _apart(angles[onward], angles[beside])
+        jumps = _apart(angles[doubted], angles[beside]) > _LEAST_JUMP * max(step, local)
         if (jumps and _did_not_jump(scan, doubted, beside, written[written != beside], step)) or (
             doubted == written[-1] + 1 and _turns_on(scan, doubted, written)
         ):

@@ -15,6 +15,7 @@ from nearhit.scans.read.angles import (
     counts_frames,
     makes_a_turn,
     names_a_count,
+    units_named,
     words_in,
 )
 
@@ -25,6 +26,7 @@ _FRAME_WORDS = {"frame", "image", "img", "projection", "proj", "view", "file", "
 _OTHER_WORDS = {"tilt", "lamino", "roll", "pitch", "chi", "temp", "temperature"}
 _TIME_WORDS = {"time", "timestamp", "t", "s", "sec", "second", "seconds", "elapsed", "zeit"}
 _LONGEST_HEADING = 200
+_TREMBLE = 0.1
 _EXACT = 0.002  # of a half turn
 
 
@@ -40,12 +42,14 @@ def angle_column(path: Path, columns: dict[int, np.ndarray | None], headings: li
     numeric = {index: values for index, values in columns.items() if values is not None}
     named = [index for index in columns if names_angles(headings[index])]
     # A tilt or a temperature is in degrees too, but hardly moves.
-    still = [at for at in numeric if np.ptp(numeric[at]) <= TWO_TURNS_IN_RADIANS]
+    still = [at for at in numeric if _hardly_moves(numeric[at], headings[at])]
     if len(columns) > 1:
         named = [at for at in named if not (at in still and _has(headings[at], _OTHER_WORDS))]
     if named:
         moving = [at for at in named if at in numeric and (numeric[at] != numeric[at][0]).any()]
         found = moving or named
+        if any(at not in still for at in moving):  # such as a second axis that only trembles
+            found = [at for at in moving if np.ptp(numeric[at]) > _TREMBLE]
     elif len(columns) == 1:
         counters = [at for at in numeric if counts_frames(numeric[at])]
         doubtful = any(len(headings) > 1 or _names_frames(headings[at]) for at in counters)
@@ -72,6 +76,11 @@ def angle_column(path: Path, columns: dict[int, np.ndarray | None], headings: li
         f"{': ' * bool(seen)}{', '.join(seen)}; "
         "pass --angles-column (the first is 1), or put one angle on each line"
     )
+
+
+def _hardly_moves(values: np.ndarray, heading: str) -> bool:
+    in_radians = units_named(heading[:_LONGEST_HEADING]) == "radians"
+    return bool(np.ptp(np.degrees(values) if in_radians else values) <= TWO_TURNS_IN_RADIANS)
 
 
 def _has(heading: str, words: set[str]) -> bool:

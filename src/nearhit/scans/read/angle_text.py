@@ -212,10 +212,12 @@ def _is_index_and_angle(path: Path, lines: list[str]) -> bool:
         return False
     if others and "," in others[-1] and any(map(names_angles, others[-1].split(","))):
         return True
-    if others and re.fullmatch(r"[^,0-9]+,[^,0-9]+", others[-1]):
-        return True  # a heading for each column
     if len({after for _, after in pairs}) == 1:
         return False
+    if others and re.fullmatch(r"[^,0-9]+,[^,0-9]+", others[-1]) and len(pairs) > 2:
+        # A heading for each column, or a title with a comma. Fractions even out the steps.
+        steps = np.diff([[float(pair[0]), float(".".join(pair))] for pair in pairs], axis=0)
+        return bool(np.ptp(steps[:, 0]) <= np.ptp(steps[:, 1]))
     if any((np.diff([float(pair[side]) for pair in pairs]) == 1).all() for side in (0, 1)):
         raise NearhitError(
             f"lines such as {','.join(pairs[-1])} in {path} may be two columns or one number "

@@ -252,7 +252,7 @@ def read_layout(
         _frames(wanted["flat"], source),
         _frames(wanted["dark"], source),
         flips=projections.stack.flips,
-        missing_file=first_missing(numbered, roles["flat"] + roles["dark"]),
+        missing_file=first_missing(numbered, roles["flat"] + roles["dark"], source.angle_step),
         notes=tuple(notes),
     )
 

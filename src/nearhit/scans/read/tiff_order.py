@@ -111,7 +111,7 @@ def _wraps_after(files: list[Path], angles: np.ndarray) -> Path | None:
     return None
 
 
-def first_missing(files: list[Path], references: list[Path]) -> str | None:
+def first_missing(files: list[Path], references: list[Path], step: float | None) -> str | None:
     """Says where the series skips a number that no flat or dark in between has."""
     whole = _fields(files, _WHOLE)
     counted = any((np.diff(field) == 1).all() for field in whole)
@@ -121,7 +121,10 @@ def first_missing(files: list[Path], references: list[Path]) -> str | None:
         steps, usual = np.diff(field), _usual_step(field)
         if len(field) == 2 and 1 < steps[0] < 10:
             usual = 1
-        is_angle = (field % 1).any()
+        unit = _last_digit(field)
+        if step and np.ptp(field - abs(step) * np.arange(len(field))) < 0.999 * unit:
+            continue  # the angles themselves, rounded
+        is_angle = usual and unit < 1 and not _is_a_time(field) and _are_multiples(steps, unit)
         plain = usual == 1 and 2 * np.count_nonzero(steps == 1) > len(steps) + 2
         if not usual or not (plain or is_angle or not (counted or _is_a_time(field))):
             continue
@@ -129,6 +132,18 @@ def first_missing(files: list[Path], references: list[Path]) -> str | None:
             if not (others.isdisjoint(field) and field[index] + usual in others):
                 return f"a file is missing after {files[index]}"
     return None
+
+
+def _last_digit(field: np.ndarray) -> float:
+    """The value of the last decimal place that any of the numbers uses."""
+    return 10.0 ** -next((n for n in range(6) if (field.round(n) == field).all()), 6)
+
+
+def _are_multiples(steps: np.ndarray, unit: float) -> bool:
+    """Of the usual one, but for rounding. Those of a time that jitters are not."""
+    usual = np.median(steps)
+    counts = np.rint(steps / usual)
+    return bool((np.abs(steps - counts * usual) <= 1.001 * unit * np.maximum(counts, 1)).all())
 
 
 def starts_again(files: list[Path]) -> Path | None:
