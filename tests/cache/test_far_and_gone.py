@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 
 from benchmarks.cache import slow_nodes
-from nearhit.cache.remote import cluster_side
+from nearhit.cache.remote import cluster_side, publisher
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cache.remote.transport import routes
 from nearhit.cache.store import DEADLINE, EntryStore
@@ -74,7 +74,8 @@ def test_what_a_lookup_could_not_wait_for_arrives_in_the_background(slow):
     eventually(lambda: hits(user, range(5), seconds=DEADLINE) == 5)
 
 
-def test_publishing_stays_within_its_budget_unless_flushed(slow):
+def test_publishing_stays_within_its_budget_unless_flushed(slow, monkeypatch):
+    monkeypatch.setattr(publisher, "_WAITING_WORTH", 0.0)  # only its entries earn
     cluster, join = slow
     maker, usage = join(0), costing(1e-6)
     for i in range(100):

@@ -292,9 +292,10 @@ def test_a_killed_cache_process_is_refilled(own_cluster, join):
 
 def test_jobs_share_a_nodes_memory_equally_however_many_clients_they_have(own_cluster, join):
     greedy = [join(0, job="greedy") for _ in range(3)]
-    for i in range(60):
-        greedy[0].put(scope(i), floats(i), np.zeros(MB, np.uint8))
     modest = join(0, job="modest")
+    for store in (*greedy, modest):
+        for i in range(70):
+            store.put(scope(i), floats(i), np.zeros(MB, np.uint8))
     eventually(lambda: modest.capacity == 32 * MB)
     eventually(lambda: all(store.capacity == 32 * MB // 3 for store in greedy))
     eventually(lambda: greedy[0].stats()["bytes"] <= 32 * MB // 3)

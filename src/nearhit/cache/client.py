@@ -192,7 +192,7 @@ class Cache:
             self._context.store.next_iteration()
 
     def flush(self, timeout: float = 2.0) -> bool:
-        """Wait until other nodes can see what was put. False if that took too long."""
+        """Wait until other nodes can see what was put. False if they can't by then."""
         return self._context.store.flush(timeout)
 
     def stats(self) -> dict[str, Any]:

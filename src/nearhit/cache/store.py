@@ -20,8 +20,9 @@ from nearhit.cache.local.own_entries import OwnEntries
 from nearhit.cache.local.payloads import write_payloads
 from nearhit.cache.reader import Reader, in_tasks
 from nearhit.cache.remote.cluster_side import Remote
+from nearhit.cache.remote.membership import Membership
 from nearhit.cache.remote.search import Lookups
-from nearhit.cluster.handle import Cluster, Member
+from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 
 __all__ = ["DEADLINE", "Entry", "EntryStore", "StoreUsage"]
@@ -49,21 +50,26 @@ class EntryStore:
         """`memory` is the most that it may use; its node may allow less."""
         if memory is not None and memory < 0:
             raise NearhitError("the cache's memory cannot be negative")
-        home = None if cluster is None else _home(cluster, node)
+        membership = None if cluster is None else Membership(cluster, node)
+        home = membership.home() if membership else None
         limits = [memory, home.cache_memory if home else None]
         capacity = min((limit for limit in limits if limit is not None), default=DEFAULT_MEMORY)
-        self.node = home.name if home else ""
         self._plain = StoreUsage()
-        self._own_entries = OwnEntries(self.node, capacity)
+        self._own_entries = OwnEntries(home.name if home else "", capacity)
         self._reader = Reader(self._own_entries, self._adopt)
         self._iterations_began = -1, -1  # the last and this, by the count of accesses
         self.iteration = 0
         self.in_cluster = cluster is not None
         self._remote = None
-        if cluster is not None:
-            self._remote = Remote(cluster, job, self._own_entries, self._counters)
+        if membership is not None:
+            self._remote = Remote(membership, job, self._own_entries, self._counters)
             self._reader.remote = self._remote
             self._own_entries.dropped = self._remote.publisher.remove
+
+    @property
+    def node(self) -> str:
+        """The node that serves this client's results. Empty until there is one."""
+        return self._own_entries.arena.holder.node
 
     @property
     def late(self) -> int:
@@ -76,11 +82,18 @@ class EntryStore:
         return self._own_entries.capacity
 
     @property
+    def assured(self) -> int:
+        """The capacity that it can claim, by `reserve` or by filling what it has."""
+        return max(self.capacity, self._remote.tenancy.assured if self._remote else 0)
+
+    @property
     def is_half_empty(self) -> bool:
         return 2 * self._own_entries.used <= self._own_entries.capacity
 
     def reserve(self, size: int) -> None:
         """Start making `size` bytes of the arena resident, as they are about to be filled."""
+        if self._remote is not None:
+            self._remote.claim(size)
         self._own_entries.arena.reserve(min(size, self.capacity))
 
     def put(
@@ -287,7 +300,7 @@ class EntryStore:
             self._remote.publisher.hurry()
 
     def flush(self, timeout: float = 2.0) -> bool:
-        """Wait until other nodes can find what was put. False if `timeout` passed first."""
+        """Wait until other nodes can find what was put. False if they can't by `timeout`."""
         return self._remote is None or self._remote.flush(timeout)
 
     def stats(self) -> dict[str, int]:
@@ -380,16 +393,6 @@ class EntryStore:
         own_entries.shelve(entries)
         if self._remote is not None and usage.publish:
             self._remote.add(entries)
-
-
-def _home(cluster: Cluster, node: str | None) -> Member | None:
-    if node is None:
-        return cluster.local_member()
-    members = {member.name: member for member in cluster.members()}
-    if node not in members:
-        known = ", ".join(list(members)[:8]) + (", ..." if len(members) > 8 else "")
-        raise NearhitError(f"the cluster has no node {node!r}; it has {known or 'none'}")
-    return members[node]
 
 
 def _listed(values: float | Sequence[float] | np.ndarray, count: int) -> list[float]:

@@ -77,11 +77,15 @@ class Cluster:
         return self.roster.view.poll_interval
 
     def local_member(self) -> Member | None:
-        """A live node on this machine: the one that started this process, if any did."""
-        here = machine_identity()
-        local = [member for member in self.members() if member.up and member.host == here]
-        parent = os.environ.get(NODE_VARIABLE)
-        return min(local, key=lambda m: (m.name != parent, m.cache is None), default=None)
+        return local_among(self.members())
+
+
+def local_among(members: list[Member]) -> Member | None:
+    """A live node on this machine: the one that started this process, if any did."""
+    here = machine_identity()
+    local = [member for member in members if member.up and member.host == here]
+    parent = os.environ.get(NODE_VARIABLE)
+    return min(local, key=lambda m: (m.name != parent, m.cache is None), default=None)
 
 
 def _given_secret() -> bytes:

@@ -40,6 +40,12 @@ def most_shared_memory() -> int:
     return most - most % _HUGE_PAGE
 
 
+def allow_all_files() -> None:
+    """Raise this process's limit on open files as far as it may."""
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+
+
 @contextmanager
 def heeding() -> Iterator[None]:
     """Spare a limited address space, and name the limit in any failure that it may have caused.

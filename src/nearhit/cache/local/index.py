@@ -23,6 +23,7 @@ _PARTS = 251  # dictionaries that ids, and buckets, are spread over
 _RUN = 256  # consecutive ids, or arrivals, that share a dictionary
 _FEW = 16  # entries of a bucket that are compared one by one
 _HEAD, _BLOCK = 16, 64  # as in _scan.c
+_NO_PART: dict[int, Any] = {}
 _EMPTY_BLOCK = array("f", [math.nan] * _HEAD * _BLOCK).tobytes()
 
 
@@ -88,7 +89,7 @@ class Index:
 
     def __init__(self) -> None:
         self._ids: dict[int, dict[int, Entry]] = defaultdict(dict)
-        self._buckets: list[dict[int, _Few | _Many]] = [{} for _ in range(_PARTS)]
+        self._buckets: dict[int, dict[int, _Few | _Many]] = defaultdict(dict)
         self._arrivals: dict[int, dict[int, Entry]] = defaultdict(dict)
         self._count = self._next_order = 0
 
@@ -112,6 +113,9 @@ class Index:
         else:
             buckets[entry.bucket] = _many((*bucket.entries(), entry))
         return True
+
+    def get(self, entry_id: int) -> Entry | None:
+        return self._ids.get(entry_id // _RUN % _PARTS, _NO_PART).get(entry_id)
 
     def pop(self, entry_id: int) -> Entry | None:
         if (entry := self._ids[entry_id // _RUN % _PARTS].pop(entry_id, None)) is None:
@@ -147,7 +151,7 @@ class Index:
             if names != last:
                 searched, last = [], names
                 for name in names:
-                    if bucket := parts[name % _PARTS].get(name):
+                    if bucket := parts.get(name % _PARTS, _NO_PART).get(name):
                         searched.append(bucket.searched)
             found.append(nearest(searched, flat[row * size : (row + 1) * size], radius, limit))
         return found
@@ -158,7 +162,7 @@ class Index:
             return list(
                 islice(chain.from_iterable(map(dict.values, self._arrivals.values())), most)
             )
-        held = self._buckets[bucket % _PARTS].get(bucket)
+        held = self._buckets.get(bucket % _PARTS, _NO_PART).get(bucket)
         return [] if held is None else list(islice(held.entries(), most))
 
 

@@ -9,7 +9,8 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+
+import msgspec
 
 from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.index import MAX_LIMIT
@@ -18,6 +19,7 @@ from nearhit.cache.policy.budget import LossBudget
 from nearhit.cache.remote.background import can_afford, charged, in_background, until_beat
 from nearhit.cache.remote.deferred import Deferred
 from nearhit.cache.remote.fetch import Fetcher
+from nearhit.cache.remote.membership import Membership
 from nearhit.cache.remote.mirrors import Mirrors
 from nearhit.cache.remote.notes import Notes
 from nearhit.cache.remote.publisher import Publisher
@@ -26,8 +28,6 @@ from nearhit.cache.remote.shard_ring import ShardRing
 from nearhit.cache.remote.tenancy import Tenancy
 from nearhit.cache.remote.transport import protocol
 from nearhit.cache.remote.transport.peers import Call, Peer, exchange
-from nearhit.cluster.handle import Cluster
-from nearhit.errors import NearhitError
 
 _TICK = 0.25
 _SPARE_CANDIDATES = 3  # some may be this client's own, out of reach, or copies of one another
@@ -37,7 +37,8 @@ _MEASURING_SHARE = 0.0025  # of the compute time of the lookups that came here
 _SHARED_GAIN = 0.25  # of what other clients' entries have saved, that may go on publishing
 _UNTIMED = 1.0  # seconds
 _IDLE_TICK = 1.0  # also between the reports of a client that has stored nothing new
-_WARM_START = 0.05  # seconds for which a new client waits for what its node has kept
+_FIRST_QUOTA = 1.0  # seconds for which a new client waits for its share of the node's memory
+_RETRY = 0.02
 # Shares of the time that a lookup has left:
 _SEARCH_TIME = 0.6  # after which a search is given up, so that the miss too is prompt
 _LONGEST_TRIP = 0.5  # of a round trip that is waited for, and also of the recompute time
@@ -49,19 +50,19 @@ class Remote:
 
     def __init__(
         self,
-        cluster: Cluster,
+        membership: Membership,
         job: str,
         own_entries: OwnEntries,
         counters: Callable[[], dict[str, int]],
     ) -> None:
-        self._cluster, self._job = cluster, job
+        self._membership, self._job = membership, job
         self._own_entries = own_entries
         self._holder = own_entries.arena.holder
-        self._members = cluster.members(max_age=_TICK)
-        self.placement = ShardRing(self._members, cluster.secret, self._holder.node)
+        self._members = membership.members
+        self.placement = ShardRing(self._members, membership.cluster.secret, self._holder.node)
         self.tenancy = Tenancy(job, self.placement, own_entries, counters)
         self.publisher = Publisher(job, self.placement, own_entries, self._forget)
-        self.fetcher = Fetcher(job, self._holder.node, self.placement)
+        self.fetcher = Fetcher(job, self.placement)
         self._mirrors = Mirrors(job, self.placement, self._aside)
         self.search = Search(job, self.placement, self._mirrors)
         self.deferred = Deferred(
@@ -74,7 +75,10 @@ class Remote:
         self._active = True  # since the last tick
         self._closed = threading.Event()
         self._stirred = threading.Event()  # ends an idle wait
-        self.tenancy.report(time.monotonic() + _WARM_START, False)
+        self._has_large = False  # entries that must be fetched, as they don't travel with keys
+        self._settle()
+        self.tenancy.report(time.monotonic() + _FIRST_QUOTA, False)
+        own_entries.resize(self.tenancy.quota)
         in_background(self._watch)
 
     def find(
@@ -133,11 +137,18 @@ class Remote:
             self._miss_to_put, self._missed_at = now - self._missed_at, now
         for entry in entries:
             self.publisher.budget.record(self._worth(entry.cost))
+            self._has_large |= entry.size > protocol.INLINE
         self._active = True
         self.tenancy.add(entries)
         self.publisher.add(entries)
         if not self._stirred.is_set():
             self._stirred.set()
+
+    def claim(self, size: int) -> None:
+        """Ask the node for `size` more bytes."""
+        self.tenancy.claimed += size
+        self.tenancy.report(time.monotonic() + _TICK, self.publisher.published)
+        self._resize()
 
     def note_hits(self, count: int, recompute: float) -> None:
         """Other clients' entries were used, so sharing is worth more work."""
@@ -166,9 +177,14 @@ class Remote:
 
     def flush(self, timeout: float) -> bool:
         deadline = time.monotonic() + timeout
-        published = self.publisher.flush(timeout)
-        if not self.tenancy.up_to_date:
-            self.tenancy.report(deadline, self.publisher.published)
+        tenancy, published = self.tenancy, self.publisher.flush(timeout)
+        if not tenancy.up_to_date:
+            tenancy.report(deadline, self.publisher.published)
+        while self._has_large and not tenancy.is_served:
+            if not tenancy.may_be_served or time.monotonic() + _RETRY > deadline:
+                return False
+            time.sleep(_RETRY)
+            tenancy.report(deadline, self.publisher.published)
         return published
 
     def close(self) -> None:
@@ -222,14 +238,23 @@ class Remote:
     def _aside(self) -> int:
         return min(self.tenancy.quota // 4, _MOST_ASIDE)
 
+    def _resize(self) -> None:
+        aside = self._aside() * (self._mirrors.used + self.deferred.used)
+        self._own_entries.resize(self.tenancy.quota - aside)
+
+    def _settle(self) -> None:
+        """Take a node, if there is one. All entries share the holder, so it is renamed in place."""
+        if (home := self._membership.home()) is not None:
+            self.tenancy.settle(home.cache_memory)
+            msgspec.structs.force_setattr(self._holder, "node", home.name)
+            self.placement.home = home.name
+
     def _watch(self) -> None:
         """Follow the membership, and this client's share of its node's memory."""
         distant = [peer for peer in self.placement.peers.values() if peer.round_trip.like]
         _time_round_trips(random.sample(distant, min(len(distant), 1)))
         troubled, reported = False, time.monotonic()
         while True:
-            aside = self._aside() * (self._mirrors.used + self.deferred.used)
-            self._own_entries.resize(self.tenancy.quota - aside)
             busy = troubled or self._active or not self.tenancy.up_to_date
             self._active = False
             if not busy:
@@ -240,15 +265,18 @@ class Remote:
             now = time.monotonic()
             if not busy or now - reported > _IDLE_TICK - _TICK / 2 or not self.tenancy.up_to_date:
                 self.tenancy.report((reported := now) + 2 * _TICK, self.publisher.published)
+            self._resize()
             self.fetcher.forget_departed()
             self._measure_again()
             troubled = self.placement.tend()
-            with suppress(NearhitError, OSError):  # the registry is not on the lookup path
-                age = self._cluster.poll_interval / (1 + 3 * troubled)
-                members = self._cluster.members(age - _TICK / 2)
-                if members != self._members and not self._closed.is_set():
-                    self.placement.follow(members)
-                    self._members = members
+            age = self._membership.cluster.poll_interval / (1 + 3 * troubled)
+            self._membership.refresh(age - _TICK / 2, _TICK / 2)
+            members = self._membership.members
+            if members != self._members and not self._closed.is_set():
+                if not self._holder.node:
+                    self._settle()
+                self.placement.follow(members)
+                self._members, self._active = members, True
 
     def _measure_again(self) -> None:
         """Time the round trips that have kept lookups from waiting, as far as the budget goes."""

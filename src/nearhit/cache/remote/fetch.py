@@ -48,10 +48,9 @@ class FetchTimes:
 class Fetcher:
     """A client's access to other clients' payloads, by mapping their arenas or over sockets."""
 
-    def __init__(self, job: str, node: str, placement: ShardRing) -> None:
+    def __init__(self, job: str, placement: ShardRing) -> None:
         self.times = FetchTimes()
         self._job = job
-        self._node = node
         self._placement = placement
         self._sockets_only = bool(os.environ.get(SOCKETS_ONLY_VARIABLE))
         self._absent: dict[Holder, float] = {}  # until when an arena is not asked for again
@@ -90,7 +89,7 @@ class Fetcher:
         try:
             return self._arenas[holder]
         except KeyError:
-            allowed = holder.node == self._node or not self._sockets_only
+            allowed = holder.node == self._placement.home or not self._sockets_only
             arena = self._arenas[holder] = view_arena(holder) if allowed else None
             return arena
 

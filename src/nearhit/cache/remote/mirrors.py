@@ -3,6 +3,7 @@
 A copy outlives the failure of a shard: it goes on answering, and subscribes to the shard's heir.
 """
 
+import resource
 import select
 import threading
 import time
@@ -26,6 +27,13 @@ _COOL_DOWN = 10.0
 _CHANGES_A_LOOKUP = 8  # beyond which keeping a copy costs more than asking
 _CATCH_UP = 0.001
 _TICK = 0.25
+_FILES_SHARE = 8  # the mirrors of all clients in a process may take one in so many descriptors
+_links: dict[int, int] = {}  # that each of those mirrors needs, by its identity
+
+
+def _spare_links() -> int:
+    files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    return files // _FILES_SHARE - sum(_links.copy().values())
 
 
 class _Mirror:
@@ -72,6 +80,7 @@ class _Mirror:
             self.complete = False
             for peer in list(self.feeds):
                 self._hang_up(peer)
+        _links.pop(id(self), None)
         while self.index.pop_oldest() is not None:  # freed bit by bit, to cause no pause
             if len(self.index) % 256 == 0:
                 time.sleep(0)
@@ -136,7 +145,9 @@ class Mirrors:
     def note_asked(self, scopes: list[bytes], buckets: list[int] | None) -> None:
         """Count lookups that went to the index, and start copying a scope that has many."""
         now = time.monotonic()
-        with self._lock:
+        if not self._lock.acquire(blocking=False):
+            return
+        try:
             if now - self._counting_since > 1.0:
                 self._asked.clear()
                 self._counting_since = now
@@ -145,6 +156,8 @@ class Mirrors:
                 self._asked[scope] = count = self._asked.get(scope, 0) + 1
                 if count == _HOT and scope not in self.scopes and scope not in self._refused_until:
                     self._start(scope, buckets[row] if buckets else None)
+        finally:
+            self._lock.release()
 
     def close(self) -> None:
         self._closed = True
@@ -152,10 +165,11 @@ class Mirrors:
     def _start(self, scope: bytes, bucket: int | None) -> None:
         large = self._placement.gateway is not None
         too_wide = large and bucket is None  # and spread thinly enough as it is
-        if len(self.scopes) < (_MOST_DISTANT if large else _MOST) and not (
-            too_wide or self._closed
-        ):
-            self.scopes[scope] = _Mirror(bucket)
+        needed = len(self._placement.ring.peers) if bucket is None else 1
+        full = len(self.scopes) >= (_MOST_DISTANT if large else _MOST) or needed > _spare_links()
+        if not (full or too_wide or self._closed):
+            mirror = _Mirror(bucket)
+            _links[id(mirror)], self.scopes[scope] = needed, mirror
             if not self._running:
                 self._running = True
                 in_background(self._run)
@@ -170,6 +184,10 @@ class Mirrors:
                 self.used |= mirror.size > 0
                 if shards := ring.peers:
                     shards = shards if mirror.bucket is None else ring.owners([mirror.bucket])
+                    if len(shards) - _links[id(mirror)] > _spare_links():  # the ring has grown
+                        mirror.refused = True
+                        continue
+                    _links[id(mirror)] = len(shards)
                     most = (spare + mirror.size) // len(shards)
                     mirror.follow(shards, protocol.Subscribe(self._job, scope, mirror.bucket, most))
             until = time.monotonic() + _TICK

@@ -18,12 +18,13 @@ from nearhit.cache.remote.background import can_afford, charged, in_background, 
 from nearhit.cache.remote.shard_ring import Ring, ShardRing
 from nearhit.cache.remote.transport import protocol
 from nearhit.cache.remote.transport.peers import Call, Peer, exchange
-from nearhit.cache.remote.transport.protocol import INLINE
+from nearhit.cache.remote.transport.protocol import INLINE, LINGER, RENEWAL
 
 _BATCH = 128
 _PATIENCE = 0.5
 _SHORTEST_WAIT, _LONGEST_WAIT = 0.01, 0.25
 _SHARE = 0.0075  # of the time that its entries took to compute
+_WAITING_WORTH = 1.0  # seconds of computing that a second with no new entry counts for
 _DUTY = 0.01  # the share of a core that publishing aims to stay under
 
 
@@ -48,6 +49,9 @@ class Publisher:
         self._ring = placement.ring
         self._added: deque[Entry] = deque()
         self._removed: deque[Entry] = deque()
+        self._heard_at: dict[Peer, float] = {}  # by each shard that holds keys of this client's
+        self._renewed_at = self._last_put = time.monotonic()
+        self._node = own_entries.arena.holder.node  # that the index has been told of
         self._wake = threading.Event()
         self._progress = threading.Condition()
         self._rounds = self._clean_round = 0
@@ -55,6 +59,7 @@ class Publisher:
 
     def add(self, entries: Sequence[Entry]) -> None:
         self._added.extend(entries)
+        self._last_put = time.monotonic()
         self._start()
 
     def remove(self, entry: Entry) -> None:
@@ -92,8 +97,11 @@ class Publisher:
     def _run(self) -> None:
         pause = _SHORTEST_WAIT
         while not self._closed:
+            slept_at = time.monotonic()
             self._wake.wait(pause if pause < _LONGEST_WAIT else until_beat(pause, self._job))
             self._wake.clear()
+            if self._added and self._last_put < slept_at:  # or the last ones would never be sent
+                self.budget.record(_WAITING_WORTH * (time.monotonic() - slept_at))
             with self._progress:
                 self._rounds += 1
             began = time.thread_time()
@@ -112,8 +120,9 @@ class Publisher:
         """Send what is due now. False if some of it has to be sent again."""
         ring = self._placement.ring
         if ring is not self._ring and ring.peers:
-            self._move_shards(self._ring, ring)
+            self._send_again(self._ring, ring)
             self._ring = ring
+        self._keep_keys_alive(ring)
         failed: list[Entry] = []
         additions, removals = len(self._added), len(self._removed)
         take = self._added.popleft if self._flushing else self._added.pop
@@ -131,7 +140,32 @@ class Publisher:
             self._added.extendleft(entry for entry in reversed(oldest) if entry.stored)
         return not (failed or additions or removals)
 
-    def _move_shards(self, old: Ring, new: Ring) -> None:
+    def _keep_keys_alive(self, ring: Ring) -> None:
+        """Shards drop the keys of a silent job. After a long pause or cut, send all again."""
+        now, node = time.monotonic(), self._own_entries.arena.holder.node
+        lapsed = now - min(self._heard_at.values(), default=now) > LINGER
+        if ring.peers and (lapsed or node != self._node):
+            self._node, self._heard_at = node, {}
+            self._send_again(Ring([]), ring)
+        elif now - self._renewed_at > RENEWAL:
+            self._renewed_at, heard = now, self._heard_at
+            self._heard_at = {peer: heard[peer] for peer in ring.peers if peer in heard}
+            shards = list(self._heard_at)
+            for start in range(0, len(shards), _BATCH):
+                empty = protocol.Publish(self._job, [], [])
+                self._exchange([Call(peer, empty) for peer in shards[start : start + _BATCH]])
+
+    def _exchange(self, calls: list[Call]) -> set[Peer]:
+        """Returns the shards that did not answer."""
+        exchange(calls, (now := time.monotonic()) + _PATIENCE, patient=True)
+        for call in calls:
+            # One that has lapsed stays so, until its keys have been sent again.
+            if call.reply is not None and now - self._heard_at.get(call.peer, now) <= LINGER:
+                self._heard_at[call.peer] = now
+        return {call.peer for call in calls if call.reply is None}
+
+    def _send_again(self, old: Ring, new: Ring) -> None:
+        """Queue the published entries whose shard is not the one that the `old` ring gave."""
         held = self._own_entries.policy.entries[:]
         for start in range(0, len(held), 4 * _BATCH):
             entries = [entry for entry in held[start : start + 4 * _BATCH] if entry.published]
@@ -150,9 +184,7 @@ class Publisher:
             batches[owner].added.append(self._sealed(entry))
         for entry, owner in zip(removed, owners[len(added) :], strict=True):
             batches[owner].removed.append((entry.table, entry.id))
-        calls = [Call(peer, batch) for peer, batch in batches.items()]
-        exchange(calls, time.monotonic() + _PATIENCE, patient=True)
-        unheard = {call.peer for call in calls if call.reply is None}
+        unheard = self._exchange([Call(peer, batch) for peer, batch in batches.items()])
         return [entry for entry, owner in zip(added, owners, strict=False) if owner in unheard]
 
     def _sealed(self, entry: Entry) -> Entry:

@@ -56,7 +56,7 @@ class ShardRing:
     def __init__(self, members: Sequence[Member], secret: bytes, home: str) -> None:
         self.peers: dict[str, Peer] = {}
         self.gateway: Peer | None = None  # through which a large cluster is reached
-        self._home = home
+        self.home = home
         self._grid = self._routed = Grid([], {})
         self._distant = RoundTrip()  # typical of nodes on other machines
         self._relayed = RoundTrip(self._distant)  # one for all, since each peer is seldom asked
@@ -72,7 +72,7 @@ class ShardRing:
         return 2 + _RELAY_WORK * self._grid.axes * (self.gateway is not None)
 
     def follow(self, members: Sequence[Member]) -> None:
-        here = next((member.host for member in members if member.name == self._home), None)
+        here = next((member.host for member in members if member.name == self.home), None)
         peers, lives, new_hosts = {}, dict[str, object](), []
         for member in _giving_way(members):
             if member.up and member.cache is not None:
@@ -109,7 +109,7 @@ class ShardRing:
 
     def _choose_gateway(self, live: list[Peer]) -> None:
         """In a large cluster it is this client's node, or a stand-in while that is silent."""
-        home, gateway = self.peers.get(self._home), None
+        home, gateway = self.peers.get(self.home), None
         if self._grid.axes > 1 and live:
             kept = next((peer for peer in (home, self.gateway) if peer in live), None)
             gateway = kept or random.choice(live)

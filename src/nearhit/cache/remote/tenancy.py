@@ -5,6 +5,8 @@ arenas of departed clients to the job's other clients there, who read them in pl
 """
 
 import fcntl
+import logging
+import math
 import threading
 import time
 from collections import deque
@@ -18,6 +20,10 @@ from nearhit.cache.remote.transport import protocol
 from nearhit.cache.remote.transport.peers import Call, Peer, exchange
 from nearhit.cache.remote.transport.protocol import end_of
 
+log = logging.getLogger("nearhit.cache")
+
+_PRESSED = 60.0  # seconds for which a client that ran out of room needs all that it wants
+_INHERITING = 0.05  # seconds for which a new client waits for what its node has kept
 _REVIEWED = 256  # listed entries that each report checks, beyond twice the number that it adds
 
 
@@ -32,6 +38,10 @@ class Tenancy:
         counters: Callable[[], dict[str, int]],
     ) -> None:
         self.quota = self._wanted = own_entries.capacity
+        self.assured = 0
+        self.claimed = 0  # bytes that the client has said it will fill
+        self._served = True  # by `_home`, as far as that has said
+        self._shortages, self._pressed_until = 0, -math.inf
         self.inherited = Index()
         self._job = job
         self._placement = placement
@@ -50,11 +60,27 @@ class Tenancy:
     @property
     def up_to_date(self) -> bool:
         known = self._home is self._placement.peers.get(self._holder.node)
-        return known and not self._unlisted and self._reported == self._own_entries.used
+        if not self.may_be_served and (known or not self._holder.node):
+            return True
+        reported = self._reported == self._own_entries.used and self._shortages == self._short()
+        return known and not self._unlisted and reported
+
+    @property
+    def is_served(self) -> bool:
+        """Whether other nodes can fetch from this client's arena."""
+        home = self._placement.peers.get(self._holder.node)
+        return home is not None and home is self._home and self._served and not home.silent_since
+
+    @property
+    def may_be_served(self) -> bool:
+        return self._served and self._holder.node in self._placement.peers
+
+    def settle(self, memory: int) -> None:
+        """Take a node that has `memory` bytes for all its clients, and has yet to count this."""
+        self.quota = min(self._wanted, protocol.provisional_quota(memory))
 
     def add(self, entries: Sequence[Entry]) -> None:
-        if self._holder.node:
-            self._unlisted.extend(entry for entry in entries if entry.size > protocol.INLINE)
+        self._unlisted.extend(entries)
 
     def forget(self, entry: Entry) -> None:
         if self._lock.acquire(blocking=False):  # or else at its next failure
@@ -71,7 +97,7 @@ class Tenancy:
                 self._listed.clear()
             if home is not None and (home is not self._home or not leaving):
                 self._send_report(home, deadline, published, False)
-            if home is not None and home is self._home:
+            if home is not None and home is self._home and self._served:
                 self._list(home, deadline, leaving)
                 if leaving:
                     self._send_report(home, deadline, published, True)
@@ -81,13 +107,30 @@ class Tenancy:
         finally:
             self._lock.release()
 
+    def _short(self) -> int:
+        """How often the client has run out of room."""
+        return self._own_entries.refused + self._own_entries.evicted
+
     def _send_report(self, home: Peer, deadline: float, published: bool, leaving: bool) -> None:
-        used, counters = self._own_entries.used, self._counters()
+        used, counters, now = self._own_entries.used, self._counters(), time.monotonic()
+        if self._shortages != (short := self._short()):
+            self._shortages, self._pressed_until = short, now + _PRESSED
+        needed = self._wanted if now < self._pressed_until else max(2 * used, self.claimed)
         report = protocol.Report(
-            self._job, self._holder, self._wanted, used, published, leaving, counters
+            self._job, self._holder, self._wanted, used, published, leaving, counters, needed
         )
         if isinstance(quota := _ask(home, report, deadline), protocol.Quota):
-            self.quota, self._home, self._reported = max(quota.size, 0), home, used
+            if self._served and not quota.served:
+                log.warning(
+                    "node %s can't open this process's memory, so results over 4 KB reach no other "
+                    "machine; to share them, run a node on this machine, as this user and in this "
+                    "container, and leave out node=",
+                    home.name,
+                )
+            if self._home is None:
+                deadline = min(deadline, time.monotonic() + _INHERITING)
+            self.quota, self.assured = max(quota.size, 0), quota.assured
+            self._served, self._home, self._reported = quota.served, home, used
             self._inherit(home, {} if leaving else dict(quota.estates), deadline)
 
     def _list(self, home: Peer, deadline: float, thorough: bool) -> None:
@@ -98,7 +141,8 @@ class Tenancy:
             new = [self._unlisted.popleft() for _ in range(min(adding, protocol.MOST_KEYS))]
             old = [listed.popleft() for _ in range(min(reviewing, protocol.MOST_KEYS))]
             adding, reviewing = adding - len(new), reviewing - len(old)
-            new = [entry for entry in new if entry.stored]
+            # The index has all of a small entry that has been published.
+            new = [e for e in new if e.stored and (e.size > protocol.INLINE or not e.published)]
             for entry in new:
                 entry.seal = entry.description_sum()
             gone = {entry.id for entry in old if not entry.stored}

@@ -12,17 +12,19 @@ from contextlib import suppress
 from nearhit.cache.local.arena import is_open_here, view_arena
 from nearhit.cache.local.entry import EXTENT, Entry, Holder, spans
 from nearhit.cache.remote.transport.protocol import (
+    LINGER,
     MOST_KEYS,
     Inherit,
     Listing,
     Quota,
     Report,
     end_of,
+    provisional_quota,
 )
 from nearhit.libc import HUGE_PAGE
 
-_LINGER = 600.0  # seconds for which the arena of a client that has left is still served
-_MOST_LEFT = 128  # such arenas; each takes a mapping and a huge page, however little it holds
+_MOST_LEFT = 128  # arenas of departed clients; each takes a mapping and a huge page at least
+_STEP = 64  # a client that holds nothing is taken to need one part in so many of the memory
 
 
 def fair_level(total: float, demands: Sequence[float]) -> float:
@@ -34,6 +36,15 @@ def fair_level(total: float, demands: Sequence[float]) -> float:
         total -= demand
         waiting -= 1
     return float("inf")
+
+
+def fair_shares(total: float, needs: Sequence[float], wants: Sequence[float]) -> list[float]:
+    """Meet the needs alike, and with what is left the further wants."""
+    level = fair_level(total, needs)
+    met = [min(need, level) for need in needs]
+    further = [want - each for want, each in zip(wants, met, strict=True)]
+    level = fair_level(max(total - sum(met), 0), further)
+    return [each + min(more, level) for each, more in zip(met, further, strict=True)]
 
 
 class _Tenant:
@@ -110,23 +121,21 @@ class Tenants:
         elif (memory := view_arena(report.holder)) is not None:
             tenant = self._arenas[report.holder.arena] = _Tenant(report, memory)
             self.sweep(budget)  # it may be the successor of one that has just crashed
-        else:
-            return Quota(report.wanted)  # it is on another machine, and uses no memory here
+        elif is_open_here(report.holder):
+            return Quota(min(report.wanted, provisional_quota(budget)), served=False)
+        else:  # it is on another machine, and uses no memory here
+            return Quota(report.wanted, served=False)
         self.counters.update(report.counters)
         if report.leaving and tenant.left_at is None:
             tenant.leave()
         self._make_room(budget)
-        wishes: dict[str, list[int]] = defaultdict(list)
-        for other in self._arenas.values():
-            if other.left_at is None:
-                wishes[other.report.job].append(other.report.wanted)
-        share = fair_level(budget, [sum(wanted) for wanted in wishes.values()])
         estates = [
             (Holder(report.holder.node, arena, os.getpid(), other.file), end_of(other.estate[-1]))
             for arena, other in self._arenas.items()
             if other.estate and other.file is not None and other.report.job == report.job
         ]
-        return Quota(int(min(report.wanted, fair_level(share, wishes[report.job]))), estates)
+        assured = self._share(report, budget, budget)
+        return Quota(self._share(report, budget, budget // _STEP), estates, assured)
 
     def note(self, listing: Listing) -> None:
         if (tenant := self._arenas.get(listing.arena)) is not None and tenant.left_at is None:
@@ -164,6 +173,17 @@ class Tenants:
             used[tenant.report.job] += min(tenant.report.used, len(tenant.memory))
         return used
 
+    def _share(self, report: Report, budget: int, least: int) -> int:
+        """A client's part of the budget, where each needs `least` more than it says."""
+        jobs: dict[str, list[Report]] = defaultdict(list, {report.job: [report]})
+        for other in self._arenas.values():
+            if other.left_at is None and other.report is not report:
+                jobs[other.report.job].append(other.report)
+        needs = [[min(r.needed + least, r.wanted) for r in job] for job in jobs.values()]
+        wants = [[r.wanted for r in job] for job in jobs.values()]
+        of_job = fair_shares(budget, list(map(sum, needs)), list(map(sum, wants)))[0]
+        return int(fair_shares(of_job, needs[0], wants[0])[0])
+
     def _make_room(self, budget: int) -> None:
         """Keep as much of the arenas left behind as lets those in use double."""
         left = []
@@ -175,7 +195,7 @@ class Tenants:
         places = _MOST_LEFT
         for left_at, arena in sorted(left, reverse=True):
             tenant = self._arenas[arena]
-            recent = places and time.monotonic() - left_at < _LINGER
+            recent = places and time.monotonic() - left_at < LINGER
             wanted = recent and (tenant.report.published or tenant.estate)
             if wanted and (tenant.size <= budget or tenant.shrink(budget)):
                 budget -= tenant.size

@@ -6,6 +6,7 @@ moment. It loads nothing heavy, not even NumPy.
 
 import asyncio
 import gc
+import resource
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
@@ -19,6 +20,7 @@ from nearhit.cache.server.quotas import Tenants
 from nearhit.cache.server.relay import Frame, Relay
 from nearhit.cache.server.scheduler import FairScheduler
 from nearhit.cache.server.shard import Shard, Topic
+from nearhit.cluster import limits
 from nearhit.cluster.agent.cache_process import CacheSetup
 from nearhit.wire import WireError, frames
 from nearhit.wire.stream import FrameProtocol
@@ -28,6 +30,7 @@ _ENTRIES_A_STEP = 64
 _MOST_KEY_BYTES = 16 << 20
 _BACKLOG = 8 << 20  # unsent bytes at which a subscriber is dropped
 _SWEEP = 1.0
+_SUBSCRIBERS_SHARE = 4  # they may take one in so many of the descriptors
 
 _Reply = Callable[..., None]  # takes a reply, and the buffers of its payload
 
@@ -44,6 +47,7 @@ class CacheService:
         self.tenants = Tenants()
         self.relay = Relay(secret, self._answer_frame)
         self.subscribers: dict[Topic, set[ClientSession]] = {}
+        self.subscriptions = 0
         self._changes: dict[Topic, protocol.Changes] = defaultdict(lambda: protocol.Changes([], []))
         self._sweeping = False
 
@@ -70,6 +74,11 @@ class CacheService:
 
     def publish(self, request: protocol.Publish) -> None:
         job = request.job
+        for entry in request.added:
+            known = self.shard.table(job, entry.table).get(entry.id)
+            if known is not None and known.node != entry.node:  # its client has found a node
+                self.shard.remove(job, entry.table, entry.id)
+        self._push_changes()
         for scope, entry_id in request.removed:
             self.shard.remove(job, scope, entry_id)
         if self.subscribers:
@@ -96,7 +105,7 @@ class CacheService:
             **self.totals,
             **{f"client_{name}": count for name, count in self.tenants.counters.items()},
             "keys_evicted": self.shard.evicted,
-            "subscriptions": sum(map(len, self.subscribers.values())),
+            "subscriptions": self.subscriptions,
             "neighbours": len(self.relay.neighbours),
             "index_bytes": self.shard.used,
             "limit_bytes": self.memory,
@@ -205,6 +214,7 @@ class ClientSession(FrameProtocol):
         if self._topic is not None:
             sessions = self._service.subscribers[self._topic]
             sessions.discard(self)
+            self._service.subscriptions -= 1
             if not sessions:
                 del self._service.subscribers[self._topic]
 
@@ -247,11 +257,14 @@ class ClientSession(FrameProtocol):
         first = table.items(request.bucket, 1)
         most = max(request.most, 0) // first[0].overhead if first else 1
         entries = table.items(request.bucket, min(most, len(table)) + 1)
-        if len(entries) > most or self.transport.is_closing():
+        files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        crowded = self._service.subscriptions >= files // _SUBSCRIBERS_SHARE
+        if crowded or len(entries) > most or self.transport.is_closing():
             self._reply(protocol.Shed())
             return
         self._topic = request.job, request.scope
         self._service.subscribers.setdefault(self._topic, set()).add(self)
+        self._service.subscriptions += 1
         yield from self._snapshot(entries)
 
     def _snapshot(self, entries: list[Entry]) -> Iterator[None]:
@@ -279,6 +292,7 @@ def serve(setup: CacheSetup) -> None:
         setup.answer_agent(service.metrics)
         await server.serve_forever()
 
+    limits.allow_all_files()
     give_way_on_one_core()
     gc.freeze()
     uvloop.run(run())

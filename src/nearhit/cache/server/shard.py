@@ -5,11 +5,13 @@ from collections.abc import Callable, Iterable
 
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.index import Index
+from nearhit.cache.remote.transport.protocol import LINGER, RENEWAL
 
 Topic = tuple[str, bytes]
 """A job and one of its scopes."""
 
-_IDLE_JOB = 600.0
+_IDLE_JOB = LINGER + RENEWAL
+_TABLE = 2048  # bytes that a partitioned scope's own table takes
 _EMPTY = Index()
 
 
@@ -44,7 +46,7 @@ class Shard:
             if (table := state.tables.get(entry.table)) is None:
                 table = state.tables[entry.table] = Index()
             if table.add(entry):
-                size = entry.overhead
+                size = entry.overhead + _TABLE * (bool(entry.table) and len(table) == 1)
                 state.used += size
                 self.used += size
         while self.used > self.limit:
@@ -77,8 +79,9 @@ class Shard:
 
     def _forget(self, job: str, entry: Entry) -> None:
         state, size = self._jobs[job], entry.overhead
-        state.used -= size
-        self.used -= size
         if not state.tables[entry.table]:
             del state.tables[entry.table]
+            size += _TABLE * bool(entry.table)
+        state.used -= size
+        self.used -= size
         self._removed(job, entry)

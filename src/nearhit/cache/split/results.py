@@ -149,7 +149,7 @@ class Stored(SplitResults):
         """Whether the store has room for all entries, and can blend those of a location."""
         slots = layout.depth * layout.streams
         entry = layout.piece_bytes + 8 * layout.images * context.sketch.size + _ENTRY_OVERHEAD
-        return slots <= 16 and layout.locations * slots * entry <= context.store.capacity
+        return slots <= 16 and layout.locations * slots * entry <= context.store.assured
 
     def fetch(
         self, places: np.ndarray, fit: Fit, out: np.ndarray, pool: Executor | None

@@ -11,11 +11,22 @@ from nearhit.wire import Address, WireError, frames
 MOST_KEYS = 256
 """The most keys in one query, entries in one change, or payloads in one fetch."""
 
+RENEWAL = 60.0
+"""Seconds between a running client's signs of life to each shard that holds keys of its."""
+
+LINGER = 600.0
+"""Seconds for which a client's results are kept after it has gone."""
+
 INLINE = 4096
 """Payloads up to this size travel with their keys, so that a hit needs no fetch."""
 
 _Batch = msgspec.Meta(max_length=MOST_KEYS)
 _Size = Annotated[int, msgspec.Meta(ge=0)]
+
+
+def provisional_quota(memory: int) -> int:
+    """What a client may fill of its node's `memory` while the node is not counting it."""
+    return memory // 16
 
 
 def end_of(entry: Entry) -> int:
@@ -88,6 +99,8 @@ class Report(Message):
     published: bool
     leaving: bool
     counters: dict[str, int]
+    needed: _Size = 0
+    """What it expects to fill soon. Beyond that it gets only what no other client needs."""
 
 
 class Listing(Message):
@@ -150,6 +163,10 @@ class Quota(Message):
     size: int
     estates: list[tuple[Holder, int]] = []
     """The arenas that the job's departed clients left here, and how much of each is kept."""
+    assured: int = 0
+    """What `size` would be if every client needed all that it wants."""
+    served: bool = True
+    """False if the node can't open the client's arena, as from another machine."""
 
 
 class Relayed(Message):
