@@ -8,6 +8,8 @@ against 14% without the extra views. Trial slices share the weights.
 **Fix.** Such a step is a hole only if it is also over four times the fourth widest step near it. A first idea, to compare with its two
 neighbours, would have given a stray view in a missing wedge the weight of the whole wedge.
 
+The independent test of this fix, run by a model, found that three reference frames 45° apart then passed as a sampling, and streaked the volume. Steps over 21° never do now.
+
 **Cost.** None.
 
 **Test.** `tests/lamino/test_angle_weights.py`.

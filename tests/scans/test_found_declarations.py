@@ -125,3 +125,15 @@ def test_the_samples_pixel_size_is_never_the_cameras(tmp_path, made, units, size
         file.create_dataset("entry/sample/x_pixel_size", data=50).attrs["units"] = units
     with open_scan(ScanSource(str(path))) as scan:
         assert scan.pixel_size == size
+
+
+@pytest.mark.parametrize("count_time", [0.103, 100.0])
+@pytest.mark.parametrize("options", [{}, {"flat_path": "/exchange/data_white"}])
+def test_flats_share_the_projections_time_however_that_is_stated(
+    tmp_path, made, count_time, options
+):
+    with h5py.File(path := write_exchange(tmp_path / "s.h5", made), "a") as file:
+        file["measurement/instrument/detector/exposure_time"] = 0.1
+        file.create_group(DETECTOR).update(data=file["exchange/data"], count_time=count_time)
+    projections, flats, _ = found(path, **options)
+    assert [*flats] == pytest.approx([*projections])

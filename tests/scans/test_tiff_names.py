@@ -217,3 +217,9 @@ def test_times_and_rounded_angles_in_names_make_no_hole(tmp_path, step, names):
     (tmp_path / f"{names[12]}.tif").unlink()
     with pytest.raises(NearhitError, match=r"a file is missing after"):
         read(tmp_path, angle_step=step)
+
+
+@pytest.mark.parametrize("numbers", [np.delete(np.arange(988, 1013), 5), 2 * STEPS + 75])
+@pytest.mark.parametrize("form", ["scan7.{}", "run7p{}"])
+def test_a_counter_after_a_digit_and_a_dot_is_no_fraction(tmp_path, form, numbers):
+    assert_reads_as(folder(tmp_path, [form.format(n) for n in numbers]), tmp_path)

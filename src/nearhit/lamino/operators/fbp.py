@@ -19,6 +19,7 @@ from nearhit.lamino.operators.spectra import column_shares
 
 _HOLE = 4  # times the usual step
 _STEPS = 4  # like steps near one another, which make a sampling
+_WIDEST_STEP = math.radians(21)  # views that are farther apart than this would only streak
 
 
 def angle_weights(angles: np.ndarray, turn: float = 2 * np.pi) -> np.ndarray:
@@ -42,11 +43,13 @@ def _without_holes(starts: np.ndarray, gaps: np.ndarray, turn: float) -> np.ndar
     """
     around, steps = np.r_[starts - turn, starts, starts + turn], np.tile(gaps, 3)
     closed = gaps.copy()
-    for index in np.flatnonzero(gaps > _HOLE * np.quantile(gaps, 0.9, method="lower")):
+    commonest = np.quantile(gaps, 0.9, method="lower")
+    for index in np.flatnonzero(gaps > _HOLE * commonest):
         reach = min(_HOLE * gaps[index], turn / 2)
         first, stop = np.searchsorted(around, starts[index] + np.array([-reach, reach]))
         near = np.sort(steps[first:stop])
-        usual = near[-_STEPS:][0]
+        near = near[near <= _WIDEST_STEP]
+        usual = near[-_STEPS:][0] if len(near) else commonest
         if gaps[index] > _HOLE * usual > 0:
             closed[index] = usual
     return closed

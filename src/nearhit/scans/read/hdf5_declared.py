@@ -109,6 +109,16 @@ def with_exchange_exposure(
     return replace(frames, exposures=_exposures(frames, file, own or _TIME, source))
 
 
+def in_terms_of(counted: np.ndarray, flats: Frames, file: h5py.File) -> Frames:
+    """Data Exchange's fields give only the flats' ratio to projections that have a `count_time`.
+
+    One may be as set and the other as read back, or they may differ in their unstated units.
+    """
+    if flats.exposures is None or (times := _seconds(file, _TIME)) is None:
+        return flats
+    return replace(flats, exposures=flats.exposures / np.nanmedian(times) * np.nanmedian(counted))
+
+
 def times_flats_apart(file: h5py.File, source: ScanSource) -> bool:
     """Whether a Data Exchange file gives its flats an exposure time of their own."""
     return not source.bright_ratio and _flats_own_time(file) is not None

@@ -38,7 +38,8 @@ def read_layout(file: h5py.File, source: ScanSource) -> Layout:
         raise NearhitError(f"{key_path} marks none of the frames in {stack.name} as a projection")
     detectors = hdf5_declared.detectors(file, data_path, key_path)
     projections = hdf5_declared.with_count_time(projections, file, detectors, source)
-    if in_exchange := projections.exposures is None:
+    counted = projections.exposures
+    if in_exchange := counted is None:
         projections = hdf5_declared.with_exchange_exposure(projections, file, source, flats=False)
     if keys is not None:
         projections = hdf5_declared.with_monitor(projections, file, detectors)
@@ -47,9 +48,9 @@ def read_layout(file: h5py.File, source: ScanSource) -> Layout:
         if other_file or source.normalised:
             return None
         if path:
-            return _named_references(file, role, path, source)
+            return _named_references(file, role, path, source, counted)
         if keys is None or (keyed := _keyed_references(role, projections, keys)) is None:
-            return _exchange_references(file, role, data_path, source)
+            return _exchange_references(file, role, data_path, source, counted)
         if role == "flat" and in_exchange and hdf5_declared.times_flats_apart(file, source):
             return hdf5_declared.with_exchange_exposure(keyed, file, source, flats=True)
         return keyed
@@ -101,7 +102,11 @@ def _keyed_references(role: Role, keyed: Frames, keys: np.ndarray) -> Frames | N
 
 
 def _exchange_references(
-    file: h5py.File, role: Role, data_path: str, source: ScanSource
+    file: h5py.File,
+    role: Role,
+    data_path: str,
+    source: ScanSource,
+    counted: np.ndarray | None = None,
 ) -> Frames | None:
     path = posixpath.join(posixpath.dirname(data_path), _EXCHANGE_NAMES[role])
     dataset = hdf5.find(file, path)
@@ -109,10 +114,13 @@ def _exchange_references(
         return _named_references(file, role, level_path, source)
     if dataset is None or not dataset.size:
         return None
-    return _named_references(file, role, path, source)
+    return _named_references(file, role, path, source, counted)
 
 
-def _named_references(file: h5py.File, role: Role, path: str, source: ScanSource) -> Frames:
+def _named_references(
+    file: h5py.File, role: Role, path: str, source: ScanSource, counted: np.ndarray | None = None
+) -> Frames:
+    """`counted` has the `count_time` of this file's projections, if they are timed by that."""
     dataset = hdf5.require(file, path, f"--{role}-path")
     if dataset.size == 1 and dataset.ndim < 2:
         level = float(hdf5_values.numbers(dataset)[0])
@@ -129,7 +137,8 @@ def _named_references(file: h5py.File, role: Role, path: str, source: ScanSource
         return frames
     # Flats that were taken as a scan of their own have the exposure of its projections.
     as_flats = dataset != file.get(_EXCHANGE_DATA)
-    return hdf5_declared.with_exchange_exposure(frames, file, source, as_flats)
+    frames = hdf5_declared.with_exchange_exposure(frames, file, source, as_flats)
+    return frames if counted is None else hdf5_declared.in_terms_of(counted, frames, file)
 
 
 def _with_beam(

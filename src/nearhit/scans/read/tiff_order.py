@@ -43,6 +43,9 @@ def _by_value(files: list[Path], angles: np.ndarray | None) -> list[Path]:
     for order in (sizes, np.argsort(field)):
         if spelt and np.abs(field[order] - angles).max() <= _ANGLE_ROUNDING:
             return [files[index] for index in order]
+    wholes = [field for field in _fields(files, _WHOLE) if np.ptp(field)]
+    if len(wholes) == 1 and _usual_step(wholes[0]):
+        return files  # a counter after a dot, as in scan7.999, scan7.1001
     # A fraction that is really a second counter, as in 1.9, 1.10, would make uneven steps.
     return [files[index] for index in sizes] if _usual_step(np.abs(field[sizes])) else files
 
