@@ -2,6 +2,8 @@
 
 The independent test of clients, run by a model, found results 19 to 49% off for a class with a `forward` method.
 
-The signature was read from `forward` on any object. That is now done only for PyTorch modules. A signature with `**kwargs`, as of a decorator or `DataParallel`, says nothing either way. Always passing the keyword would break functions that worked, so it is passed, and withheld from then on if the call refuses it with a `TypeError` about keywords. A function that swallows `scale=` now counts it as an argument, and so misses when it changes. A function with three required parameters now gets the location as its second too.
+The signature was read from `forward` on any object. That is now done only for PyTorch modules. A signature with `**kwargs`, as of a decorator or `DataParallel`, says nothing either way. The functions that it holds are looked at instead (`cache/wrap/signatures.py`), and it gets a keyword only if one of them names that. A function with three required parameters now gets the location as its second too.
 
-Test: `test_a_function_gets_the_keywords_that_it_takes`.
+**A first fix failed.** It passed the keywords on trial, and called again without them after a `TypeError`. The independent test of that fix, run by a model, found that PyTorch and SciPy refuse in other words, that a refused attempt may already have written to its input (23% off), and that `scale=` was lost to functions that ignore unknown options. Nothing is called on trial now.
+
+Tests: `test_a_function_that_does_not_ask_gets_no_keywords`, and `test_a_function_gets_the_keywords_that_it_takes`.

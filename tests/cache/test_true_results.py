@@ -2,6 +2,7 @@
 
 import dataclasses
 from collections import OrderedDict, defaultdict, namedtuple
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -152,6 +153,21 @@ def test_a_function_gets_the_keywords_that_it_takes(function, keywords, factor):
         for _ in range(3):
             np.testing.assert_array_equal(wrapped(X, location=3, **keywords), factor * X)
         assert cache.stats()["hits_local"] > 0
+
+
+def test_a_function_that_does_not_ask_gets_no_keywords():
+    def windowed(x, out, **options):
+        out *= 2
+        return np.negative(out, out=out, **options)
+
+    with connect() as cache:
+        einsum = cache.operator("einsum").wrap(partial(np.einsum, "i,i->i", X, optimize=True))
+        np.testing.assert_array_equal(einsum(X, location=3, scale=1.0), X * X)
+        x = X.copy()
+        cache.operator("in place").wrap(windowed)(x, out=x, location=3)
+        np.testing.assert_array_equal(x, -2 * X)
+        seen = cache.operator("lax").wrap(lambda x, **options: len(options) + x)
+        np.testing.assert_array_equal(seen(X, location=3, scale=2.0), X)
 
 
 def test_an_error_about_a_location_is_not_taken_for_a_refusal_of_the_keyword():

@@ -1,10 +1,8 @@
 """One call of a wrapped function: which argument is what."""
 
 import inspect
-import re
-import sys
 from collections.abc import Callable, Hashable, Iterator
-from itertools import chain, combinations, count
+from itertools import chain, count
 from typing import Any
 
 import msgspec
@@ -15,12 +13,10 @@ from nearhit.cache.keys.key import fingerprint
 from nearhit.cache.keys.scope import digest, record_state
 from nearhit.cache.local.metadata import Form
 from nearhit.cache.solve.inputs import RawInput, site_of
+from nearhit.cache.wrap import signatures
 from nearhit.errors import NearhitError
 
 _Parameter = inspect.Parameter
-_OWN = ("scale", "location")  # the wrapper's own keywords, in the order in which they are withheld
-# As Python, its C interface and pybind11 say it.
-_REFUSED_KEYWORD = re.compile("keyword|incompatible function arguments")
 
 
 class Function:
@@ -28,42 +24,18 @@ class Function:
 
     def __init__(self, function: Callable[..., Any], name: str) -> None:
         self.run, self.name = function, name
-        try:
-            parameters = list(inspect.signature(_receiver(function)).parameters.values())
-        except (ValueError, TypeError):  # compiled functions need not have a signature
-            parameters = [_Parameter("args", _Parameter.VAR_POSITIONAL)]
-            parameters += [_Parameter("kwargs", _Parameter.VAR_KEYWORD)]
+        parameters = signatures.parameters_of(function)
         positional = [p for p in parameters if p.kind <= _Parameter.POSITIONAL_OR_KEYWORD]
-        self.names = {p.name for p in parameters}
+        self.names = {p.name for p in parameters} | signatures.asked_for(function)
         self.input_name = positional[0].name if positional else "x"
         self.positional = [p.name for p in positional[1:]]  # after the input
         self.takes_any_number = any(p.kind == _Parameter.VAR_POSITIONAL for p in parameters)
         self.needs_second = len(positional) > 1 and positional[1].default is _Parameter.empty
-        takes_any_name = any(p.kind == _Parameter.VAR_KEYWORD for p in parameters)
-        self.may_take = frozenset(_OWN if takes_any_name else ()) - self.names
-        """The wrapper's own keywords that its signature allows, and that it has yet to refuse."""
-        self.takes_input_alone = not (self.needs_second or "location" in self.names | self.may_take)
+        self.takes_input_alone = not (self.needs_second or "location" in self.names)
         self.takes_location_alone = "location" in self.names and (
             not self.needs_second or self.positional[0] == "location"
         )
         self.input_label, self.result_label = f"the input of {name}", f"the result of {name}"
-
-    def call(self, x: Any, args: tuple[Any, ...], kwargs: dict[str, Any], own: list[str]) -> Any:
-        """Call it with as many of the wrapper's `own` keywords in `kwargs` as it takes.
-
-        Behind `**kwargs`, as in a decorator, only the attempt shows that.
-        """
-        attempts = [set(each) for n in range(len(own) + 1) for each in combinations(own, n)]
-        for withheld in attempts:
-            try:
-                given = {name: value for name, value in kwargs.items() if name not in withheld}
-                returned = [self.run(x, *args, **given)]
-            except TypeError as error:
-                if withheld is attempts[-1] or not _REFUSED_KEYWORD.search(str(error)):
-                    raise
-            else:
-                self.may_take -= withheld
-                return returned.pop()
 
 
 class Arguments:
@@ -75,7 +47,6 @@ class Arguments:
         self._others: dict[Any, Any] = {}
         self._args: tuple[Any, ...] = ()
         self._kwargs = kwargs
-        self._on_trial: list[str] = []  # keywords that the function may refuse
         # Most calls give an array and a location alone.
         plain = len(args) == 1 and type(args[0]) is np.ndarray and function.takes_input_alone
         if plain and len(kwargs) == ("location" in kwargs):
@@ -105,10 +76,7 @@ class Arguments:
             )
         named = dict(zip(chain(function.positional, count()), rest, strict=False))
         lacks_second = function.needs_second and not rest and function.positional[0] not in kwargs
-        may_take = function.may_take - {"location"} if lacks_second else function.may_take
-        self._on_trial = [name for name in _OWN if name in may_take and name in kwargs]
-        kept = kwargs.keys() - function.names - may_take
-        own = {name: kwargs.pop(name) for name in _OWN if name in kept}
+        own = {name: kwargs.pop(name) for name in signatures.OWN & kwargs.keys() - function.names}
         given: dict[Any, Any] = named | kwargs
         location = given.pop("location", own.get("location"))
         self.out = given.pop("out", None)
@@ -133,7 +101,7 @@ class Arguments:
 
     def compute(self) -> list[Any]:
         """The function's result, in a list that is the only reference to it."""
-        return [self.function.call(self._x, self._args, self._kwargs, self._on_trial)]
+        return [self.function.run(self._x, *self._args, **self._kwargs)]
 
     def private(self, returned: list[Any]) -> Any:
         """What `compute` gave, as the caller may have it."""
@@ -198,14 +166,6 @@ class Arguments:
                 ) from error
         tensors = any(part.kind == "tensor" for part in form.parts)
         return digest(form, parts, values.torch_modes() if tensors else None)
-
-
-def _receiver(function: Callable[..., Any]) -> Callable[..., Any]:
-    """What gets a call's arguments. A PyTorch module passes them on to its `forward`."""
-    torch = sys.modules.get("torch")
-    if torch and type(function).__call__ is torch.nn.Module.__call__:
-        return getattr(function, "forward")  # noqa: B009
-    return function
 
 
 def _arrays_in(value: Any) -> Iterator[np.ndarray]:
