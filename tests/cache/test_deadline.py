@@ -110,10 +110,10 @@ def test_a_pause_at_any_point_makes_a_miss(cache, clock, path, told_of_iteration
 
 
 @pytest.mark.parametrize(("over", "hit"), [(-ONE_MORE, True), (ONE_MORE, False)])
-def test_each_piece_of_a_result_gets_the_deadline_once(cache, clock, monkeypatch, over, hit):
+def test_a_large_result_gets_no_more_time(cache, clock, monkeypatch, over, hit):
     operator = cache.operator("f")
     operator.put(X, np.zeros(2 * PIECE, np.uint8))
     monkeypatch.setattr(
-        operator.context.store._own_entries, "note_hits", lambda _: clock.fill(2 * DEADLINE + over)
+        operator.context.store._own_entries, "note_hits", lambda _: clock.fill(DEADLINE + over)
     )
     assert (operator.lookup(X) is not None) == hit

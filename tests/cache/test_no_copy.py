@@ -138,8 +138,8 @@ def test_a_hit_that_is_held_up_after_its_read_is_a_miss(cache, monkeypatch, many
     assert cache.stats()["late"] == 1
 
 
-@pytest.mark.parametrize(("has_gaps", "hits"), [(False, False), (True, True)])
-def test_the_deadline_includes_the_key_but_allows_for_converting(monkeypatch, has_gaps, hits):
+@pytest.mark.parametrize("has_gaps", [False, True])
+def test_the_deadline_includes_the_key_and_converting(monkeypatch, has_gaps):
     clock, encode = [time.monotonic() + 60], Sketch.encode
 
     def slow(*arguments):
@@ -152,4 +152,4 @@ def test_the_deadline_includes_the_key_but_allows_for_converting(monkeypatch, ha
         op.put(x, np.ones(3))
         monkeypatch.setattr(Sketch, "encode", slow)
         monkeypatch.setattr(time, "monotonic", lambda: clock[0])
-        assert (op.lookup(x) is not None) == hits
+        assert op.lookup(x) is None

@@ -16,11 +16,22 @@ from nearhit.cache.policy.counts import Counts
 from nearhit.cache.solve.admission import Admission
 
 
+class Roomy:
+    """A store that has room for the records of any number of locations."""
+
+    room_for_records = 1 << 40
+
+    def charge(self, size):
+        pass
+
+
 class Client:
     """Its computations take a second. A location can hit after `warming` calls in a row."""
 
     def __init__(self, rounds, told, warming=2, declared=False):
-        context = Context(None, b"", 0.1, None, None, None, range(rounds) if told else None, True)
+        context = Context(
+            Roomy(), b"", 0.1, None, None, None, range(rounds) if told else None, True
+        )
         self.admission = Admission(
             context, Counts(), threading.Lock(), [].append, [].append, declared
         )

@@ -11,6 +11,7 @@ import nearhit
 from nearhit.cache.context import Context
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.solve.admission import Admission
+from nearhit.cache.store import EntryStore
 
 STEADY = {"solver": "fixed-step"}
 
@@ -58,7 +59,7 @@ def test_a_round_ends_once_although_two_threads_see_its_end():
         def __exit__(self, *_):
             pass
 
-    context = Context(None, b"", 0.1, None, None, None, None, True)
+    context = Context(EntryStore(None, "j"), b"", 0.1, None, None, None, None, True)
     admission = Admission(context, Counts(), threading.Lock(), [].append, [].append, False)
     for site in "ab":
         admission.admit((site,), False)

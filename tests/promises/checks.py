@@ -11,6 +11,8 @@ PATIENCE = 60
 EXACT, DRIFT, SAMPLE_DRIFT = 1e-5, 0.01, 0.02
 TOLERANCE = 0.1
 DEADLINE, AROUND_A_LOOKUP, LATE_SHARE, STALL = 0.005, 0.002, 0.01, 0.25
+STANDSTILLS = 1
+"""Late hits that pass: a pause after the last look at the clock need not show as a wait."""
 
 
 class Broken(Exception):
@@ -100,8 +102,8 @@ def check_times(calls):
 
     lookups = [call for call in calls if call["kind"] in ("lookup", "gated lookup")]
     late = [call for call in lookups if own(call) > DEADLINE + AROUND_A_LOOKUP]
-    if len(late) > LATE_SHARE * len(lookups):
-        hits = sum(call.get("hit", "label" in call) for call in late)
+    hits = sum(call.get("hit", "label" in call) for call in late)
+    if len(late) > LATE_SHARE * len(lookups) or hits > STANDSTILLS:
         yield Broken("deadline", f"{len(late)} of {len(lookups)} lookups were late, {hits} as hits")
     if stalls := [call for call in calls if "seconds" in call and own(call) > STALL]:
         yield Broken("deadline", f"{len(stalls)} calls stalled, such as {max(stalls, key=own)}")

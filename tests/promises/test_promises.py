@@ -58,6 +58,13 @@ def test_lateness_is_noticed_unless_for_want_of_a_core(slow, seconds, waited, ex
     assert names(check_times(calls)) == expected
 
 
+@pytest.mark.parametrize(("hit", "expected"), [(False, []), (True, ["deadline"])])
+def test_the_share_of_late_lookups_is_for_misses(hit, expected):
+    calls = [{"kind": "gated lookup", "seconds": 0.001, "waited": 0, "hit": True}] * 1000
+    calls += [{"kind": "gated lookup", "seconds": 0.008, "waited": 0, "hit": hit}] * 2
+    assert names(check_times(calls)) == expected
+
+
 @pytest.mark.parametrize(
     ("shown", "reported", "expected"), [(6, 6, []), (3, 6, ["saved"]), (6, 3, ["saved"])]
 )

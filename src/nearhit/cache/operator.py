@@ -10,7 +10,13 @@ from numpy.typing import DTypeLike
 
 from nearhit.cache.context import Context
 from nearhit.cache.local.metadata import Metadata
-from nearhit.cache.operator_entries import Declaration, OperatorEntries, deadline_for, is_past
+from nearhit.cache.operator_entries import (
+    Declaration,
+    OperatorEntries,
+    deadline_for,
+    is_half_past,
+    is_past,
+)
 from nearhit.cache.solve.direct import Direct
 from nearhit.cache.solve.driver import Driver, Hit
 from nearhit.cache.solve.inputs import RawInput
@@ -103,7 +109,10 @@ class Operator:
         scale: float | None = None,
         copy: bool = True,
     ) -> list[Any]:
-        """`lookup` for many inputs. They share one deadline and, if ungated, round trips."""
+        """`lookup` for many inputs. They share one deadline and, if ungated, round trips.
+
+        Those for which no time is left are misses.
+        """
         started = time.monotonic()
         locations = [None] * len(xs) if locations is None else locations
         if len(locations) != len(xs):
@@ -129,17 +138,15 @@ class Operator:
         scale: float | None,
         copy: bool,
     ) -> tuple[list[Any], list[Hit], float]:
-        """Through the gates, where each input has the time that it would have alone."""
-        results, hits, due = [], [], started
+        """Through the gates."""
+        results, hits = [], list[Hit]()
         for x, location in zip(xs, locations, strict=True):
-            request = RawInput.of(x, location, scale)
-            result, hit = self._pending.look_up(time.monotonic(), request, copy)
+            request, skip = RawInput.of(x, location, scale), bool(hits) and is_half_past(started)
+            result, hit = self._pending.look_up(started, request, copy, skip)
             results.append(result)
-            due = deadline_for(due, request.arrays, len(request.arrays) > 1)
             if hit:
                 hits.append(hit)
-                due += hit.used[0].grace
-        return results, hits, due
+        return results, hits, deadline_for(started)
 
     def next_iteration(self) -> None:
         self._gated = self.declared.checked

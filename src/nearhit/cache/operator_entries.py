@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable
 from contextlib import AbstractContextManager
 from typing import NamedTuple
 
@@ -12,34 +12,28 @@ import numpy as np
 from nearhit.cache.context import Context
 from nearhit.cache.keys.key import MARGIN
 from nearhit.cache.keys.scope import digest
-from nearhit.cache.local.entry import DEADLINE, PIECE, Entry, StoreUsage
+from nearhit.cache.local.entry import DEADLINE, Entry, StoreUsage
 from nearhit.cache.local.metadata import Metadata, describes_payload, read_metadata
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.policy.declaration import UNCHECKED, is_gated
 from nearhit.cache.policy.gates import Gates
 from nearhit.cache.store import Draft
-from nearhit.cache.values import axis_order, in_memory_order, read_only
+from nearhit.cache.values import axis_order, read_only
 
 _SCOPES_KEPT = 2048  # clearing more than this would be a noticeable pause
-_LEAST_INPUT = 16 << 10  # bytes that take as long to encode as any call does
-_CONVERTING = 6
 
 Hits = list[list[Entry]]
 """For each hit, the entries that it is made of."""
 
 
-def deadline_for(
-    started: float, inputs: Sequence[np.ndarray], joined: bool = False, times: int = 1
-) -> float:
-    """When a lookup is due. Each further piece of input gets as long again.
+def deadline_for(started: float) -> float:
+    """When a lookup is due, whatever its size."""
+    return started + DEADLINE
 
-    Inputs that must first be converted, or `joined` into one, count as larger than they are.
-    """
-    size = 0
-    for x in inputs:
-        ready = not joined and x.dtype.char in "fdFD" and in_memory_order(x).flags.c_contiguous
-        size += max(x.nbytes if ready else _CONVERTING * max(x.nbytes, 4 * x.size), _LEAST_INPUT)
-    return started + DEADLINE * max(times * size / PIECE, 1.0)
+
+def is_half_past(started: float) -> bool:
+    """Whether a batch should start on no more inputs, so that the hits it has are in time."""
+    return time.monotonic() > started + DEADLINE / 2
 
 
 def is_past(due: float) -> bool:

@@ -78,7 +78,7 @@ class Reader:
         """`read_one` for a copy that was made earlier, and may have been changed since."""
         sets, source = [[entry]], (entry, copy, None)
         if entry.size > PIECE:
-            (outcome,) = self._verify(sets, [[source]], [None], [copy], None, deadline)
+            (outcome,) = self._verify([[source]], [None], [copy], None, deadline)
         else:
             outcome = read_piece(source, copy, deadline, False)
         return outcome != CORRUPT and self._settle(sets, [outcome])[0]
@@ -100,13 +100,11 @@ class Reader:
         if not foreign:
             memory = self._own_entries.arena.memory
             own: list[list[Source]] = [[(e, memory, e.extents) for e in each] for each in sets]
-            return self._settle(sets, self._verify(sets, own, weights, outs, pool, deadline))
+            return self._settle(sets, self._verify(own, weights, outs, pool, deadline))
         started = time.monotonic()
-        deadline = deadline or started + DEADLINE * len(foreign)
+        deadline = deadline or started + DEADLINE
         sources, missing = self._gather(sets, weights, outs, deadline)
-        if foreign[0].size > PIECE:  # each piece has had its own deadline while it was fetched
-            deadline += min(entries[0].grace for entries in sets)
-        outcomes = list(self._verify([], sources, weights, outs, pool, deadline))
+        outcomes = list(self._verify(sources, weights, outs, pool, deadline))
         for i, outcome in missing.items():
             outcomes[i] = outcome
         good = self._settle(sets, outcomes)
@@ -122,23 +120,19 @@ class Reader:
 
     def _verify(
         self,
-        sets: list[list[Entry]],
         sources: list[list[Source]],
         weights: list[Any],
         outs: list[Any],
         pool: Executor | None,
         deadline: float | None,
     ) -> Sequence[int]:
-        """Further pieces of `sets`, if any are given, get further time."""
         if not sources:
             return []
-        size, allowance = memoryview(outs[0]).nbytes, DEADLINE
-        if deadline is not None:
-            allowance = sets[0][0].grace / ((size - 1) // PIECE) if sets and size > PIECE else 0.0
+        size = memoryview(outs[0]).nbytes
         bypass = size >= _UNCACHED_ALONE or size * len(outs) >= _UNCACHED
         return in_tasks(
             lambda part: read_payloads(
-                sources[part], weights[part], outs[part], deadline, allowance, bypass
+                sources[part], weights[part], outs[part], deadline, DEADLINE, bypass
             ),
             len(outs),
             size,

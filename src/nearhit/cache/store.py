@@ -90,6 +90,15 @@ class EntryStore:
     def is_half_empty(self) -> bool:
         return 2 * self._own_entries.used <= self._own_entries.capacity
 
+    @property
+    def room_for_records(self) -> int:
+        """Bytes that may still be charged. Half of the capacity is kept for results."""
+        return self._own_entries.capacity // 2 - self._own_entries.records
+
+    def charge(self, size: int) -> None:
+        """Count the caller's records in this client's memory, or with a negative size, no more."""
+        self._own_entries.charge(size)
+
     def reserve(self, size: int) -> None:
         """Start making `size` bytes of the arena resident, as they are about to be filled."""
         if self._remote is not None:
@@ -276,7 +285,7 @@ class EntryStore:
         deadline: float | None = None,
         usage: StoreUsage | None = None,
     ) -> np.ndarray:
-        """Without a `deadline`, each piece of each entry has 5 ms from when its turn comes."""
+        """Without a `deadline`, each blend has 5 ms from when its turn comes."""
         rows = weights.tolist() if isinstance(weights, np.ndarray) else list(map(list, weights))
         sets = list(map(list, entry_sets))
         return np.array(
@@ -344,7 +353,9 @@ class EntryStore:
             prefetched=False,
             stored=False,
         )
-        self._keep([copy], [payload], usage, None)
+        with own_entries.unless_busy() as free:
+            if free:
+                self._keep([copy], [payload], usage, None)
 
     def _offer(
         self, scope: bytes, key: np.ndarray, size: int, metadata: bytes, usage: StoreUsage

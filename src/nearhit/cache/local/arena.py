@@ -1,23 +1,31 @@
 """The shared memory that holds one client's payloads.
 
 It is a nameless file, so the kernel frees it when the last process that has it open ends, however
-that happens. Only its client writes to it and nobody locks it: readers rely on the checksum.
+that happens. Only its client writes to it and nobody waits for it: readers rely on the checksum.
 """
 
 import contextlib
+import fcntl
 import mmap
 import os
 import secrets
+import struct
 import threading
 import time
 from bisect import bisect_left, insort
+from collections.abc import Sequence
+from typing import Any
 
 from nearhit import libc
 from nearhit.cache.local.entry import EXTENT, Holder, StoreUsage
+from nearhit.cache.local.remains import Remains
 from nearhit.libc import HUGE_PAGE
 
 GRANULE = 64
 _MOST_EXTENTS = 64
+# Locks of an open file, which last as long as any mapping of it. Not every Python names them.
+_OFD_SETLK, _OFD_SETLKW = 37, 38
+_READING, _ALONE = (struct.pack("hhqqi4x", k, 0, 0, 0, 0) for k in (fcntl.F_RDLCK, fcntl.F_WRLCK))
 
 
 def footprint(size: int) -> int:
@@ -41,8 +49,18 @@ def view_arena(holder: Holder) -> memoryview | None:
     if is_open_here(holder):
         with contextlib.suppress(OSError, ValueError), open(_path(holder), "rb", 0) as file:
             size = os.fstat(file.fileno()).st_size
+            fcntl.fcntl(file, _OFD_SETLK, _READING)
             return libc.map_aligned(file.fileno(), size, HUGE_PAGE, writable=False)[0]
     return None
+
+
+def _free_when_unread(file: int, remains: Remains) -> None:
+    """Wait until the node and all other readers have let go of the arena, however they end."""
+    try:
+        fcntl.fcntl(file, _OFD_SETLKW, _ALONE)
+    finally:
+        os.close(file)
+        remains.free_the_rest()
 
 
 class Space:
@@ -150,20 +168,34 @@ class Arena:
                 seconds = self._populate(memory, resident, page)
                 self.filler.touching_in_puts += seconds
 
-    def release_from(self, offset: int) -> None:
-        """Return the memory from `offset` on to the system."""
+    def release_above(self, offset: int) -> bool:
+        """Return to the system the last huge page beyond `offset`. False if there was none."""
         offset += -offset % HUGE_PAGE
         with self._lock:
             self._wanted = min(self._wanted, offset)
-            page = offset // HUGE_PAGE
-            if self.resident.find(1, page) >= 0:
-                self.resident[page:] = bytes(len(self.resident) - page)
-                length = len(self.memory) - offset
-                libc.advise(self._address + offset, length, mmap.MADV_REMOVE)
+            if (page := self.resident.rfind(1, offset // HUGE_PAGE)) < 0:
+                return False
+            self.resident[page], start = 0, page * HUGE_PAGE
+            length = min(HUGE_PAGE, len(self.memory) - start)
+            libc.advise(self._address + start, length, mmap.MADV_REMOVE)
+            return True
 
-    def close(self) -> None:
-        """Let go of the memory. It is unmapped once reads that are under way have ended."""
+    def close(self, kept: Sequence[Any] = ()) -> None:
+        """Let go of the memory, but for the arrays in it that are `kept`.
+
+        It is unmapped once those have gone, and reads that are under way have ended.
+        """
         with self._lock:
+            if kept and len(self.memory):
+                remains = Remains(self.memory, self._address, kept)
+                try:
+                    file = os.open(f"/proc/self/fd/{self.holder.file}", os.O_RDWR)
+                except OSError:
+                    remains.free_the_rest()
+                else:
+                    threading.Thread(
+                        target=_free_when_unread, args=(file, remains), name="arena", daemon=True
+                    ).start()
             self._wanted = 0
             self.memory, self.resident = memoryview(bytearray()), bytearray()
             self._file.close()

@@ -18,10 +18,10 @@ if TYPE_CHECKING:
     import numpy as np
 
 PIECE = 4 << 20
-"""Bytes of a payload that have one checksum and one deadline."""
+"""Bytes of a payload that have one checksum. A read looks at the clock after each."""
 
 DEADLINE = 0.005
-"""Seconds that a lookup may take. Each further piece of a large entry gets as much again."""
+"""Seconds that a lookup may take, whatever its size."""
 
 EXTENT = struct.Struct("=QQ")
 _MEMORY = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
@@ -99,12 +99,6 @@ class Entry(msgspec.Struct, array_like=True, gc=False, eq=False):
     def overhead(self) -> int:
         """Bytes that it takes outside the arena."""
         return _BOOKKEEPING + len(self.key_bytes) + len(self.metadata) + len(self.payload or b"")
-
-    @property
-    def grace(self) -> float:
-        """Seconds past a lookup's deadline that its further pieces may take."""
-        seconds = DEADLINE * ((self.size - 1) // PIECE) if self.size else 0.0
-        return min(seconds, max(self.cost - DEADLINE, 0.0)) if self.cost else seconds
 
 
 def spans(extents: bytes, size: int) -> Iterator[tuple[int, int]]:

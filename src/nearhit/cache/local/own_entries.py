@@ -6,6 +6,8 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any
 
 import numpy as np
 
@@ -18,10 +20,14 @@ from nearhit.libc import HUGE_PAGE
 
 _AHEAD = 64 << 20  # the most memory made resident ahead of need
 _SLACK = 2 << 20
+_LOOKUPS_WAIT = 0.001  # seconds; longer than a step of trimming
 
 
 class OwnEntries:
-    """Payloads, keys and bookkeeping together stay within `capacity` bytes."""
+    """Payloads, keys and bookkeeping together stay within `capacity` bytes.
+
+    Nothing that a lookup calls waits long for the lock: its work is put off, or left out.
+    """
 
     def __init__(self, node: str, capacity: int) -> None:
         capacity = min(capacity, limits.most_shared_memory())
@@ -30,20 +36,23 @@ class OwnEntries:
         self.policy = CyclePolicy()
         self.capacity = capacity
         self.used = self.evicted = self.refused = 0
+        self.records = 0  # the part of `used` that has been charged for other things than entries
         self.ids = itertools.count(self.arena.holder.arena)
         self._overhead = self._touched = 0
         self._space = Space(capacity)
         self.dropped: Callable[[Entry], None] = lambda _: None  # told of published entries
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
+        self._put_off: deque[tuple[Callable[[Any], None], Any]] = deque()
         self._trimming: Iterator[bool] | None = None
         self._pins = weakref.WeakValueDictionary[int, np.ndarray]()  # by the entry's id
+        self._dropped_pins = weakref.WeakValueDictionary[int, np.ndarray]()
         # Filled by the garbage collector, which may run while the lock is held.
         self._unpinned: deque[Entry] = deque()
 
     def admit(self, entries: Sequence[Entry]) -> list[bool]:
         """Give extents to the entries worth keeping. Follow with `shelve` or `abandon`."""
         with self._lock:
-            self._free_unpinned()
+            self._catch_up()
             admitted = [self._admit(entry) for entry in entries]
             top = self._space.top
             self._touched = max(self._touched, top)
@@ -73,6 +82,7 @@ class OwnEntries:
     def drop_unused(self, bucket: int, since: int) -> None:
         """Free a location's few entries that have not been put or hit after the access `since`."""
         with self._lock:
+            self._catch_up()
             if len(entries := self.index.items(bucket, CROWD + 1)) <= CROWD:
                 for entry in entries:
                     if entry.used <= since:
@@ -84,16 +94,31 @@ class OwnEntries:
                 self._free(entry)
 
     def drop(self, entry: Entry) -> None:
-        with self._lock:
-            if entry.stored and entry.holder is self.arena.holder:
-                self._drop(entry)
+        self._soon(self._drop_if_own, entry)
+
+    def charge(self, size: int) -> None:
+        """Count bytes that the client keeps elsewhere, or no longer does if `size` is negative."""
+        self._soon(self._charge, size)
+
+    @contextmanager
+    def unless_busy(self) -> Iterator[bool]:
+        """Whether the lock could be had at once. Calls within the block then wait for nobody."""
+        free = self._lock.acquire(blocking=False)
+        try:
+            yield free
+        finally:
+            if free:
+                self._lock.release()
 
     def pin(self, entry: Entry, admitted: bool = False) -> np.ndarray | None:
         """The entry's bytes where they lie. Nothing else is put there while the array is alive.
 
         None unless the entry is in this arena, in one stretch, and is stored or just `admitted`.
+        A lookup also gets None if it would have to wait.
         """
-        with self._lock:
+        if not self._lock.acquire(timeout=-1 if admitted else _LOOKUPS_WAIT):
+            return None
+        try:
             here = entry.holder is self.arena.holder and (entry.stored or admitted)
             if not (here and len(entry.extents) == EXTENT.size and len(self.arena.memory)):
                 return None
@@ -102,16 +127,16 @@ class OwnEntries:
                 pinned = np.frombuffer(self.arena.memory, np.uint8, entry.size, start)
                 self._pins[entry.id] = pinned
             return pinned
+        finally:
+            self._lock.release()
 
     def note_hits(self, sets: Sequence[list[Entry]]) -> None:
-        with self._lock:
-            for entries in sets:
-                self.policy.hit(entries)
+        self._soon(self._note_hits, sets)
 
     def resize(self, capacity: int) -> None:
         """Change the capacity, up to what it was at first, and return any excess to the system."""
         with self._lock:
-            self._free_unpinned()
+            self._catch_up()
             capacity = min(capacity, len(self.arena.memory))
             if capacity < self.capacity:
                 self._trimming = self._trim()
@@ -123,19 +148,48 @@ class OwnEntries:
 
     def close(self) -> None:
         with self._lock:
-            self.capacity = self.used = 0
+            self.capacity = self.used = self.records = 0
+            self._put_off.clear()
             self._trimming, self._unpinned = None, deque()
-            self.arena.close()
+            pins = [*self._pins.values(), *self._dropped_pins.values()]
+            self.arena.close(pins)
             for entry in self.policy.entries:
                 entry.stored = False
             self.index, self.policy.entries = Index(), []
+
+    def _soon(self, work: Callable[[Any], None], argument: Any) -> None:
+        """Do it now if the lock is free, or else before the next change."""
+        self._put_off.append((work, argument))
+        if self._lock.acquire(blocking=False):
+            try:
+                self._do_put_off()
+            finally:
+                self._lock.release()
+
+    def _do_put_off(self) -> None:
+        while self._put_off:
+            work, argument = self._put_off.popleft()
+            work(argument)
+
+    def _note_hits(self, sets: Sequence[list[Entry]]) -> None:
+        for entries in sets:
+            self.policy.hit(entries)
+
+    def _drop_if_own(self, entry: Entry) -> None:
+        if entry.stored and entry.holder is self.arena.holder:
+            self._drop(entry)
+
+    def _charge(self, size: int) -> None:
+        self.records += size
+        self.used += size
+        self._overhead += size
 
     def _go_on_trimming(self) -> None:
         if self._trimming and not next(self._trimming, False):
             self._trimming = None
 
     def _trim(self) -> Iterator[bool]:
-        """Evict from the top of the arena until it and the keys fit, a few entries a step."""
+        """Evict and free from the top of the arena until it and the keys fit, in short steps."""
         keys = self._overhead * min(self.capacity / (self.used + 1), 1)
         self._space.set_limit(int(self.capacity - keys))
         limit = self._space.limit
@@ -148,7 +202,8 @@ class OwnEntries:
                 if count % 64 == 63:
                     yield True
         self._touched = min(self._touched, max(self._space.top, limit))
-        self.arena.release_from(max(self._space.top, limit))
+        while self.arena.release_above(max(self._space.top, self._space.limit)):
+            yield True
 
     def _admit(self, entry: Entry) -> bool:
         siblings = self.index.items(entry.bucket, CROWD + 1)
@@ -183,12 +238,14 @@ class OwnEntries:
         if entry.published:
             self.dropped(entry)
 
-    def _free_unpinned(self) -> None:
+    def _catch_up(self) -> None:
+        self._do_put_off()
         while self._unpinned:
             self._free(self._unpinned.popleft())
 
     def _free(self, entry: Entry) -> None:
         if self._pins and (pinned := self._pins.pop(entry.id, None)) is not None:
+            self._dropped_pins[entry.id] = pinned
             weakref.finalize(pinned, self._unpinned.append, entry)
             return
         self._space.give_back(entry.extents)

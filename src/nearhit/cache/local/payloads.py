@@ -57,27 +57,18 @@ def read_payloads(
 ) -> list[int]:
     """Blend each set into its output, or copy it if its weights are None. Returns the outcomes.
 
-    The first piece of a set is due at `deadline`, and each further one `allowance` later. Without
-    a deadline, every piece of every entry has the allowance from when its turn comes.
+    Without a `deadline`, each set has `allowance` seconds from when its turn comes.
     """
-    outcomes = [GOOD] * len(sets)
-    rows, start, now = list(range(len(sets))), 0, time.monotonic()
-    while rows:
-        piece, stop, unfinished = start // PIECE, start + PIECE, []
-        own = slice(8 * piece, 8 * piece + 8)
-        for i in rows:
-            sources, seeds, expected = sets[i], [], b""
-            due = now + len(sources) * allowance if deadline is None else deadline
-            if now > due:
-                outcomes[i] = LATE
-                continue
-            for entry, _, _ in sources:
-                seeds.append(entry.description_sum())
-                expected += entry.sums[own]
-            sums = _copy.run(outs[i], None, sources, seeds, weights[i], start, stop, bypass_caches)
-            outcomes[i] = outcome_of(sums, expected, now := time.monotonic(), due)
-            if outcomes[i] == GOOD and entry.size > stop:
-                unfinished.append(i)
-        rows, start = unfinished, stop
-        deadline = None if deadline is None else deadline + allowance
+    outcomes, now = [], time.monotonic()
+    for sources, row, out in zip(sets, weights, outs, strict=True):
+        due = now + allowance if deadline is None else deadline
+        outcome = LATE if now > due else GOOD
+        seeds = [entry.description_sum() for entry, _, _ in sources]
+        for piece, start in enumerate(range(0, sources[-1][0].size or 1, PIECE)):
+            if outcome != GOOD:
+                break
+            expected = b"".join([entry.sums[8 * piece : 8 * piece + 8] for entry, _, _ in sources])
+            sums = _copy.run(out, None, sources, seeds, row, start, start + PIECE, bypass_caches)
+            outcome = outcome_of(sums, expected, now := time.monotonic(), due)
+        outcomes.append(outcome)
     return outcomes

@@ -227,7 +227,7 @@ class Remote:
     def _affordable(self, entry: Entry, deadline: float, worth: float, count: int = 1) -> bool:
         if self.fetcher.is_direct(entry):
             return True
-        left = deadline + entry.grace - time.monotonic()
+        left = deadline - time.monotonic()
         return self.fetcher.can_reach(entry) and self.fetcher.is_within(
             entry, min(worth or left, left) / count
         )

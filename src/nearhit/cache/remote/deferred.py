@@ -60,10 +60,12 @@ class Deferred:
         if self._running.acquire(blocking=False):
             in_background(self._run)
 
-    def forget(self, entry: Entry) -> None:
-        with self._lock:
+    def forget(self, entry: Entry, wait: bool = False) -> None:
+        """A lookup doesn't wait: the entry is then forgotten at its next failure."""
+        if self._lock.acquire(blocking=wait):
             if (known := self._found.pop(entry.id)) is not None:
                 self._size -= known.overhead
+            self._lock.release()
 
     def close(self) -> None:
         self._closed = True
@@ -91,7 +93,7 @@ class Deferred:
     def _fetch(self, entry: Entry) -> None:
         while self._found and self._size + entry.size + entry.overhead > self._room():
             for oldest in self._found.items(None, 1):
-                self.forget(oldest)
+                self.forget(oldest, wait=True)
         entry = msgspec.structs.replace(entry, prefetched=True)
         if not self._fetcher.is_direct(entry):  # or else only the search is worth saving
             buffer, deadline = np.empty(entry.size, np.uint8).data, time.monotonic() + _PATIENCE

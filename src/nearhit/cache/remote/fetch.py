@@ -108,12 +108,8 @@ class Fetcher:
                 distant[peer].append(i)
         if not distant:
             return outcomes
-        grace = max(entry.grace for entry in entries)
         verifying = sum(entry.size for entry in entries) / _VERIFY_RATE
-        if grace > verifying:
-            grace -= verifying
-        else:
-            deadline -= min(max(verifying, DEADLINE / 8), DEADLINE / 5)
+        deadline -= min(max(verifying, DEADLINE / 8), DEADLINE / 5)
         calls, rows_of = [], []
         for peer, all_rows in distant.items():
             rows = all_rows[: protocol.MOST_KEYS]
@@ -122,7 +118,7 @@ class Fetcher:
             sinks = partial(sinks_for, [buffers[i] for i in rows])
             calls.append(Call(peer, request, sinks=sinks))
             rows_of.append(rows)
-        exchange(calls, deadline, patient=patient, grace=grace)
+        exchange(calls, deadline, patient=patient)
         for call, rows in zip(calls, rows_of, strict=True):
             arrived = call.received
             if isinstance(call.reply, protocol.Payloads):

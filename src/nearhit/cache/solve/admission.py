@@ -12,7 +12,7 @@ follow those with the lowest positions.
 
 import math
 import threading
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable, Hashable
 from typing import Any
 
@@ -24,6 +24,9 @@ from nearhit.cache.policy.counts import Counts
 from nearhit.cache.solve.locations import Location
 
 MAX_LOCATIONS = 1 << 15
+_LOCATION = 32 << 10  # bytes of keys and records that following one takes
+_UNCHARGED = 64  # locations, which even a client with no memory for results may follow
+_STALE = 3  # iterations without a call, after which a location gives way to a new one
 _GRACE = 0.02  # seconds: a loss too small to step aside for
 _COSTS_KEPT = 9  # their median is not moved by a call that lost its core
 # A miss that takes so many times the usual, and so many seconds more, has lost its core.
@@ -68,7 +71,8 @@ class Admission:
         self.counts, self.lock, self._release, self._warn = counts, lock, release, warn
         self._cost_rule, self._announced = context.cost_rule, len(context.iterations or ())
         self.budget = LossBudget(self._announced or SHORT_SOLVE, _GRACE)
-        self.places: dict[Site, Location] = {}
+        self.places: OrderedDict[Site, Location] = OrderedDict()
+        self._store = context.store
         self.told = False  # whether the caller marks its iterations
         self.moving = False  # whether a location may arrive in a trial that another client began
         self.iteration = 0
@@ -81,6 +85,7 @@ class Admission:
         self.bypassed_seconds = 0.0  # that the budget has yet to be told of
         self._starts = self._extensions = math.inf  # of trials, that it may still make
         self._share = math.inf  # of the positions, that are on trial while chunks are moving
+        self._turned_away = 0  # calls, for want of room for their locations
         self._promised = 0  # further calls, to the trials that it has begun or continued
         self._unknown: set[Site] = set()  # that bypassed the cache, and have no `Location`
 
@@ -115,7 +120,10 @@ class Admission:
                 self._unknown.add(site)
                 return None
             with self.lock:
-                place = self.place(site, unplaced)
+                if (place := self.place(site, unplaced)) is None:
+                    self.counts.bypassed += 1
+                    self.calls -= not self.told  # a round ends by the calls at known locations
+                    return None
         schedule, streak = place.schedule, place.streak
         if schedule.paying or (place is self._scout and not self.moving):
             return place
@@ -145,15 +153,18 @@ class Admission:
                 self._release(place)
         return None
 
-    def place(self, site: Site, unplaced: bool) -> Location:
+    def place(self, site: Site, unplaced: bool) -> Location | None:
+        """The site's location. None if it is new, and the client's memory has no room for it."""
         if (place := self.places.get(site)) is None:
-            place = self.places[site] = Location(unplaced)
+            if not self._make_room():
+                return None
+            place = self.places[site] = Location(unplaced, since=self.iteration)
+            if len(self.places) > _UNCHARGED:
+                self._store.charge(_LOCATION)
             if site in self._last_unknown:
                 place.iteration = self.iteration - 1
             if (self._declared or self._opening) and len(self.places) == 1:
                 self._scout = place
-            if len(self.places) > MAX_LOCATIONS:
-                self.places.pop(next(iter(self.places)))
             if not self.told:
                 self._go_on_opening()
         return place
@@ -219,6 +230,29 @@ class Admission:
             "stepped_aside": self._why_aside(),
         }
 
+    def _make_room(self) -> bool:
+        """In a cycle that is too long, a stable part of the locations stays."""
+        count = len(self.places)
+        if count < _UNCHARGED or (
+            count < MAX_LOCATIONS and self._store.room_for_records >= _LOCATION
+        ):
+            return True
+        site, oldest = next(iter(self.places.items()))
+        stale = self.iteration - max(oldest.iteration, oldest.since) > _STALE
+        # Unless iterations are marked, none ends while only new locations are called.
+        if stale or (not self.told and self._turned_away > MAX_LOCATIONS):
+            self._forget(site)
+            return True
+        self.places.move_to_end(site)
+        self._turned_away += 1
+        return False
+
+    def _forget(self, site: Site) -> None:
+        if len(self.places) > _UNCHARGED:
+            self._store.charge(-_LOCATION)
+        if self.places.pop(site) is self._scout:
+            self._scout = None
+
     def _all_were_called(self) -> bool:
         return self.calls >= min(len(self.places), MAX_LOCATIONS // 8)
 
@@ -238,7 +272,10 @@ class Admission:
         self.round, self.iteration = self.round + 1, self.iteration + 1
         self.pace = math.sqrt(self.squared_steps / max(self.calls, 1))
         self._last_calls, self.calls, self.squared_steps = self.calls, 0, 0.0
-        self._last_unknown, self._unknown = self._unknown, set()
+        self._last_unknown, self._unknown, self._turned_away = self._unknown, set(), 0
+        excess = -self._store.room_for_records // _LOCATION  # as the client's quota has shrunk
+        for _ in range(min(excess, len(self.places) - _UNCHARGED)):
+            self._forget(next(reversed(self.places)))
         self._last_lookups = self.counts.lookups - self._lookups_before
         self._lookups_before = self.counts.lookups
         self._count_bypassed()

@@ -9,10 +9,11 @@ import numpy as np
 from nearhit.cache import values
 from nearhit.cache.local.entry import PIECE, Entry
 from nearhit.cache.local.metadata import Metadata, read_metadata
-from nearhit.cache.operator_entries import Hits, OperatorEntries, deadline_for
+from nearhit.cache.operator_entries import Hits, OperatorEntries, deadline_for, is_half_past
 from nearhit.cache.solve.inputs import Input, RawInput
 from nearhit.cache.solve.keeping import Result
 
+_LEAST_INPUT = 16 << 10  # bytes that take as long to encode as any call does
 _RIVALS = 3  # keys can't tell an identical input from one that differs by less than their rounding
 
 
@@ -43,7 +44,7 @@ class Direct:
 
     def look_up(self, started: float, request: RawInput, copy: bool) -> tuple[Any, Hits, float]:
         """The result or None, the hit, and when it is due."""
-        deadline = deadline_for(started, request.arrays, len(request.arrays) > 1)
+        deadline = deadline_for(started)
         near: list[Entry] = []
         if x := Input.of(request, self._entries):
             key, _, radius, _ = x.encoded
@@ -51,7 +52,7 @@ class Direct:
         entry = self._choose(near, request.arrays)
         if entry and (out := self._entries.read(entry, deadline, copy)) is not None:
             self._count(1, 1, hits := [[entry]])
-            return _as_put(entry, out), hits, deadline + entry.grace
+            return _as_put(entry, out), hits, deadline
         self._count(1, bool(near), [])
         return None, [], deadline
 
@@ -63,7 +64,32 @@ class Direct:
         scale: float | None,
         copy: bool,
     ) -> tuple[list[Any], Hits, float]:
-        deadline, asked, scopes, keys, radii = self._ask(started, xs, locations, scale)
+        """In parts of one piece of input, for as long as there is time."""
+        deadline, results, hits = deadline_for(started), list[Any](), Hits()
+        size = sum(x.nbytes for x in RawInput.of(xs[0], None, scale).arrays) if len(xs) else 0
+        step = max(PIECE // max(size, _LEAST_INPUT), 1)
+        if len(xs) <= step:
+            return *self._look_up_part(deadline, xs, locations, scale, copy), deadline
+        for start in range(0, len(xs), step):
+            part = slice(start, start + step)
+            found, used = self._look_up_part(deadline, xs[part], locations[part], scale, copy)
+            results, hits = results + found, hits + used
+            if is_half_past(started):
+                break
+        with self._entries.lock:
+            self._entries.counts.lookups += (left := len(xs) - len(results))
+            self._entries.counts.late += left
+        return results + [None] * left, hits, deadline
+
+    def _look_up_part(
+        self,
+        deadline: float,
+        xs: Sequence[Any] | np.ndarray,
+        locations: Sequence[Hashable],
+        scale: float | None,
+        copy: bool,
+    ) -> tuple[list[Any], Hits]:
+        asked, scopes, keys, radii = self._ask(xs, locations, scale)
         results: list[Any] = [None] * len(xs)
         store, usage = self._store, self._usage
         hits: Hits = []
@@ -82,8 +108,7 @@ class Direct:
                     results[i] = _as_put(entry, self._entries.as_given(entry, out, copy))
                     hits.append([entry])
         self._count(len(xs), sum(map(bool, answers)), hits)
-        grace = max([entry.grace for (entry,) in hits if entry.size > PIECE], default=0.0)
-        return results, hits, deadline + grace
+        return results, hits
 
     def _choose(self, near: list[Entry], arrays: list[np.ndarray]) -> Entry | None:
         """The entry that may answer an input, of those within its tolerance."""
@@ -105,25 +130,21 @@ class Direct:
 
     def _ask(
         self,
-        started: float,
         xs: Sequence[Any] | np.ndarray,
         locations: Sequence[Hashable],
         scale: float | None,
-    ) -> tuple[float, Sequence[int], list[bytes], np.ndarray, list[float]]:
-        """The deadline, and the numbers, scopes, keys and radii of the inputs that are finite."""
+    ) -> tuple[Sequence[int], list[bytes], np.ndarray, list[float]]:
+        """The numbers, scopes, keys and radii of the inputs that are finite."""
         context, scope = self._entries.context, self._entries.scope
         if (stack := values.stacked(xs)) is not None and (
             alike := context.sketch.encode_alike(stack, context.tolerance, scale)
         ):
             first = stack[0]
             known = {location: scope(first, location, False) for location in set(locations)}
-            deadline = deadline_for(started, [first], times=len(xs))
-            return deadline, range(len(xs)), [known[each] for each in locations], *alike
+            return range(len(xs)), [known[each] for each in locations], *alike
         requests = [RawInput.of(*each, scale) for each in zip(xs, locations, strict=True)]
         keyed = {i: x for i, each in enumerate(requests) if (x := Input.of(each, self._entries))}
-        arrays = [array for each in requests for array in each.arrays]
         return (
-            deadline_for(started, arrays, len(arrays) > len(xs)),
             list(keyed),
             [x.scope for x in keyed.values()],
             np.array([x.encoded.key for x in keyed.values()]),

@@ -11,7 +11,7 @@ import numpy as np
 
 from nearhit.cache.local.entry import Entry
 from nearhit.cache.local.metadata import Metadata
-from nearhit.cache.operator_entries import OperatorEntries, deadline_for, is_past
+from nearhit.cache.operator_entries import OperatorEntries, is_past
 from nearhit.cache.policy.slow_drift import SlowDrift
 from nearhit.cache.values import in_memory_order, read_only
 
@@ -39,8 +39,6 @@ class Drifting:
         """`x` is the entry's input."""
         self.drift, self.entry, self.form = drift, entry, metadata.form
         self._layout = x.dtype, x.shape, x.strides
-        self.seconds = deadline_for(0.0, [x])
-        """That a lookup of such an input may take."""
         self._entries, self._store, self.metadata = entries, entries.context.store, metadata
         self._copy: list[np.ndarray] = []  # the cache's only reference to the last private result
         self._in_place: tuple[np.ndarray, np.ndarray] | None = None  # writeable, and read-only

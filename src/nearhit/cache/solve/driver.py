@@ -86,18 +86,16 @@ class Driver:
         """
         started, arrays = time.perf_counter(), request.arrays
         outcome: Hit | Miss | None = None
-        encoded = None
+        encoded, deadline = None, deadline_for(entered)
         drifting = None if self._judge.exact_only else place.drifting
         if drifting and (keyed := drifting.in_memory_order(arrays[0])) is not None:
             encoded = self._context.sketch.encode(keyed, self._context.tolerance, request.scale)
-            outcome = self._drift_on(place, drifting, encoded, entered + drifting.seconds, copy)
+            outcome = self._drift_on(place, drifting, encoded, deadline, copy)
         if outcome is None:
             if (x := Input.of(request, self._entries, encoded)) is None:
-                with self._lock:
-                    self._counts.bypassed += 1
-                    place.bypassed += 1
+                self.pass_by(place)
                 return None
-            outcome = self._look_up(place, x, deadline_for(entered, arrays, len(arrays) > 1), copy)
+            outcome = self._look_up(place, x, deadline, copy)
         place.iteration = self.admission.iteration
         place.streak += 1
         if isinstance(outcome, Hit):
@@ -110,6 +108,12 @@ class Driver:
             self._counts.near += bool(outcome.offer.entries)
         outcome.spent = time.perf_counter() - started
         return outcome
+
+    def pass_by(self, place: Location) -> None:
+        """Count an admitted call that was not looked up after all."""
+        with self._lock:
+            self._counts.bypassed += 1
+            place.bypassed += 1
 
     def count(self, hit: Hit) -> None:
         """Count a hit that is ready to be returned."""
@@ -266,7 +270,7 @@ class Driver:
         with self._lock:
             sequence.round, offer = now, Offer([entry], [drifting.metadata], EXACT_FIT, False)
             answer = self._remember(place, entry.scope, encoded, offer)
-        return Hit(stored, drifting.form, deadline + entry.grace, place, [entry], answer)
+        return Hit(stored, drifting.form, deadline, place, [entry], answer)
 
     def _remember(
         self, place: Location, scope: bytes, encoded: Encoded, offer: Offer | None
@@ -312,4 +316,4 @@ class Driver:
                 self.keeper.borrow(place, offer.entries[0])
             handover.leave(place, x)
         used = offer.used
-        return Hit(stored, offer.described[0].form, deadline + used[0].grace, place, used, answer)
+        return Hit(stored, offer.described[0].form, deadline, place, used, answer)

@@ -112,7 +112,7 @@ class Keeper:
                 stored = theirs.over(pinned)
             elif (
                 entry not in known
-                or (stored := self._entries.read(entry, deadline_for(time.monotonic(), [y]), False))
+                or (stored := self._entries.read(entry, deadline_for(time.monotonic()), False))
                 is None
             ):
                 continue

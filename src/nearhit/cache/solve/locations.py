@@ -65,6 +65,7 @@ class Location:
     streak: int = 0  # calls that have used the cache since the last that did not
     bypassed: int = 0
     iteration: int = -1  # of its last call
+    since: int = 0  # the iteration in which it was first seen
     round: int = -1  # of the last that used the cache
     seconds: tuple[float, ...] = ()  # of its last two computations
 

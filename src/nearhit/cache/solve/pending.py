@@ -30,11 +30,16 @@ class Pending:
         self._batch = 0.0, 0  # the seconds and the puts since the last lookup
         self._thread = threading.local()  # `left`: when the caller last left the cache
 
-    def look_up(self, entered: float, request: RawInput, copy: bool) -> tuple[Any, Hit | None]:
-        """Follow a hit with the last look at the clock."""
+    def look_up(
+        self, entered: float, request: RawInput, copy: bool, skip: bool = False
+    ) -> tuple[Any, Hit | None]:
+        """Follow a hit with the last look at the clock. With `skip`, the call bypasses."""
         driver, outcome = self._driver, None
         if place := driver.admission.admit(_site(request), request.location is None):
-            outcome = driver.ask(entered, place, request, copy)
+            if skip:
+                driver.pass_by(place)
+            else:
+                outcome = driver.ask(entered, place, request, copy)
         if isinstance(outcome, Hit):
             result = values.rebuilt(outcome.stored, outcome.form)
             driver.count(outcome)
@@ -124,6 +129,8 @@ class Pending:
         keyed.digest()
         with self._entries.lock:
             place = admission.place(_site(request), request.location is None)
+        if place is None:
+            return None, seconds
         return Miss(place, keyed, promising=True, spent=time.perf_counter() - started), seconds
 
 

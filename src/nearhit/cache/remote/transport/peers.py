@@ -14,7 +14,6 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
-from nearhit.cache.local.entry import DEADLINE, PIECE
 from nearhit.cache.remote.transport import link as links
 from nearhit.cache.remote.transport import protocol
 from nearhit.cache.remote.transport.addresses import Addresses
@@ -226,17 +225,8 @@ class Call:
     """How long it took, not counting a call that had to connect first."""
 
 
-def exchange(
-    calls: Sequence[Call],
-    deadline: float,
-    *,
-    patient: bool = False,
-    grace: float = 0.0,
-) -> None:
-    """Make all calls at once, and return when they have been answered or at the deadline.
-
-    Each piece of payload that arrives earns another deadline, up to `grace` seconds in all.
-    """
+def exchange(calls: Sequence[Call], deadline: float, *, patient: bool = False) -> None:
+    """Make all calls at once, and return when they have been answered or at the deadline."""
     direct: list[Call] = []
     relayed: dict[Peer, list[tuple[Call, Way]]] = defaultdict(list)
     for call in calls:
@@ -244,8 +234,8 @@ def exchange(
             direct.append(call)
         elif call.peer.ready(patient):
             relayed[way.gateway].append((call, way))
-    bundles = [_Bundle(gateway, some, deadline + grace) for gateway, some in relayed.items()]
-    _exchange(direct + [bundle.call for bundle in bundles], deadline, patient, grace)
+    bundles = [_Bundle(gateway, some, deadline) for gateway, some in relayed.items()]
+    _exchange(direct + [bundle.call for bundle in bundles], deadline, patient)
     for bundle in bundles:
         bundle.hand_out(patient)
     for call in calls:
@@ -307,7 +297,7 @@ class _Bundle:
         return [self._replies]
 
 
-def _exchange(calls: Sequence[Call], deadline: float, patient: bool, grace: float) -> None:
+def _exchange(calls: Sequence[Call], deadline: float, patient: bool) -> None:
     started = time.monotonic()
     waiting: dict[int, tuple[Call, Link, bool]] = {}
     for call in calls:
@@ -319,18 +309,17 @@ def _exchange(calls: Sequence[Call], deadline: float, patient: bool, grace: floa
                 waiting[link.socket.fileno()] = call, link, link.fresh
             except OSError:
                 _broke(call, link)
-    until, spin = deadline, 0.0 if patient else _SPIN
+    spin = 0.0 if patient else _SPIN
     try:
-        while waiting and (ready := links.wait([w[1] for w in waiting.values()], until, spin)):
+        while waiting and (ready := links.wait([w[1] for w in waiting.values()], deadline, spin)):
             for file in ready:
                 call, link, was_fresh = waiting[file]
                 try:
-                    reply = link.advance(until)
+                    reply = link.advance(deadline)
                 except OSError:
                     _broke(call, waiting.pop(file)[1])
                     continue
                 call.reply, call.received = reply or link.header, link.received
-                until = max(until, deadline + min(grace, link.received // PIECE * DEADLINE))
                 if reply is not None:
                     call.seconds = 0.0 if was_fresh else time.monotonic() - started
                     del waiting[file]

@@ -1,0 +1,54 @@
+"""What is left of a closed arena while its caller keeps results in place.
+
+They keep the whole mapping alive, so all other pages are given back one stretch at a time.
+"""
+
+import mmap
+import os
+import weakref
+from collections.abc import Sequence
+from typing import Any
+
+from nearhit import libc
+
+_forks = [0]
+os.register_at_fork(before=lambda: _forks.append(_forks.pop() + 1))
+
+
+class Remains:
+    """The stretches of an arena that live arrays lie in."""
+
+    def __init__(self, memory: memoryview, address: int, kept: Sequence[Any]) -> None:
+        self._memory: memoryview | None = memory  # which keeps the addresses mapped
+        self._address, self._forks, self._unread = address, _forks[0], False
+        self._kept: dict[int, int] = {}  # the end of each stretch, by its start
+        self._alive = len(kept)
+        for array in kept:
+            start = array.ctypes.data - address
+            self._kept[start] = start + array.nbytes
+            dropped = weakref.finalize(array, self._drop, start)
+            dropped.atexit = False  # type: ignore[misc]
+
+    def free_the_rest(self) -> None:
+        """Call it once no other process reads the arena."""
+        self._unread = True
+        if (memory := self._memory) is not None:
+            start = 0
+            for first, end in [*sorted(self._kept.copy().items()), (len(memory), 0)]:
+                self._free(start, first)
+                start = end
+
+    def _drop(self, start: int) -> None:
+        memory = self._memory
+        if self._forks == _forks[0]:  # or else the other process may still use that array
+            end = self._kept.pop(start)
+            if self._unread and memory is not None:
+                self._free(start, end)
+        self._alive -= 1
+        if not self._alive:
+            self._memory = None
+
+    def _free(self, start: int, end: int) -> None:
+        start, end = start + -start % mmap.PAGESIZE, end - end % mmap.PAGESIZE
+        if start < end:
+            libc.advise(self._address + start, end - start, mmap.MADV_REMOVE)

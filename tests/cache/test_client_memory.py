@@ -1,0 +1,75 @@
+"""What a client keeps beside its entries: results in place after it closes, and its locations."""
+
+import os
+
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit import libc
+from nearhit.cache.local.arena import view_arena
+from nearhit.cache.store import EntryStore
+from tests.cache.storage_rig import eventually, floats, scope
+
+MB = 1 << 20
+COUNT = 100_003  # floats, so that results share pages
+
+
+def filled():
+    store = EntryStore(None, "j", memory=16 * MB)
+    entries = [store.put(scope(i), floats(i), floats(i, COUNT)) for i in range(30)]
+    return store, entries, store._own_entries.arena.memory
+
+
+def resident(memory):
+    return 4096 * sum(libc.is_resident(memory, at) for at in range(0, len(memory), 4096))
+
+
+def test_kept_results_keep_only_their_own_pages_once_nobody_reads_the_arena():
+    store, entries, memory = filled()
+    kept = {i: store.pin(entries[i]).view(np.float32) for i in (3, 4, 20)}
+    store.supersede(entries[20])
+    node = view_arena(entries[0].holder)
+    store.close()
+    assert np.array_equal(np.frombuffer(node, np.float32, COUNT), floats(0, COUNT))
+    del node
+    eventually(lambda: resident(memory) < 3.1 * 4 * COUNT)
+    del kept[3]
+    eventually(lambda: resident(memory) < 2.1 * 4 * COUNT)
+    assert all(np.array_equal(y, floats(i, COUNT)) for i, y in kept.items())
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_child_that_drops_a_kept_result_leaves_the_parents_whole():
+    store, entries, memory = filled()
+    kept = store.pin(entries[3])
+    store.close()
+    eventually(lambda: resident(memory) < 1.1 * 4 * COUNT)
+    if not (child := os.fork()):
+        del kept
+        os._exit(0)
+    os.waitpid(child, 0)
+    assert np.array_equal(kept.view(np.float32), floats(3, COUNT))
+
+
+@pytest.mark.parametrize("marked", [False, True])
+def test_no_more_locations_are_followed_than_fit_and_old_ones_give_way(monkeypatch, marked):
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
+    monkeypatch.setattr("nearhit.cache.solve.admission.MAX_LOCATIONS", 1000)
+    options = {"job": "j", "geometry": {}, "tolerance": 0.01, "cost_rule": False}
+    with nearhit.connect(None, memory=4 * MB, **options) as cache:
+        operator = cache.operator("f")
+        double = operator.wrap(lambda x: 2 * x)
+
+        def hits(locations):
+            before = operator.stats()["hits_local"]
+            for p in locations:
+                assert np.array_equal(double(np.full(8, p + 1.0), location=p), [2 * p + 2] * 8)
+            if marked:
+                cache.next_iteration()
+            return operator.stats()["hits_local"] - before
+
+        assert min([hits(range(300)) for _ in range(3)][1:]) > 120
+        assert len(operator._driver.admission.places) == 128
+        assert 2 * MB < cache.stats()["store"]["bytes"] <= 4 * MB
+        assert [hits(range(1000, 1100)) for _ in range(18)][-1] > 90
