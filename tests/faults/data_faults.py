@@ -95,7 +95,7 @@ def flip_cache_wire(rig, chance):
 
 
 def flip_arenas(rig, chance):
-    """In every arena, and then in the solver's own entries, for which it goes back to a save."""
+    """In every arena of the clients and the workers, and in the solver's own entries."""
     with no_rollback(rig, "a damaged entry"):
         rig.advance(8)  # the first steps are too long for hits
         for _ in range(6):
@@ -103,12 +103,11 @@ def flip_arenas(rig, chance):
             for name in rig.processes:
                 for process in rig.family(name):
                     _flip_arenas_of(process.pid, chance)
-            rig.advance(1)
+            trap = rig.trap("reuse", "flip planes", times=2)
+            rig.advance(2)
+            rig.sprung(trap)
+            rig.clear(trap)
         some_lookups(rig, 3)
-    for _ in range(3):
-        trap = rig.trap("reuse", "flip planes", times=2)
-        rig.advance(2)
-        rig.clear(trap)
 
 
 def _flip_arenas_of(pid, chance):

@@ -81,6 +81,7 @@ def older_save_resumed(module):
 @plant("nearhit.cache.local.codes")
 def skipped_plane_checksum(module):
     module.Update.check = lambda self, what: None
+    module.Table.is_sound = lambda self, *_: True
 
 
 @plant("nearhit.state.packs")

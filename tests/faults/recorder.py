@@ -239,9 +239,24 @@ def _(module):
 
 @on_import("nearhit.recon.solve.solves")
 def _(module):
+    import numpy as np
+
+    @around(module.CachedSolve, "_results")
+    def _(results, self, used, order):
+        """Adds up every result as it was computed, apart from the entries and in full precision."""
+        if RIG in os.environ and (not self.planner.hits or any(each.plan.fresh for each in used)):
+            self.computed = -self._data_term.astype(float)
+        for rows, answers in results(self, used, order):
+            if RIG in os.environ:
+                change = np.empty_like(self._data_term[rows])
+                self._workspace.z.adjoint(answers, change)
+                self.computed[rows] += change
+            yield rows, answers
+
     @around(module.CachedSolve, "step")
     def _(step, self, *arguments, **options):
-        """Hits add nothing to the total of the results, so it must be as the last step left it."""
+        """Hits add nothing to the total of the results, so it must be as the last step left it,
+        and still be the sum of what was computed."""
         if RIG not in os.environ:  # the checksums suit only small jobs
             return step(self, *arguments, **options)
         total, recorded = self.entries.gradient_rows, vars(self).get("recorded")
@@ -249,9 +264,21 @@ def _(module):
         changed = int(zlib.crc32(total) != recorded)
         sums = step(self, *arguments, **options)
         self.recorded = zlib.crc32(total)
+        error = abs(_values_of(total, self.entries.gradient) - self.computed).max()
+        changed |= int(not error <= 1e-3 * abs(self._data_term).max())
         if recorded is not None:
             note("reuse", misfits=[changed] * int(self.planner.hits[-1].sum()))
         return sums
+
+
+def _values_of(kept, table):
+    """Read without the product's code, and with no regard to checksums."""
+    pieces = kept.reshape(*kept.shape[:2], -1, 264 if table.bits == 16 else 516)
+    if table.bits == 16:
+        values = pieces[..., :256].view("i2") * pieces[..., 256:260].view("f")
+    else:
+        values = pieces[..., :512].view("f")
+    return values.reshape(*kept.shape[:2], -1)[..., : table.width]
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.recon.job.memory import MemoryNeeds
+from nearhit.recon.solve.entries import Entries
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.worker.saving import Saving
 from tests.faults.recorder import around
@@ -38,10 +39,13 @@ def spent(budget, way):
     return replace(budget, wide=wide)
 
 
-def install(folder, way, damage=(), again=False, slow=0.0):
+def install(folder, way, damage=(), again=False, unseen=False, slow=0.0):
     """The leader's entries are damaged after each of the steps in `damage`, once the last save is
-    committed, and only once unless `again`. Its planes each take `slow` seconds more."""
+    committed, and only once unless `again`. The check before a step misses damage that is `unseen`,
+    as if that came just after it. Its planes each take `slow` seconds more."""
     saving = []
+    if unseen:
+        Entries.are_sound = lambda self: True
     around(MemoryNeeds, "budget")(lambda budget, *arguments: spent(budget(*arguments), way))
 
     @around(Saving, "decide")

@@ -29,12 +29,12 @@ def assert_on_course(run, exact):
 
 
 @every_way
-def test_damage_sends_a_job_back_to_its_save_on_either_side_of_widening(way, tmp_path, monkeypatch):
+def test_late_damage_sends_a_job_back_on_either_side_of_widening(way, tmp_path, monkeypatch):
     case = Case("tissue", 48, width=3, contrast=0.01, plate=1.25, dose=1e7)
     write_scan(simulator := simulator_of(case), tmp_path / "scan.h5")
     job = {"slices": simulator.slices, "rotation_axis": simulator.axis, "save_every": 5}
     exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
-    hooks.use(monkeypatch, tmp_path, way, damage=(7, 13, 17))
+    hooks.use(monkeypatch, tmp_path, way, damage=(7, 13, 17), unseen=True)
     run = solve(tmp_path, "cached.h5", **job)
     assert run.resumed_from == [5, 10, 15]
     assert all("did not match its checksum" in each.reason for each in run.recoveries)
@@ -44,9 +44,19 @@ def test_damage_sends_a_job_back_to_its_save_on_either_side_of_widening(way, tmp
     assert_on_course(run, exact)
 
 
-def test_entries_that_are_always_damaged_stop_the_job(tmp_path, monkeypatch):
+@every_way
+def test_entries_that_are_damaged_in_every_iteration_are_misses(way, tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=32, slices=8)
-    hooks.use(monkeypatch, tmp_path, "shared", damage=(7,), again=True)
+    exact = solve(tmp_path, "exact.h5", slices=8, no_cache=True)
+    hooks.use(monkeypatch, tmp_path, way, damage=tuple(range(1, 24)), again=True)
+    run = solve(tmp_path, "cached.h5", slices=8, tolerance=0.1)
+    assert not run.recoveries and not run.hits_local
+    assert_on_course(run, exact)
+
+
+def test_entries_that_are_always_damaged_in_use_stop_the_job(tmp_path, monkeypatch):
+    simulate(tmp_path / "scan.h5", size=32, slices=8)
+    hooks.use(monkeypatch, tmp_path, "shared", damage=(7,), again=True, unseen=True)
     with pytest.raises(NearhitError, match="did not match its checksum"):
         solve(tmp_path, "cached.h5", slices=8, save_every=5)
 

@@ -221,7 +221,7 @@ def test_an_offloaded_solve_sends_as_little_and_waits_for_all_no_more_often():
 
         tally = on_team(trial_of(USUAL), way, each=each).tally
         assert tally.near_misses == tally.lookups - tally.hits_local
-        assert +calls == {"allreduce": 20}
+        assert +calls == {"allreduce": 2 * 20}  # the sums, and whether an entry is damaged
         assert halos == {np.dtype(np.uint8)}
         return sent[29] - sent[9]
 
@@ -232,21 +232,35 @@ def test_an_offloaded_solve_sends_as_little_and_waits_for_all_no_more_often():
 @pytest.mark.parametrize("way", ["shared", "streamed", "offloaded"])
 @pytest.mark.parametrize("narrow", [True, False], ids=["narrow", "wide"])
 @pytest.mark.parametrize("what", ["total", "input", "owner"])
-def test_a_damaged_entry_is_never_built_on(what, narrow, way):
+def test_a_damaged_entry_is_computed_again(what, narrow, way, caplog):
     def damage(solver, iteration):
-        if (iteration, solver._workspace.mesh.rank) != (3, 1):
+        if (iteration, solver._workspace.mesh.rank) != (15, 1):
             return
         solve = solver.solves[0]
         solve.drain()
         if what == "total":
-            solve.entries.gradient_rows[5, 2, 7] ^= 1
+            solve.entries.gradient_rows[5, 2] ^= 0x7F
         for band in solve.entries.held_rows.bands(read=True, write=True) if what == "input" else ():
-            band[:, 0, 7] ^= 1
+            band[:, 0] ^= 0x7F
         for owed in solve.entries.owed.values() if what == "owner" else ():
-            owed[5, 7] ^= 1
+            owed[5] ^= 0x7F
 
-    with pytest.raises((Damaged, MeshBroken), match=f"{what}.* did not match its checksum"):
-        on_team(trial_of(USUAL), way, each=damage, narrow=narrow, iterations=8)
+    trial = trial_of(USUAL)
+    volumes, tally, _ = on_team(trial, way, each=damage, narrow=narrow)
+    assert distance(volumes[0], exact(trial)) < 0.005
+    assert caplog.text.count("did not match its checksum") == 3  # once on each node
+    assert len(tally.hits) == USUAL.iterations and "1" in "".join(tally.hits[-5:])
+    assert tally.near_misses <= tally.lookups - tally.hits_local
+
+
+def test_damage_between_the_check_and_the_step_is_not_built_on_either(monkeypatch):
+    def late(solve):
+        solve.entries.gradient_rows[5, 2, 7] ^= len(solve.planner.hits) == 3
+        return False
+
+    monkeypatch.setattr(solves.CachedSolve, "_is_damaged", late)
+    with pytest.raises((Damaged, MeshBroken), match=r"total.* did not match its checksum"):
+        on_team(trial_of(USUAL), "shared", iterations=8)
 
 
 @every_way

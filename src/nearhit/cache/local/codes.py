@@ -97,6 +97,12 @@ class Table:
         self.versions[places] = new = int(self.versions.max()) + 1
         return Update(self, old, new)
 
+    def is_sound(self, kept: np.ndarray, first_place: int) -> bool:
+        """Whether these places match their checksums. Nothing is changed."""
+        reading = Update(self, self.versions, 0)
+        _codes.verify(reading.adder(kept, (first_place, 0)))
+        return not reading.damaged.any()
+
 
 class Update:
     """One change to a table. Each port works on `kept`, its bytes from `origin` on."""
@@ -104,7 +110,7 @@ class Update:
     def __init__(self, table: Table, old: np.ndarray, new: int) -> None:
         self._table, self._old, self._new = table, old, new
         self.damaged = np.zeros(len(old), bool)
-        """The places at which a port has met damage so far. What it made of them is worthless."""
+        """The places at which a port has met damage so far. It has read those pieces as zeros."""
 
     def sender(self, kept: np.ndarray, codes: Codes, origin: tuple[int, int] = (0, 0)) -> Port:
         """`codes = round(values - kept)`, `kept += codes`, and `values = kept`."""

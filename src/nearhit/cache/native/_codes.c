@@ -116,12 +116,19 @@ INLINE uint32_t checksum(const Coder *c, Where at, uint32_t version, const char 
     return sum;
 }
 
+INLINE int is_sound(const Coder *c, Where at, uint32_t version, const int bits) {
+    const char *kept = kept_at(c, at);
+    if (checksum(c, at, version, kept, bits) == *(uint32_t *)(kept + kept_bytes(bits) - 4)) return 1;
+    ((char *)c->views[DAMAGED].buf)[at.place] = 1;
+    return 0;
+}
+
+/* A damaged piece is noted, and reads as zeros. */
 INLINE void load_kept(const Coder *c, Where at, float *restrict values, const int bits) {
     const char *kept = kept_at(c, at);
     uint32_t version = bits ? ((uint32_t *)c->views[VERSIONS].buf)[at.place] : 0;
     if (!version) return (void)memset(values, 0, 4 * PIECE);
-    if (checksum(c, at, version, kept, bits) != *(uint32_t *)(kept + kept_bytes(bits) - 4))
-        ((char *)c->views[DAMAGED].buf)[at.place] = 1;
+    if (!is_sound(c, at, version, bits)) return (void)memset(values, 0, 4 * PIECE);
     const Narrow *narrow = (const Narrow *)kept;
     EACH_VALUE values[i] = bits == WHOLE ? ((const float *)kept)[i] : narrow->counts[i] * narrow->unit;
 }
@@ -273,4 +280,25 @@ static PyObject *pass_rows(PyObject *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
-MODULE(_codes, METHOD(port), METHOD(pass_rows))
+FOR_EACH_CPU static void verify_pieces(const Coder *c) {
+    for (Where at = {0}; at.place < c->port.places; at.place++) {
+        uint32_t version = ((uint32_t *)c->views[VERSIONS].buf)[at.place];
+        for (at.row = 0; version && at.row < c->port.rows; at.row++)
+            for (at.piece = 0; at.piece < c->port.pieces; at.piece++)
+                c->kept_bits == 16 ? is_sound(c, at, version, 16) : is_sound(c, at, version, WHOLE);
+    }
+}
+
+/* Notes which places of a port's table are damaged, and changes nothing in it. */
+static PyObject *verify(PyObject *self, PyObject *args) {
+    PyObject *capsule;
+    if (!PyArg_ParseTuple(args, "O", &capsule)) return NULL;
+    const Coder *c = (const Coder *)port_of(capsule);
+    if (!c || !c->kept_bits) return PyErr_Format(PyExc_ValueError, "the port has no table");
+    Py_BEGIN_ALLOW_THREADS
+    verify_pieces(c);
+    Py_END_ALLOW_THREADS
+    Py_RETURN_NONE;
+}
+
+MODULE(_codes, METHOD(port), METHOD(pass_rows), METHOD(verify))

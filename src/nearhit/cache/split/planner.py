@@ -28,10 +28,13 @@ from nearhit.cache.split.owners import MOST_LOAD, evened_hits
 _MARGIN = 0.9  # of the tolerance, for an extrapolated key
 _FIRST_LATE = 10  # the iteration from which answers may be late
 _FAINT, _FAINTEST = 0.5, 0.05  # shares of the cap
+_BLURRED, _FIRST_BITS = 4, 8
+"""Until this iteration a bright part may be too blurred to show, so misses get as many bits."""
 _EVEN = 0.8  # of `bulk_share`
 _LONGEST_UNDAMPED = 16
 """Iterations between fresh starts of an undamped solve. A sum of differences keeps single
-precision's errors, and momentum amplifies an error that lasts."""
+precision's errors, and momentum amplifies an error that lasts. Beside a bright part they
+are larger, so fresh starts come sooner."""
 
 
 class Plan(NamedTuple):
@@ -84,7 +87,7 @@ class Planner:
         self._policy = ReusePolicy(Gates(), range(iterations), norm)
         self._path = SolverPath(locations)
         self._count, self._tolerance, self._cap = locations, tolerance, cap
-        self._most_damped, self._air = most_damped, air
+        self._most_damped, self._air, self._bulk = most_damped, air, 1.0
         self._stored: np.ndarray | None = None  # this node's share of the keys of the entries
         self._keys: np.ndarray | None = None
         self._decision: Decision | None = None  # behind the early plan
@@ -122,7 +125,9 @@ class Planner:
             self._policy.learn(*self._lesson, squares)
         self.late_answers += int(np.count_nonzero(late))
         self.contrast = share_of_cap(contrast, self._air)
-        self.damped &= self._damps(levels_in(contrast))
+        self._bulk = bulk_share(levels := levels_in(contrast), self._air)
+        # Rounding follows the norm, so that must be within reach of both the bulk and TV.
+        self.damped &= self._bulk >= _EVEN and math.sqrt(mean_square(levels)) <= self._most_damped
         scale = math.sqrt(own.mean()) if 1e-24 < own.max() < 1e34 else math.nan
         radius = accepted_distance(self._tolerance * scale, scale)
         norm, distance = np.sqrt(own), np.sqrt(apart)
@@ -153,17 +158,21 @@ class Planner:
         self._digest = xxhash.xxh32_intdigest(repr(plans).encode() + may_be_late.tobytes())
         return Verdict(more if len(more.missed) else None, may_be_late)
 
+    def start_afresh(self) -> Plan:
+        """In place of the plans for the inputs that were judged last, if an entry is damaged."""
+        every = np.ones(self._count, bool)
+        plan = Plan(np.flatnonzero(every), rounding.both_ways(WHOLE), fresh=True)
+        self.hits.pop()
+        self._count_in(every, plan)
+        self._lesson = None
+        return plan
+
     def finish(self, total: np.ndarray) -> None:
         """In place of `judge`, after the last iteration."""
         self.late_answers += int(np.count_nonzero(total[11 * self._count : 12 * self._count]))
 
     def report(self) -> dict[str, Any]:
         return self._policy.report()
-
-    def _damps(self, levels: np.ndarray) -> bool:
-        """Rounding follows the norm, so that must be within reach of both the bulk and TV."""
-        is_even = bulk_share(levels, self._air) >= _EVEN
-        return is_even and math.sqrt(mean_square(levels)) <= self._most_damped
 
     def _decide(self, iteration: int, travel: np.ndarray, fit: Fit) -> tuple[Decision, Plan]:
         size = fit.norm * _steepened(self.contrast) * self._cap
@@ -173,7 +182,7 @@ class Planner:
         if self.owners is not None and self._is_ordinary(decision):
             reuse = evened_hits(decision.load, self.owners) & ~decision.audited
             self._path.reused = reuse.copy()
-        stale = not self.damped and self._since_fresh >= _LONGEST_UNDAMPED
+        stale = not self.damped and self._since_fresh >= _LONGEST_UNDAMPED * self._bulk
         if self._stored is None or stale:
             self._path.reused[:] = False
             decision = decision._replace(fit=_fit(fit.norm, fit.norm, -1.0), audited=reuse & False)
@@ -186,6 +195,7 @@ class Planner:
             distance, allowed = decision.fit.distance * missed, decision.allowed_rounding
             ordinary = self._is_ordinary(decision)
             bits = rounding.bits_for(distance, allowed, decision.pooled, True, ordinary)
+            bits = max(bits, _FIRST_BITS * (decision.iteration < _BLURRED))
         if self.owners is not None and len(places) < self._count:
             places = places[np.argsort(-decision.load[places], kind="stable")]
         return Plan(places, rounding.both_ways(bits))

@@ -10,7 +10,8 @@ import numpy as np
 from nearhit.cache.local.codes import WHOLE, Table
 from nearhit.cache.split import owed
 from nearhit.lamino.operators.planes import piece_width
-from nearhit.recon.partition import length
+from nearhit.parallel import parallel_map, threads_of
+from nearhit.recon.partition import length, shifted, split
 from nearhit.recon.solve.workspace import Workspace
 
 
@@ -32,6 +33,22 @@ class Entries:
         self.held_rows = w.pager.banded("held", shape, np.uint8, w.local.cuts)
         each = g.n, owed.owed_bytes(self.width)
         self.owed = w.exchange.table("owed", owners, each, np.uint8) if rounded else {}
+        self.met_damage = False
+        """Whether this node has, in a held input or in what it owed, since the last fresh start."""
+        self._local = w.local
+
+    def are_sound(self) -> bool:
+        """As far as this node knows. It reads the whole total."""
+        local, total = self._local, self.gradient_rows
+
+        def of_rows(rows: slice) -> bool:
+            return self.gradient.is_sound(total[rows], rows.start)
+
+        sound = not self.met_damage
+        for band in local.stream(local.cuts, lambda rows: [total[rows]]):
+            parts = split(length(band), min(length(band), threads_of(local.pool)))
+            sound &= all(parallel_map(of_rows, [shifted(p, band.start) for p in parts], local.pool))
+        return sound
 
     @property
     def memory(self) -> list[np.ndarray]:

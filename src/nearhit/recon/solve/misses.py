@@ -18,7 +18,7 @@ from typing import Any
 
 import numpy as np
 
-from nearhit.cache.local.codes import Codes, Port, code_bytes, slots_of
+from nearhit.cache.local.codes import Codes, Damaged, Port, code_bytes, slots_of
 from nearhit.cache.policy.rounding import Bits
 from nearhit.cache.split import owed
 from nearhit.cache.split.planner import Plan
@@ -193,7 +193,8 @@ class NearMisses(Misses):
         codes = Codes(block, self._entries.width, self._bits.inputs, self._slots)
         port: Any = self._update.sender(held, codes, (0, rows.start))
         super()._make(rows, lines, held, port)
-        self._update.check("the input of an entry")
+        if self._update.damaged.any():
+            self._entries.met_damage = True
 
     def _paged(self, plane: int) -> list[np.ndarray]:
         owing = self._entries.owed
@@ -217,4 +218,8 @@ class NearMisses(Misses):
         reply = Codes(target[None], entries.width, self._bits.answers)
         with self._locks[plane % len(self._locks)]:
             kept = entries.owed.get(plane), entries.notes[plane]
-            self.squares[:, plane] = owed.answer(operate, difference, reply, *kept, self.plan.fresh)
+            try:
+                squares = owed.answer(operate, difference, reply, *kept, self.plan.fresh)
+                self.squares[:, plane] = squares
+            except Damaged:  # the answer lacks only what an earlier one's rounding lost
+                entries.met_damage = True

@@ -25,7 +25,7 @@ _SUMS = len(Sums._fields)
 class Solver:
     """Holds the data term and the state. Every method that steps or starts again is collective.
 
-    An iteration is `step` and then `agree`, which is its only sum.
+    An iteration is `step` and then `agree`, which is its only large sum.
     """
 
     def __init__(self, workspace: Workspace, narrow: bool | None = None) -> None:
@@ -35,7 +35,10 @@ class Solver:
         self._weights: Sequence[float] = () if problem.direct else problem.tv_weights
         if narrow is None:
             too_noisy = error_limits.is_too_noisy(w.spec.survey, self._weights)
-            narrow = bool(w.budget.wide) and not (too_noisy or is_doubtful(w.geometry))
+            caps = [error_limits.cap_share(tv, w.geometry, w.spec.survey) for tv in self._weights]
+            narrow = (
+                bool(w.budget.wide) and all(caps) and not (too_noisy or is_doubtful(w.geometry))
+            )
         self.narrow = narrow
         if not self.narrow:
             w.widen()

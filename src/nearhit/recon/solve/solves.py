@@ -1,8 +1,10 @@
 """One TV weight's solve on one node: exact, or through the cache.
 
-get the misses' answers -> step, and send the next misses -> one sum -> judge the keys
+get the misses' answers -> agree that no entry is damaged -> step, and send the next misses
+-> one sum -> judge the keys
 """
 
+import logging
 from collections.abc import Iterator
 from typing import Any
 
@@ -25,6 +27,8 @@ from nearhit.recon.solve.entries import Entries
 from nearhit.recon.solve.halos import Halos, halo_bits
 from nearhit.recon.solve.misses import Misses, NearMisses
 from nearhit.recon.solve.workspace import Workspace
+
+log = logging.getLogger(__name__)
 
 MOST_LATE = 0.1
 """The share of an iteration's answers without which a node may begin its step."""
@@ -240,6 +244,10 @@ class CachedSolve(Solve):
                 w.stacks.release()  # or this stack would take the place of that one
             used.insert(0, NearMisses(w, more, self.entries))
             used[0].stack(self.state.lines, self._inputs)
+        if self._is_damaged():
+            self._finish(early)
+            del early, used
+            return [self._recomputed()]
         if early and early.trip:
             needed, least = ~may_be_late[early.planes], (1 - MOST_LATE) * len(early.planes)
             with w.timer.timed("planes"):
@@ -248,6 +256,27 @@ class CachedSolve(Solve):
                     early.trip.wait_for_own_work()
                 w.pool.submit(int).result()  # answers can still come until a thread is free
         return used
+
+    def _is_damaged(self) -> bool:
+        """Collective. Whether an entry that this step would build on is, on any node."""
+        w = self._workspace
+        if not self.planner.hits:
+            return False
+        with w.timer.timed("cache"):
+            damaged = not self.entries.are_sound()
+        with w.timer.timed("agree"):
+            return bool(w.mesh.allreduce(np.array([float(damaged)]))[0])
+
+    def _recomputed(self) -> NearMisses:
+        """Collective. Only the total of the results is kept, so every plane is then a miss."""
+        w, self._coming = self._workspace, None
+        log.warning("an entry did not match its checksum, so every plane is computed again")
+        w.mesh.barrier()  # until then, an owner may be working on the plans that are given up
+        w.stacks.release()
+        self.entries.met_damage = False
+        misses = NearMisses(w, self.planner.start_afresh(), self.entries)
+        misses.stack(self.state.lines, self._inputs)
+        return misses
 
     def _finish(self, misses: NearMisses | None) -> None:
         exchange = self._workspace.exchange

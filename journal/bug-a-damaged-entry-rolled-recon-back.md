@@ -1,0 +1,23 @@
+# A damaged entry sent `recon` back to its last save, although the brief says that it is a miss
+
+**Found by** the independent listing of the promises, made by a model. Repeated damage stopped the job.
+
+**Cause.** Only the total of the planes' results is kept, and it was verified by the step that used
+it. By then the step had overwritten the volume and sent its halos.
+
+**Fix.** Before each step a node verifies its total, and one small sum tells all nodes of any damage:
+there, in a held input, or in what an owner still owed. All planes are then computed afresh from the
+current volume, as in a first iteration. A damaged piece reads as zeros, so that an owner's answer
+that is already on its way lacks only an old rounding error.
+
+The fault test of flipped entries is back inside `no_rollback`, with six rounds, and waits for its
+trap. Its recorder again compares what hits stand on with the computed results.
+
+**Cost.** One more read of the total (2 or 4 bytes a voxel) and one more small sum in an iteration.
+Each fault costs an iteration without hits.
+
+**What is left.** Damage to the total between that check and the step's own is still caught, but
+rolls back. Going on with a zero there would have been a wrong gradient, and to take the step back
+would need a second copy of the state.
+
+**Test.** `test_a_damaged_entry_is_computed_again` and `test_cached_jobs.py` in `tests/recon/`.
