@@ -160,6 +160,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 |---|---|
 | [bug-a-copied-work-folder-deleted-the-originals-saves](bug-a-copied-work-folder-deleted-the-originals-saves.md) | Ending a job in a copy of its work folder deleted the original's saves on the local disks |
 | [bug-a-crash-while-writing-repeated-too-much](bug-a-crash-while-writing-repeated-too-much.md) | A crash while the volume was written repeated the last iterations, and the fault test had been changed to hide that |
+| [bug-a-damaged-entry-rolled-recon-back](bug-a-damaged-entry-rolled-recon-back.md) | A damaged entry sent `recon` back to its last save, although the brief says that it is a miss |
 | [bug-a-declared-fista-drifted-beside-bright-parts](bug-a-declared-fista-drifted-beside-bright-parts.md) | A truly declared FISTA drifted by 2 to 4% beside dense markers, and by 15% on a bright background |
 | [bug-a-dense-bead-set-the-error-budget](bug-a-dense-bead-set-the-error-budget.md) | One dense bead let the cache change faint features' contrast by up to 130% |
 | [bug-a-failed-last-write-went-unseen](bug-a-failed-last-write-went-unseen.md) | A failed write of offloaded state went unseen for 5 s, and the job saved what it had lost |
@@ -169,6 +170,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-full-disk-destroyed-the-report](bug-a-full-disk-destroyed-the-report.md) | A full disk destroyed the earlier report, and the stump blocked the command |
 | [bug-a-half-removed-work-folder-was-unusable](bug-a-half-removed-work-folder-was-unusable.md) | A kill while a private cluster was being removed made its work folder unusable |
 | [bug-a-kill-while-replacing-a-folder-volume](bug-a-kill-while-replacing-a-folder-volume.md) | A kill while `--overwrite` replaced a TIFF or Zarr volume left nothing at `--out` |
+| [bug-a-late-answer-could-follow-a-fresh-start](bug-a-late-answer-could-follow-a-fresh-start.md) | A late answer could have been added to a total that had just started afresh |
 | [bug-a-login-never-rejoined-a-restored-etcd](bug-a-login-never-rejoined-a-restored-etcd.md) | With a login, no node rejoined an etcd that was restored from a backup |
 | [bug-a-node-never-rejoined-a-restored-registry](bug-a-node-never-rejoined-a-restored-registry.md) | A node never rejoined a registry that was restored from a backup |
 | [bug-a-node-of-another-release-hung-the-job](bug-a-node-of-another-release-hung-the-job.md) | One node of an earlier release took a job alone, and never delivered the volume |
@@ -205,6 +207,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-dropped-leader-replaces-report](bug-dropped-leader-replaces-report.md) | A dropped leader replaced a finished job's report with parts that don't exist |
 | [bug-dropped-nexus-declarations](bug-dropped-nexus-declarations.md) | Declared exposures, flips, image keys and the sense of rotation were dropped |
 | [bug-etcd-refused-a-certificate-with-a-login](bug-etcd-refused-a-certificate-with-a-login.md) | An etcd that wanted both a client certificate and a login refused every request |
+| [bug-faint-contrast-had-no-room](bug-faint-contrast-had-no-room.md) | Faint features' contrast came close to its limit, and passed it in small scans |
 | [bug-fault-tests-skip-the-gates](bug-fault-tests-skip-the-gates.md) | The fault tests ran only unchecked lookups, and the cost rule's tests had been eased. |
 | [bug-fewer-ranks-could-not-reach-their-machines-saves](bug-fewer-ranks-could-not-reach-their-machines-saves.md) | Fewer ranks could not reach the saves on their own machine |
 | [bug-finished-job-begins-again](bug-finished-job-begins-again.md) | A job that finished as its command came back began again from nothing |

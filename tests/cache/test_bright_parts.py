@@ -108,3 +108,11 @@ def test_a_sample_that_large_markers_hide_until_late_in_the_solve_keeps_its_cour
 def test_without_a_bright_part_it_still_hits():
     outcome = Solve(Setting("plain", 0, 48)).through("wrap")
     assert outcome.on_course and outcome.hits > 0.3, outcome
+
+
+@pytest.mark.xfail(strict=False, reason="the first steps are rounded before the markers show")
+def test_features_a_millionth_as_dense_as_many_markers_keep_their_contrast():
+    """The exact solve doesn't resolve them. Rounding differs between processors, so not strict."""
+    markers = {"bright": 10_000, "markers": 25, "marker_radius": 0.05}
+    case = Case("tissue", 32, dose=1e7, contrast=0.33, arc=180, seed=17077, **markers)
+    assert Trial(case).in_recon()[0].on_course

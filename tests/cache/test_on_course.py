@@ -51,7 +51,8 @@ def test_near_misses_keep_the_course_and_the_hits(trial, streamed, tolerance, mo
     monkeypatch.setattr(Planner, "judge", noting)
     outcome, tally, narrow = trial.in_recon(tolerance, streamed=streamed)
     assert outcome.on_course and narrow, outcome
-    assert outcome.hits > (0.4 if streamed else 0.5)  # evening out two planes an owner costs some
+    # Evening out two planes an owner costs some hits, and so does the lower cap without weighting.
+    assert outcome.hits > (0.4 if streamed else 0.5 if trial.case.weighting else 0.45)
     assert len(tally.audits) >= 5
     bits = np.median(widths)
     assert bits == 4 if trial.case.weighting == 0 else bits <= 3  # errors fade slowly without it
@@ -105,3 +106,19 @@ def test_a_faint_and_noisy_plate_keeps_room_in_the_contrast(contrast, dose, seed
     case = Case("chip", width=3, contrast=contrast, plate=1.25, dose=dose, seed=seed)
     outcome = Trial(case).in_recon(streamed=True)[0]
     assert outcome.contrast < 0.045, outcome
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        Case("tissue", 48, weighting=0, tv=0.3, width=3, contrast=0.05, plate=1.25, seed=6049),
+        Case("tissue", 32, dose=1e3, width=3, contrast=0.03, plate=1.25, seed=3243),
+        Case("tissue", 64, dose=1e3, contrast=0.03, seed=6409),
+        Case("chip", 64, width=3, contrast=0.13, plate=1.25, seed=5345),
+    ],
+    ids=str,
+)
+def test_small_scans_keep_room_in_the_contrast(case):
+    """Their noise passes for structure. These were 10 to 19% off."""
+    for outcome in Trial(case).on_both_routes():
+        assert outcome.contrast < 0.07, outcome

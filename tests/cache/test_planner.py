@@ -148,3 +148,8 @@ def test_only_misses_that_are_nearly_or_just_due_move_to_even_out_the_owners():
 def test_however_busy_its_owner_a_plane_outside_the_tolerance_is_missed(value):
     load = np.r_[np.full(12, value), np.zeros(36)]
     assert np.array_equal(evened_hits(load, OWNERS), load == 0)
+
+
+def test_an_undamped_solve_has_no_late_answers():
+    """A fresh start's answer is the whole result."""
+    assert not any(each.may_be_late.any() for each in planned(steady, 0.1, True, damped=False)[0])

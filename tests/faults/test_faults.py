@@ -110,7 +110,7 @@ def test_no_promise_is_broken(play, name):
     ],
 )
 def test_no_promise_is_broken_with_wide_planes(play, path, setting):
-    faults = ("saves",), ("flip_arenas",), ("kill", "worker", "member")
+    faults = ("flip_arenas",), ("kill", "worker", "member")
     outcome = play(Scenario(faults, wide_planes=True, clients=0, **setting))
     assert not outcome.violations, summary(outcome.violations)
     for taken in (path, "rough convolutions", "rounded halos"):

@@ -27,8 +27,8 @@ enough for the solve not to follow their rounding."""
 _NOISY, _USUAL_NOISE, _STEEPNESS = 0.04, 0.025, 1.6
 """Noise over peak: from where the cap falls, as this power of the usual noise over the scan's."""
 _FEW_VIEWS = 16
-_NARROWEST_GRID = 128
-"""On a smaller one, a plate's noise can't be told from its structure."""
+_SMALL_GRID = 128
+"""On a narrower one noise can't be told from structure, least of all in a plate that fills it."""
 _FINEST_TOLERANCE = 0.01
 _FAINTEST = 0.15
 """The least `share_of_cap` at which the noise of 16 bits is small beside the sample's structure."""
@@ -84,11 +84,12 @@ def cap_share(tv_weight: float, geometry: Geometry, survey: Survey) -> float:
     weighted = geometry.weighting >= DEFAULT_WEIGHTING
     usual = weighted and tv_weight >= DEFAULT_TV_WEIGHT and len(geometry.angles) >= _FEW_VIEWS
     share = 1.0 if usual else 0.6 if tv_weight >= DAMPING_TV_WEIGHT else 0.3 if weighted else 0.2
-    if geometry.n < _NARROWEST_GRID:
-        if survey.noise > _USUAL_NOISE * survey.peak:
+    noisy = survey.noise > _NOISY * survey.peak > 0
+    if geometry.n < _SMALL_GRID:
+        if noisy or (geometry.wide and not usual):
             return 0.0
-        share *= (geometry.n / _NARROWEST_GRID) ** 2 if geometry.wide else 1.0
-    if survey.noise > _NOISY * survey.peak > 0:
+        share *= (geometry.n / _SMALL_GRID) ** 2 if geometry.wide else 1.0
+    if noisy:
         return min(share, (_USUAL_NOISE * survey.peak / survey.noise) ** _STEEPNESS)
     return share
 

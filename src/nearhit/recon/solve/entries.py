@@ -36,6 +36,7 @@ class Entries:
         self.met_damage = False
         """Whether this node has, in a held input or in what it owed, since the last fresh start."""
         self._local = w.local
+        self._pool = None if w.is_streaming else w.local.pool  # which streamed planes keep busy
 
     def are_sound(self) -> bool:
         """As far as this node knows. It reads the whole total."""
@@ -46,8 +47,8 @@ class Entries:
 
         sound = not self.met_damage
         for band in local.stream(local.cuts, lambda rows: [total[rows]]):
-            parts = split(length(band), min(length(band), threads_of(local.pool)))
-            sound &= all(parallel_map(of_rows, [shifted(p, band.start) for p in parts], local.pool))
+            parts = split(length(band), min(length(band), threads_of(self._pool)))
+            sound &= all(parallel_map(of_rows, [shifted(p, band.start) for p in parts], self._pool))
         return sound
 
     @property

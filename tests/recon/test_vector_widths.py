@@ -1,0 +1,42 @@
+"""A team whose processors have different vector widths, and so round differently."""
+
+import threading
+
+import pytest
+
+from benchmarks.reuse.trials import Case, Trial
+from nearhit.lamino.native import builds
+from nearhit.recon.solve.workspace import Workspace
+from tests.recon.team import on_team
+
+pytestmark = pytest.mark.usefixtures("one_blas_thread")
+
+
+@pytest.mark.skipif(len(builds.widths()) < 2, reason="this processor runs only one width")
+@pytest.mark.parametrize("way", ["streamed", "stacked"])  # only one machine shares memory
+@pytest.mark.parametrize("narrow", [True, False], ids=["narrow", "wide"])
+def test_nodes_of_different_widths_agree_on_their_plans_and_halos(way, narrow, monkeypatch):
+    """Nodes check both against each other, and a mismatch would end the solve."""
+    trial, used = Trial(Case("particles", 64, iterations=40)), set()
+    start, make = threading.Thread.start, Workspace.__init__
+
+    def operators():
+        used.add(lanes := getattr(threading.current_thread(), "lanes", None) or 4)
+        return builds.build(lanes)
+
+    def inheriting(thread):
+        thread.lanes = getattr(threading.current_thread(), "lanes", None)
+        start(thread)
+
+    def on_a_processor(self, spec, budget, mesh, *more):
+        threading.current_thread().lanes = builds.widths()[mesh.rank % len(builds.widths())]
+        make(self, spec, budget, mesh, *more)
+
+    monkeypatch.setattr(builds, "operators", operators)
+    monkeypatch.setattr(threading.Thread, "start", inheriting)
+    monkeypatch.setattr(Workspace, "__init__", on_a_processor)
+    volumes, tally, _ = on_team(trial, way, narrow=narrow)
+    crop = trial.geometry.crop
+    outcome = trial.judge(volumes[0][crop, :, crop].swapaxes(0, 1), tally.hit_rate, 0)
+    assert used == set(builds.widths())
+    assert outcome.on_course and outcome.hits > 0.2, outcome
