@@ -186,3 +186,11 @@ def test_mirrors_take_few_descriptors_and_the_cache_process_may_take_all(tmp_pat
             assert process.rlimit(resource.RLIMIT_NOFILE)[0] == hard
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, (soft, hard))
+
+
+@pytest.mark.xfail(strict=True, reason="each takes a sixteenth, as nobody counts them")
+def test_any_number_of_clients_of_a_paused_cache_process_keep_its_limit(pair, monkeypatch):
+    cluster, join = pair
+    monkeypatch.setattr("nearhit.cache.remote.cluster_side._FIRST_QUOTA", 0.01)
+    with paused(cluster.members()[0].pids.cache):
+        assert sum(join(0).capacity for _ in range(20)) <= 64 * MB
