@@ -274,6 +274,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-threads-raise-inside-the-cache](bug-threads-raise-inside-the-cache.md) | Threads that shared an operator got `ZeroDivisionError` and `RuntimeError` from the cache. |
 | [bug-tiff-order](bug-tiff-order.md) | TIFF names were sorted into an order that contradicted the angles |
 | [bug-tiff-orientation](bug-tiff-orientation.md) | TIFF's Orientation tag was ignored |
+| [bug-two-calls-raised-after-the-fixes](bug-two-calls-raised-after-the-fixes.md) | Two calls that worked in 0.2.0 raised in mid-solve after the fixes to `wrap` |
 | [bug-two-fixes-to-reading-misread-other-files](bug-two-fixes-to-reading-misread-other-files.md) | Two of the fixes to reading misread files that 0.2.0 had read rightly |
 | [bug-two-plates-taken-for-a-decay](bug-two-plates-taken-for-a-decay.md) | Two plates on a short arc were "corrected" as a decay, and a curved decay behind a plate was followed wrongly |
 | [bug-two-scans-merged](bug-two-scans-merged.md) | Two scans in one folder were merged |

@@ -2,7 +2,7 @@
 
 import dataclasses
 from collections import OrderedDict, defaultdict, namedtuple
-from functools import partial
+from functools import cached_property, partial
 
 import msgspec
 import numpy as np
@@ -293,3 +293,27 @@ def test_near_misses_stay_right_after_a_call_that_took_another_way(mishap):
         op = cache.split_operator("n", None, locations=1, rows=(0, 8), shape=SHAPE[1:], **STEADY)
         assert descend(apply, cache, 60) < 2e-5
         assert cache.stats()["near_misses"] > 20
+
+
+def test_a_hit_fills_a_tensor_of_inference_mode():
+    torch = pytest.importorskip("torch")
+    with torch.inference_mode():
+        x, out = torch.ones(3), torch.zeros(3)
+    double = torch.inference_mode()(lambda x, out: torch.mul(x, 2, out=out))
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(double)
+        for _ in range(3):
+            assert wrapped(x, out=out).tolist() == [2, 2, 2]
+        assert cache.stats()["hits_local"] > 0
+
+
+def test_a_records_cached_property_is_no_part_of_it():
+    @dataclasses.dataclass
+    class Scan:
+        tilt: float
+        plan = cached_property(lambda self: lambda x: x * self.tilt)
+
+    with connect() as cache:
+        wrapped, scan = cache.operator("f").wrap(lambda x, scan: scan.plan(x)), Scan(20)
+        assert [wrapped(X, each)[0] for each in (scan, scan, Scan(45))] == [20, 20, 45]
+        assert cache.stats()["hits_local"] == 1

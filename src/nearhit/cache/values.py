@@ -2,6 +2,7 @@
 
 import math
 import sys
+from contextlib import nullcontext
 from typing import Any, Literal
 
 import numpy as np
@@ -73,7 +74,9 @@ def fill(out: Any, value: Any) -> None:
     """Write to an array or a tensor. PyTorch must do it, to count the change for its gradients."""
     numbers = as_array(value, "a stored result")
     if is_tensor(out):
-        out.copy_(sys.modules["torch"].from_numpy(np.require(numbers, requirements="W")))
+        torch = sys.modules["torch"]
+        with torch.inference_mode() if out.is_inference() else nullcontext():
+            out.copy_(torch.from_numpy(np.require(numbers, requirements="W")))
     else:
         np.copyto(out, numbers)
 

@@ -4,6 +4,7 @@ import dataclasses
 import enum
 import hashlib
 from collections import OrderedDict, defaultdict
+from functools import cached_property
 from numbers import Number
 from types import MemberDescriptorType
 from typing import Any
@@ -81,7 +82,8 @@ def _plain_array(value: np.ndarray | np.generic) -> Any:
 def record_state(value: Any) -> dict[str, Any] | None:
     """All that a dataclass, `Struct` or named tuple holds. None for anything else.
 
-    Beside its fields, that is what was assigned to it later, and the constants of its class.
+    Beside its fields, that is what was assigned to it later, and the constants of its class. A
+    `cached_property` follows from those.
     """
     if dataclasses.is_dataclass(value) and not isinstance(value, _MORE_THAN_ATTRIBUTES):
         names = [field.name for field in dataclasses.fields(value)]
@@ -93,7 +95,9 @@ def record_state(value: Any) -> dict[str, Any] | None:
         return None
     for kind in type(value).__mro__[:-1]:
         names += [name for name, each in vars(kind).items() if _holds_data(name, each)]
-    names += getattr(value, "__dict__", ())
+    for name in getattr(value, "__dict__", ()):
+        if not isinstance(getattr(type(value), name, None), cached_property):
+            names.append(name)
     return {name: getattr(value, name) for name in sorted(names) if hasattr(value, name)}
 
 
