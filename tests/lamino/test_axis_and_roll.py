@@ -8,6 +8,7 @@ from benchmarks.geometry_checks import verdict
 from nearhit.lamino.checks.examine import Given
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.projector import Kind, shapes
+from tests.lamino.open_cases import asked_for, still
 
 
 def examined(seed, roll=0):
@@ -18,7 +19,7 @@ def examined(seed, roll=0):
     return scan, verdict(frames, scan.degrees, Given(scan.tilt))
 
 
-@pytest.mark.parametrize("seed", [106, 219, 349])
+@pytest.mark.parametrize("seed", [106, 219, 349, *asked_for(614, 695, 3065, 10514, 11077, 13667)])
 def test_a_lattices_flaws_show_its_axis(seed):
     scan, found = examined(seed)
     assert (found.finding, found.axis) == (None, pytest.approx(scan.axis, abs=0.5))
@@ -48,9 +49,15 @@ def test_a_corner_that_leaves_the_views_is_not_taken_for_the_axis(half, tilt, ar
     assert verdict(frames, degrees, Given(tilt, axis)).finding is None
 
 
-@pytest.mark.parametrize("seed", [602, 604, 610, 630, 642, 30097])
+@pytest.mark.parametrize(
+    "seed", [602, 604, 610, *still("the roll is over 0.5 degrees off", 630), 642, 30097]
+)
 def test_the_roll_of_a_lattice_or_of_a_plain_outline_is_found(seed):
-    assert examined(seed, roll=3)[1].roll == pytest.approx(3, abs=0.7)
+    assert examined(seed, roll=3)[1].roll == pytest.approx(3, abs=0.5)
+
+
+def test_a_roll_that_barely_shows_is_found_roughly():
+    assert examined(630, roll=3)[1].roll == pytest.approx(3, abs=0.7)
 
 
 def test_a_faint_sample_goes_on_with_its_true_roll():

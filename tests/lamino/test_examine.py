@@ -14,6 +14,7 @@ from nearhit.lamino.simulation.projector import Kind, shapes
 from nearhit.scans.opening import open_files
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.source import ScanSource
+from tests.lamino.open_cases import asked_for, still
 
 TURN = np.arange(120) * 3.0
 
@@ -34,7 +35,7 @@ def sheet():
     return seen(balls(110, -2, 12, 2500))
 
 
-@pytest.mark.parametrize("seed", sorted({*range(0, 100, 6)} - {48}))
+@pytest.mark.parametrize("seed", [*range(0, 48, 6), *asked_for(48), *range(54, 100, 6)])
 def test_good_scans_go_on_with_their_own_axis(seed):
     scan = varied_scans.make(seed)
     found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt))
@@ -124,7 +125,7 @@ def test_the_ends_of_an_untilted_half_turn_give_no_false_axis_or_tilt(seed):
     assert verdict(scan.attenuation(), scan.degrees, Given(0, scan.axis)).finding is None
 
 
-@pytest.mark.parametrize("seed", [2, 48, 80, 106, 126])
+@pytest.mark.parametrize("seed", [2, 48, 80, 106, 126, *still("the wrong axis goes on", 174)])
 def test_a_wrong_axis_stops_a_very_noisy_or_periodic_scan(seed):
     scan = varied_scans.make(seed)
     found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt, scan.axis - 6)).finding
@@ -159,6 +160,13 @@ def test_a_better_explanation_is_named(sign, degrees, given, advice):
     assert advice in verdict(sign * sheet(), degrees, given).finding.message()
 
 
+@pytest.mark.parametrize("half", [25, *asked_for(50, 70, 90)])
+def test_the_axis_of_a_square_plate_is_found(half):
+    plate = seen(shapes(Kind.BOX, [0, 0, 0], [half, half, 9], 0.02), height=56)
+    found = verdict(plate, TURN, Given(25))
+    assert (found.finding, found.axis) == (None, pytest.approx(50.3, abs=0.5))
+
+
 @pytest.mark.parametrize("half", [25, 50, 70, 90])
 def test_a_square_plate_is_not_taken_for_frames_out_of_order(half):
     plate = seen(shapes(Kind.BOX, [0, 0, 0], [half, half, 9], 0.02), height=56)
@@ -168,7 +176,7 @@ def test_a_square_plate_is_not_taken_for_frames_out_of_order(half):
     assert chosen.finding is None
 
 
-@pytest.mark.parametrize("seed", [2, 106, 126, 155])
+@pytest.mark.parametrize("seed", [2, 106, 126, 155, *asked_for(174, 1400, 1609)])
 def test_the_axis_of_a_very_noisy_or_periodic_scan_is_found(seed):
     scan = varied_scans.make(seed)
     found = verdict(scan.attenuation(), scan.degrees, Given(scan.tilt))
@@ -188,7 +196,7 @@ def test_an_axis_that_nothing_shows_is_asked_for():
         assert (found.axis, found.finding) == (pytest.approx(axis, abs=0.1), None)
 
 
-@pytest.mark.parametrize("seed", [4, 11, 22, 42, 81])
+@pytest.mark.parametrize("seed", [4, 11, 22, 42, *still("the order is not named", 63), 81])
 def test_shuffled_frames_are_named_through_noise(seed):
     scan = varied_scans.make(seed)
     frames = np.random.default_rng(0).permutation(scan.attenuation())
