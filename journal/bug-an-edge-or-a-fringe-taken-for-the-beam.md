@@ -22,12 +22,16 @@ Patch levels of 1,150 scans (`bar_scans`, `varied_scans` and `plain_scans`, seed
 | A flicker of 2% followed, with air | 62 | 194 |
 | A fall of 20% followed, with air | 202 | 202 |
 
-Then 750 fresh sound scans (seeds from 9000) went through screening, whole and without their first third. None was altered or stopped.
+Of 3,450 more sound scans, 4 were still altered (211 by the old rule): fringes behind a plate or coming into view, a plate that left the view, and noise.
+So patches that go on matching the flats now overrule a change. After that, about 1,050 fresh ones (seeds from 20000) went through screening,
+whole and without their first third, and none was altered or stopped.
 
 **What failed.** Accepting the air whenever its quick part was shared subtracted the strip along with a true flicker (223 scans).
 A sum of plates as the rival fitted shallow sags with narrow spikes, and lost 27 of them.
 
-**Cost.** Air that flickers by 0.5% is now followed, so such a stored job starts afresh. A sag of 2 to 3% in noisy air beside a wide sample
-is still missed in about 1 scan of 20.
+**Cost.** Air that flickers by 0.5% is now followed, so such a stored job starts afresh. A fall of only 2% in a little noisy air is followed in 200 of 221 scans
+instead of 219, and asked about in 7. Two looser tests won back 5 and 13, but altered 1 and 11 of 4,600 sound scans.
+
+**Still open.** That slight fall, and a flicker or a sag where no air is in view. Both have failing tests.
 
 **Tests.** tests/scans/test_screening_beam_evidence.py.

@@ -30,13 +30,16 @@ def write_lit(path, scan, beam):
     return path
 
 
-@pytest.mark.parametrize("seed", range(60))
+@pytest.mark.parametrize("seed", [*range(60), 3586])
 def test_an_edge_that_sweeps_over_the_air_is_no_beam(tmp_path, seed):
     bar_scans.make(seed).write(tmp_path / "s.h5")
     assert mends_of(tmp_path / "s.h5") == Mends()
 
 
-@pytest.mark.parametrize("kind, seed", [(varied_scans, 1135), (plain_scans, 1115)])
+@pytest.mark.parametrize(
+    "kind, seed",
+    [(varied_scans, 1135), (varied_scans, 3016), (plain_scans, 1115), (plain_scans, 5130)],
+)
 def test_a_bright_fringe_is_no_beam(tmp_path, kind, seed):
     kind.make(seed).write(tmp_path / "s.h5")
     assert mends_of(tmp_path / "s.h5") == Mends()
@@ -100,3 +103,16 @@ def test_bad_frames_that_the_user_cut_off_change_nothing(tmp_path, passed, bad, 
     beam[bad] = passed
     path = write_exchange(tmp_path / "s.h5", wide_scan(360, beam)[0])
     assert mends_of(path, start_proj=chosen[0], end_proj=chosen[1]) == Mends()
+
+
+@pytest.mark.xfail(strict=True, reason="in that noise, an edge could have the same course")
+def test_a_slight_fall_is_followed_in_a_little_noisy_air(tmp_path):
+    scan = bar_scans.make(1099)
+    assert mends_of(write_lit(tmp_path / "s.h5", scan, np.linspace(1, 0.98, len(scan.data)))).beam
+
+
+@pytest.mark.xfail(strict=True, reason="without air, only a beam that falls or rises is sought")
+@pytest.mark.parametrize("course", ["flicker", "sag"])
+def test_a_beam_that_ends_where_it_began_is_followed_without_air(tmp_path, course):
+    made, truth = wide_scan(180, COURSES[course])
+    assert offset(write_exchange(tmp_path / "s.h5", made), truth) < 0.01

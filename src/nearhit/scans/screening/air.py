@@ -47,12 +47,17 @@ def from_air(
     if bright and _is_no_fringe(order[alike], attenuation.mean(axis=0), places):
         return Air(air)
     error = np.sqrt(_noise(clearest[:, alike] - air[:, None]).mean() / (alike.sum() - 1))
-    if not _leaves_the_flats(air, times, error) or _is_a_window(air, angles, error):
+    if not _leaves_the_flats(air, times, error):
+        return None
+    if _is_a_window(air, angles, error, may_be_fringe=not places.exceed_a_fringe(order[alike])):
         return None
     rest = clearest[:, alike if alike.all() else ~alike].mean(axis=1)
     close = _IN_STEP**2 * (air.var() - error**2)
+    still = (np.abs(attenuation.mean(axis=0)) < _AIR) & (_slow(attenuation) < 2 * close)
+    if np.count_nonzero(still & (attenuation.var(axis=0) < air.var() / 2)) >= _LEAST_PATCHES:
+        return None  # that is the air, and it matches the flats throughout
     # An edge comes, covers a patch and goes, whereas a decay never pauses or turns.
-    steady = _slow(beside_smooth_beam(air, times)) < close
+    steady = _slow(beside_smooth_beam(air, times)) + error**2 / np.sqrt(len(air)) < close
     if steady or _is_shared(air, rest, error) or _in_step(air, close, attenuation, places.columns):
         return Air(air)
     # A sample changes slowly, and repeats. What else both parts share is the beam's.
@@ -67,6 +72,15 @@ def from_air(
     if np.ptp(angles) > REPEATS and _is_shared(once[:, 0], once[:, 1], error):
         return Air(air, False)
     return None
+
+
+def contradicts(attenuation: np.ndarray, added: np.ndarray) -> bool:
+    """Whether some patches go on matching the flats while the beam is said to change by `added`."""
+    lightest = np.sort(attenuation, axis=1)[:, :_LEAST_PATCHES].mean(axis=1)
+    clear = np.abs(lightest) < _AIR
+    if np.count_nonzero(clear) < max(_LEAST_VIEWS, len(clear) / 5):
+        return False
+    return bool(added[clear].std() > max(4 * lightest[clear].std(), _LEAST_CHANGE))
 
 
 def _noise(values: np.ndarray) -> np.ndarray:
@@ -102,10 +116,12 @@ def _leaves_the_flats(air: np.ndarray, times: np.ndarray, error: float) -> bool:
     return bool(changes and low < _AIR and high > -_AIR)
 
 
-def _is_a_window(air: np.ndarray, angles: np.ndarray, error: float) -> bool:
-    """Whether a thin plate that covers the detector explains the change."""
+def _is_a_window(air: np.ndarray, angles: np.ndarray, error: float, may_be_fringe: bool) -> bool:
+    """Whether a thin plate that covers the detector explains the change, or any behind a fringe."""
     few = slice(None, None, 1 + len(air) // 400)
     through, air = paths(angles[few]), air[few]
+    if may_be_fringe:
+        through, air = through - through.mean(axis=1, keepdims=True), air - air.mean()
     amounts = np.maximum(through @ air / (through**2).sum(axis=1), 0)
     lefts = air - amounts[:, None] * through
     left, change = lefts[lefts.std(axis=1).argmin()], air.var() - error**2

@@ -12,6 +12,7 @@ _LEAST_RAMP = 1.0  # and within `_RAMP_ANGLE`
 _RAMP_ANGLE = np.radians(5)
 _ABRUPT = 8  # times the largest of the `_HISTORY` steps before
 _HISTORY = 4
+_AROUND = 3  # views on each side
 _OVEREXPOSED = 0.5
 _APART = 4  # times the whole range of the other frames
 _CLEAR_GAP = 3  # times what the empty frames show
@@ -32,7 +33,26 @@ def blocked(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
                 bad[run] |= _after_jumps(attenuation[run], angles[run])
         if (bad == before).all():
             break
-    return bad
+    return bad | _dark_together(attenuation, angles, bad)
+
+
+def _dark_together(attenuation: np.ndarray, angles: np.ndarray, bad: np.ndarray) -> np.ndarray:
+    """In an interlaced scan, three or more frames in a row, each darker than the views beside it.
+
+    A sample may flare up in one view and the opposite one, but not in whichever come next.
+    """
+    order = np.argsort(angles, kind="stable")
+    if len(order) <= 2 * _AROUND:
+        return bad
+    windows = sliding_window_view(np.pad(attenuation[order], _AROUND, "reflect"), 2 * _AROUND + 1)
+    usual = np.median(np.abs(np.diff(attenuation[order[~bad[order]]]))) if sum(~bad) > 1 else 0
+    place = np.argsort(order)
+    dark = attenuation - np.median(windows, axis=1)[place] > max(2 * _LEAST_JUMP, _ABRUPT * usual)
+    turned = np.abs((np.diff(angles) + np.pi / 2) % np.pi - np.pi / 2)
+    elsewhere = (np.abs(np.diff(place)) > 2) & (turned > _RAMP_ANGLE)
+    pairs = elsewhere & (dark | bad)[1:] & (dark | bad)[:-1]
+    threes = np.convolve(pairs[1:] & pairs[:-1], np.ones(3)) > 0
+    return dark & threes
 
 
 def too_bright(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
@@ -55,6 +75,13 @@ def like_flats(attenuation: np.ndarray) -> np.ndarray:
     if 0 < empty.mean() < 1 / 4 and size[~empty].min() > _CLEAR_GAP * size[empty].max():
         covered = (attenuation[~empty] > max(_CLEAR_GAP * size[empty].max(), _FAINT)).mean(axis=1)
         if covered.min() > _WIDE:
+            return empty
+    # Where noise hides that in single patches, their mean still shows it.
+    mean = attenuation.mean(axis=1)
+    empty = np.abs(mean) < np.median(mean) / _APART
+    if 0 < empty.mean() < 1 / 4 and mean[~empty].min() > 0.75 * np.median(mean):
+        covered = (attenuation[~empty] > max(1.5 * size[empty].max(), _FAINT)).mean(axis=1)
+        if covered.min() > _WIDE and size[empty].max() > 4 * np.abs(mean[empty]).max():
             return empty
     return np.zeros(len(size), bool)
 

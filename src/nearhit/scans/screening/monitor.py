@@ -6,11 +6,14 @@ A monitor can drift, change its gain after the flats, or sit behind the sample. 
 from typing import Literal
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 _PATCHES, _FRAMES = 3, 3  # how many of the clearest patches, and of the flats and views compared
 _SAME = 0.005  # in attenuation
 _TOO_BRIGHT = 0.02  # in negative attenuation
 _FRINGED = 0.15  # of the patches
+_LEAST_VIEWS, _FARTHEST = 12, 20
+_SURE = 8  # standard errors
 
 Verdict = Literal["sound", "false course", "false step", "doubtful step"]
 
@@ -20,6 +23,38 @@ def flats_beside(levels: np.ndarray, taken_at: np.ndarray, first_projection: int
     level = levels.mean(axis=1)
     lit = np.flatnonzero(level >= level.max() / 2)
     return lit[np.argsort(np.abs(taken_at[lit] - first_projection), kind="stable")[:_FRAMES]]
+
+
+def without_jitter(
+    readings: np.ndarray, mean: np.ndarray, seen: np.ndarray, angles: np.ndarray
+) -> np.ndarray | None:
+    """The slow part of the `readings`' logarithms, if the frames surely lack their quick part.
+
+    `mean` is the mean attenuation of the `seen` projections, without the monitor.
+    """
+    if len(seen) < _LEAST_VIEWS:
+        return None
+    reach = min(max(4, len(readings) // 16), _FARTHEST)
+    windows = sliding_window_view(np.pad(readings, reach, "reflect"), 2 * reach + 1)
+    slow = np.median(windows, axis=1)  # which keeps the steps of a top-up
+    if (readings - slow).std() < _SAME / 2:
+        return None
+    # The sample's own changes hardly bend from one angle to the next.
+    order = np.argsort(angles[seen], kind="stable")
+    parts = np.stack([(readings - slow)[seen], slow[seen], -mean], axis=1)
+    *courses, light = np.diff(parts[order], 2, axis=0).T
+    solver = np.linalg.pinv(model := np.transpose(courses))
+    shares = solver @ light
+    error = (light - model @ shares).std() * np.linalg.norm(solver[0])
+    return slow if shares[0] < 0.5 and 1 - shares[0] > _SURE * error else None
+
+
+def is_only_noise(readings: np.ndarray, slow: np.ndarray, flats: int) -> bool:
+    """Whether logarithms of readings over the mean of that many `flats` show no change of beam."""
+    noise, parts = (readings - slow).std(), np.array_split(readings, 8)
+    changes = np.ptp([part.mean() for part in parts]) > 6 * noise / np.sqrt(len(parts[0]))
+    steps = abs(readings.mean()) > 3.5 * noise * np.sqrt(1 / flats + 1 / len(readings))
+    return not (changes or steps)
 
 
 def judge(attenuation: np.ndarray, added: np.ndarray, apart: np.ndarray) -> tuple[Verdict, float]:

@@ -1,7 +1,7 @@
 """Looking a scan over before it is solved: mend what the data settles, and stop where it can't.
 
 For a job, screening sees some rows of every projection, in the fingerprint's pass if there is one.
-Where frames are dear to read, it reads a few, and then more around each one that may be bad.
+Where many frames are dear to read, it reads a few, and then more around each one that may be bad.
 
 The flats belong to the whole scan, so the beam is judged on all of it, whatever range was chosen.
 """
@@ -30,6 +30,7 @@ SMALL_SCAN = 16 << 20
 
 _NO_SAMPLE = "no sample in view, or overexposed"
 _BRIGHT_FLAT = "brighter than the flats taken with it"
+_MIDDLING = 64  # times a small scan: a job decodes every frame of one up to this size
 _PROBES = 24
 _OUTSIDE = 360  # frames spread over the whole scan, of which only a part was chosen
 _DARKEST = 0.003  # transmission; anything darker counts as this
@@ -53,7 +54,7 @@ def screen(scan: Scan, checks: bool = True, fingerprint: bool = True) -> Scan:
     with ThreadPoolExecutor(1) as beside, np.errstate(all="ignore"):
         if scan.is_large:  # most scans need no mend, and then their mean flat and dark stand
             beside.submit(scan.references)
-        return _Screening(scan, checks).mend(fingerprint)
+        return _Screening(scan, checks, fingerprint).mend()
 
 
 def _whole(scan: Scan) -> Scan:
@@ -73,7 +74,7 @@ class _Screening:
     `_scan` is the whole scan until the beam is known, and then only the `_chosen` part of it.
     """
 
-    def __init__(self, scan: Scan, checks: bool) -> None:
+    def __init__(self, scan: Scan, checks: bool, for_a_job: bool) -> None:
         self._part, self._scan, self._checks = scan, _whole(scan), checks
         self._chosen = np.isin(self._scan.numbers, scan.numbers)
         self._left_out: list[LeftOut] = []
@@ -83,7 +84,8 @@ class _Screening:
             self._notes.append(f"undid the {' and '.join(ways)} flip")
         stack = scan.projections.stack
         rows, columns = scan.projections.frame_shape
-        self._small = len(scan.angles) * rows * columns * stack.dtype.itemsize <= SMALL_SCAN
+        self._bytes = len(scan.angles) * rows * columns * stack.dtype.itemsize
+        self._small, self._for_a_job = self._bytes <= SMALL_SCAN, for_a_job
         self._band = None if self._small else cheap_band(scan.projections)
         self._pixels = look_at_pixels(scan, checks, self._small)
         self._notes += self._pixels.notes
@@ -98,10 +100,10 @@ class _Screening:
         self._beam: np.ndarray = np.ones(len(self._chosen))
         self._doubtful: list[int] = []
 
-    def mend(self, fingerprint: bool) -> Scan:
+    def mend(self) -> Scan:
         scan, saturation = self._part, self._pixels.saturation
         try:
-            mends = self._judge(fingerprint)
+            mends = self._judge()
         except NearhitError as error:
             raise saturation or error from None  # clipping may be the cause of anything else
         if saturation and not mends.left_out:
@@ -111,11 +113,11 @@ class _Screening:
             check_saturation(mended, self._pixels.usable, self._small)
         return mended
 
-    def _judge(self, fingerprint: bool) -> Mends:
+    def _judge(self) -> Mends:
         scan = self._part
-        if fingerprint and scan.is_large:
+        if self._for_a_job and scan.is_large:
             self._see(self._chosen & (not scan.projections.stack.has_stored_digest))
-        elif fingerprint:
+        elif self._for_a_job:
             scan.fingerprint(None if self._band else self._visit)
         first = np.zeros(len(self._chosen), bool)
         first[self._chosen] = self._first_look()
@@ -167,6 +169,11 @@ class _Screening:
         projections = self._part.projections
         count = len(projections)
         if self._small or self._band or self._seen[self._chosen].all():
+            return np.ones(count, bool)
+        # Interlaced frames differ too much for their sizes to tell, or for a few to be judged.
+        turns = np.diff(self._part.angles)
+        interlaced = np.median(np.abs(turns)) > 1.5 * np.ptp(self._part.angles) / count
+        if self._for_a_job and (interlaced or self._bytes <= _MIDDLING * SMALL_SCAN):
             return np.ones(count, bool)
         depth = (projections.stack.decoded_together or (1, 1))[0]
         wanted = np.zeros(count, bool)
@@ -268,17 +275,25 @@ class _Screening:
         near = monitor.flats_beside(levels, flats.indices, taken_at[0])
         passed = (self._levels[seen] - self._dark) / exposed[seen, None]
         attenuation = -np.log(passed / np.median(levels[near], axis=0))
+        attenuation = attenuation[:, np.isfinite(attenuation).all(axis=0) & np.isfinite(self._open)]
+        readings = np.log(monitored / exposed)
+        mean = self._attenuation(exposed)[self._sound()].mean(axis=1)
+        slow = monitor.without_jitter(readings, mean, seen, scan.angles)
         verdict, step = monitor.judge(
-            attenuation[:, np.isfinite(attenuation).all(axis=0) & np.isfinite(self._open)],
+            attenuation,
             np.log((monitored / exposed)[seen] / np.median((flats_monitored / on_flats)[near])),
             np.abs(taken_at - flats.indices[near[0]]),
         )
         if (
             verdict == "false course"
+            or (slow is not None and monitor.is_only_noise(readings, slow, len(flats)))
             or (self._misfit(monitored) >= 2 * self._misfit(exposed)).all()
         ):
             self._notes.append("ignored the beam monitor, which the projections contradict")
             return exposed, on_flats
+        if slow is not None:
+            monitored = exposed * np.exp(slow)
+            self._notes.append("smoothed the beam monitor, whose flicker the projections lack")
         unsettled = scan.source.bright_ratio is None
         if verdict == "doubtful step" and unsettled and self._checks:
             raise NearhitError(
@@ -312,9 +327,16 @@ class _Screening:
         if np.abs(attenuation).max() > _MOST_ATTENUATION or scan.source.beam == "steady":
             return None
         places = self._patches.places(self._counted())
-        return undeclared_beam.shown(
+        shown = undeclared_beam.shown(
             attenuation, self._sound(), self._seen, scan.numbers, scan.angles, places
         )
+        if shown and self._for_a_job and not self._seen[self._chosen].all():
+            left = beam.beside_smooth_beam(shown.added[self._seen], scan.numbers[self._seen])
+            if left.std() > beam.LEAST_CHANGE / 2:  # it can't be interpolated between samples
+                self._see(self._chosen)
+                self._doubt_lost()
+                return self._shown_beam(strengths)
+        return shown
 
     def _follow_projections(self, flats_at: tuple[int, ...]) -> None:
         """Allow for a change of beam that only the projections show.

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from nearhit.scans.screening.air import from_air
+from nearhit.scans.screening.air import contradicts, from_air
 from nearhit.scans.screening.beam import unevenness
 from nearhit.scans.screening.levels import Places
 from nearhit.scans.screening.shared_change import from_shared_change
@@ -68,7 +68,8 @@ def shown(
             if air.proven:
                 return Shown(action, added, absolute=True)
             doubtful = Shown(action, added, absolute=True, proven=False)
-        if shared := from_shared_change(views, when, angles[kept]):
+        shared = from_shared_change(views, when, angles[kept])
+        if shared and not contradicts(views, shared[0]):
             action = "followed the change that the whole frame shows"
             doubtful = Shown(action, np.interp(every, when, shared[0]), proven=shared[1])
             if doubtful.proven:

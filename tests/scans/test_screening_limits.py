@@ -1,0 +1,82 @@
+"""Faults whose frames are those of a sound scan of another sample, so that screening misses them.
+
+Each is expected to fail. To pass, screening would have to alter or stop that sound scan.
+"""
+
+import numpy as np
+import pytest
+
+from nearhit.errors import NearhitError
+from tests.scans.making import write_exchange
+from tests.scans.test_screening import COUNT, OPEN, write_keyed
+from tests.scans.test_screening_arcs import BEAMS, offset, wide_scan
+from tests.scans.test_screening_beam_evidence import plate
+from tests.scans.test_screening_patterns import REFERENCES
+
+
+def wrong_exposure(path):
+    made, truth = wide_scan(360, np.full(COUNT, 0.8))
+    return offset(write_exchange(path, made), truth)
+
+
+def false_monitor_step(path):
+    made, truth = wide_scan(360)
+    return offset(write_keyed(path, made, control__data=np.repeat([1, 0.9], [12, COUNT])), truth)
+
+
+def undated_late_flats(path):
+    made, truth = wide_scan(200, BEAMS["straight"], (0.8,) * 6, base=0.4)
+    return offset(write_exchange(path, made), truth)
+
+
+def transmission_given_as_attenuation(path):
+    made, truth = wide_scan(360)
+    made.frames = np.exp(-truth).astype("f4")
+    return offset(write_exchange(path, made, without=REFERENCES), truth, normalised="attenuation")
+
+
+def scaled_counts_of_an_even_beam(path):
+    made, truth = wide_scan(360)
+    made.frames = (np.random.default_rng(0).poisson(OPEN * np.exp(-truth)) / 65535).astype("f4")
+    return offset(write_exchange(path, made, without=REFERENCES), truth, normalised="transmission")
+
+
+def beam_that_changes_like_a_plate(path):
+    darkening = plate(100, 0, 0.5)
+    made, truth = wide_scan(100, np.exp(darkening[0] - darkening), base=0.4)
+    return offset(write_exchange(path, made), truth)
+
+
+def even_light_in_every_dark(path):
+    made, truth = wide_scan(360)
+    made.darks = made.darks + OPEN // 5
+    return offset(write_exchange(path, made), truth)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sound scan has the same frames")
+@pytest.mark.parametrize(
+    "fault",
+    [
+        wrong_exposure,
+        false_monitor_step,
+        undated_late_flats,
+        transmission_given_as_attenuation,
+        scaled_counts_of_an_even_beam,
+        beam_that_changes_like_a_plate,
+        even_light_in_every_dark,
+    ],
+)
+def test_a_fault_that_looks_like_a_sample_is_mended_or_stops(tmp_path, fault):
+    try:
+        error = fault(tmp_path / "s.h5")
+    except NearhitError:
+        return
+    assert error < 0.01
+
+
+def test_a_beam_that_changes_like_a_plate_is_the_same_scan_as_that_plate():
+    darkening = plate(100, 0, 0.5)
+    dimmed = wide_scan(100, np.exp(darkening[0] - darkening), base=0.4)[0]
+    sound = wide_scan(100, base=darkening + 0.4 - darkening[0])[0]
+    np.testing.assert_array_equal(dimmed.frames, sound.frames)
+    np.testing.assert_array_equal(dimmed.flats, sound.flats)

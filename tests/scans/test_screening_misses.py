@@ -1,0 +1,93 @@
+"""Faults that hide in noise, in a sample's own changes, or between the frames that are sampled."""
+
+import h5py
+import hdf5plugin
+import numpy as np
+import pytest
+
+from benchmarks import screening as planted
+from benchmarks import varied_scans
+from nearhit.errors import NearhitError
+from nearhit.scans.screening import lost_frames
+from nearhit.scans.screening import screen as screening
+from tests.scans.making import write_exchange
+from tests.scans.test_screening import (
+    COUNT,
+    HEIGHT,
+    IGNORED,
+    WIDTH,
+    mends_of,
+    scan_with,
+    write_keyed,
+)
+from tests.scans.test_screening_arcs import TIME, wide_scan
+from tests.scans.test_screening_beam_evidence import COURSES, IN_AIR, plate
+
+COMPRESSED = {"chunks": (1, HEIGHT, WIDTH), **hdf5plugin.Bitshuffle()}
+JITTER = np.random.default_rng(4).normal(1, 0.02, COUNT)
+
+
+def still_missed(*case, why):
+    return pytest.param(*case, marks=pytest.mark.xfail(strict=True, reason=why))
+
+
+@pytest.mark.parametrize(
+    "fault, seed, small_scan",
+    [
+        (planted.half_the_beam, 173, screening.SMALL_SCAN),
+        (planted.rig_sweeps_past, 54, screening.SMALL_SCAN),
+        (planted.flats_among_projections, 187, screening.SMALL_SCAN),
+        (planted.half_the_beam, 66, 0),
+        (planted.flats_among_projections, 46, 0),
+        (planted.flats_among_projections, 88, 1 << 20),
+        still_missed(planted.flats_among_projections, 88, 0, why="they compress like the others"),
+    ],
+)
+def test_planted_faults_are_found(monkeypatch, fault, seed, small_scan):
+    monkeypatch.setattr(screening, "SMALL_SCAN", small_scan)
+    assert planted.outcome(varied_scans.make(seed), fault, seed, small_scan < 1 << 21) == "right"
+
+
+@pytest.mark.parametrize("order", ["interlaced", "golden"])
+def test_an_interlaced_plate_that_turns_edge_on_loses_no_frame(order):
+    for seed in range(20):
+        angles = np.radians(varied_scans.angles(order, 60 + 13 * seed, np.random.default_rng(seed)))
+        cos = np.abs(np.cos(angles))
+        attenuation = np.minimum(0.3 / np.maximum(cos, 0.02), 5.8) * np.minimum(1, 8 * cos + 0.02)
+        nothing = np.zeros(len(angles), bool)
+        assert not lost_frames._dark_together(attenuation, angles, nothing).any()
+
+
+def test_a_flicker_is_not_interpolated_between_sampled_frames(tmp_path, monkeypatch):
+    monkeypatch.setattr(screening, "SMALL_SCAN", 0)
+    made = scan_with(COURSES["flicker"][:, None, None] * IN_AIR)
+    mends = mends_of(write_exchange(tmp_path / "s.h5", made, **COMPRESSED))
+    np.testing.assert_allclose(mends.beam, COURSES["flicker"], atol=0.003)
+
+
+def monitored(path, beam, readings):
+    made = wide_scan(360, beam, base=plate(360, 20, 0.7))[0]
+    return mends_of(write_keyed(path, made, control__data=np.r_[np.ones(12), readings]))
+
+
+def test_a_monitors_flicker_counts_only_if_the_frames_have_it(tmp_path):
+    assert monitored(tmp_path / "false.nx", 1.0, JITTER).describe() == [IGNORED]
+    np.testing.assert_allclose(monitored(tmp_path / "s.nx", JITTER, JITTER).beam, JITTER, atol=1e-3)
+
+
+def test_a_noisy_monitor_still_gives_the_slow_change(tmp_path):
+    beam = 0.9 - 0.2 * TIME
+    assert (monitored(tmp_path / "s.nx", beam, beam * JITTER).beam / beam).std() < 0.01
+
+
+@pytest.mark.xfail(strict=True, reason="in 25 photons, air looks like a sheet that absorbs 5%")
+def test_a_false_step_of_the_monitor_is_asked_about_in_noisy_air(tmp_path):
+    scan, path = varied_scans.make(156), tmp_path / "s.nx"
+    with h5py.File(path, "w") as file:
+        detector = file.create_group("entry/instrument/detector")
+        detector["data"] = np.concatenate([scan.darks, scan.flats, scan.data])
+        detector["image_key"] = np.repeat([2, 1, 0], [10, 10, len(scan.data)])
+        file["entry/sample/rotation_angle"] = np.r_[np.zeros(20), scan.degrees]
+        file["entry/control/data"] = np.repeat([1, 1.05], [20, len(scan.data)])
+    with pytest.raises(NearhitError, match="monitor"):
+        mends_of(path)
