@@ -166,6 +166,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-failed-last-write-went-unseen](bug-a-failed-last-write-went-unseen.md) | A failed write of offloaded state went unseen for 5 s, and the job saved what it had lost |
 | [bug-a-failed-trial-deleted-the-earlier-one](bug-a-failed-trial-deleted-the-earlier-one.md) | A trial that failed had already deleted the earlier one, and its error had no cause |
 | [bug-a-faked-time-set-the-clock-back](bug-a-faked-time-set-the-clock-back.md) | Six tests of silent peers failed together, now and then |
+| [bug-a-false-monitor-is-believed](bug-a-false-monitor-is-believed.md) | A beam monitor's false flicker was put into the projections, and a false step in noisy air still is |
 | [bug-a-folder-volume-replaced-an-hdf5-volume](bug-a-folder-volume-replaced-an-hdf5-volume.md) | `--save-format tiff` or `zarr` with `--overwrite` deleted an HDF5 volume that had no suffix |
 | [bug-a-full-disk-destroyed-the-report](bug-a-full-disk-destroyed-the-report.md) | A full disk destroyed the earlier report, and the stump blocked the command |
 | [bug-a-half-removed-work-folder-was-unusable](bug-a-half-removed-work-folder-was-unusable.md) | A kill while a private cluster was being removed made its work folder unusable |
@@ -209,6 +210,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-etcd-refused-a-certificate-with-a-login](bug-etcd-refused-a-certificate-with-a-login.md) | An etcd that wanted both a client certificate and a login refused every request |
 | [bug-faint-contrast-had-no-room](bug-faint-contrast-had-no-room.md) | Faint features' contrast came close to its limit, and passed it in small scans |
 | [bug-fault-tests-skip-the-gates](bug-fault-tests-skip-the-gates.md) | The fault tests ran only unchecked lookups, and the cost rule's tests had been eased. |
+| [bug-faults-that-look-like-a-sample](bug-faults-that-look-like-a-sample.md) | Seven faults of the beam, the exposure or the references give a wrong volume that no screening can find |
 | [bug-fewer-ranks-could-not-reach-their-machines-saves](bug-fewer-ranks-could-not-reach-their-machines-saves.md) | Fewer ranks could not reach the saves on their own machine |
 | [bug-finished-job-begins-again](bug-finished-job-begins-again.md) | A job that finished as its command came back began again from nothing |
 | [bug-finished-parts-deleted](bug-finished-parts-deleted.md) | A finished `--out-on-nodes` volume was deleted by a rerun, or by restoring the registry |
@@ -231,6 +233,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-late-kill-says-already-exists](bug-late-kill-says-already-exists.md) | After a kill just as the volume was named, the same command said that it already exists |
 | [bug-locations-outgrow-memory](bug-locations-outgrow-memory.md) | A client's records of locations were outside `memory` |
 | [bug-lookup-waits-while-memory-is-freed](bug-lookup-waits-while-memory-is-freed.md) | A lookup stalled for a second while its client gave memory back |
+| [bug-lost-frames-that-screening-missed](bug-lost-frames-that-screening-missed.md) | Screening missed lost frames in interlaced, faint and compressed scans |
 | [bug-lost-record-deletes-saves](bug-lost-record-deletes-saves.md) | A restored or missing registry made nodes and commands delete saves |
 | [bug-measuring-the-step-overran-memory](bug-measuring-the-step-overran-memory.md) | Measuring the step size took two volumes that `--memory` didn't count |
 | [bug-messages-were-neither-checked-nor-signed](bug-messages-were-neither-checked-nor-signed.md) | Messages between processes had no checksum and no signature, and ranks listened on every interface |

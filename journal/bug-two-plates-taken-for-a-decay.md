@@ -18,6 +18,7 @@ Patch levels of 125 fresh varied scans (seeds from 5000), with plates at random.
 
 **Cost.** A plain straight decay without air is now asked about in 25 of 125 scans over 100°, and 3 over 130°.
 One case of `test_a_decay_is_told_from_a_plate_on_a_short_arc` now expects the question: two plates leave 0.0011 there, and the decay 0.0010.
+In `benchmarks.screening compressed`, one decay of 200 between flats (scan 79) now gets a curved course that is 3.6% off.
 
 **Still open.** Most of the rest are decays that a plate alone explains to within the sample's own changes. To ask there would stop every sound plate on such an arc.
 
