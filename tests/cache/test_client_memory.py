@@ -1,6 +1,7 @@
 """What a client keeps beside its entries: results in place after it closes, and its locations."""
 
 import os
+import threading
 
 import numpy as np
 import pytest
@@ -50,6 +51,21 @@ def test_a_forked_child_that_drops_a_kept_result_leaves_the_parents_whole():
         os._exit(0)
     os.waitpid(child, 0)
     assert np.array_equal(kept.view(np.float32), floats(3, COUNT))
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_child_that_closes_the_store_frees_nothing_of_the_parents():
+    store, entries, memory = filled()
+    kept, before = store.pin(entries[3]), resident(memory)
+    eventually(lambda: store._own_entries.arena._toucher is None)
+    if not (child := os.fork()):
+        store.close()
+        for thread in set(threading.enumerate()) - {threading.current_thread()}:
+            thread.join(10)
+        os._exit(0)
+    os.waitpid(child, 0)
+    assert resident(memory) >= before and len(kept)
+    store.close()
 
 
 @pytest.mark.parametrize("marked", [False, True])

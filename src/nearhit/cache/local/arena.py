@@ -18,7 +18,7 @@ from typing import Any
 
 from nearhit import libc
 from nearhit.cache.local.entry import EXTENT, Holder, StoreUsage
-from nearhit.cache.local.remains import Remains
+from nearhit.cache.local.remains import Remains, forks_so_far
 from nearhit.libc import HUGE_PAGE
 
 GRANULE = 64
@@ -49,18 +49,18 @@ def view_arena(holder: Holder) -> memoryview | None:
     if is_open_here(holder):
         with contextlib.suppress(OSError, ValueError), open(_path(holder), "rb", 0) as file:
             size = os.fstat(file.fileno()).st_size
-            fcntl.fcntl(file, _OFD_SETLK, _READING)
+            with contextlib.suppress(OSError):  # old kernels; readers still have the checksum
+                fcntl.fcntl(file, _OFD_SETLK, _READING)
             return libc.map_aligned(file.fileno(), size, HUGE_PAGE, writable=False)[0]
     return None
 
 
 def _free_when_unread(file: int, remains: Remains) -> None:
     """Wait until the node and all other readers have let go of the arena, however they end."""
-    try:
+    with contextlib.suppress(OSError):
         fcntl.fcntl(file, _OFD_SETLKW, _ALONE)
-    finally:
-        os.close(file)
-        remains.free_the_rest()
+    os.close(file)
+    remains.free_the_rest()
 
 
 class Space:
@@ -144,7 +144,7 @@ class Arena:
         self.memory, self._address = libc.map_aligned(self.holder.file, size, HUGE_PAGE, True)
         self.resident = bytearray(-(-size // HUGE_PAGE))
         self.filler = StoreUsage()  # who put last, and so pays for the memory touched ahead
-        self._wanted = 0
+        self._wanted, self._forks = 0, forks_so_far()
         self._has_more_cores = len(os.sched_getaffinity(0)) > 1
         self._lock = threading.Lock()
         self._toucher: threading.Thread | None = None
@@ -186,8 +186,9 @@ class Arena:
         It is unmapped once those have gone, and reads that are under way have ended.
         """
         with self._lock:
-            if kept and len(self.memory):
-                remains = Remains(self.memory, self._address, kept)
+            # A forked child knows nothing of its parent's later results.
+            if kept and len(self.memory) and os.getpid() == self.holder.pid:
+                remains = Remains(self.memory, self._address, kept, self._forks)
                 try:
                     file = os.open(f"/proc/self/fd/{self.holder.file}", os.O_RDWR)
                 except OSError:

@@ -15,12 +15,17 @@ _forks = [0]
 os.register_at_fork(before=lambda: _forks.append(_forks.pop() + 1))
 
 
+def forks_so_far() -> int:
+    return _forks[0]
+
+
 class Remains:
     """The stretches of an arena that live arrays lie in."""
 
-    def __init__(self, memory: memoryview, address: int, kept: Sequence[Any]) -> None:
+    def __init__(self, memory: memoryview, address: int, kept: Sequence[Any], forks: int) -> None:
+        """`forks` is `forks_so_far` when the arena was made."""
         self._memory: memoryview | None = memory  # which keeps the addresses mapped
-        self._address, self._forks, self._unread = address, _forks[0], False
+        self._address, self._forks, self._unread = address, forks, False
         self._kept: dict[int, int] = {}  # the end of each stretch, by its start
         self._alive = len(kept)
         for array in kept:
