@@ -11,4 +11,4 @@ On 300 fresh varied scans (seeds from 3000), a false flicker of 2% was believed 
 **What failed.** A false step of 5% passes at 25 photons, where the clearest patches are biased. Averaging the steady patches over all views cut the misses with air
 from 19 of 126 to 5, but stopped 2 more of 600 true steps: in that noise a sheet that absorbs the step is air. So it was taken out, and the step stays open.
 
-**Tests.** `test_a_monitors_flicker_counts_only_if_the_frames_have_it`, and the failing `test_a_false_step_of_the_monitor_is_asked_about_in_noisy_air`.
+**Tests.** `test_a_noisy_monitor_still_gives_the_slow_change`, and the failing `test_a_false_step_of_the_monitor_is_asked_about_in_noisy_air`.
