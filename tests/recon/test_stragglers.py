@@ -89,3 +89,24 @@ def test_nobody_is_dropped_while_another_job_runs(shared):
     for iteration in range(20):
         pace.judge(figures.ravel(), 3.5, ITERATIONS - iteration)
     assert {call.args[0] for call in saving.regroup.mock_calls} == (set() if shared else {"node7"})
+
+
+@pytest.mark.parametrize("pause", [0, 3])
+def test_a_hiccup_in_a_quick_job_drops_nobody_even_after_a_pause(pause):
+    judge, random = Stragglers(0), np.random.default_rng(0)
+    for iteration in range(2000):
+        lateness = random.uniform(0, 0.002, 4)
+        lateness[2] += pause * (iteration == 100) + 0.06 * (110 <= iteration < 118)
+        assert not judge.judge(0.01 + lateness.max(), lateness, np.full(4, 0.004), 2000 - iteration)
+
+
+@pytest.mark.parametrize("saving_lately", [False, True])
+def test_the_leaders_work_for_saves_is_not_held_against_it(saving_lately):
+    workspace, saving = MagicMock(), MagicMock()
+    workspace.mesh.rank, workspace.mesh.names = 0, [f"node{n}" for n in range(NODES)]
+    saving.was_busy_within.return_value = saving_lately
+    pace, figures = Pace(workspace, Team([], [], []), saving, bool), np.full((3, NODES), 0.4)
+    figures[0, 0] = 3
+    for iteration in range(20):
+        pace.judge(figures.ravel(), 3.5, ITERATIONS - iteration)
+    assert saving.regroup.called != saving_lately

@@ -1,21 +1,25 @@
 """A worker's connections to the `recon` commands that are attached to its job."""
 
+import math
+import select
 import threading
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
+from nearhit.clock import awake
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.recon.comm.mesh import PATIENCE, Mesh
 from nearhit.recon.job.records import JobRecords
-from nearhit.recon.job.relay_messages import Answer, Request
-from nearhit.wire import Address, WireError
+from nearhit.recon.job.relay_messages import Answer, Ping, Request
+from nearhit.wire import Address, WireError, WireTimeout
 from nearhit.wire.connection import Connection
 
 WAITING = "waiting for the recon command: the nodes cannot see its files as they were submitted"
 _ANSWER_SECONDS = 120.0
 _CONNECT_SECONDS = 5.0
+_SEND_SECONDS = 30.0
 _RETRY_SECONDS = 0.5
 
 
@@ -43,7 +47,8 @@ class Commands:
 
     def ask(self, request: Request, payload: bytes = b"") -> Reply:
         """Waits for the command to be run again if all have gone."""
-        for _ in range(int(PATIENCE / _RETRY_SECONDS)):
+        deadline = awake() + PATIENCE
+        while awake() < deadline:
             if reply := self.try_asking(request, payload, _ANSWER_SECONDS):
                 self.notice = ""
                 return reply
@@ -73,6 +78,16 @@ class Commands:
             raise NearhitError(errors[0])
         return None
 
+    def any_answers(self) -> bool:
+        return any(map(self._answers, self.addresses or self._look_up()))
+
+    def _answers(self, address: Address) -> bool:
+        with suppress(WireError), Connection.open(address, self._secret, _CONNECT_SECONDS) as link:
+            link.send(self._job_records.job)
+            link.send(Ping())
+            return bool(link.receive(Answer))
+        return False
+
     def tell_all(self, request: Request, payload: bytes) -> bool:
         """Whether any command has heard it."""
         heard = False
@@ -92,19 +107,38 @@ class Commands:
     ) -> Reply:
         link = self._link_to(address, min(timeout, _CONNECT_SECONDS))
         try:
-            link.settimeout(timeout)
+            link.settimeout(min(timeout, _SEND_SECONDS))
             link.send(request, payload)
+            self._await_answer(link, address, timeout)
             answer, _ = link.receive(Answer)
             content = link.receive_bytes()
         except WireError:
-            with self._lock:
-                self._open.discard(link)
+            self._drop(link)
             raise
         with self._lock:
             self._idle.setdefault(address, []).append(link)
         if answer.error:
             raise NearhitError(answer.error)
         return Reply(content, address)
+
+    def _await_answer(self, link: Connection, address: Address, timeout: float) -> None:
+        """A command's disk may take long, but the command itself must answer meanwhile."""
+        ready = select.poll()
+        if (descriptor := link.fileno()) < 0:
+            raise WireError("the connection was closed")
+        ready.register(descriptor, select.POLLIN)
+        for left in reversed(range(math.ceil(timeout / _CONNECT_SECONDS))):
+            if ready.poll(1000 * min(timeout, _CONNECT_SECONDS)):
+                return
+            if left and not self._answers(address):
+                break
+        if not ready.poll(0):
+            raise WireTimeout(f"the command at {address[0]} doesn't answer")
+
+    def _drop(self, link: Connection) -> None:
+        link.close()
+        with self._lock:
+            self._open.discard(link)
 
     def _link_to(self, address: Address, timeout: float) -> Connection:
         with self._lock:

@@ -94,6 +94,15 @@ class Files:
     def notice(self) -> str:
         return self._commands.notice
 
+    def reaches_a_command(self) -> bool:
+        return self._commands.any_answers()
+
+    def reaches_the_registry(self) -> bool:
+        with suppress(RegistryUnavailable):
+            self._job_records.orders.peek()
+            return True
+        return False
+
     def follow(self) -> Orders | None:
         """The leader's: read the orders, and note what a new command wants of the volumes."""
         try:

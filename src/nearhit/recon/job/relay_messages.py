@@ -9,6 +9,10 @@ from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft
 
 
+class Ping(msgspec.Struct, tag=True):
+    pass
+
+
 class GetReferences(msgspec.Struct, tag=True):
     pass
 
@@ -61,5 +65,6 @@ class Answer(msgspec.Struct):
 
 
 Request = (
-    GetReferences | Read | RenewStamp | CheckScan | Announce | Begin | Write | Commit | Finish
+    Ping | GetReferences | Read | RenewStamp | CheckScan | Announce
+    | Begin | Write | Commit | Finish
 )  # fmt: skip

@@ -21,6 +21,7 @@ from nearhit.lamino.solver.state import NARROW
 from nearhit.libc import keep_freed_arrays, return_freed_arrays
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
+from nearhit.recon.job.commands import WAITING
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.memory import Budget
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
@@ -35,9 +36,11 @@ from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
 from nearhit.recon.start.refill import Refill
+from nearhit.recon.worker import outside
 from nearhit.recon.worker.examination import Examination
 from nearhit.recon.worker.file_stalls import FileStalls
 from nearhit.recon.worker.finishing import Finishing
+from nearhit.recon.worker.outside import Outside, Party
 from nearhit.recon.worker.pace import Pace
 from nearhit.recon.worker.previews import Previews
 from nearhit.recon.worker.saving import CONSTANT, Order, Saving
@@ -85,6 +88,12 @@ class Epoch:
         self._posting, self._started = threading.Lock(), False
         self._previews = Previews(cluster.registry, self._progress, mesh)
         self._stalls = FileStalls(spec, team.members, mesh, self._fail)
+        files = self._files
+        self._command = Party(
+            "the recon command", lambda: bool(files.notice), files.reaches_a_command
+        )
+        registry = Party("the registry", lambda: files.registry_is_down, files.reaches_the_registry)
+        self._outside = Outside(mesh, [self._command, registry], self._node.life in team.left_out)
 
     def run(self) -> None:
         """Returns once the job is done or suspended. Raises if the epoch ends first."""
@@ -281,8 +290,9 @@ class Epoch:
 
     def _watch(self) -> None:
         standstill = Standstill(self._mesh, self._progress)
-        while not self._mesh.ended.wait(1.0):
+        while not self._mesh.ended.wait(outside.LOOK):
             standstill.look()
+            self._outside.look()
 
     def _beat(self) -> None:
         while not self._mesh.ended.is_set():
@@ -299,7 +309,9 @@ class Epoch:
         with self._posting:
             progress.state = state or progress.state
             progress.saved_iteration = saved[-1] if saved else None
-            progress.notice = self._stalls.notice or self._files.notice
+            progress.notice = self._stalls.notice or WAITING * self._outside.is_lacked(
+                self._command
+            )
             if self._started and not progress.notice:
                 progress.notice = self._saving.notice
             if self._started and progress.state in ("solving", "saving"):

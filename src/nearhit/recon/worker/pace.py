@@ -47,6 +47,8 @@ class Pace:
         if mesh.rank or not len(total):
             return
         lateness, stepping, sent = total.reshape(3, -1)
+        if self._saving.was_busy_within(seconds):  # a save loads the leader most, whoever that is
+            lateness = np.r_[np.median(lateness), lateness[1:]]
         found = self._stragglers.judge(seconds, lateness, stepping, left)
         if found and self._is_shared():
             self._stragglers = Stragglers(self._left_out)

@@ -84,6 +84,7 @@ class Saving:
         saver.avoid(self._left_out)
         mesh.on_end(saver.close)
         self._guard = CopyGuard(saver)
+        self._ended = -math.inf
         mesh.control.on_message(_WHY, self._find_delay)
         mesh.control.on_message(
             _BECAUSE, lambda _, __, text: self._note_delay(bytes(text).decode())
@@ -167,6 +168,12 @@ class Saving:
         if not due:
             return Order.NONE
         return Order.STATE if self._constant else Order.EVERYTHING
+
+    def was_busy_within(self, seconds: float) -> bool:
+        """Whether a save has kept this node busy within that time, and is not overdue."""
+        if self._idle.is_set():
+            return awake() - self._ended < seconds
+        return awake() < self._began + self.patience
 
     def owes_a_save(self) -> bool:
         """Whether the job should wait for the running save before it ends."""
@@ -346,6 +353,7 @@ class Saving:
                     # The constant tiles are still in memory, so the next save writes them anew.
                     self._constant = []
                     self._delay = f"saves are delayed: {error}"
+            self._ended = awake()
             self._idle.set()
 
         self._idle.clear()

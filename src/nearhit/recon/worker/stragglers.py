@@ -20,6 +20,8 @@ _REGROUPING, _REGROUPING_SECONDS = 30, 2.0
 """What going on without a node costs: this many usual iterations, and these seconds."""
 _PATIENCE = 0.2
 """The share of that cost which a node must have caused. It doubles with each node left out."""
+_LASTING = 1.0
+"""Seconds. Slowness that has lasted less is a hiccup."""
 _MARGIN = 1.2
 _SLOW_CORES = 1.5
 """A node whose step takes this many times the median's is short of cores, not of a link."""
@@ -68,7 +70,10 @@ class Stragglers:
         if has_slow_link:  # it makes others late too, so all of its own lateness counts
             usual = min(usual, max(now - np.median(late[recent, last]), _STEPS * np.median(steps)))
         cost = _REGROUPING * usual + _REGROUPING_SECONDS
-        if lasting < _LEAST_SHARE * now or delays.clip(0).sum() < self._patience * cost:
+        # One long pause is no evidence that a later hiccup will last.
+        held_up = delays >= _LEAST_SHARE * times
+        caused, lasted = delays.clip(0, lasting)[held_up].sum(), times.clip(0, now)[held_up].sum()
+        if lasting < _LEAST_SHARE * now or caused < self._patience * cost or lasted < _LASTING:
             return None
         if left * (lasting - usual / (nodes - 1)) < _MARGIN * cost:
             return None

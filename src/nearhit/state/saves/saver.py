@@ -13,6 +13,7 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 from concurrent.futures import Executor
 from contextlib import contextmanager, suppress
+from functools import partial
 from itertools import zip_longest
 from pathlib import Path
 
@@ -45,6 +46,7 @@ LEAST_SPREAD_PACK = 32 << 20
 _READERS = 10
 """Two for each holder of a node's rows, since it is links and disks that they wait for."""
 _READERS_A_CORE = 2
+_PROMPT_SECONDS = 0.25
 _LOOK_SECONDS = 5.0
 
 
@@ -89,13 +91,20 @@ class Saver:
         self._waits: list[str] = []
         self._committing = threading.Lock()  # keeps collection away from a running repair
         self._repair_failed = False
+        self._looking: threading.Thread | None = None
         self._refresh_placement()
 
     @property
     def can_save(self) -> bool:
-        """Whether there are two disks. While there is one, it looks for another now and then."""
-        if len(self._placement.disks) < 2:
-            self._refresh_placement(max_age=_LOOK_SECONDS)
+        """Whether there are two disks. While there is one, it looks for another now and then.
+
+        The solver asks in every iteration, so it doesn't wait for a registry that is silent.
+        """
+        if len(self._placement.disks) < 2 and not (self._looking and self._looking.is_alive()):
+            look = partial(self._refresh_placement, max_age=_LOOK_SECONDS)
+            self._looking = threading.Thread(target=look, name="disks", daemon=True)
+            self._looking.start()
+            self._looking.join(_PROMPT_SECONDS)
         return len(self._placement.disks) > 1
 
     @property

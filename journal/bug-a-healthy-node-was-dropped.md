@@ -1,0 +1,15 @@
+# Undisturbed jobs dropped a healthy node
+
+**Found by** the independent test of jobs, run by a model: a pause of 3 s and a later hiccup of 0.3 s did it in 5 of 11 jobs. With frequent saves on busy cores, each leader in turn was dropped.
+
+**Cause.** The evidence was the plain sum of a node's delays, so one pause, or the noise of forty iterations, paid for it. Three iterations were "lasting", however short.
+And the leader's work for a save counted as its lateness.
+
+**Fix.** Only iterations that the node held up count, each for no more than its usual delay, and they must add up to a second. The leader is not judged in an iteration
+in which a save ran, unless that save is overdue.
+
+**Not shown.** The whole fault campaign has not been run again on an overloaded machine, where four seeds had failed this way.
+
+**Cost.** A slow node is kept in jobs whose forty iterations take under a second. A slow leader is kept for as long as saves never pause.
+
+**Tests.** The last two of `tests/recon/test_stragglers.py`.

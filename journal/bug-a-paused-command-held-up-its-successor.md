@@ -1,0 +1,12 @@
+# A suspended command held its job up for four minutes, though the same command had been run again
+
+**Found by** the independent test of the cluster, run by a model.
+
+**Cause.** Workers first asked the command that had answered last, and gave it two minutes, since its disk may be slow.
+
+**Fix.** While an answer is due, the worker calls the command on a new connection every 5 s, and turns to the next if that gets none. Preferring the newest command
+would not have covered one that is paused in mid-request.
+
+**Cost.** A command that is paused for over 10 s is sent its request again. All requests bear that.
+
+**Test.** `test_a_paused_command_is_given_up_for_one_that_answers` in `tests/recon/test_outside_waits.py`.
