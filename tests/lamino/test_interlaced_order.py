@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from benchmarks import varied_scans
 from nearhit.lamino.checks.examine import Given
 from tests.lamino.test_examine import TURN, balls, seen, sheet, verdict
 
@@ -29,3 +30,33 @@ def test_a_sample_that_repeats_every_quarter_turn_goes_on(views):
     frames = sum(seen(quarter, half + turn, tilt=0, height=10) for turn in (0, 90, 180, 270))
     frames += np.random.default_rng(1).normal(0, 0.02, frames.shape)
     assert verdict(frames, half, Given(0, 50.3)).finding is None
+
+
+def untilted_turns(turns):
+    frames = seen(balls(40, -4, 4, 60), tilt=0, height=10)
+    taken = np.argsort(np.arange(len(TURN)) % turns, kind="stable")
+    assert verdict(frames[taken], TURN[taken], Given(0, 50.3)).finding is None
+    return verdict(frames[taken], TURN, Given(0, 50.3)).finding
+
+
+@pytest.mark.parametrize("turns", [3, 5, 7])
+def test_an_odd_number_of_untilted_turns_with_sorted_angles_stops(turns):
+    assert untilted_turns(turns).cause == "order"
+
+
+@pytest.mark.xfail(strict=True, reason="a cut shadow has no centre of mass")
+def test_three_untilted_turns_of_a_wide_sample_with_sorted_angles_stop():
+    scan = varied_scans.make(91030)
+    along = np.argsort(scan.degrees % 360)
+    frames = scan.attenuation()[along[np.argsort(np.arange(len(along)) % 3, kind="stable")]]
+    assert verdict(frames, scan.degrees[along] % 360, Given(0, scan.axis)).finding
+
+
+@pytest.mark.parametrize("power", [1, 0.7])
+@pytest.mark.parametrize("fold", [3, 5])
+@pytest.mark.parametrize("count", [2, 20])
+def test_a_symmetric_sample_is_not_taken_for_interlaced_turns(fold, power, count):
+    part = balls(40, -4, 4, count, density=0.2)
+    frames = sum(seen(part, TURN + 360 * k / fold, tilt=0, height=10) for k in range(fold))
+    hardened = (1 + frames) ** power - 1
+    assert verdict(hardened, TURN, Given(0, 50.3)).finding is None

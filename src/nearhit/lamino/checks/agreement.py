@@ -29,6 +29,7 @@ _AXIS_STEPS = 8  # of the search for the axis, in a pixel
 _APART = 1.5  # columns between two axes that are not the same one
 _LEAST_OVERLAP = 0.3
 _SEAM_STEPS = 4  # a half turn may fall short by so many of its steps
+_LEAST_STEP = 1 / 3  # of the usual one
 _STRONG = 3.0  # times the median power: a frequency above this may be a lattice's
 _ASKEW = 0.2  # radians between a drawn frequency and the line on which it is compared
 _TURN_STEPS = 8192  # in the table of the view nearest to each angle
@@ -215,28 +216,32 @@ def _lines(pairs: Pairs, tilt: float) -> np.ndarray:
     return direction * (abs(pairs.frequency) / np.maximum(abs(direction), np.float32(1e-12)))
 
 
-def opposite_views(angles: np.ndarray) -> tuple[np.ndarray, float]:
-    """The `[pair, 2]` indices of the views that face each other, and the angle they miss by."""
+def opposite_views(angles: np.ndarray, step: float) -> tuple[np.ndarray, float]:
+    """The `[pair, 2]` indices of the views that face each other, and the angle they miss by.
+
+    `step` is the usual one of the whole scan.
+    """
     order, along = _distinct(angles)
     if len(order) < 4:
         return np.empty((0, 2), int), 0.0
-    steps = along[1], along[-1] - along[-2]
+    _, steps = _next_to_the_ends(along, step)
     off = abs(np.subtract.outer(along, along) - np.pi)
     facing = off <= max(0.55 * min(steps), 3 * off.min())
-    if along[-1] <= np.pi + max(steps) / 2:
+    if along[-1] <= np.pi + max(*steps, step) / 2:
         return np.empty((0, 2), int), 0.0
     return order[np.argwhere(facing)], float(off[facing].mean())
 
 
-def ends_of_a_half_turn(views: np.ndarray, angles: np.ndarray) -> np.ndarray | None:
+def ends_of_a_half_turn(views: np.ndarray, angles: np.ndarray, step: float) -> np.ndarray | None:
     """Its two ends, extrapolated until they face each other, and then some views for the noise."""
     order, along = _distinct(angles)
     if len(order) < 4:
         return None
-    steps, short = np.array([along[1], along[-1] - along[-2]]), np.pi - along[-1]
-    if not -steps.max() / 2 <= short <= _SEAM_STEPS * steps.max():
+    beside, steps = _next_to_the_ends(along, step)
+    short, longest = np.pi - along[-1], max(*steps, step)
+    if not -longest / 2 <= short <= _SEAM_STEPS * longest:
         return None
-    ends, inner = views[order[[0, -1]]], views[order[[1, -2]]]
+    ends, inner = views[order[[0, -1]]], views[order[beside]]
     reach = np.minimum(short / 2 / steps, _SEAM_STEPS / 2).astype(np.float32)[:, None, None]
     return np.concatenate([ends + reach * (ends - inner), views[:: max(len(views) // 16, 1)]])
 
@@ -245,6 +250,16 @@ def stripes(mean_view: np.ndarray) -> np.ndarray:
     """What a running median along the rows takes away."""
     padded = np.pad(mean_view, ((0, 0), (2, 2)), "edge")
     return mean_view - np.median(np.lib.stride_tricks.sliding_window_view(padded, 5, 1), axis=2)
+
+
+def _next_to_the_ends(along: np.ndarray, step: float) -> tuple[np.ndarray, np.ndarray]:
+    """The views next to the first and the last, and how far from them they are.
+
+    A repeated frame, or one taken while the stage gathers speed, is too near to count.
+    """
+    from_ends = np.stack([along, along[-1] - along])
+    apart = np.where(from_ends > _LEAST_STEP * step, from_ends, np.inf)
+    return apart.argmin(axis=1), apart.min(axis=1)
 
 
 def _distinct(angles: np.ndarray) -> tuple[np.ndarray, np.ndarray]:

@@ -84,6 +84,8 @@ class _Examination:
             return Verdict(given.axis, given.roll or 0.0, Finding("sideways"))
         if not views.is_plausible or self._compares_ends(views):
             self._look("degrees", "order")
+        if not (given.tilt or self._is_cut):
+            self._look("turns")
         witness = views
         if not rival and (self._is_clipped or not views.is_unbeatable):
             self._look(*(("balance",) if given.tilt else ("balance", "overlap")))
@@ -93,14 +95,14 @@ class _Examination:
         findings = [
             Finding("radians") if spans_radians(sampling) else None,
             Finding("degrees") if self._seen.get("degrees") else None,
-            Finding("order") if self._seen.get("order") else None,
+            Finding("order") if self._seen.get("order") or self._seen.get("turns") else None,
             rival,
             Finding("negative") if given.nonnegative and self._seen["negative"] else None,
             wrong_roll,
             wrong_axis,
         ]
         finding = next(filter(None, findings), None)
-        if not finding and axis is not None and given.tilt and sampling.is_tall:
+        if not finding and axis is not None and sampling.is_tall:
             where = given.tilt, roll, sampling.binned(axis)
             if not views.is_plausible:
                 self._look("end", "broad")
@@ -216,7 +218,9 @@ class _Examination:
             return Outline(tilt, roll, axis, self._slab_rows(tilt), plate)
 
         better = None
-        if self._seen["end"] and self._given.slab and self._given.nonnegative:
+        if not tilt:  # over an arc, an untilted sample may focus better under one sign
+            better = None if is_arc(self._sampling.angles) else sharper_tilt(*where, self._ask)
+        elif self._seen["end"] and self._given.slab and self._given.nonnegative:
             better = rounder_tilt(tilt, outline, self._ask)
         elif not (self._seen["end"] or self._seen["broad"]):  # outlines focus under wrong tilts
             better = sharper_tilt(*where, self._ask)
@@ -228,7 +232,7 @@ class _Examination:
         No other slab is suggested: one that holds what was seen may still cut a fainter layer.
         """
         given = self._given
-        if not given.slab:
+        if not (given.slab and given.tilt):
             return None
         rows = self._slab_rows(given.tilt)
         outlines = [Outline(*where, rows, plate) for plate in (False, True)]

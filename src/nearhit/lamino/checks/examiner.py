@@ -28,7 +28,7 @@ from nearhit.lamino.checks.levels import (
     shows_only_edges,
     shows_only_rods,
 )
-from nearhit.lamino.checks.sampling import Sampling, choose_views, is_arc
+from nearhit.lamino.checks.sampling import Sampling, choose_views, is_arc, usual_step
 from nearhit.lamino.checks.shadow import Shadow
 from nearhit.lamino.checks.spectra import Spectra
 from nearhit.lamino.solver.survey import SURVEY_FRAMES, survey
@@ -43,6 +43,7 @@ Sign = Literal[
     "negative",
     "degrees",
     "order",
+    "turns",
     "cut",
     "cut sides",
     "edges",
@@ -203,6 +204,8 @@ class Examiner:
                 return [1.0] * order.runs_smoother_in_degrees(views, sampling)
             case "order":
                 return [1.0] * order.is_out_of_order(views, sampling)
+            case "turns":
+                return [1.0] * order.circles_several_times(views, sampling)
         return [1.0] * is_negative(views)
 
     def _angles(self, rival: int | None) -> np.ndarray:
@@ -211,8 +214,9 @@ class Examiner:
     def _untilted(self, rival: int | None) -> tuple[Agreement, Pairs]:
         if rival not in self._facing:
             angles, agreement = self._angles(rival), self._agreement
-            if (ends := ends_of_a_half_turn(self._views, angles)) is None:
-                self._facing[rival] = agreement, agreement.mirrored(*opposite_views(angles))
+            step = usual_step(self._sampling.scan_angles if rival is None else angles)
+            if (ends := ends_of_a_half_turn(self._views, angles, step)) is None:
+                self._facing[rival] = agreement, agreement.mirrored(*opposite_views(angles, step))
             else:
                 self._facing[rival] = self._one_pair(Spectra(ends, self._mean), 1)
         return self._facing[rival]
@@ -230,7 +234,8 @@ class Examiner:
     @cached_property
     def _mirror(self) -> tuple[Agreement, Pairs]:
         """The mean view of a full turn, or else the two ends of a half turn with all they show."""
-        if (ends := ends_of_a_half_turn(self._views, self._sampling.angles)) is None:
+        step = usual_step(self._sampling.scan_angles)
+        if (ends := ends_of_a_half_turn(self._views, self._sampling.angles, step)) is None:
             return self._one_pair(self._still, 0)
         return self._one_pair(Spectra(ends, stripes(self._mean), by_rows=True), 1)
 

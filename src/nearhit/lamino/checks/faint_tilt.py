@@ -15,6 +15,7 @@ from nearhit.lamino.checks.shadow import Plate
 
 _STEP = 1.2  # the ratio of the sines of the tilts that are tried
 _FAR, _NEAR = _STEP ** np.array([-3, -2, -1, 1, 2, 3]), _STEP ** np.linspace(-0.75, 0.75, 7)
+_FROM_LEVEL = np.sin(np.radians(7)) * _STEP ** np.arange(12)  # the sines tried for a tilt of 0
 _MOST_SINE = 0.98
 _NO_PLATE = Plate(unexplained=1, blocks=0, left_out=0)
 _LUCK = 3.0  # the strength that the best depth has in mere noise
@@ -27,9 +28,13 @@ def sharper_tilt(tilt: float, roll: float, axis: float, ask: Ask) -> float | Non
     def strengths(tilts: list[float]) -> list[float]:
         return [strength for [strength] in ask([Sharpness(each, roll, axis) for each in tilts])]
 
-    tilts = [tilt, -tilt, *_around(tilt, _FAR)]
+    if tilt:
+        tilts = [tilt, -tilt, *_around(tilt, _FAR)]
+    else:
+        tilts = [*_around(90, _FROM_LEVEL), *_around(-90, _FROM_LEVEL)]
     found = strengths(tilts)
-    own = max(found[0], _LUCK)
+    # Untilted, nothing has a depth of focus, and the other sign stands in for the given tilt.
+    own = max(found[tilts.index(tilt or -tilts[np.argmax(found)])], _LUCK)
     if max(found) < _PROMISING * own:
         return None
     tilts = _around(tilts[np.argmax(found)], _NEAR)

@@ -26,6 +26,9 @@ _SPARED = 0.03  # of the other steps may exceed the least jump, for each jump af
 _JUMP = 1.2  # of the largest squared distance between neighbours in the right order
 _AS_SMOOTH = 0.95  # of the mean squared distance between the stated neighbours
 _ALONE = 2.0  # times the usual step: the most for the steps beside a jump
+_BANDS = 8  # of rows, each with a centre of mass of its own
+_CIRCLING = 0.6  # of the variance of those centres
+_LEAST_SWING = 0.03  # of the shadow's standard deviation in width: more than a stage wobbles
 _STANDS_OUT = 1.1  # of the likeness that the closest pairs have by chance
 
 
@@ -65,6 +68,42 @@ def is_out_of_order(views: np.ndarray, sampling: Sampling) -> bool:
     return _are_shuffled(views, sampling.angles) or any(
         _starts_again(views, each, sampling.angles) for each in passes
     )
+
+
+def circles_several_times(views: np.ndarray, sampling: Sampling) -> bool:
+    """Whether the centre of mass goes round once only if the frames are interlaced turns.
+
+    For an untilted sample with air on both sides. An odd number of turns keeps every view's
+    opposite in place, like a symmetric sample, whose centre of mass would stand still.
+    """
+    rivals = _interlaced(sampling, _MOST_PASSES)
+    if not rivals or len(views) < _FEWEST_VIEWS or is_arc(sampling.scan_angles):
+        return False
+    bands = np.array_split(views, min(_BANDS, views.shape[1]), axis=1)
+    profiles = np.stack([band.mean(axis=1) for band in bands], axis=1)
+    profiles -= profiles[..., [0, -1]].mean(axis=2, keepdims=True)
+    mean, columns = profiles.mean(axis=(0, 1)), np.arange(views.shape[2])
+    if mean.sum() <= 0:
+        return False
+    columns = columns - mean @ columns / mean.sum()
+    variance = mean @ columns**2 / mean.sum()
+    if variance <= 0:
+        return False
+    x = columns / math.sqrt(variance)
+    shifts, skews = profiles @ x, profiles @ (x**3 - 3 * x) / math.sqrt(6)
+    least = len(views) * np.sum((_LEAST_SWING * profiles.sum(axis=2).mean(axis=0)) ** 2)
+    # A hardened beam shifts a symmetric sample's shadow too, but less than it is skewed.
+    return any(
+        _swing(shifts, each)
+        > max(_CIRCLING * len(views) * shifts.var(axis=0).sum(), _swing(skews, each), least)
+        for each in rivals
+    )
+
+
+def _swing(values: np.ndarray, angles: np.ndarray) -> float:
+    """The sum of squares of `[view, band]` values that a sine of the angles explains."""
+    waves = np.c_[np.cos(angles), np.sin(angles)]
+    return float(np.sum((waves @ np.linalg.lstsq(waves, values - values.mean(axis=0))[0]) ** 2))
 
 
 def _interlaced(sampling: Sampling, most: int) -> list[np.ndarray]:

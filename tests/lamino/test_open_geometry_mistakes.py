@@ -1,0 +1,34 @@
+"""What the geometry's checks still get wrong. The journal has the attempts."""
+
+import numpy as np
+import pytest
+
+from benchmarks import plain_scans, varied_scans
+from benchmarks.geometry_checks import make, right_geometry, verdict
+from nearhit.lamino.checks.examine import Given
+from tests.lamino.test_examine import TURN, balls
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+
+@pytest.mark.parametrize("seed", [22011, 22027], ids=["slab", "tilt"])
+def test_a_sound_plain_shape_goes_on(seed):
+    scan = plain_scans.make(seed)
+    assert verdict(scan.attenuation(), scan.degrees, right_geometry(scan)).finding is None
+
+
+def test_no_tilt_stops_a_faint_tilted_half_turn():
+    scan = make(91056)
+    assert verdict(scan.attenuation(), scan.degrees, Given(0, scan.axis)).finding
+
+
+def test_a_small_roll_is_found_under_a_steep_tilt():
+    frames = varied_scans._project(balls(130, -8, 8, 2112), TURN, 60, 48, 96, 50.3, 1.4)
+    frames = frames + np.random.default_rng(0).normal(0, 0.01, frames.shape)
+    assert verdict(frames, TURN, Given(60)).roll == pytest.approx(1.4, abs=0.5)
+
+
+def test_a_reversed_rotation_with_the_tilt_negated_stops():
+    """It is a sound scan of the mirror image, so no check can stop it."""
+    scan = make(0)
+    assert verdict(scan.attenuation(), -scan.degrees, Given(-scan.tilt, scan.axis)).finding
