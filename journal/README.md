@@ -273,6 +273,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-saves-took-a-third-more-disk](bug-saves-took-a-third-more-disk.md) | A job's saves took a third more disk than `plan` said, and `--memory` leaves some things out |
 | [bug-second-machine-gets-no-volume](bug-second-machine-gets-no-volume.md) | The same command on a second machine said that it wrote a volume that it never got |
 | [bug-shard-tables-are-not-counted](bug-shard-tables-are-not-counted.md) | A cache process grew by 260 MB under a limit of 64 with 12,000 scopes |
+| [bug-short-end-steps-invent-a-tilt](bug-short-end-steps-invent-a-tilt.md) | A sound untilted half turn with short steps at its ends was told to use a tilt of about 4° |
 | [bug-slab-rows-under-binning](bug-slab-rows-under-binning.md) | Under binning, `--lamino-start-row` and `--lamino-end-row` chose other slices |
 | [bug-sound-tiffs-refused](bug-sound-tiffs-refused.md) | Sound TIFF scans were refused |
 | [bug-the-floor-empties-a-layer-beside-fringes](bug-the-floor-empties-a-layer-beside-fringes.md) | With the true slices, the floor at zero empties a plain layer beside strong phase fringes |
@@ -294,3 +295,4 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-wide-plates-got-false-layers](bug-wide-plates-got-false-layers.md) | A uniform wide plate with its true slices got false layers at slight tilts, or off centre |
 | [bug-widening-overran-memory](bug-widening-overran-memory.md) | A job that widened its state took 20% more than `--memory` |
 | [bug-wrap-drops-the-location](bug-wrap-drops-the-location.md) | `wrap` kept `location=` from functions that take it, so every chunk was computed as location 0. |
+| [bug-wrong-geometries-pass-the-checks](bug-wrong-geometries-pass-the-checks.md) | The checks pass some wrong geometries, and stop some sound plain shapes |

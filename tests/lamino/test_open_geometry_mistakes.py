@@ -32,3 +32,14 @@ def test_a_reversed_rotation_with_the_tilt_negated_stops():
     """It is a sound scan of the mirror image, so no check can stop it."""
     scan = make(0)
     assert verdict(scan.attenuation(), -scan.degrees, Given(-scan.tilt, scan.axis)).finding
+
+
+def test_a_tilt_three_degrees_off_stops_a_faint_scan():
+    scan = make(77027)
+    given = right_geometry(scan)._replace(tilt=scan.tilt + 3)
+    assert verdict(scan.attenuation(), scan.degrees, given).finding
+
+
+def test_faint_frames_on_their_side_stop():
+    scan = make(77011)
+    assert verdict(scan.attenuation().swapaxes(1, 2), scan.degrees, Given(scan.tilt)).finding
