@@ -30,8 +30,6 @@ spectrum under `"fixed-step"`, from 40% to 30% and 25% (32%, 29%); an unmarked l
 place, so its tests of faults ask for the former cap. A falsely declared solver on the blur problem
 no longer restarts, so the test that a restart is noticed uses tomography.
 
-**What is left.** If large markers' streaks push the rest of the sample against a bound of zero, it
-looks like air until late in the solve. One such solve ends 0.03% off, but 6% over the sample.
-Counting zeros as part of the bulk would end reuse for every small or sparse object.
+A large bright part needed more: see `bug-a-large-dense-part-passed-for-the-bulk.md`.
 
 **Test.** `tests/cache/test_bright_parts.py`.

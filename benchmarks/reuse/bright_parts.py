@@ -2,8 +2,8 @@
 
     python -m benchmarks.reuse.bright_parts [--solves 400] [--seed 0]
 
-Each solve draws its own sample, scan and settings: no bright part, markers or a background of 10 to
-10,000 times the sample's density, limited arcs, few views, and a lower bound, a box or no bound. It
+Each solve draws its own sample, scan and settings: no bright part, markers, half of the sample or
+a background at 10 to 10,000 times the sample's density, limited arcs, few views, and a lower bound, a box or no bound. It
 runs through `wrap` and through a split operator. Fails if any solve ends over 1% from its exact
 answer, or over 2% away from the markers with the mean removed.
 """
@@ -22,7 +22,7 @@ from benchmarks.reuse.problems import projection
 from benchmarks.reuse.trials import on_each_core
 from nearhit.scans.volumes.drift import DRIFT_LIMIT, SAMPLE_DRIFT_LIMIT
 
-KINDS = ("plain", "markers", "plate", "background")
+KINDS = ("plain", "markers", "plate", "background", "half")
 WAYS = ("wrap", "split")
 
 
@@ -72,6 +72,9 @@ def _sample(setting: Setting) -> tuple[np.ndarray, np.ndarray]:
         markers[y : y + side, x : x + side] = True
     bright = {"plate": disc, "background": True}.get(setting.kind, markers)
     truth = (0.3 + (grains > 0.5 * grains.std())) * disc + setting.density * bright
+    if setting.kind == "half":  # with its own texture
+        markers[:, : n // 2 - 5] = True
+        truth = np.where(markers, setting.density * truth, truth)
     return truth, disc & ~binary_dilation(markers, iterations=3)
 
 

@@ -98,6 +98,7 @@ HARD_CASES = [
             {"arc": 180, "markers": 25, "marker_radius": 0.05},
         )
     ),
+    *(Case("tissue", tilt=30, contrast=0.33, dose=1e8, substrate=s, angles=48) for s in (20, 50)),
 ]
 ROUTES = ("stacked", "streamed", "latest answers")
 PLAIN_HITS = 0.6

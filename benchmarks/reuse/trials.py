@@ -47,6 +47,7 @@ class Case:
     bright: float = 0.0  # the density of a few markers, in that of the plate
     markers: int = 1
     marker_radius: float = 0.03  # in detector widths
+    substrate: float = 0.0  # the density of a patterned layer at the bottom, likewise
     angles: int = 0
     arc: float = 360.0
     slices: int = 0
@@ -116,7 +117,23 @@ def simulator_of(case: Case) -> Simulator:
     simulator = Simulator(simulation, replace(phantom, shapes=shapes))
     if case.bright:
         simulator.phantom = _with_markers(simulator.phantom, case)
+    if case.substrate:
+        simulator.phantom = _on_a_substrate(simulator.phantom, case)
     return simulator
+
+
+def _on_a_substrate(phantom: phantoms.Phantom, case: Case) -> phantoms.Phantom:
+    rng, half = np.random.default_rng([case.seed, 2]), phantom.thickness / 9
+    density, z = case.substrate * phantom.shapes[0, projector.DENSITY], half - phantom.thickness / 2
+    size = [phantom.radius, phantom.radius, half]
+    layer = projector.shapes(projector.Kind.CYLINDER, [0, 0, z], size, density)
+    centres = np.c_[phantom.radius * rng.uniform(-0.67, 0.67, (200, 2)), np.full(200, z)]
+    sizes = np.c_[rng.uniform(1, 2.5, (200, 2)), np.full(200, 0.75 * half)]
+    densities = density * rng.uniform(-0.5, 0.7, 200)
+    pattern = projector.shapes(projector.Kind.BOX, centres, sizes, densities)
+    shapes = np.concatenate([phantom.shapes, layer, pattern])
+    shapes[:, projector.DENSITY] *= 3 / case.substrate
+    return replace(phantom, shapes=shapes)
 
 
 def _with_markers(phantom: phantoms.Phantom, case: Case) -> phantoms.Phantom:

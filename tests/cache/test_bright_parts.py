@@ -36,6 +36,18 @@ def test_a_bright_part_shrinks_the_cap_even_if_no_sampled_line_meets_it(scale, b
     assert max(shares(scale * x)) < 0.01
 
 
+def test_a_dim_part_counts_even_where_the_bright_one_is_the_bulk():
+    x = 1 + TEXTURE
+    x[:20] *= 100 * TEXTURE[20:40]
+    assert max(shares(x)) < 0.15
+
+
+def test_a_light_layer_on_a_dense_substrate_keeps_its_faint_features():
+    case = Case("tissue", 96, 30, contrast=0.33, dose=1e8, substrate=50, angles=48, slices=36)
+    for outcome in Trial(case).on_both_routes():
+        assert outcome.on_course and outcome.contrast < 0.07, outcome
+
+
 def test_air_is_no_bulk():
     x = np.pad(TEXTURE[:, :, :12], ((0, 0), (0, 0), (26, 26)))
     assert shares(x) == [1, 1]
@@ -86,6 +98,8 @@ def test_a_small_sample_in_clean_air_gets_tv_unless_its_job_was_stored_without()
     [
         Setting("markers", 231, 48, 24, 120, bound="box", iterations=600, seed=97),
         Setting("markers", 48, 48, 12, iterations=300, side=2, seed=237),
+        Setting("markers", 879, 48, 45, 120, bound="box", iterations=80, side=6, seed=5),
+        Setting("half", 30, 64, 24, seed=1),
         Setting("plate", 34, 48, 45, 90, iterations=300, seed=78),
         Setting("background", 302, 48, 45, 90, iterations=300, seed=115),
     ],
@@ -97,11 +111,9 @@ def test_a_declared_fista_keeps_its_course_beside_bright_parts(setting):
         assert (outcome := solve.through(way)).on_course, (way, outcome)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the bound holds the sample at zero, where it looks like air"
-)
-def test_a_sample_that_large_markers_hide_until_late_in_the_solve_keeps_its_course():
-    setting = Setting("markers", 879, 48, 45, 120, bound="box", iterations=80, side=6, seed=5)
+@pytest.mark.xfail(strict=True, reason="the bound holds that part at zero, where it looks like air")
+def test_a_dim_part_that_a_large_bright_one_pushes_against_the_bound_keeps_its_course():
+    setting = Setting("half", 1000, 64, 24, iterations=80, seed=1)
     assert Solve(setting).through("wrap").on_course
 
 

@@ -26,7 +26,7 @@ def test_each_solver_ends_where_it_would_without_the_cache(family, way):
 
 
 @pytest.mark.parametrize("told", [True, False])
-@pytest.mark.parametrize(("family", "least"), [("FISTA, declared", 0.3), ("SIRT", 0.3)])
+@pytest.mark.parametrize(("family", "least"), [("FISTA, declared", 0.25), ("SIRT", 0.3)])
 def test_solvers_that_move_steadily_still_hit(family, least, told):
     hits = [measure(Setting(family, kind, 3, 0.1, told, told)).hits for kind in KINDS]
     assert np.mean(hits) >= least

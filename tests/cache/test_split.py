@@ -120,7 +120,7 @@ def test_many_planes_hit_and_the_solve_stays_on_course(cuts, blend):
 def test_the_usual_gates_keep_a_solve_with_bright_values_far_closer(blend):
     x, stats = solve(options=lambda rank: {"gates": None}, blend=blend)
     assert drift(x) < 0.001
-    assert not blend or stats["hits_local"] > 0.35 * stats["lookups"]
+    assert not blend or stats["hits_local"] > 0.2 * stats["lookups"]
 
 
 def test_nodes_that_would_decide_differently_still_agree(blend):

@@ -115,7 +115,7 @@ def test_a_false_declaration_ends_on_course_or_in_an_error(family, kind, told):
 @pytest.mark.parametrize(
     ("family", "kind", "reason"),
     [
-        ("ADMM, inner gradient steps", "blur", "more than once"),
+        ("ADMM, inner gradient steps", "undersampled", "more than once"),
         ("ADMM, inner gradient steps", "tomography", "more than once"),
         ("FISTA with restarts, never stopping", "tomography", "restarts"),
     ],

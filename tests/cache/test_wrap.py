@@ -54,7 +54,7 @@ def test_a_solve_reuses_results_and_stays_on_course(tolerance, told, solver):
         x = fista(wrapped, cache.next_iteration if told else lambda: None)
         stats = cache.stats()
     assert drift(x, fista(normal)) < 0.01
-    assert stats["hits_local"] > (0.3 if solver == "fixed-step" else 0.4) * stats["lookups"]
+    assert stats["hits_local"] > 0.3 * stats["lookups"]
     assert stats["operators"]["n"]["audit_count"] > 0
 
 

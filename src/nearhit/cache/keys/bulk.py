@@ -18,9 +18,9 @@ import numpy as np
 _OCTAVES, _STEPS = 64, 8  # on each side of 1, and bins in each
 _BINS = 2 * _OCTAVES * _STEPS
 _MAGNITUDES = 2.0 ** ((np.arange(_BINS) + 0.5) / _STEPS - _OCTAVES)
-_BULK, _UNCLIPPED = 0.75, 0.99
+_QUANTILES = np.array([0.75, 0.4, 0.99])  # the bulk, the dim part, and where values are clipped
 # The least that each figure is of the root mean square in ordinary samples, such as metal in glass.
-_ORDINARY_BULK, _ORDINARY_CLIPPED = 0.55, 0.85
+_ORDINARY_BULK, _ORDINARY_DIM, _ORDINARY_CLIPPED = 0.55, 0.25, 0.85
 _SIZE, _SQUARES = 0, 1
 LEVELS = 2 + _BINS
 """The length of `levels_of`."""
@@ -41,17 +41,30 @@ def bulk_share(levels: np.ndarray, air: float = 0.0) -> float:
 
     Values up to `air` are no part of the bulk.
     """
+    bulk, _, clipped = _figures(levels, air)
+    return min(bulk / _ORDINARY_BULK, clipped / _ORDINARY_CLIPPED, 1.0)
+
+
+def dim_share(levels: np.ndarray, air: float = 0.0) -> float:
+    """The same for a dim part beside a bright one that is large enough to be the bulk itself.
+
+    The haze in empty space looks like such a part, so this is weaker evidence.
+    """
+    return min(_figures(levels, air)[1] / _ORDINARY_DIM, 1.0)
+
+
+def _figures(levels: np.ndarray, air: float) -> list[float]:
+    """The two quantiles and the clipped root mean square, as shares of the true one."""
     if not 0 < mean_square(levels) < math.inf:
-        return 1.0
+        return [1.0] * 3
     first = max(int(_bins(np.array(air))), 1)
     counts, magnitudes = levels[2 + first :], _MAGNITUDES[first:]
     below = np.cumsum(counts)
     if not (count := below[-1]):  # the sample has missed all that there is
-        return 0.0
-    bulk, top = magnitudes[np.searchsorted(below, [_BULK * count, _UNCLIPPED * count])]
+        return [0.0] * 3
+    bulk, dim, top = magnitudes[np.searchsorted(below, count * _QUANTILES)]
     clipped = math.sqrt(counts @ np.minimum(magnitudes, top) ** 2 / count)
-    level = min(bulk / _ORDINARY_BULK, clipped / _ORDINARY_CLIPPED)
-    return min(float(level) / math.sqrt(levels[_SQUARES] / count), 1.0)
+    return [float(each) / math.sqrt(levels[_SQUARES] / count) for each in (bulk, dim, clipped)]
 
 
 def _bins(magnitudes: np.ndarray) -> np.ndarray:

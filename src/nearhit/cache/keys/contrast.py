@@ -16,7 +16,7 @@ from functools import lru_cache
 
 import numpy as np
 
-from nearhit.cache.keys.bulk import LEVELS, bulk_share, levels_of
+from nearhit.cache.keys.bulk import LEVELS, bulk_share, dim_share, levels_of
 
 SUMS = 4 + LEVELS
 """The length of an input's sums."""
@@ -79,14 +79,17 @@ def share_of_cap(sums: np.ndarray, air: float = 0.0) -> float:
 
     Values up to `air` are known to be mere noise.
     """
-    return min(share_for_contrast(sums), bulk_share(levels_in(sums), air) ** _BULK_STEEPNESS)
+    levels = levels_in(sums)
+    bulk = bulk_share(levels, air) ** _BULK_STEEPNESS
+    return min(share_for_contrast(sums), bulk, dim_share(levels, air))
 
 
 def share_for_contrast(sums: np.ndarray) -> float:
     """The same if no bright part is taken into account."""
     logs, weight, patch_logs, patch_weight = sums[:4].tolist()
     smooth = _share(patch_logs, patch_weight, _ORDINARY_PATCHES) ** _PATCHES_STEEPNESS
-    return min(_share(logs, weight, _ORDINARY) ** _STEEPNESS, max(smooth, _PATCHES_LEAST))
+    share = _share(logs, weight, _ORDINARY) ** _STEEPNESS
+    return min(share, max(smooth, _PATCHES_LEAST))
 
 
 def _share(logs: float, weight: float, ordinary: float) -> float:

@@ -27,7 +27,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from nearhit.cache.keys.bulk import bulk_share
+from nearhit.cache.keys.bulk import bulk_share, dim_share
 from nearhit.cache.keys.contrast import levels_in, share_for_contrast
 from nearhit.cache.keys.key import ROUNDING
 from nearhit.cache.policy.declaration import DeclarationCheck, nears_a_restart
@@ -190,10 +190,13 @@ class ReusePolicy:
     def share_of_cap(self, sums: np.ndarray) -> float:
         """For an input with these sums of `contrast`.
 
-        Where nothing damps streaks and noise, they pass for structure and raise the share.
+        Where nothing damps streaks and noise, they pass for structure and raise the share. And only
+        momentum has been seen to spoil a dim part beside a large bright one.
         """
-        contrast = share_for_contrast(sums) ** (1 if self.gates.forgets else 2)
-        return min(contrast, bulk_share(levels_in(sums)))
+        contrast, levels = share_for_contrast(sums), levels_in(sums)
+        if not self.gates.forgets:
+            contrast = min(contrast**2, dim_share(levels) ** 1.5)
+        return min(contrast, bulk_share(levels))
 
     def lessons(self) -> Lessons:
         check = self._check
