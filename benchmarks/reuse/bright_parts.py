@@ -3,9 +3,9 @@
     python -m benchmarks.reuse.bright_parts [--solves 400] [--seed 0]
 
 Each solve draws its own sample, scan and settings: no bright part, markers, half of the sample or
-a background at 10 to 10,000 times the sample's density, limited arcs, few views, and a lower bound, a box or no bound. It
-runs through `wrap` and through a split operator. Fails if any solve ends over 1% from its exact
-answer, or over 2% away from the markers with the mean removed.
+a background at 10 to 10,000 times the sample's density, limited arcs, few views, and a lower bound,
+a box or no bound. It runs through `wrap` and through a split operator. Fails if any solve ends over
+1% from its exact answer, or over 2% away from the bright parts with the mean removed.
 """
 
 import argparse
