@@ -22,6 +22,10 @@ search (`python -m benchmarks.reuse.bright_parts`) put even plain samples at 1.1
 The cube of `bulk_share`, as in `recon`, took nearly all hits from inputs with a power-law spectrum,
 and its square mended nothing more than the share itself.
 
+Fresh seeds then put two split solves 5 and 8% off over the sample with no hits at all: differences
+were rounded before the bright part showed. So a declared FISTA's misses travel whole for ten
+iterations, and whenever its share of the cap is under 0.15.
+
 **Cost.** `examples/pyproximal_fista.py` keeps its 81 hits of 150, and `mpi_split.py` goes from 496
 to 404 of 1200. Faint samples on bright backgrounds get almost none. These floors in tests followed:
 declared FISTA over five kinds of problem, from 45% to 30% (it gets 31%); inputs with a power-law

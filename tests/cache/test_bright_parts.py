@@ -99,6 +99,7 @@ def test_a_small_sample_in_clean_air_gets_tv_unless_its_job_was_stored_without()
         Setting("markers", 231, 48, 24, 120, bound="box", iterations=600, seed=97),
         Setting("markers", 48, 48, 12, iterations=300, side=2, seed=237),
         Setting("markers", 879, 48, 45, 120, bound="box", iterations=80, side=6, seed=5),
+        Setting("background", 6977, 96, 12, 90, ramp=True, iterations=300, side=1, seed=1113),
         Setting("half", 30, 64, 24, seed=1),
         Setting("plate", 34, 48, 45, 90, iterations=300, seed=78),
         Setting("background", 302, 48, 45, 90, iterations=300, seed=115),

@@ -9,6 +9,8 @@ from nearhit.cache.policy.reuse import Decision
 from nearhit.cache.policy.solver_path import LineSearchWatch, moments_of
 
 _MOST_DIFFERENCES = 12
+_FAINT, _BLURRED = 0.15, 10
+"""FISTA bears no differences under this `share_of_cap`, which may not show until this iteration."""
 
 
 class SolverWatch:
@@ -40,6 +42,8 @@ class SolverWatch:
         self._differences += missing
         due = self._differences > _MOST_DIFFERENCES * self.contrast
         due |= self.swings.seen
+        if self.check:
+            due |= decision.iteration < _BLURRED or self.contrast < _FAINT
         if not decision.pooled:
             due |= (decision.path.bend > CAUTIOUS.bend) | (not decision.path.is_smooth)
         self._differences[due] = 0
