@@ -8,10 +8,10 @@ and with `all`. Any other stop is a fault.
 
 A part's share is how much of its true contrast the volume has, by least squares on all parts. Each
 slice's broad shading is taken out first, since the plain part's outweighs a faint layer. The share
-is held against that with the true slab and axis and no checks. The whole depth blurs a thin layer
-at a face to about half of that, so a part counts as erased under a fifth. Parts that noise and TV
-hide in the true slab too don't count: there the share must be 0.2, and 5 standard errors. The exit
-status is 1 after any fault.
+is held against that with the true slab and axis and no checks, and a part counts as erased under
+half of that. Only for `all` is the limit a fifth, since the whole depth blurs a thin layer at a
+face to about half. Parts that noise and TV hide in the true slab too don't count: there the share
+must be 0.2, and 5 standard errors. The exit status is 1 after any fault.
 """
 
 import os
@@ -29,7 +29,7 @@ import nearhit
 from benchmarks import layered_scans
 
 QUESTIONS = {"rotation_axis": "doesn't show where its rotation", "slices": "show its thickness"}
-KEPT, VISIBLE, SURE = 0.2, 0.2, 5
+KEPT, KEPT_BY_ALL, VISIBLE, SURE = 0.5, 0.2, 0.2, 5
 _SHADING = 3.0  # pixels: the Gaussian that is subtracted from each slice
 _TILE = 8  # pixels, beyond which a volume's errors are taken as independent
 
@@ -82,7 +82,8 @@ def run(seed: int) -> tuple[list[str], list[str], list[float]]:
         best, error = solve(**truth, rotation_axis_roll=0, no_checks=True)
     visible = best > np.maximum(VISIBLE, SURE * error)
     ratios = np.array(found)[:, 0, visible] / best[visible]
-    faults = [f"erased: {ratios.round(2).tolist()} of the best"] * bool((ratios < KEPT).any())
+    erased = (ratios[0] < KEPT).any() or (ratios[1:] < KEPT_BY_ALL).any()
+    faults = [f"erased: {ratios.round(2).tolist()} of the best"] * bool(erased)
     faults += ["asked for the thickness without a tilt"] * ("slices" in answers and not scan.tilt)
     return (
         list(answers),

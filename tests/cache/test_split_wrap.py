@@ -125,6 +125,14 @@ def test_a_false_declaration_is_noticed(family, kind, reason, caplog):
     assert reason in caplog.text
 
 
+@pytest.mark.parametrize(
+    "family", ["ADMM, inner gradient steps", "FISTA with restarts, never stopping"]
+)
+def test_a_false_declaration_that_may_not_show_on_blur_does_no_harm(family):
+    outcome = measure(Setting(family, "blur", 3), misdeclare="plain-fista", split=True)
+    assert outcome.on_course and not outcome.refused, outcome
+
+
 @pytest.mark.parametrize("told", [True, False])
 def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing(told):
     setting = Setting("FISTA with restarts", "tomography", 3, 0.1, told, told)

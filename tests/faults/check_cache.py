@@ -89,11 +89,14 @@ def _times(history, figures):
     counts = Counter()
     for event, (whole, without_core, before, afterwards), hit in _timed_calls(history):
         own = whole - without_core
+        unchecked = event.kind == "lookups"
         counts["lookup calls"] += 1
+        counts["unchecked lookup calls"] += unchecked
         counts["calls over 5 ms by the wall clock"] += whole > DEADLINE
         counts["calls that waited out the deadline"] += own > 0.8 * DEADLINE
         if own > DEADLINE + AROUND_DEADLINE:
             counts["overdue calls"] += 1
+            counts["overdue unchecked calls"] += unchecked
         if whole > DEADLINE + AROUND_DEADLINE and hit:
             late = whole - DEADLINE - AROUND_DEADLINE
             if late <= min(without_core, afterwards):
@@ -108,6 +111,9 @@ def _times(history, figures):
                 "deadline", f"a lookup of client {event.rank} took {own} µs at {event.t:.3f}"
             )
     figures.update(counts)
-    overdue, calls = counts["overdue calls"], counts["lookup calls"]
-    if overdue > math.ceil(OVERDUE_SHARE * calls):
-        yield Violation("deadline", f"{overdue} of {calls} lookups took over 6 ms")
+    # Many gated lookups never ask the store, so the others must also keep the share by themselves.
+    for which in "unchecked ", "":
+        overdue, calls = counts[f"overdue {which}calls"], counts[f"{which}lookup calls"]
+        if overdue > math.ceil(OVERDUE_SHARE * calls):
+            yield Violation("deadline", f"{overdue} of {calls} {which}lookups took over 6 ms")
+            break

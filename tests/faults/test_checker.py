@@ -60,6 +60,19 @@ def test_a_gated_hit_must_be_right_and_on_time(tmp_path, solver, whole, error, r
     assert [violation.rule for violation in found] == rules
 
 
+@pytest.mark.parametrize(("late", "rules"), [(1, []), (2, ["deadline"])])
+def test_prompt_gated_lookups_do_not_excuse_other_late_ones(tmp_path, late, rules):
+    times = [100] * (100 - late) + [7_000] * late
+    write(
+        tmp_path,
+        {"kind": "load started", "rank": 0, "tolerance": 0.01},
+        {"kind": "lookups", "rank": 0, "calls": [[0, whole, 0, 0, 0, []] for whole in times]},
+        {"kind": "gated lookups", "rank": 0, "calls": [[None, 100, 0, 0, 0, None]] * 1000},
+    )
+    found = check_cache.check(Reader(tmp_path).refresh(), Counter())
+    assert [violation.rule for violation in found] == rules
+
+
 @pytest.mark.parametrize(
     ("worked", "waited", "excused"),
     [(0, 20, 20), (20, 20, 0), (15, 20, 5), (0, 0, 0), (0, 5, 5)],

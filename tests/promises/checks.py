@@ -100,11 +100,15 @@ def check_times(calls):
     def own(call):
         return call["seconds"] - call["waited"]
 
-    lookups = [call for call in calls if call["kind"] in ("lookup", "gated lookup")]
-    late = [call for call in lookups if own(call) > DEADLINE + AROUND_A_LOOKUP]
-    hits = sum(call.get("hit", "label" in call) for call in late)
-    if len(late) > LATE_SHARE * len(lookups) or hits > STANDSTILLS:
-        yield Broken("deadline", f"{len(late)} of {len(lookups)} lookups were late, {hits} as hits")
+    # Many gated lookups never ask the store, so the others must also keep the share by themselves.
+    for kinds in ["lookup"], ["lookup", "gated lookup"]:
+        lookups = [call for call in calls if call["kind"] in kinds]
+        late = [call for call in lookups if own(call) > DEADLINE + AROUND_A_LOOKUP]
+        hits = sum(call.get("hit", "label" in call) for call in late)
+        if len(late) > LATE_SHARE * len(lookups) or hits > STANDSTILLS:
+            what = f"{len(late)} of {len(lookups)} lookups were late, {hits} as hits"
+            yield Broken("deadline", what)
+            break
     if stalls := [call for call in calls if "seconds" in call and own(call) > STALL]:
         yield Broken("deadline", f"{len(stalls)} calls stalled, such as {max(stalls, key=own)}")
 

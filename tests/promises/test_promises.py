@@ -65,6 +65,12 @@ def test_the_share_of_late_lookups_is_for_misses(hit, expected):
     assert names(check_times(calls)) == expected
 
 
+def test_prompt_gated_lookups_do_not_excuse_other_late_ones():
+    calls = [{"kind": "gated lookup", "seconds": 0.001, "waited": 0}] * 1000
+    calls += [{"kind": "lookup", "seconds": s, "waited": 0} for s in [0.001] * 100 + [0.008] * 2]
+    assert names(check_times(calls)) == ["deadline"]
+
+
 @pytest.mark.parametrize(
     ("shown", "reported", "expected"), [(6, 6, []), (3, 6, ["saved"]), (6, 3, ["saved"])]
 )

@@ -1,5 +1,6 @@
 """Holds a real job in one phase, so that a test can signal it there. No hold depends on timing."""
 
+import sys
 import time
 from pathlib import Path
 
@@ -46,6 +47,13 @@ def install(folder):
         around(epoch.Epoch, "_post")(_without_patience)
     if phase == "slow save":
         _commit_late(Path(folder))
+    if phase == "importing":
+
+        @sys.addaudithook
+        def _(event, arguments):
+            if event == "import" and arguments[0] == "nearhit.cli.recon":
+                hold(Path(folder, "signalled").exists)
+
     if phase == "opening":
         hold_at(driver, "screen")
     if phase == "electing":

@@ -229,21 +229,27 @@ def test_an_offloaded_solve_sends_as_little_and_waits_for_all_no_more_often():
     assert max(figures("offloaded"), figures("offloaded and streamed")) < 1.25 * in_memory
 
 
-@pytest.mark.parametrize("way", ["shared", "streamed", "offloaded"])
+@pytest.mark.parametrize(
+    ("way", "where", "bits"),
+    [
+        *((way, 7, 1) for way in ("shared", "streamed", "offloaded")),
+        ("shared", slice(None), 0x7F),  # enough to show in the volume, were it built on
+    ],
+)
 @pytest.mark.parametrize("narrow", [True, False], ids=["narrow", "wide"])
 @pytest.mark.parametrize("what", ["total", "input", "owner"])
-def test_a_damaged_entry_is_computed_again(what, narrow, way, caplog):
+def test_a_damaged_entry_is_computed_again(where, bits, what, narrow, way, caplog):
     def damage(solver, iteration):
         if (iteration, solver._workspace.mesh.rank) != (15, 1):
             return
         solve = solver.solves[0]
         solve.drain()
         if what == "total":
-            solve.entries.gradient_rows[5, 2] ^= 0x7F
+            solve.entries.gradient_rows[5, 2, where] ^= bits
         for band in solve.entries.held_rows.bands(read=True, write=True) if what == "input" else ():
-            band[:, 0] ^= 0x7F
+            band[:, 0, where] ^= bits
         for owed in solve.entries.owed.values() if what == "owner" else ():
-            owed[5] ^= 0x7F
+            owed[5, where] ^= bits
 
     trial = trial_of(USUAL)
     volumes, tally, _ = on_team(trial, way, each=damage, narrow=narrow)

@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -142,3 +143,22 @@ def test_cancelling_frees_a_disk_that_is_too_full_to_record_it(solve, tmp_path, 
     monkeypatch.setattr(cluster.registry, "swap", swap_if_there_is_room)
     endings.cancel(cluster, job)
     assert list_jobs(cluster.registry)[job].discarded
+
+
+@pytest.fixture
+def small_disk(tmp_path):
+    (small := tmp_path / "small").mkdir()
+    mount = ["mount", "-t", "tmpfs", "-o", "size=64M", "none", small]
+    if not shutil.which("mount") or subprocess.run(mount, capture_output=True).returncode:
+        pytest.skip("needs the right to mount")
+    yield small
+    subprocess.run(["umount", "--lazy", small], check=True)
+
+
+@pytest.mark.xfail(strict=True, raises=NearhitError, reason="it writes before it deletes the saves")
+def test_a_restart_makes_room_on_a_disk_that_the_jobs_saves_have_filled(solve, small_disk):
+    stop_after(solve, 10, work_dir=small_disk / "work")
+    with open(small_disk / "filler", "wb", buffering=0) as filler, suppress(OSError):
+        while True:
+            filler.write(bytes(1 << 16))
+    assert not solve(work_dir=small_disk / "work", restart=True).resumed_from

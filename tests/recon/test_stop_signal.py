@@ -139,6 +139,17 @@ def test_a_signal_while_a_killed_job_resumes(job, volume, phase):
     check_resume(job, volume, BEFORE)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="signals are caught only later")
+def test_a_signal_while_the_command_of_a_killed_job_is_still_starting(job):
+    job.hold("stuck")
+    job.kill()
+    job.hold("importing")
+    job.signal(signal.SIGTERM)
+    (job.folder / "signalled").touch()
+    job.said()
+    assert job.is_handed_off(BEFORE)
+
+
 @pytest.mark.parametrize(
     ("phase", "last"),
     [("last iteration", ITERATIONS), ("writing", ITERATIONS - ITERATIONS % SAVE_EVERY)],

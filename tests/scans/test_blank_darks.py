@@ -1,5 +1,7 @@
 """Darks that are all zero: never filled on a camera, but true on a photon counter."""
 
+from contextlib import suppress
+
 import numpy as np
 import pytest
 
@@ -42,3 +44,11 @@ def test_steady_darks_that_may_be_either(tmp_path):
     darks[3:] = 0
     with pytest.raises(NearhitError, match=r"never filled, or these saw light.*--dark-file-name"):
         left_out(tmp_path / "s.h5", EVEN, 400, darks)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a counter's lit dark")
+def test_a_lone_real_dark_whose_noise_is_like_shot_noise_is_not_displaced(tmp_path):
+    darks = np.random.default_rng(1).normal(400, 20, (6, *SHAPE))
+    darks[1:] = 0
+    with suppress(NearhitError):  # asking would do
+        assert left_out(tmp_path / "s.h5", EVEN, 400, darks) == [1, 2, 3, 4, 5]

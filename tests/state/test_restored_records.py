@@ -7,7 +7,7 @@ import pytest
 
 from nearhit.recon.job.parts import Parts
 from nearhit.state.disks.service import StateService
-from nearhit.state.errors import Fenced
+from nearhit.state.errors import Fenced, StateLost
 from nearhit.state.ledger import finding_key
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import delete_saves, discard
@@ -38,6 +38,20 @@ def test_the_newest_save_and_its_geometry_come_back(rig):
     with pytest.raises(Fenced):
         rig.save(savers, 4)
     assert rig.resume()[1].iteration == 3
+
+
+@pytest.mark.xfail(strict=True, raises=StateLost, reason="nothing says that they were committed")
+def test_so_do_saves_without_receipts_as_0_2_0_made_them(rig):
+    rig.save(savers := rig.new_epoch(), 1)
+    restore = back_up(rig)
+    for iteration in (2, 3, 4):
+        rig.save(savers, iteration)
+    restore()
+    for name in rig.nodes:
+        for receipt in list(rig.store(name).folder.glob("*.receipt")):
+            receipt.unlink()
+    recall(rig).catch_up(rig.ledger.read())
+    assert rig.resume()[1].iteration == 4
 
 
 def test_a_later_run_outlasts_the_record_of_an_earlier_one(rig):
