@@ -21,6 +21,6 @@ is now noticed on the undersampled problem, since on blur it gets no hit to warn
 
 **What is left.** Under a bound at zero, the streaks of a large part 300 or more times as dense hold
 the light part at exactly zero, where it looks like air. A declared FISTA then ends 0.1% off, but 6 to
-17% over the light part. Counting zeros as matter would end reuse for every small or sparse object.
+21% over the light part. Counting zeros as matter would end reuse for every small or sparse object.
 
 **Test.** `tests/cache/test_bright_parts.py`.
