@@ -17,7 +17,7 @@ from nearhit.clock import awake
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
-from nearhit.recon.worker.save_schedule import Schedule
+from nearhit.recon.worker.save_schedule import LONGEST_GAP, Schedule
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
 from nearhit.state.records import JobRecord, Manifest, Tile
@@ -85,6 +85,8 @@ class Saving:
         mesh.on_end(saver.close)
         self._guard = CopyGuard(saver)
         self._ended = -math.inf
+        self._retry_after: float | None = None
+        """Leader: seconds from a failed save to the next try. They double until one commits."""
         mesh.control.on_message(_WHY, self._find_delay)
         mesh.control.on_message(
             _BECAUSE, lambda _, __, text: self._note_delay(bytes(text).decode())
@@ -165,6 +167,7 @@ class Saving:
             if not due and not self.saved:
                 return Order.DATA
             due |= not self._constant
+            due |= self._retry_after is not None and awake() - self._ended >= self._retry_after
         if not due:
             return Order.NONE
         return Order.STATE if self._constant else Order.EVERYTHING
@@ -219,6 +222,8 @@ class Saving:
         if Order.REGROUP in order:
             self._clear_the_way()
         self._began = awake()
+        pause = 2 * self._retry_after if self._retry_after else _RETRY_GAP
+        self._retry_after = min(pause, LONGEST_GAP)
         staged: list[list[Staged]] | str
         try:
             staged = self._stage(iteration, tiles, pool)
@@ -292,7 +297,7 @@ class Saving:
         self._constant = [tile for tile in tiles if tile.name.startswith(CONSTANT)]
         self.saved.append(iteration)
         self.seconds.append(awake() - self._began)
-        self._delay = ""
+        self._delay, self._retry_after = "", None
         sizes = [(tile.size, tile.name.startswith(CONSTANT)) for tile in parts[0]]
         self._state_bytes = sum(size for size, once in sizes if not once) or self._state_bytes
         self._schedule.cost = self.seconds[-1] * self._state_bytes / sum(size for size, _ in sizes)

@@ -1,0 +1,72 @@
+"""How far apart committed saves lie when saves fail, are slow, or belong to a short job."""
+
+from itertools import pairwise
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from nearhit.recon.worker import saving as module
+from nearhit.recon.worker.saving import Saving
+from nearhit.state.errors import SaveDelayed
+from tests.recon.test_saving import saves
+
+ITERATIONS = 100
+SET_UP = 10
+
+
+@pytest.fixture
+def job(monkeypatch):
+    """Runs a leader's saves at one iteration a second. Returns those tried and those committed."""
+    now = [0.0]
+    monkeypatch.setattr(module, "awake", lambda: now[0])
+    monkeypatch.setattr(module, "Team", Mock())
+    monkeypatch.setattr(module, "CopyGuard", lambda _: Mock(lost=False, has_save=True))
+
+    def run(failing):
+        tried = []
+
+        def commit(iteration, tiles, meta):
+            tried.append(iteration)
+            now[0] += 1.0
+            if iteration in failing:
+                raise SaveDelayed("a disk is full")
+
+        saver = Mock(team=[SimpleNamespace(host=host) for host in "ab"], commit=commit)
+        saver.stage_all = lambda iteration, tiles, pool: [Mock(tile=name) for name in tiles]
+        saver.secure_all = lambda packs: [SimpleNamespace(name=p.tile, size=8) for p in packs]
+        mesh = Mock(rank=0, gather=lambda mine, *_: [mine])
+        now[0] = -SET_UP
+        saving = Saving(saver, mesh, [], ITERATIONS, None, 8)
+        for iteration in range(1, ITERATIONS):
+            now[0] = float(iteration)
+            if order := saving.decide(iteration, urgent=False):
+                tiles = {part.name.lower(): np.zeros(1) for part in order}
+                saving.start(iteration * (order != order.DATA), order, tiles, b"", Mock())
+                saving.wait_until_idle()
+        return tried, saving.saved
+
+    return run
+
+
+def test_a_failed_save_is_tried_again_before_a_crash_would_repeat_too_much(job):
+    _, undisturbed = job(failing=())
+    _, saved = job(failing=[undisturbed[2]])
+    assert undisturbed[2] not in saved
+    assert saved[2] <= undisturbed[2] + 3
+
+
+def test_saves_that_keep_failing_are_tried_ever_less_often(job):
+    _, undisturbed = job(failing=())
+    tried, saved = job(failing=range(undisturbed[2], ITERATIONS))
+    assert saved == undisturbed[:2]
+    assert [later - earlier for earlier, later in pairwise(tried[2:6])] == [3, 5, 9]
+
+
+@pytest.mark.xfail(strict=True, reason="saves are spared in short jobs, and where they are slow")
+@pytest.mark.parametrize(("cost", "pace", "set_up"), [(0.5, 0.11, 1), (12, 0.55, 15)])
+def test_a_crash_repeats_two_fifths_even_of_a_short_or_slowly_saving_job(cost, pace, set_up):
+    started = [0, *saves(cost, pace, set_up=set_up), 80]
+    longest = max(later - earlier for earlier, later in pairwise(started))
+    assert (longest - 1) * pace + cost <= 0.4 * (set_up + 80 * pace)
