@@ -8,9 +8,13 @@ from hypothesis import settings
 from threadpoolctl import threadpool_limits
 
 from nearhit.lamino.native import builds
+from nearhit.recon.command.exact_choice import ALWAYS_CACHE_VARIABLE
 
 # A shell starts a background job with Ctrl-C ignored, which the tested commands would inherit.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+
+# Small scans stand in for large ones, so they take the same path: through the cache.
+os.environ[ALWAYS_CACHE_VARIABLE] = "1"
 
 # SigPy imports MPI, which would put a launcher's variables into every later test's commands.
 with suppress(ImportError):

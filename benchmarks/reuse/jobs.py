@@ -72,7 +72,7 @@ def _recon(case: Case, simulator: Simulator, folder: Path, way: str) -> tuple[np
         options["memory"] = next(limit for limit in limits if needs.budget(limit, "").window)
     words = [f"--{name}={value}" for name, value in options.items()]
     words += ["--no-checks", "--overwrite"] + ["--allow-negative"] * (not case.nonnegative)
-    words += ["--no-cache"] * (way == "exact")
+    words += ["--no-cache"] if way == "exact" else ["--tolerance=0.1"]
     variables = {"NEARHIT_SOCKETS_ONLY": "1" if way == "between machines" else ""}
     line = [sys.executable, "-m", "nearhit", "recon", str(folder / "scan.h5"), *words]
     done = subprocess.run(line, env=os.environ | variables, capture_output=True, text=True)

@@ -15,6 +15,7 @@ from itertools import count
 
 import psutil
 
+from nearhit.cache.policy.gates import DEFAULT_TOLERANCE
 from tests.cluster.network import machines
 from tests.faults import check_saves, history, recorder
 from tests.faults.check import check
@@ -134,7 +135,7 @@ class Rig(ExitStack):
     def _start_recon(self, name, outputs, nodes=None):
         scenario = self.scenario
         words = ["recon", *self._scan_options, *outputs]
-        words += [] if scenario.cached else ["--no-cache"]
+        words += ["--tolerance", DEFAULT_TOLERANCE] if scenario.cached else ["--no-cache"]
         words += ["--save-every", scenario.save_every] if scenario.save_every else []
         if scenario.venue == "private":
             words += ["--nodes", nodes or scenario.nodes, "--work-dir", self.cluster]

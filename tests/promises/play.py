@@ -106,7 +106,7 @@ def _options(plan, inputs, nodes, cached):
         options["nodes"] = plan.nodes
     else:
         options |= {"cluster": nodes.cluster, "nodes": plan.nodes - 1 if plan.spare else None}
-    return options | {"no_cache": not cached}
+    return options | {"no_cache": not cached, "tolerance": 0.1 if cached else None}
 
 
 def _nearhit(python, *words):

@@ -107,12 +107,6 @@ def test_idle_time_is_what_nobody_used_of_a_nodes_cores(own, idle, unused, monke
     assert counter.seconds() == (unused, 40)
 
 
-@pytest.mark.xfail(strict=True, reason="a small job pays for the cache, although it gains nothing")
-def test_a_job_that_can_have_no_hits_chooses_the_exact_solve(tmp_path):
-    simulate(tmp_path / "scan.h5", size=32, slices=8, dose=100)
-    assert not solve(tmp_path, "volume.h5", slices=8, nodes=1, iterations=4).lookups
-
-
 @pytest.mark.xfail(strict=True, reason="by then the step has overwritten the volume")
 def test_damage_between_the_check_and_the_step_needs_no_rollback(tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=32, slices=8)

@@ -13,7 +13,7 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon.command import reaching, rivals
+from nearhit.recon.command import exact_choice, reaching, rivals
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.same_request import Asked, named
 from nearhit.recon.command.serving import Relay
@@ -70,6 +70,7 @@ def drive(
         cluster = ready()
         reaching.check_releases(cluster)
         laps.end("nodes")
+        spec = exact_choice.exact_unless_reuse_pays(spec, options, solving_nodes(cluster))
         with stamp.unchanged():
             run = _Run(cluster, Asked(cluster, scan, options, spec), options)
         job, spec = run.job, run.spec
@@ -82,7 +83,7 @@ def drive(
             run.as_solved().check_thickness_is_known()
             run.check_tv_weights()
             run.check_outputs(source.files)
-            notices = run.check_rivals()
+            notices = run.check_rivals() + exact_choice.notices(spec, options)
             run.check_room(nodes)
             served = Relay(job, spec, scan, stamp)
             server = stack.enter_context(

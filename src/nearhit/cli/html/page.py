@@ -152,7 +152,7 @@ def _time(run: RunReport) -> _Html:
 
 def _reuse(run: RunReport) -> _Html:
     if not run.cache:
-        return _section("Reuse", _tag("p", "This was an exact solve, with --no-cache."))
+        return _section("Reuse", _tag("p", "This was an exact solve, without the cache."))
     parts = []
     if any(run.hits):
         caption = "Hits by plane and iteration: green was reused, and grey computed."

@@ -100,9 +100,10 @@ class Asked:
         stored, spec = self._stored(job), self.spec
 
         def as_typed(spec: JobSpec) -> object:
-            solver = replace(spec.problem, geometry=self.spec.problem.geometry)
+            solver = replace(spec.problem, geometry=self.spec.problem.geometry, tolerance=None)
+            tolerance = spec.volumes[0].parameters.get("tolerance")  # even if solved exactly
             source, paths = replace(spec.source, mends=None), [v.path for v in spec.volumes]
-            return source, spec.request, solver, paths, spec.out_on_nodes
+            return source, spec.request, solver, tolerance, paths, spec.out_on_nodes
 
         return (
             as_typed(stored) == as_typed(spec)

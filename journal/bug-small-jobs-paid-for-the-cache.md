@@ -1,0 +1,20 @@
+# Small or very noisy jobs took up to 1.14 times as long as with `--no-cache`
+
+An independent review of the journal and the manual, by a model, listed it: 0.2.0's own figures broke the promised 1.05.
+
+Planning costs 1 to 3 ms an iteration, which is more than hits save in a small job, and a very noisy one has few hits and a wide state. An earlier rule that timed both ways gave 6% or 61% of hits by chance (`one-path.md`), so it was not restored.
+
+The command now makes a new job exact, and says so (`recon/command/exact_choice.py`):
+
+- if its grid is under 256 pixels wide and has fewer voxels than 256²×64; or
+- if its noise is over 6% of its peak, which is where the state must be wide anyway, and its nodes share one machine's memory. Over sockets, near misses pay even with few hits.
+
+A `--tolerance` that is given keeps the cache on. The job's id still follows from the tolerance that was asked for, and a stored run keeps its own problem. So the narrow saves of earlier releases resume as they were.
+
+The tests' scans are all small. They set `NEARHIT_ALWAYS_CACHE`, so that none of them loses the cached path, and the fault tests give a tolerance.
+
+**Cost.** Such jobs have no hits. On one or two cores, a scan of about 200 pixels might have gained a little.
+
+**What remains.** The phantoms of 256 pixels keep the cache, since their hits are promised too. On 32 cores they gain nothing from it. Nor can the command know beforehand that a dense part will take the hits.
+
+Tests: `tests/recon/test_exact_choice.py`.

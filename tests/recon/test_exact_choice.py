@@ -1,0 +1,55 @@
+"""Where the cache can't pay, `recon` solves exactly and says so."""
+
+import numpy as np
+import pytest
+
+import nearhit
+from nearhit.recon.command.exact_choice import ALWAYS_CACHE_VARIABLE
+from tests.recon.jobs import TILT, read, simulate
+
+
+@pytest.fixture(autouse=True)
+def as_for_users(monkeypatch):
+    monkeypatch.delenv(ALWAYS_CACHE_VARIABLE)
+
+
+def solve(folder, name="volume.h5", **options):
+    common = {"lamino_angle": TILT, "slices": 8, "iterations": 4, "nodes": 2, "no_checks": True}
+    return nearhit.reconstruct(folder / "scan.h5", out=folder / name, **common | options)
+
+
+def says_so(run):
+    return any("solved exactly" in notice for notice in run.notices)
+
+
+@pytest.mark.parametrize(("size", "dose"), [(32, 1e4), (256, 100)], ids=["small", "noisy"])
+def test_a_job_that_cannot_gain_is_solved_exactly_unless_it_has_a_tolerance(size, dose, tmp_path):
+    simulate(tmp_path / "scan.h5", size=size, slices=8, dose=dose, angles=32)
+    run, exact = solve(tmp_path), solve(tmp_path, "exact.h5", no_cache=True)
+    assert says_so(run) and not (run.cache or run.lookups or says_so(exact))
+    assert np.array_equal(read(run.volumes[0]), read(exact.volumes[0]))
+    asked = solve(tmp_path, "asked.h5", tolerance=0.1)
+    assert asked.cache and asked.lookups and not says_so(asked)
+
+
+@pytest.mark.parametrize(("dose", "memory"), [(1e4, None), (100, "1G")], ids=["usual", "sockets"])
+def test_other_jobs_keep_the_cache(dose, memory, tmp_path):
+    simulate(tmp_path / "scan.h5", size=256, slices=8, dose=dose, angles=32)
+    run = solve(tmp_path, memory=memory)
+    assert run.cache and run.lookups and not says_so(run)
+
+
+@pytest.mark.parametrize("began_cached", [True, False])
+def test_a_stored_job_goes_on_as_it_began(began_cached, tmp_path):
+    simulate(tmp_path / "scan.h5", size=64, slices=8)
+    job = {"iterations": 1500, "save_every": 5}
+
+    def interrupt(progress):
+        if progress.saved_iteration:
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        solve(tmp_path, progress=interrupt, tolerance=0.1 if began_cached else None, **job)
+    run = solve(tmp_path, **job | {"save_every": 1000})
+    assert run.resumed_from[0] >= 5
+    assert run.cache == began_cached != says_so(run)
