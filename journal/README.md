@@ -198,10 +198,12 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-backprojection-mis-weighed-uneven-angles](bug-backprojection-mis-weighed-uneven-angles.md) | A backprojection took the steps of a coarsely sampled sector for holes |
 | [bug-blank-darks](bug-blank-darks.md) | Blank darks displaced the real ones |
 | [bug-blending-an-empty-slice-raises](bug-blending-an-empty-slice-raises.md) | Blending raised `LinAlgError` when a slice of the unknown became zero. |
+| [bug-cache-and-job-together-overran-memory](bug-cache-and-job-together-overran-memory.md) | A standing node's cache and a job could each fill their part of `--memory`, and exceed it together |
 | [bug-cancel-in-a-copy-harms-the-original](bug-cancel-in-a-copy-harms-the-original.md) | `jobs cancel` in a copy of a work folder deleted the original's draft and saves |
 | [bug-cancel-leaves-local-saves](bug-cancel-leaves-local-saves.md) | `jobs cancel` left a launcher job's saves on the local disks |
 | [bug-changed-scan-blocks-its-command](bug-changed-scan-blocks-its-command.md) | A scan that changed under a job without its command blocked that command |
 | [bug-checked-command-gets-an-unchecked-job](bug-checked-command-gets-an-unchecked-job.md) | A command with the checks on resumed, joined or collected a `--no-checks` job |
+| [bug-client-of-a-dead-node-kept-a-sixteenth](bug-client-of-a-dead-node-kept-a-sixteenth.md) | A client that connected just after its node had died kept a sixteenth of its memory for good |
 | [bug-closing-raises-with-mpi4py-3](bug-closing-raises-with-mpi4py-3.md) | With mpi4py 3.1, closing a cache that had a split operator raised `AttributeError`. |
 | [bug-cluster-down-stopped-nothing-on-a-full-disk](bug-cluster-down-stopped-nothing-on-a-full-disk.md) | On a full disk, `cluster down` stopped nothing |
 | [bug-connect-needs-the-registry](bug-connect-needs-the-registry.md) | `connect` stalled for ten seconds and raised while the registry was down |
@@ -224,6 +226,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-full-disk-blocks-cancel](bug-full-disk-blocks-cancel.md) | On a full disk, `jobs cancel` could not free it |
 | [bug-full-registry-leaks-saves](bug-full-registry-leaks-saves.md) | A job that finished while etcd was full left its saves on the disks for good |
 | [bug-futile-recoveries-were-miscounted](bug-futile-recoveries-were-miscounted.md) | After any earlier recovery, 25 recoveries from one save did not stop the job |
+| [bug-gap-filling-overran-memory](bug-gap-filling-overran-memory.md) | Filling a detector's gaps took memory that `plan` and `--memory` didn't count |
 | [bug-growable-rows](bug-growable-rows.md) | An HDF5 scan that may grow along its rows or columns was read as garbage |
 | [bug-hdf5-tracebacks](bug-hdf5-tracebacks.md) | Odd or damaged HDF5 metadata, or over 1,000 source files, ended in a traceback |
 | [bug-holes-shift-angles](bug-holes-shift-angles.md) | A hole in the frames shifted every later angle |

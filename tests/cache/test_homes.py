@@ -154,6 +154,15 @@ def test_clients_of_a_paused_cache_process_take_little(pair):
     eventually(lambda: store.capacity == 64 * MB)
 
 
+def test_a_client_whose_node_had_just_died_gets_its_own_limit_back(pair):
+    cluster, join = pair
+    pids = cluster.members()[0].pids
+    with paused(pids.agent), paused(pids.cache):
+        store = join(0)
+        eventually(lambda: not cluster.members()[0].up, 60)
+        eventually(lambda: store.capacity == 64 * MB)
+
+
 def test_a_shard_counts_the_tables_of_partitioned_scopes():
     shard = Shard(MB, lambda *_: None)
     tracemalloc.start()

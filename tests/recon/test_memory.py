@@ -105,9 +105,15 @@ def large(tmp_path_factory):
 @pytest.mark.parametrize("limit", ["least_memory", "iterating_memory", "memory"])
 def test_all_of_a_nodes_processes_stay_within_its_memory(large, limit, tmp_path):
     scan, needs = large
-    job = {"lamino_angle": TILT, "slices": 128, "rotation_axis": 256, "no_checks": True}
+    limit = getattr(needs, limit)
+    assert 0.5 * limit < peak_of_a_node(scan, limit, tmp_path, slices=128, axis=256) <= limit
+
+
+def peak_of_a_node(scan, limit, tmp_path, slices, axis):
+    """In a job on two nodes of one core each."""
+    job = {"lamino_angle": TILT, "slices": slices, "rotation_axis": axis, "no_checks": True}
     job |= {"iterations": 4, "save_every": 2, "out": tmp_path / "volume.h5"}
-    cores, limit = os.sched_getaffinity(0), getattr(needs, limit)
+    cores = os.sched_getaffinity(0)
     with ExitStack() as stack, ThreadPoolExecutor(1) as pool:
         os.sched_setaffinity(0, np.roll(sorted(cores), os.getpid())[:2].tolist())
         stack.callback(os.sched_setaffinity, 0, cores)
@@ -119,7 +125,7 @@ def test_all_of_a_nodes_processes_stay_within_its_memory(large, limit, tmp_path)
                 with suppress(psutil.Error):
                     sizes = [each.memory_info().rss for each in (agent, *agent.children(True))]
                     others = max(others, sum(sizes) - max(sizes))
-    assert 0.5 * limit < run.result().peak_memory + others <= limit
+    return run.result().peak_memory + others
 
 
 def test_a_backprojection_needs_no_room_for_a_solve(tmp_path):

@@ -1,18 +1,27 @@
 """A job keeps within the memory and the disk that were planned for it."""
 
-import tracemalloc
+import json
+import subprocess
 
+import h5py
 import numpy as np
+import psutil
 import pytest
 
 import nearhit
-from nearhit.cluster.membership.member import Member
+from nearhit.cache.store import EntryStore
+from nearhit.cluster.launch import local
 from nearhit.lamino.geometry import make_geometry
-from nearhit.lamino.solver.survey import wide_grid
 from nearhit.recon.job.memory import MemoryNeeds
-from nearhit.recon.queue import capacity
-from nearhit.recon.start import gaps
-from tests.recon.jobs import TILT, simulate
+from nearhit.recon.queue import endings
+from nearhit.state.ledger import list_jobs
+from tests.cache.storage_rig import eventually, scrape
+from tests.recon import hooks
+from tests.recon.jobs import TILT, command, distance, read, simulate
+from tests.recon.test_geometry import balls, write
+from tests.recon.test_memory import peak_of_a_node
+
+MB = 1 << 20
 
 
 def test_the_first_saves_state_does_not_stay_on_disk_with_the_data_term(tmp_path):
@@ -36,25 +45,53 @@ def test_the_first_saves_state_does_not_stay_on_disk_with_the_data_term(tmp_path
     assert first == 5 and 2 * needs.volume <= kept < 2 * needs.volume + needs.solver / 4  # padding
 
 
-@pytest.mark.xfail(strict=True, reason="the plan doesn't know of the detector's gaps")
-def test_filling_gaps_fits_the_least_memory(monkeypatch):
-    monkeypatch.setattr(gaps, "_WIDE_EFFORT", gaps._WIDE_EFFORT._replace(iterations=1))
-    geometry = make_geometry(
-        np.arange(96) / 15, TILT, 200, 256, None, 64, 0.5, wide_grid(256, TILT)
-    )
-    needs, missing = MemoryNeeds.of(geometry, 2, 1), np.zeros((200, 256), np.float32)
-    missing[:, 40:48] = 1
-    frames = np.broadcast_to(np.float32(1), (96, 200, 256))
-    tracemalloc.start()
-    try:
-        gaps.margin.solve_coarse(geometry, frames, effort=gaps._WIDE_EFFORT, missing=missing)
-        peak = tracemalloc.get_traced_memory()[1]
-    finally:
-        tracemalloc.stop()
-    assert peak <= needs.least_memory - needs.fixed
+@pytest.mark.parametrize("figure", ["least_memory", "iterating_memory"])
+def test_filling_gaps_keeps_within_the_memory_that_plan_gives(figure, tmp_path):
+    simulate(scan := tmp_path / "scan.h5", size=256, slices=32, angles=512)
+    with h5py.File(scan, "a") as file:
+        frames = file["exchange/data"][...].astype(np.float32)
+        frames[:, :, 40:60] = np.nan
+        del file["exchange/data"]
+        file["exchange/data"] = frames
+    words = "--lamino-angle", TILT, "--slices", 32, "--rotation-axis", 128, "--sample-fits"
+    planning = command("plan", scan, *words, "--nodes", 2, "--cores", 1, "--json")
+    limit = json.loads(subprocess.check_output(planning))[figure]
+    assert peak_of_a_node(scan, limit, tmp_path, slices=32, axis=128) <= limit
 
 
-@pytest.mark.xfail(strict=True, reason="a job is given the room of the node's cache too")
-def test_a_job_and_a_full_cache_fit_a_nodes_memory_together():
-    node = Member(name="node0", memory=4 << 30, cache_memory=1 << 30, machine_memory=64 << 30)
-    assert capacity.memory_left([node], [node])[0] + node.cache_memory <= node.memory
+def test_gaps_are_filled_alike_in_memory_and_on_disk(tmp_path, monkeypatch):
+    sample = balls(70, count=90)
+    scan = write(tmp_path / "scan.h5", sample, 25, 80, 160, 80, degrees=np.arange(160) * 2.25)
+    with h5py.File(scan, "a") as file:
+        file["exchange/data"][:, :, 50:62] = np.nan
+    job = {"lamino_angle": 25, "rotation_axis": 80, "slices": 20, "iterations": 6, "nodes": 2}
+    job |= {"normalised": "attenuation"}
+    roomy = nearhit.reconstruct(scan, out=tmp_path / "roomy.h5", no_cache=True, **job)
+    hooks.use(monkeypatch, tmp_path, "offloaded")
+    tight = nearhit.reconstruct(scan, out=tmp_path / "tight.h5", no_cache=True, **job)
+    assert distance(read(tight.volumes[0]), read(roomy.volumes[0])) < 1e-5
+
+
+def test_a_nodes_cache_gives_way_to_a_job_and_comes_back(tmp_path, request):
+    simulate(scan := tmp_path / "scan.h5", size=64)
+    job = {"lamino_angle": TILT, "slices": 16, "iterations": 10_000, "out": tmp_path / "v.h5"}
+    with local.private(tmp_path / "cluster", 1, 200 * MB, 160 * MB) as cluster:
+        store = EntryStore(cluster, "job", "node0")
+        request.addfinalizer(store.close)
+
+        def is_pressed():
+            return store.capacity <= (200 - 150) * MB  # a job's processes alone take 150
+
+        def watch(progress):
+            if progress.iteration:
+                eventually(is_pressed)
+                psutil.Process(first := cluster.members()[0].pids.cache).kill()
+                eventually(lambda: cluster.members()[0].pids.cache not in (None, first), 60)
+                eventually(lambda: scrape(cluster.members()[0]).get("limit_bytes") == 0)
+                raise KeyboardInterrupt
+
+        assert not is_pressed()
+        with pytest.raises(KeyboardInterrupt):
+            nearhit.reconstruct(scan, cluster=cluster.spec, progress=watch, **job)
+        endings.cancel(cluster, *list_jobs(cluster.registry))
+        eventually(lambda: not is_pressed())

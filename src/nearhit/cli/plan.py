@@ -51,7 +51,7 @@ def plan(
     as_json: Annotated[bool, Option("--json", help="Print JSON, in bytes.")] = False,
 ) -> None:
     """Say how much memory and disk each node needs. `recon` makes the same check."""
-    angles, height, width, axis = _views(source, shape, rotation_axis)
+    angles, height, width, axis, gaps = _views(source, shape, rotation_axis)
     thickness = None if (given := parse_slices(slices)) == "all" else given
     if thickness is not None and not 1 <= thickness <= _MOST:
         raise NearhitError(f"--slices must be 1 to {_MOST} or all, not {slices}")
@@ -77,7 +77,8 @@ def plan(
         )
         if geometry.planes > _MOST:
             raise NearhitError(f"a tilt of {lamino_angle:g}° needs more than {_MOST} planes")
-        return geometry, MemoryNeeds.of(geometry, nodes, cores, tv_weights, not no_cache, stripes)
+        job = tv_weights, not no_cache, stripes
+        return geometry, MemoryNeeds.of(geometry, nodes, cores, *job, gaps=gaps)
 
     geometry, needs = plan_for(width / 2 if axis is None else axis)
     least = needs.least_memory
@@ -116,13 +117,22 @@ def plan(
 
 def _views(
     source: ScanSource | None, shape: tuple[int, int, int] | None, axis: float | None
-) -> tuple["np.ndarray", int, int, float | None]:
-    """The angles, and a prepared frame's rows, columns and axis. A shape means an even turn."""
+) -> tuple["np.ndarray", int, int, float | None, float]:
+    """The angles, and a prepared frame's rows, columns, axis and share of gaps.
+
+    A shape means an even turn, and no gaps.
+    """
     if source and not shape:
         from nearhit.recon.job.synthetic import open_any
+        from nearhit.recon.start.gaps import wide_share
+        from nearhit.scans.prepare.preparer import Preparer
+        from nearhit.scans.screening.screen import screen
 
-        with open_any(source) as scan:
-            return scan.angles, scan.height, scan.width, None if axis is None else scan.axis(axis)
+        with open_any(source) as opened:
+            scan = screen(opened, checks=False, fingerprint=False)
+            gaps = wide_share(scan, Preparer(scan.source, scan.references()))
+            column = None if axis is None else scan.axis(axis)
+            return scan.angles, scan.height, scan.width, column, gaps
     if source or not shape:
         raise NearhitError("name either a scan or --shape ANGLES ROWS COLUMNS")
     if not 1 <= min(shape) <= max(shape) <= _MOST:
@@ -130,4 +140,4 @@ def _views(
 
     import numpy as np
 
-    return np.linspace(0, 2 * np.pi, shape[0], endpoint=False), shape[1], shape[2], axis
+    return np.linspace(0, 2 * np.pi, shape[0], endpoint=False), shape[1], shape[2], axis, 0.0

@@ -272,6 +272,8 @@ class Remote:
             age = self._membership.cluster.poll_interval / (1 + 3 * troubled)
             self._membership.refresh(age - _TICK / 2, _TICK / 2)
             members = self._membership.members
+            if any(each.name == self._holder.node and not each.up for each in members):
+                self.tenancy.unsettle()
             if members != self._members and not self._closed.is_set():
                 if not self._holder.node:
                     self._settle()

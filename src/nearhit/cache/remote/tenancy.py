@@ -79,6 +79,11 @@ class Tenancy:
         """Take a node that has `memory` bytes for all its clients, and has yet to count this."""
         self.quota = min(self._wanted, protocol.provisional_quota(memory))
 
+    def unsettle(self) -> None:
+        """The node is down. If it never counted this client, that has its own limit again."""
+        if self._home is None:
+            self.quota = self._wanted
+
     def add(self, entries: Sequence[Entry]) -> None:
         self._unlisted.extend(entries)
 

@@ -40,7 +40,8 @@ class CacheService:
 
     def __init__(self, secret: bytes, memory: int) -> None:
         self.secret = secret
-        self.memory = memory
+        self.memory = self._most = memory
+        self._claims: dict[ClientSession, protocol.Claim] = {}
         self.totals: Counter[str] = Counter()
         self.scheduler = FairScheduler()
         self.shard = Shard(memory // 2, self._note_removal)
@@ -56,6 +57,19 @@ class CacheService:
         """What the keys leave, in coarse steps so that quotas seldom change."""
         step = self.memory // 16 + 1
         return self.memory - (self.shard.used + self.tenants.listed + step * 7 // 8) // step * step
+
+    def note_claim(self, session: "ClientSession", claim: protocol.Claim | None) -> None:
+        """Make do with what the node's jobs leave. None ends the session's claim."""
+        if claim:
+            self._claims[session] = claim
+        elif not self._claims.pop(session, None):
+            return
+        taken = sum(each.size for each in self._claims.values())
+        left = [max(each.whole - taken, 0) for each in self._claims.values()]
+        self.memory = min([self._most, *left])
+        self.shard.resize(self.memory // 2)
+        self.tenants.sweep(self.arena_budget)
+        self._push_changes()
 
     def answer(self, request: protocol.Routable, payload: memoryview, reply: _Reply) -> None:
         self.totals["requests"] += 1
@@ -210,6 +224,7 @@ class ClientSession(FrameProtocol):
 
     def closed(self, error: Exception | None) -> None:
         self._totals["connections"] -= self._open
+        self._service.note_claim(self, None)
         self._totals["connections_refused"] += isinstance(error, WireError)
         if self._topic is not None:
             sessions = self._service.subscribers[self._topic]
@@ -235,6 +250,9 @@ class ClientSession(FrameProtocol):
                 service.keep_sweeping()
             case protocol.Listing():
                 service.tenants.note(header)
+                self._reply(protocol.Done())
+            case protocol.Claim():
+                service.note_claim(self, header)
                 self._reply(protocol.Done())
             case protocol.Inherit():
                 self._reply(protocol.Changes(service.tenants.bequeath(header), []))

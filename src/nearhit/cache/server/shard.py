@@ -49,7 +49,11 @@ class Shard:
                 size = entry.overhead + _TABLE * (bool(entry.table) and len(table) == 1)
                 state.used += size
                 self.used += size
-        while self.used > self.limit:
+        self.resize(self.limit)
+
+    def resize(self, limit: int) -> None:
+        self.limit = limit
+        while self.used > limit:
             self._evict(max(self._jobs, key=lambda name: self._jobs[name].used))
             self.evicted += 1
 

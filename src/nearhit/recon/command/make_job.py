@@ -13,6 +13,7 @@ from nearhit.recon.job.scan_stamp import ScanStamp
 from nearhit.recon.job.slab_rows import rows_as_binned
 from nearhit.recon.job.spec import JobSpec, Problem, Request, Settled, digest
 from nearhit.recon.partition import tile_count
+from nearhit.recon.start.gaps import wide_share
 from nearhit.scans.content import added, content_part
 from nearhit.scans.frames import in_threads
 from nearhit.scans.prepare.preparer import Preparer
@@ -133,6 +134,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         family=family,
         placeless=digest([path.name for path in options.outputs], *asked),
         glimpse=glimpse,
+        gaps=wide_share(scan, preparer),
     )
     return (job := job_id(spec)), named(spec, job)
 

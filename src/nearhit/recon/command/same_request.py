@@ -27,7 +27,7 @@ from nearhit.state.records import JobRecord
 
 KEPT = ("problem", "survey", "tiles", "request", "out_on_nodes", "format", "settled", "outline")
 """The fields of `JobSpec` that stay as a run's first command gave them."""
-RENEWED = ("source", "scan_stamp", "glimpse", "family", "placeless", "home", "volumes")
+RENEWED = ("source", "scan_stamp", "glimpse", "family", "placeless", "home", "volumes", "gaps")
 """Those that a later command renews: where the same files now lie, and the volumes' labels."""
 
 _NOT_SELECTING = (*FILE_FIELDS, "pixel_size", "beam", "mends")  # the mends are in the family

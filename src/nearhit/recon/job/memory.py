@@ -26,6 +26,8 @@ _PROCESSES = 150 << 20
 """The agent, the cache process, and a worker with its small buffers but no arrays."""
 _STRIPE_LIBRARIES = 250 << 20
 _MARGIN_LIBRARIES = 40 << 20
+_GAP_SOLVE = 130 << 20
+"""The small solve that fills a detector's gaps. It doesn't grow with the scan."""
 _ROW_THREAD = 6 << 20
 """A block of a save on its way to or from the disk, and the scratch of TV and the z transform."""
 _FRAMES_PER_THREAD = 6
@@ -125,7 +127,8 @@ class MemoryNeeds:
     frames: int
     """The prepared projections, which are held only to remove stripes."""
     fill: int
-    """One more volume, if the columns beside the detector are filled again."""
+    """One more volume if the columns beside the detector are filled again, and the spectra and
+    the former fill if its gaps are."""
     saves: bool
     cached: bool
     cores: int
@@ -143,6 +146,8 @@ class MemoryNeeds:
     """The largest thing that one thread of an exchange works on."""
     examining: int
     """What the leader needs for that, which it gives back before the solve."""
+    gap_solve: int
+    """Likewise what every node needs to fill a detector's gaps."""
     wide: "MemoryNeeds | None"
     """If these are for a narrow state."""
 
@@ -156,8 +161,12 @@ class MemoryNeeds:
         cached: bool = True,
         stripes: bool = False,
         narrow: bool | None = None,
+        gaps: float = 0.0,
     ) -> "MemoryNeeds":
-        """No `solves` is a filtered backprojection. By default a cached state is `narrow`."""
+        """No `solves` is a filtered backprojection. By default a cached state is `narrow`.
+
+        `gaps` is the share of the detector that has to be filled.
+        """
         g, tiles, cached = geometry, tile_count(geometry), cached and solves > 0
         narrow = cached and narrow is not False
         nodes, bounds = min(nodes, tiles), split(g.n, tiles)
@@ -176,7 +185,9 @@ class MemoryNeeds:
         first, usual = (
             code_bytes(width, each) if cached else 8 * g.n for each in (bits // 2, _USUAL_BITS)
         )
-        libraries = stripes * _STRIPE_LIBRARIES + g.wide * _MARGIN_LIBRARIES
+        libraries = stripes * _STRIPE_LIBRARIES + bool(g.wide or gaps) * _MARGIN_LIBRARIES
+        spectra = g.planes * angles * 8 * g.padded_width
+        in_gaps = bool(gaps) * spectra + int(gaps * angles * frame)
         return cls(
             rows=rows,
             volume=4 * rows * g.nz * g.n,
@@ -188,9 +199,9 @@ class MemoryNeeds:
             kernels=bool(solves) * owned * kernel,
             first_misses=bool(solves) * g.planes * rows * first,
             usual_misses=int(solves * (_USUAL_MISSES if cached else 1) * g.planes * rows * usual),
-            spectra=g.planes * angles * 8 * g.padded_width,
+            spectra=spectra,
             frames=stripes * angles * 4 * g.height * g.width,
-            fill=bool(solves) * g.refilled * 4 * rows * g.nz * g.n,
+            fill=bool(solves) * (g.refilled * 4 * rows * g.nz * g.n + in_gaps),
             saves=nodes > 1 and solves > 0,
             cached=cached,
             cores=cores,
@@ -203,7 +214,8 @@ class MemoryNeeds:
             setup_thread=max(filtering, gridding, reading) + (LEAST_LANES + 1) * largest,
             plane=largest,
             examining=_examining(g),
-            wide=cls.of(g, nodes, cores, solves, cached, stripes, False) if narrow else None,
+            gap_solve=bool(gaps) * _GAP_SOLVE,
+            wide=cls.of(g, nodes, cores, solves, cached, stripes, False, gaps) if narrow else None,
         )
 
     @property
@@ -220,12 +232,13 @@ class MemoryNeeds:
     @property
     def iterating_memory(self) -> int:
         """With this much, nothing is offloaded and every core iterates."""
-        return self._in_memory(self.cores)
+        return max(self._in_memory(self.cores), self.fixed + self.gap_solve)
 
     @property
     def memory(self) -> int:
         """With this much, every core also sets up, and saves of the state are staged."""
-        setup = self.fixed + self._setup_arrays + self.cores * self.setup_thread
+        setup = self.fixed + max(self._setup_arrays, self.gap_solve)
+        setup += self.cores * self.setup_thread
         return max(setup, self.iterating_memory + self.saves * self.solver - self._shared)
 
     @property
@@ -239,7 +252,8 @@ class MemoryNeeds:
     def least_memory(self) -> int:
         solving = min(self._in_memory(1), self.fixed + self._least_offloaded)
         widened = self.wide.least_memory if self.wide else 0
-        return max(solving, widened, _BEFORE_THE_SOLVE + self.examining)
+        before = max(_BEFORE_THE_SOLVE + self.examining, self.fixed + self.gap_solve)
+        return max(solving, widened, before)
 
     @property
     def saves_disk(self) -> int:
@@ -320,7 +334,8 @@ class MemoryNeeds:
             stack=self._stack + spare,
             streams=self.first_misses * self.cached + spare,
             snapshot=snapshot,
-            roomy=setting_up >= cores * self.setup_thread + self._changing + self.kernels,
+            roomy=setting_up - self.gap_solve
+            >= cores * self.setup_thread + self._changing + self.kernels,
         )
 
     @property

@@ -87,6 +87,8 @@ class JobSpec(msgspec.Struct, frozen=True):
     """The cluster's folder, as the latest command saw it."""
     glimpse: str = ""
     """A digest of the projections that the survey read."""
+    gaps: float = 0.0
+    """The share of the detector that lies in wide gaps, whose filling takes memory."""
 
     def settle(self, settled: Settled | None) -> "JobSpec":
         """The same job with this geometry. `volumes` stay as the command staged them."""

@@ -117,6 +117,7 @@ def _needs(spec: JobSpec, nodes: int, cores: int) -> MemoryNeeds:
         spec.problem.tolerance is not None,
         spec.source.remove_stripe_method != "none",
         starts_narrow(spec.problem.tolerance, spec.problem.tv_weights),
+        spec.gaps,
     )
 
 
@@ -143,6 +144,12 @@ def memory_left(
 
     tightest = min(team, key=left)
     return left(tightest), tightest
+
+
+def share_of(spec: JobSpec, team: list[Member], node: Member) -> tuple[int, int]:
+    """The most memory that a job takes on one `node` of its team, and what that node has."""
+    whole = node.memory or memory_left([n for n in team if n.host == node.host], team)[0]
+    return min(needs_of(spec, team).useful_memory, memory_left(team, team)[0]), whole
 
 
 def budget_within(needs: MemoryNeeds, limit: int, node: Member) -> Budget:

@@ -14,7 +14,9 @@ from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.geometry import Geometry
 from nearhit.lamino.solver import margin
 from nearhit.scans.mends import numbered
+from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.repair import fill_across
+from nearhit.scans.scan import Scan
 
 _LEAST_SHARE = 0.01  # of the pixels; interpolation does for less
 _EFFORT = margin.Effort(columns=96, most_layers=32, views=95, iterations=60, reach=1.0)
@@ -119,6 +121,12 @@ class Gaps:
                 "a detector gap, and no opposite view measured those rays. Scan a full turn, with "
                 "the axis placed so that no gap lies on it or mirrors another"
             )
+
+
+def wide_share(scan: Scan, preparer: Preparer) -> float:
+    """How much of the detector the nodes may fill. They also look at other views than the first."""
+    gaps = Gaps(preparer.missing(scan.read_raw(0, 1)[0]))
+    return float(gaps.mask.mean()) if gaps.wide else 0.0
 
 
 def spread_views(geometry: Geometry) -> list[int]:

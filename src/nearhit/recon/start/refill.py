@@ -4,6 +4,8 @@ The first fill of a gap, or of the columns beside the detector, is coarse, and t
 it has no detail. The data term is linear in the fill, so the fill can be exchanged for a sharp one.
 """
 
+from collections.abc import Callable
+
 import numpy as np
 
 from nearhit.lamino.checks.roll import upright
@@ -12,6 +14,7 @@ from nearhit.lamino.solver import step_size
 from nearhit.lamino.solver.state import Volume
 from nearhit.parallel import parallel_map
 from nearhit.recon.comm.stacks import Stack
+from nearhit.recon.partition import length
 from nearhit.recon.solve.plane_stacks import AtOwners
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
@@ -106,25 +109,21 @@ class _InGaps:
         self._workspace, self._detector, g = workspace, detector, workspace.geometry
         missing = upright(gaps.mask[None].astype(np.float32), g.axis, g.roll)
         self._mask = spectra.pad(g, missing)[0] > 0.5
-        self._filled = [
-            values
-            for band in detector.bands(read=True, write=False)
-            for values in parallel_map(self._behind_gaps, _views(band), workspace.pool)
-        ]
+        w = workspace
+        shape = length(w.partition.angles[w.mesh.rank]), int(self._mask.sum())
+        self._filled = w.pager.array("gaps", shape, np.float32, 0 if w.budget.window else None)
+        self._each_view(self._exchanged, write=False)
 
     def exchange(self, planes: Stack, data_term: np.ndarray) -> None:
         """Fill with the shadow of the volume that has these planes."""
-        w, done = self._workspace, 0
+        w = self._workspace
 
         def project(plane: int, content: np.ndarray, out: np.ndarray) -> None:
             out[...] = w.operator.project(plane, content)
 
-        def keep_the_change(item: tuple[int, np.ndarray]) -> None:
-            angle, view = item
+        def keep_the_change(angle: int, view: np.ndarray) -> None:
             change = np.zeros((1, *self._mask.shape), np.float32)
-            sharp = self._behind_gaps(view)
-            change[0, self._mask] = sharp - self._filled[angle]
-            self._filled[angle] = sharp
+            change[0, self._mask] = self._exchanged(angle, view)
             spectra.to_spectra(w.geometry, change, view)
 
         def add(rows: np.ndarray, data_term: np.ndarray) -> None:
@@ -133,15 +132,28 @@ class _InGaps:
             data_term += change
 
         w.stacks.each_plane(planes, project, self._detector)
-        for band in self._detector.bands(read=True, write=True):
-            parallel_map(keep_the_change, list(enumerate(_views(band), done)), w.pool)
-            done += band.shape[1]
+        self._each_view(keep_the_change, write=True)
         w.stacks.each_plane(self._detector, w.operator.backproject, planes)
         w.local.each_tile(add, planes, [data_term], write=False)
 
-    def _behind_gaps(self, view: np.ndarray) -> np.ndarray:
-        self._workspace.mesh.check()
-        return spectra.from_spectra(self._workspace.geometry, view)[0, self._mask]
+    def _each_view(self, task: Callable[[int, np.ndarray], object], write: bool) -> None:
+        w, done = self._workspace, 0
+
+        def run(item: tuple[int, np.ndarray]) -> None:
+            w.mesh.check()
+            task(*item)
+
+        for band in self._detector.bands(read=True, write=write):
+            with w.pager.using([self._filled[done : done + band.shape[1]]]):
+                parallel_map(run, list(enumerate(_views(band), done)), w.pool)
+            done += band.shape[1]
+
+    def _exchanged(self, angle: int, view: np.ndarray) -> np.ndarray:
+        """Take what this view has behind the gaps as their fill. Returns the change."""
+        sharp = spectra.from_spectra(self._workspace.geometry, view)[0, self._mask]
+        change = sharp - self._filled[angle]
+        self._filled[angle] = sharp
+        return change
 
 
 def _views(band: np.ndarray) -> list[np.ndarray]:

@@ -29,7 +29,7 @@ from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.admission import Queue, agree_on_budget
-from nearhit.recon.queue.capacity import team_for
+from nearhit.recon.queue.capacity import share_of, team_for
 from nearhit.recon.solve.idleness import Idleness
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
@@ -37,6 +37,7 @@ from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
 from nearhit.recon.start.refill import Refill
 from nearhit.recon.worker import outside
+from nearhit.recon.worker.cache_claim import claiming
 from nearhit.recon.worker.examination import Examination
 from nearhit.recon.worker.file_stalls import FileStalls
 from nearhit.recon.worker.finishing import Finishing
@@ -116,6 +117,8 @@ class Epoch:
             scratch = Path(self._node.data_dir) / "scratch" / self._job
             self._shed_small_nodes()
             budget = agree_on_budget(self._cluster, self._job, self._spec, self._team.members, mesh)
+            share = share_of(self._spec, self._team.members, self._node)
+            stack.enter_context(claiming(self._cluster, self._node, *share))
             self._workspace = workspace = Workspace(
                 self._spec, budget, mesh, self._team.members, scratch
             )

@@ -119,6 +119,13 @@ class Inherit(Message):
     after: int
 
 
+class Claim(Message):
+    """Keeps `size` of the node's `whole` memory for a job, for as long as this link is open."""
+
+    size: _Size
+    whole: _Size
+
+
 class Relay(Message):
     """Its payload is whole requests, each for the last node of its route, or else for this one."""
 
@@ -177,5 +184,5 @@ class Relayed(Message):
 
 
 Routable = Ping | Query | Publish | Fetch
-Request = Routable | Subscribe | Report | Listing | Inherit | Relay
+Request = Routable | Subscribe | Report | Listing | Inherit | Claim | Relay
 Reply = Done | Shed | Found | Changes | Payloads | Quota | Relayed
