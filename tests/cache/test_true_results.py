@@ -3,6 +3,7 @@
 import dataclasses
 from collections import OrderedDict, defaultdict, namedtuple
 from functools import cached_property, partial
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -134,11 +135,34 @@ def hidden(function):
     return lambda *args, **kwargs: function(*args, **kwargs)
 
 
+def chunk(x, location=0):
+    return x * (1 + location)
+
+
+def forwarder(x, **options):
+    return chunk(x, **options)
+
+
+class Forwarder:
+    def __init__(self):
+        self.inner = SimpleNamespace(chunk=chunk)
+
+    def apply(self, *args, **kwargs):
+        return self.inner.chunk(*args, **kwargs)
+
+    def __call__(self, x, **kwargs):
+        return self.apply(x, **kwargs)
+
+
 @pytest.mark.parametrize(
     ("function", "keywords", "factor"),
     [
         (Projector(), {}, 4),
         (hidden(Projector()), {}, 4),
+        (forwarder, {}, 4),
+        (Forwarder().apply, {}, 4),
+        (Forwarder(), {}, 4),
+        (lambda x, **options: x * (options["location"] + ("scale" in options)), {"scale": 2.0}, 4),
         (hidden(Projector()), {"scale": 2.0}, 4),
         (hidden(lambda x, scale=1: scale * x), {"scale": 2.0}, 2),
         (hidden(lambda x, location, scale: location * scale * x), {"scale": 2.0}, 6),
@@ -168,6 +192,17 @@ def test_a_function_that_does_not_ask_gets_no_keywords():
         np.testing.assert_array_equal(x, -2 * X)
         seen = cache.operator("lax").wrap(lambda x, **options: len(options) + x)
         np.testing.assert_array_equal(seen(X, location=3, scale=2.0), X)
+
+
+def test_a_function_that_only_mentions_a_keyword_does_not_get_it():
+    def scaled(x, **options):
+        settings = {"scale": 2, "location": 0}
+        return np.negative(chunk(x, settings["location"]) * settings["scale"], **options)
+
+    with connect() as cache:
+        np.testing.assert_array_equal(
+            cache.operator("f").wrap(scaled)(X, location=3, scale=1.0), -2 * X
+        )
 
 
 def test_an_error_about_a_location_is_not_taken_for_a_refusal_of_the_keyword():

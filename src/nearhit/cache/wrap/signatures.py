@@ -8,6 +8,8 @@ from functools import partial
 from inspect import Parameter
 from typing import Any
 
+from nearhit.cache.wrap.bytecode import given_keywords, keywords_read
+
 OWN = frozenset({"scale", "location"})
 _LAYERS = 4  # of decorators
 
@@ -26,11 +28,17 @@ def asked_for(function: Callable[..., Any], layers: int = _LAYERS) -> set[str]:
     """
     parameters = parameters_of(function)
     names = {parameter.name for parameter in parameters}
-    if layers and any(parameter.kind == Parameter.VAR_KEYWORD for parameter in parameters):
-        code = getattr(function, "__code__", None)
-        names.update(each for each in (code.co_consts if code else ()) if type(each) is str)
-        for inner in filter(callable, _held_by(function)):
-            names |= asked_for(inner, layers - 1)
+    if layers and parameters and parameters[-1].kind == Parameter.VAR_KEYWORD:
+        body: Any = _receiver(function)
+        if not inspect.isroutine(body):
+            body = body.__call__
+        if inspect.isfunction(getattr(body, "__func__", body)):
+            names |= keywords_read(body, parameters[-1].name)
+            inner = [*given_keywords(body), *_held_by(function)]
+        else:
+            inner = list(_held_by(function))
+        for each in filter(callable, inner):
+            names |= asked_for(each, layers - 1)
     return names & OWN
 
 
