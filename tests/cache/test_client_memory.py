@@ -2,6 +2,7 @@
 
 import os
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -40,6 +41,23 @@ def test_kept_results_keep_only_their_own_pages_once_nobody_reads_the_arena():
     assert all(np.array_equal(y, floats(i, COUNT)) for i, y in kept.items())
 
 
+def test_a_page_that_is_being_brought_in_at_the_close_is_freed_too(monkeypatch):
+    store, entries, memory = filled()
+    arena, populate = store._own_entries.arena, libc.populate_huge
+    eventually(lambda: not arena._touching)
+    arena.release_above(16 * MB - libc.HUGE_PAGE)
+    kept, began = store.pin(entries[3]), threading.Event()
+    monkeypatch.setattr(
+        libc, "populate_huge", lambda *span: began.set() or time.sleep(0.2) or populate(*span)
+    )
+    arena._has_more_cores = True
+    arena.reserve(16 * MB)
+    assert began.wait(20)
+    store.close()
+    eventually(lambda: not arena._touching)
+    eventually(lambda: resident(memory) < 1.1 * kept.nbytes, 5)
+
+
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
 def test_a_forked_child_that_drops_a_kept_result_leaves_the_parents_whole():
     store, entries, memory = filled()
@@ -57,7 +75,7 @@ def test_a_forked_child_that_drops_a_kept_result_leaves_the_parents_whole():
 def test_a_forked_child_that_closes_the_store_frees_nothing_of_the_parents():
     store, entries, memory = filled()
     kept, before = store.pin(entries[3]), resident(memory)
-    eventually(lambda: store._own_entries.arena._toucher is None)
+    eventually(lambda: not store._own_entries.arena._touching)
     if not (child := os.fork()):
         store.close()
         for thread in set(threading.enumerate()) - {threading.current_thread()}:

@@ -14,6 +14,7 @@ from nearhit.cache.context import Context
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.policy.counts import Counts
 from nearhit.cache.solve.admission import Admission
+from tests.cache.storage_rig import eventually
 
 
 class Roomy:
@@ -217,9 +218,7 @@ def test_memory_that_is_touched_for_a_put_or_ahead_of_it_counts_as_spent(monkeyp
     with nearhit.connect(None, job="j", geometry={}, tolerance=0.1) as cache:
         cache.operator("idle").wrap(lambda x: x)
         cache.operator("f").wrap(lambda x: 2 * x)(np.ones(1 << 19), location=0)
-        for thread in threading.enumerate():
-            if thread.name == "arena":
-                thread.join()
+        eventually(lambda: not cache._context.store._own_entries.arena._touching)
         cache.next_iteration()
         operators = cache.stats()["operators"]
         assert operators["f"]["seconds_spent"] == clock.total() > 0

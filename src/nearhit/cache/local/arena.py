@@ -19,6 +19,7 @@ from typing import Any
 from nearhit import libc
 from nearhit.cache.local.entry import EXTENT, Holder, StoreUsage
 from nearhit.cache.local.remains import Remains, forks_so_far
+from nearhit.cache.local.threads import try_to_start
 from nearhit.libc import HUGE_PAGE
 
 GRANULE = 64
@@ -53,14 +54,6 @@ def view_arena(holder: Holder) -> memoryview | None:
                 fcntl.fcntl(file, _OFD_SETLK, _READING)
             return libc.map_aligned(file.fileno(), size, HUGE_PAGE, writable=False)[0]
     return None
-
-
-def _free_when_unread(file: int, remains: Remains) -> None:
-    """Wait until the node and all other readers have let go of the arena, however they end."""
-    with contextlib.suppress(OSError):
-        fcntl.fcntl(file, _OFD_SETLKW, _ALONE)
-    os.close(file)
-    remains.free_the_rest()
 
 
 class Space:
@@ -147,7 +140,7 @@ class Arena:
         self._wanted, self._forks = 0, forks_so_far()
         self._has_more_cores = len(os.sched_getaffinity(0)) > 1
         self._lock = threading.Lock()
-        self._toucher: threading.Thread | None = None
+        self._touching = False
 
     def reserve(self, size: int) -> None:
         """Make the first `size` bytes resident, in the background, if a core may be free."""
@@ -155,9 +148,8 @@ class Arena:
             return
         with self._lock:
             self._wanted = max(self._wanted, size)
-            if self._toucher is None and self._next_page() >= 0:
-                self._toucher = threading.Thread(target=self._touch, name="arena", daemon=True)
-                self._toucher.start()
+            if not self._touching and self._next_page() >= 0:
+                self._touching = try_to_start(self._touch)
 
     def make_resident(self, extents: bytes) -> None:
         """Bring in the pages of these extents, which is much faster than touching them."""
@@ -194,12 +186,20 @@ class Arena:
                 except OSError:
                     remains.free_the_rest()
                 else:
-                    threading.Thread(
-                        target=_free_when_unread, args=(file, remains), name="arena", daemon=True
-                    ).start()
+                    if not try_to_start(lambda: self._free_when_unread(file, remains)):
+                        os.close(file)  # the memory then stays until the results have gone
             self._wanted = 0
             self.memory, self.resident = memoryview(bytearray()), bytearray()
             self._file.close()
+
+    def _free_when_unread(self, file: int, remains: Remains) -> None:
+        """Wait until the node and all other readers have let go of the arena, however they end."""
+        with contextlib.suppress(OSError):
+            fcntl.fcntl(file, _OFD_SETLKW, _ALONE)
+        os.close(file)
+        while self._touching:  # its last page would come back after it was freed
+            time.sleep(0.001)
+        remains.free_the_rest()
 
     def _next_page(self) -> int:
         return self.resident.find(0, 0, self._wanted // HUGE_PAGE)
@@ -209,7 +209,7 @@ class Arena:
             with self._lock:
                 memory, resident, page = self.memory, self.resident, self._next_page()
                 if page < 0:
-                    self._toucher = None
+                    self._touching = False
                     return
             self._populate(memory, resident, page)
 

@@ -1,12 +1,12 @@
 """When and how a client does its chores, which take its solver's cores."""
 
-import _thread
 import os
 import time
 import zlib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
+from nearhit.cache.local.threads import try_to_start
 from nearhit.cache.policy.budget import LossBudget
 
 _NICENESS = 10
@@ -21,8 +21,8 @@ def until_beat(period: float, job: str) -> float:
     return period - (time.time() + zlib.crc32(job.encode()) % 1000 / 1000) % period
 
 
-def in_background(task: Callable[[], None]) -> None:
-    """Run it in a thread that gives way to the solver."""
+def in_background(task: Callable[[], None]) -> bool:
+    """Run it in a thread that gives way to the solver. False if none can be started."""
 
     def run() -> None:
         with suppress(OSError):
@@ -30,7 +30,7 @@ def in_background(task: Callable[[], None]) -> None:
         give_way_on_one_core()
         task()
 
-    _thread.start_new_thread(run, ())  # Thread.start would wait for a free core
+    return try_to_start(run)
 
 
 def give_way_on_one_core() -> None:

@@ -57,8 +57,9 @@ class Deferred:
 
     def add(self, lookups: Lookups) -> None:
         self._waiting.append(replace(lookups, keys=lookups.keys.copy()))
-        if self._running.acquire(blocking=False):
-            in_background(self._run)
+        if self._running.acquire(blocking=False) and not in_background(self._run):
+            self._waiting.clear()
+            self._running.release()
 
     def forget(self, entry: Entry, wait: bool = False) -> None:
         """A lookup doesn't wait: the entry is then forgotten at its next failure."""

@@ -50,7 +50,9 @@ class Membership:
         if self._idle.is_set() and (now := time.monotonic()) - self._asked_at >= max_age:
             self._asked_at = now
             self._idle.clear()
-            in_background(lambda: self._read(max_age))
+            if not in_background(lambda: self._read(max_age)):
+                self._error = OSError("no thread could be started")
+                self._idle.set()
         return self._idle.wait(wait) and self._error is None
 
     def _read(self, max_age: float) -> None:

@@ -172,7 +172,8 @@ class Mirrors:
             _links[id(mirror)], self.scopes[scope] = needed, mirror
             if not self._running:
                 self._running = True
-                in_background(self._run)
+                if not in_background(self._run):
+                    self._running = False
 
     def _spare(self) -> int:
         return self._room() - sum(mirror.size for mirror in list(self.scopes.values()))

@@ -73,9 +73,11 @@ class Publisher:
             self._wake.set()
 
     def flush(self, timeout: float) -> bool:
+        if self._added:
+            self._start()  # again, if no thread could be started before
         with self._progress:
             if not self.published:
-                return True
+                return not self._added
             started = self._rounds
             self._flushing += 1
             self._wake.set()
@@ -91,8 +93,7 @@ class Publisher:
         if not self.published:
             with self._progress:
                 if not self.published:
-                    self.published = True
-                    in_background(self._run)
+                    self.published = in_background(self._run)
 
     def _run(self) -> None:
         pause = _SHORTEST_WAIT

@@ -8,6 +8,8 @@ import time
 from collections.abc import Iterable
 from contextlib import suppress
 
+from nearhit.cache.local.threads import try_to_start
+
 _EAGER = 64  # in a larger cluster, only the hosts that a client turns out to need are resolved
 
 
@@ -18,7 +20,7 @@ class Addresses:
         self._known: dict[str, str] = {}
         self._asked: dict[str, threading.Event] = {}
         self._names: queue.SimpleQueue[str | None] = queue.SimpleQueue()
-        self._thread: threading.Thread | None = None
+        self._resolving = False
 
     def expect(self, hosts: Iterable[str]) -> None:
         """Prepare for hosts that have joined or come back, perhaps at a new address."""
@@ -29,9 +31,8 @@ class Addresses:
             except ValueError:
                 self._known.pop(host, None)
                 names.append(host)
-        if names and self._thread is None:
-            self._thread = threading.Thread(target=self._resolve, name="resolver", daemon=True)
-            self._thread.start()
+        if names and not self._resolving:
+            self._resolving = try_to_start(self._resolve)
         for name in names if len(names) <= _EAGER else ():
             self._ask(name)
 
