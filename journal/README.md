@@ -215,6 +215,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-down-on-a-copy-killed-the-original](bug-down-on-a-copy-killed-the-original.md) | `cluster down` on a copy of a cluster's folder killed the original's nodes |
 | [bug-dropped-leader-replaces-report](bug-dropped-leader-replaces-report.md) | A dropped leader replaced a finished job's report with parts that don't exist |
 | [bug-dropped-nexus-declarations](bug-dropped-nexus-declarations.md) | Declared exposures, flips, image keys and the sense of rotation were dropped |
+| [bug-earlier-releases-jobs-were-misjudged](bug-earlier-releases-jobs-were-misjudged.md) | The command resumed two kinds of spoilt job, and gave up two others for a false reason |
 | [bug-etcd-refused-a-certificate-with-a-login](bug-etcd-refused-a-certificate-with-a-login.md) | An etcd that wanted both a client certificate and a login refused every request |
 | [bug-failed-save-not-tried-again](bug-failed-save-not-tried-again.md) | A failed save was not tried again until the next was due, so a crash could repeat twice what the manual promises |
 | [bug-faint-contrast-had-no-room](bug-faint-contrast-had-no-room.md) | Faint features' contrast came close to its limit, and passed it in small scans |
@@ -256,6 +257,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-near-misses-after-a-call-without-stages](bug-near-misses-after-a-call-without-stages.md) | After one `apply` without `stages`, near misses added a step twice. |
 | [bug-near-misses-flush-small-results](bug-near-misses-flush-small-results.md) | Near misses rounded results under about 1e-27 to zero, and a solve ended 33% off. |
 | [bug-new-checks-refused-sound-files](bug-new-checks-refused-sound-files.md) | The new checks of holes, angle tables and unwritten angles refused some sound files |
+| [bug-nodes-finished-an-earlier-releases-spoilt-job](bug-nodes-finished-an-earlier-releases-spoilt-job.md) | After an upgrade, the nodes finished an earlier release's spoilt job by themselves |
 | [bug-nodes-that-returned-one-by-one-failed-the-job](bug-nodes-that-returned-one-by-one-failed-the-job.md) | After `cluster down`, nodes that came back more than 30 s apart failed the unfinished jobs |
 | [bug-oblong-pixels](bug-oblong-pixels.md) | Pixels that were declared oblong were recorded as cubes |
 | [bug-offloaded-state-had-no-checksums](bug-offloaded-state-had-no-checksums.md) | A bit that flipped in offloaded state was computed on, and saved with a good checksum |

@@ -1,7 +1,10 @@
 """On a standing cluster, each command gets its own job, and nothing saved or finished is lost."""
 
+import fcntl
 import os
 import shutil
+import tempfile
+from contextlib import ExitStack
 from pathlib import Path
 
 import h5py
@@ -15,7 +18,9 @@ from nearhit.recon.command.watching import Watch
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.queue import endings
+from nearhit.recon.queue.admission import Queue
 from nearhit.scans import scan as scans
+from nearhit.scans.volumes import staging
 from nearhit.state.ledger import Ledger, list_jobs
 from tests.recon.jobs import TILT, distance, read, wait_for
 
@@ -176,10 +181,50 @@ def test_a_volume_that_went_to_another_machine_is_not_called_written(solve, tmp_
     stale, until_done = (tmp_path / "v.h5").read_bytes(), Watch.until_done
 
     def on_another_disk(*arguments):
+        """The nodes neither replace this machine's volume, nor remove its run's folder."""
         report = until_done(*arguments)
         (tmp_path / "v.h5").write_bytes(stale)
+        prepare(*prepared)
         return report
+
+    prepare, prepared = staging.prepare, []
+    monkeypatch.setattr(staging, "prepare", lambda *its: (prepared.extend(its), prepare(*its)))
 
     monkeypatch.setattr(Watch, "until_done", on_another_disk)
     with pytest.raises(NearhitError, match="on another machine"):
         solve(overwrite=True)
+
+
+@pytest.mark.parametrize("use", ["moved", "opened for writing"])
+def test_a_volume_may_be_used_as_soon_as_it_appears(solve, tmp_path, monkeypatch, use):
+    until_done, out = Watch.until_done, tmp_path / "v.h5"
+
+    def watched(*arguments):
+        report = until_done(*arguments)
+        if use == "moved":
+            out.rename(tmp_path / "moved.h5")
+        else:
+            fcntl.flock(files.enter_context(out.open("r+b")), fcntl.LOCK_EX)  # as HDF5 does
+        return report
+
+    monkeypatch.setattr(Watch, "until_done", watched)
+    with ExitStack() as files:
+        solve(report=tmp_path / "run.json")
+    assert (tmp_path / "run.json").exists()
+
+
+@pytest.mark.parametrize("names", [("v.h5", "link.h5"), ("link.h5", "v.h5")])
+def test_a_link_to_another_jobs_output_is_refused(cluster, solve, leave, tmp_path, names):
+    (tmp_path / "link.h5").symlink_to("v.h5")
+    job = leave(out=tmp_path / names[0], overwrite=True, iterations=10_000)
+    assert Queue(cluster).tickets()[0].outputs == (str(tmp_path / "v.h5"),)
+    with pytest.raises(NearhitError, match=f"{job}.* is still making"):
+        solve(out=tmp_path / names[1], overwrite=True)
+
+
+def test_a_linked_output_takes_room_on_its_targets_disk(cluster, leave, tmp_path):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as other:
+        (tmp_path / "v.h5").symlink_to(f"{other}/v.h5")
+        job = leave(iterations=10_000)
+        assert Queue(cluster).tickets()[0].output_disk.device == os.stat(other).st_dev
+        endings.cancel(cluster, job)

@@ -21,7 +21,7 @@ from tests.recon.test_released_job import run, unpacked
 
 ARCHIVE = Path(__file__).with_name("stored-by-each-release.tar.xz")
 FOLDER = Path("/tmp/nearhit-stored")
-JOBS = {"6e24116": "b5be47e3e3688d1c", "a86eac3": "46981503fa2157ba"}
+JOBS = {"6e24116": "b5be47e3e3688d1c", "a86eac3": "46981503fa2157ba", "50e5989": "bb4fd07cf6209b34"}
 COMMAND = "recon ../scan.h5 --lamino-angle 20 --slices 8 --iterations 400 --nodes 2"
 
 pytestmark = pytest.mark.parametrize("release", JOBS)
@@ -56,6 +56,7 @@ def test_a_report_keeps_its_figures_and_makes_a_page(release, tmp_path):
         text = (stored / release / "run.json").read_text()
         today = json.loads(msgspec.json.encode(msgspec.json.decode(text, type=RunReport)))
         changed = {name for name, value in json.loads(text).items() if today.get(name) != value}
-        assert changed == {"seconds_saved"}  # an estimate that is no longer made
+        dropped = set() if release == "50e5989" else {"seconds_saved"}  # an estimate
+        assert changed == dropped
         run(stored / release, "report run.json")
         assert today["job"] in (stored / release / "run.html").read_text()

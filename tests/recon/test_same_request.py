@@ -16,10 +16,11 @@ from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.same_request import Asked
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.options import Options
-from nearhit.recon.job.spec import JobSpec, digest
+from nearhit.recon.job.spec import JobSpec, Settled, digest
 from nearhit.scans import open_scan
 from nearhit.scans import scan as scans
 from nearhit.scans.content import content
+from nearhit.scans.mends import Mends
 from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from nearhit.state.ledger import Ledger, list_jobs
@@ -234,3 +235,24 @@ def test_a_released_job_whose_plate_got_false_layers_is_not_resumed(
     assert why == (None if kept else same_request.MISFILLED)
     today = wide.store()
     assert not wide.asked.difference(today, Ledger(cluster.registry, today).read())
+
+
+def test_a_released_job_that_was_mended_otherwise_is_known_for_this_commands(cluster, command):
+    today, then = command(), command()
+    then.scan = then.scan.mended(Mends(beam=(1.0,) * TURN + (0.999,) * TURN))
+    then.job, then.spec = make_job(then.scan.source, then.scan, then.options)
+    job = then.store(as_released=True)
+    assert today.find() != job
+    record = Ledger(cluster.registry, job).read()
+    assert today.asked.difference(job, record) == same_request.REREAD
+    assert command(weighting=0.25).asked.difference(job, record) not in same_request.SPOILT
+
+
+@pytest.mark.parametrize(("slab", "same"), [(None, False), ("guessed", False), ("whole", True)])
+def test_slices_all_is_a_job_without_slices_that_has_settled_on_all(cluster, command, slab, same):
+    first = command(slices=None)
+    job, depth = first.store(as_released=True), first.spec.problem.geometry.nz
+    if slab:
+        settled = Settled(16.0, 0.0, (depth if slab == "whole" else 8, 0))
+        Findings(cluster.registry, Ledger(cluster.registry, job).read().run).settled.keep(settled)
+    assert (command(slices="all").find() == job) == same

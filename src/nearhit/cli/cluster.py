@@ -28,6 +28,18 @@ def up(
 
     cluster = local.up(folder, nodes, cache_nodes, memory, cache_memory)
     print(f"{_nodes(sum(member.up for member in cluster.members()))} up in {cluster.spec}")
+    _name_held_jobs(cluster)
+
+
+def _name_held_jobs(cluster: "Cluster") -> None:
+    from nearhit.state.ledger import list_jobs
+
+    for job, record in list_jobs(cluster.registry).items():
+        if record.needs_state:
+            from nearhit.recon.queue import held
+
+            if held.hold_if_released(cluster, job):
+                print(f"job {job}: {held.WHY}")
 
 
 @cluster_app.command()

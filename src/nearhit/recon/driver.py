@@ -13,7 +13,7 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon.command import exact_choice, reaching, rivals
+from nearhit.recon.command import exact_choice, reaching, released, rivals
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.same_request import Asked, named
 from nearhit.recon.command.serving import Relay
@@ -29,13 +29,15 @@ from nearhit.recon.job.synthetic import open_any
 from nearhit.recon.queue import endings
 from nearhit.recon.queue.admission import OutputTaken, Queue, Ticket
 from nearhit.recon.queue.capacity import OutputDisk, check_nodes, check_thickness, solving_nodes
+from nearhit.recon.queue.held import hold_if_released
 from nearhit.scans.mends import Mends
 from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.scans.volumes.spec import VolumeSpec
-from nearhit.state.ledger import Ledger, list_jobs
+from nearhit.scans.volumes.target import target_of
+from nearhit.state.ledger import Ledger, list_jobs, may_delete
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import available, delete_in_folder, delete_saves
@@ -80,7 +82,7 @@ def drive(
         if report is None:
             if not (nodes := solving_nodes(cluster)):
                 raise NearhitError(f"the cluster {cluster.spec} has no node with a disk that is up")
-            run.as_solved().check_thickness_is_known()
+            run.check_thickness_is_known()
             run.check_tv_weights()
             run.check_outputs(source.files)
             notices = run.check_rivals() + exact_choice.notices(spec, options)
@@ -144,7 +146,7 @@ class _Run:
         if self._resumed:
             self.spec = asked.resuming(job)
         self._most_nodes = min(options.nodes or self.spec.tiles, self.spec.tiles)
-        self._run = ""
+        self._run, self._has_prepared = "", False
 
     def _caught_up(self, record: JobRecord | None) -> JobRecord | None:
         """With the save that the disks hold, if the registry has lost it."""
@@ -205,12 +207,15 @@ class _Run:
 
     def check_rivals(self) -> list[str]:
         notices = rivals.check_rivals(self._cluster, self._asked, self.job, self._options.restart)
-        if self.spec.request is None:
-            notices.append(
-                "nearhit 0.1.0 began this job, which goes on with that geometry, unchecked; "
-                "--restart would examine the scan"
-            )
-        return notices
+        return notices + released.notices(self.as_solved())
+
+    def check_thickness_is_known(self) -> None:
+        try:
+            self.as_solved().check_thickness_is_known()
+        except NearhitError as error:
+            spoilt = self._asked.spoilt().items()
+            why = "".join(f". Job {job}, with {why}, can't be resumed" for job, why in spoilt)
+            raise NearhitError(f"{error}{why}") from None
 
     def as_solved(self) -> JobSpec:
         """With the geometry that the nodes have settled, if the job goes on from there."""
@@ -231,13 +236,14 @@ class _Run:
     def ticket(self) -> Ticket | None:
         if not self._options.cluster:
             return None
-        paths = tuple(volume.path for volume in self.spec.gathered)
+        paths = tuple(str(target_of(volume)) for volume in self.spec.gathered)
         return Ticket(self.job, paths, OutputDisk.of(self.spec), self._most_nodes)
 
     def submit(self, watch: Watch) -> None:
         seen, superseded = self._seen, self._superseded()
         if seen and self._options.restart:
             endings.cancel(self._cluster, self.job, seen.run)
+        hold_if_released(self._cluster, self.job)
         self._job_records.ended.post(None)
         self._job_records.progress.post(Progress(self.job, self.spec.problem.iterations))
         after = seen.run if seen and not self._resumed else ""
@@ -249,6 +255,9 @@ class _Run:
             self._job_records.delete_report(seen.run)
         for volume in self.spec.gathered:
             staging.prepare(volume, record.run)
+            if seen and may_delete(seen.run, record):
+                staging.abandon(volume, seen.run)
+        self._has_prepared = True
         watch.give_orders()  # at which the leader reads the specification again
         for volume in superseded:
             staging.abandon(volume, seen.run if seen else record.run)
@@ -275,13 +284,18 @@ class _Run:
         ]
 
     def check_delivered(self) -> None:
-        """The same command on another machine may have had the volume, on a disk of its own."""
+        """The same command on another machine may have had the volume, on a disk of its own.
+
+        Whoever names a volume then removes its run's folder. If that is gone here, the volume is
+        the user's, who may have moved it or opened it already.
+        """
         for volume in self.spec.gathered:
-            if staging.is_published(volume, self._run):
+            is_named_here = self._has_prepared and not staging.is_prepared(volume, self._run)
+            if is_named_here or staging.is_published(volume, self._run):
                 continue
             record = self._ledger.read()  # another command may have restarted the job
             if not (record and staging.is_published(volume, record.run)):
-                staging.abandon(volume, self._run)
+                staging.empty(volume, self._run)  # other commands here go by that folder too
                 raise NearhitError(
                     f"job {self.job} has finished, but {volume.path} on this machine is not its "
                     "volume, which has been moved or went to that path on another machine. Copy it "

@@ -212,6 +212,16 @@ class Ledger:
 
         return self._change(update)
 
+    def interrupt(self, spec: bytes, message: str) -> None:
+        """Stop a running job, unless its specification is no longer `spec`."""
+
+        def update(record: JobRecord) -> JobRecord:
+            if record.status != "running" or self.spec() != spec:
+                return record
+            return replace(record, status="interrupted", message=message)
+
+        self._change(update)
+
     def mark_discarded(self, run: str | None = None, unless_saved: bool = False) -> JobRecord:
         """Give up a run's state, which allows every node to delete it.
 

@@ -89,6 +89,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     content = scan.outline() if scan.is_large else scan.fingerprint()
     asked = formats, content, problem, given, found.cut_at, written
     family = digest(outputs, *asked)
+    unsliced = digest(outputs, formats, content, problem, (*given[:2], None), found.cut_at, written)
     parameters = {
         "job": "",
         "lamino_angle": options.lamino_angle,
@@ -133,6 +134,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         outline=family if scan.is_large else "",
         family=family,
         placeless=digest([path.name for path in options.outputs], *asked),
+        unsliced=unsliced if options.slices == "all" else "",
         glimpse=glimpse,
         gaps=wide_share(scan, preparer),
     )

@@ -42,11 +42,32 @@ def fingerprint_of(
     return fingerprint if job == digest(*outputs, fingerprint, problem) else None
 
 
-def has_false_layers(stored: JobSpec) -> bool:
+def has_false_layers(solved: JobSpec) -> bool:
     """Whether it has a slab whose density 0.2.0 or earlier spoilt, by too small a coarse volume."""
-    g = stored.problem.geometry
+    g = solved.problem.geometry
     is_slab = g.nz < default_slices(g.height, math.degrees(g.tilt))
-    return not stored.family and is_slab and margin.needs_wider_cells(g)
+    return not solved.family and is_slab and margin.needs_wider_cells(g)
+
+
+def lacks_tv(stored: JobSpec, asked: JobSpec) -> bool:
+    """Whether 0.2.0 or earlier found neither noise nor a peak, of which TV is a multiple."""
+    has_tv = any(asked.problem.tv_weights) and asked.survey.tv_noise > 0
+    return has_tv and not stored.survey.tv_noise
+
+
+def notices(solved: JobSpec) -> list[str]:
+    """What an earlier release decided for a job that goes on, and this one would not."""
+    if (asked := solved.request) is None:
+        return [
+            "nearhit 0.1.0 began this job, which goes on with that geometry, unchecked; "
+            "--restart would examine the scan"
+        ]
+    if asked.slab or solved.unsliced or not (asked.checks and asked.tilt) or solved.problem.direct:
+        return []
+    return [
+        f"an earlier release chose the {solved.problem.geometry.nz} slices that this job goes on "
+        "with. The density depends on them, so give the true thickness as --slices N if it matters"
+    ]
 
 
 def relabelled(

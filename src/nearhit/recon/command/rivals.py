@@ -9,9 +9,11 @@ from nearhit.errors import NearhitError
 from nearhit.recon.command.same_request import OTHER, SPOILT, Asked
 from nearhit.recon.job import relay_messages
 from nearhit.recon.job.records import JobRecords
-from nearhit.recon.job.spec import read_spec
+from nearhit.recon.job.spec import JobSpec, read_spec
 from nearhit.recon.queue import endings
 from nearhit.recon.queue.admission import Queue
+from nearhit.recon.queue.held import hold_if_released
+from nearhit.scans.volumes.target import target_of
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.wire import WireError
 from nearhit.wire.connection import Connection
@@ -24,13 +26,13 @@ def check_rivals(cluster: Cluster, asked: Asked, own: str, restart: bool) -> lis
 
     One that is still running is an error: it would later replace this job's volume.
     """
-    notices, mine = [], {volume.path for volume in asked.spec.volumes}
+    notices, mine = [], _places(asked.spec)
     for job, record in list_jobs(cluster.registry).items():
         if job == own or not record.needs_state:
             continue
         ledger = Ledger(cluster.registry, job)
         theirs = read_spec(ledger.spec())
-        if not (path := min(mine.intersection(v.path for v in theirs.volumes), default="")):
+        if not (path := min(mine & _places(theirs), default="")):
             continue
         difference = asked.difference(job, record)
         if difference in (None, *SPOILT):  # an earlier release made it from this very command
@@ -47,7 +49,8 @@ def check_rivals(cluster: Cluster, asked: Asked, own: str, restart: bool) -> lis
             notices.append(f"cancelled job {job}, whose scan changed before it had been read")
             continue
         if difference in SPOILT:
-            record = ledger.set_status(None, "failed", f"it was made from {difference}", record.run)
+            ledger.set_status(None, "failed", f"it was made from {difference}", record.run)
+        if hold_if_released(cluster, job) or difference in SPOILT:
             Queue(cluster).advance()
             jobs.deactivate(cluster, job)
         if record.status == "running" and job in jobs.active(cluster):
@@ -66,6 +69,10 @@ def output_taken(cluster: Cluster, job: str, path: str, difference: str | None) 
         f"{_rival(job, difference)} is still making {path}; "
         f"choose another --out, or end it with `{_cancel_command(cluster, job)}`"
     )
+
+
+def _places(spec: JobSpec) -> set[str]:
+    return {str(target_of(volume)) for volume in spec.volumes}
 
 
 def _has_a_command(cluster: Cluster, job: str) -> bool:

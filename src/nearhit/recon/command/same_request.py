@@ -15,7 +15,7 @@ from msgspec.structs import asdict, replace
 
 from nearhit.cluster.handle import Cluster
 from nearhit.recon.command import released
-from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.findings import Findings, as_solved
 from nearhit.recon.job.home import is_a_copy
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.spec import JobSpec, digest, read_spec
@@ -27,15 +27,20 @@ from nearhit.state.records import JobRecord
 
 KEPT = ("problem", "survey", "tiles", "request", "out_on_nodes", "format", "settled", "outline")
 """The fields of `JobSpec` that stay as a run's first command gave them."""
-RENEWED = ("source", "scan_stamp", "glimpse", "family", "placeless", "home", "volumes", "gaps")
+RENEWED = (
+    "source", "scan_stamp", "glimpse", "family", "unsliced", "placeless", "home", "volumes", "gaps",
+)  # fmt: skip
 """Those that a later command renews: where the same files now lie, and the volumes' labels."""
 
 _NOT_SELECTING = (*FILE_FIELDS, "pixel_size", "beam", "mends")  # the mends are in the family
 OTHER = "another scan or other options"
+_OTHER_OR_REREAD = "another scan, other options or an earlier release's reading of them"
 MISREAD = "a scan that nearhit 0.1.0 read without today's corrections"
+REREAD = "a scan that an earlier release read or corrected differently"
+NO_TV = "noise-free air, for which an earlier release turned TV off"
 MISFILLED = "a wide sample to which an earlier release gave false layers"
-SPOILT = (MISREAD, MISFILLED)
-"""An earlier release made the job from this very command, but its volume would be wrong."""
+SPOILT = (MISREAD, REREAD, NO_TV, MISFILLED)
+"""An earlier release made the job from this very command, but would give another volume."""
 _OTHER_FRAMES = "other frames"
 
 
@@ -97,19 +102,27 @@ class Asked:
 
     def is_for_rewritten_files(self, job: str, record: JobRecord) -> bool:
         """Whether this very command made the job, from files that changed before it read them."""
-        stored, spec = self._stored(job), self.spec
-
-        def as_typed(spec: JobSpec) -> object:
-            solver = replace(spec.problem, geometry=self.spec.problem.geometry, tolerance=None)
-            tolerance = spec.volumes[0].parameters.get("tolerance")  # even if solved exactly
-            source, paths = replace(spec.source, mends=None), [v.path for v in spec.volumes]
-            return source, spec.request, solver, tolerance, paths, spec.out_on_nodes
-
+        stored = self._stored(job)
         return (
-            as_typed(stored) == as_typed(spec)
-            and stored.scan_stamp != spec.scan_stamp
+            self._is_typed_alike(stored)
+            and stored.scan_stamp != self.spec.scan_stamp
             and not Findings(self._registry, record.run).samples.get()
         )
+
+    def spoilt(self) -> dict[str, str]:
+        """The jobs that `find` passed over although this very command made them, and why."""
+        return {job: why for job, why in self._differences.items() if why and why in SPOILT}
+
+    def _is_typed_alike(self, stored: JobSpec) -> bool:
+        def as_typed(spec: JobSpec) -> object:
+            solver = replace(spec.problem, geometry=self.spec.problem.geometry, tolerance=None)
+            labels = spec.volumes[0].parameters  # they have the tolerance, even if solved exactly
+            asked = [labels.get(name) for name in ("tolerance", "weighting")]
+            source, outputs = replace(spec.source, mends=None), spec.volumes
+            places = [(volume.path, volume.format) for volume in outputs]
+            return source, spec.request, solver, asked, places, spec.out_on_nodes
+
+        return as_typed(stored) == as_typed(self.spec)
 
     def _compare(self, job: str, record: JobRecord) -> str | None:
         encoded, spec = Ledger(self._registry, job).spec(), self.spec
@@ -120,18 +133,28 @@ class Asked:
                 return OTHER
             if made_from != self._scan.fingerprint():
                 return MISREAD
-        elif not (
-            (stored.family or stored.outline or job) == spec.family
-            or self._has_moved_with_its_outputs(stored, record)
-        ):
-            return OTHER
+        elif not self._has_same_family(job, stored, record):
+            if stored.family:
+                return OTHER
+            is_this_command = self._is_typed_alike(stored) and stored.scan_stamp == spec.scan_stamp
+            return REREAD if is_this_command else _OTHER_OR_REREAD
         elif _has_checks(stored) != _has_checks(spec):
             return "the checks on" if _has_checks(stored) else "--no-checks"
         if stored.out_on_nodes != spec.out_on_nodes:
             return "--out-on-nodes" if stored.out_on_nodes else "no --out-on-nodes"
         if stored.outline and not self._has_same_frames(stored, record):
             return _OTHER_FRAMES
-        return MISFILLED if released.has_false_layers(stored) else None
+        if released.lacks_tv(stored, spec):
+            return NO_TV
+        solved = as_solved(self._registry, stored, record)
+        return MISFILLED if released.has_false_layers(solved) else None
+
+    def _has_same_family(self, job: str, stored: JobSpec, record: JobRecord) -> bool:
+        family, spec = stored.family or stored.outline or job, self.spec
+        if family == spec.unsliced:  # an earlier release may have guessed other slices
+            settled, g = Findings(self._registry, record.run).settled.get(), spec.problem.geometry
+            return settled is not None and settled.slab == (g.nz, g.z_offset)
+        return family == spec.family or self._has_moved_with_its_outputs(stored, record)
 
     def _has_moved_with_its_outputs(self, stored: JobSpec, record: JobRecord) -> bool:
         """Whether the work folder has been moved, or is mounted elsewhere on this machine."""

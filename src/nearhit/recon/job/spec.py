@@ -83,6 +83,8 @@ class JobSpec(msgspec.Struct, frozen=True):
     """A digest of the scan, the problem and the outputs. Up to 0.2.0 it was a small scan's id."""
     placeless: str = ""
     """The same without the outputs' folder."""
+    unsliced: str = ""
+    """Only with `--slices all`, the `family` of the same command without it."""
     home: str = ""
     """The cluster's folder, as the latest command saw it."""
     glimpse: str = ""

@@ -16,6 +16,7 @@ from nearhit.lamino.geometry import Geometry
 from nearhit.recon.job.error_limits import starts_narrow
 from nearhit.recon.job.memory import Budget, MemoryNeeds, size_text
 from nearhit.recon.job.spec import JobSpec
+from nearhit.scans.volumes.target import target_of
 from nearhit.state.saves.saver import free_space
 
 _OF_THE_MACHINE = 0.9
@@ -47,7 +48,7 @@ class OutputDisk(msgspec.Struct, frozen=True):
     def of(cls, spec: JobSpec) -> "OutputDisk | None":
         if not spec.gathered:
             return None
-        folder = os.path.dirname(spec.gathered[0].path)
+        folder = target_of(spec.gathered[0]).parent
         free = shutil.disk_usage(folder).free
         return cls(machine_identity(), os.stat(folder).st_dev, free, _output_bytes(spec))
 

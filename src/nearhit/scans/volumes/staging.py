@@ -196,6 +196,12 @@ def abandon(spec: VolumeSpec, run: str | None = None) -> None:
     _abandon(_stage(spec), run)
 
 
+def empty(spec: VolumeSpec, run: str) -> None:
+    """The same, but the run's folder stays."""
+    for draft in list((_stage(spec) / run).glob("*")):
+        _delete(draft)
+
+
 def abandon_all(folder: Path, run: str) -> None:
     """The same for every volume in a folder."""
     for stage in folder.glob(".*.partial"):

@@ -1,0 +1,86 @@
+"""An earlier release's job goes on only by its command, and only if its save is sound.
+
+The archive holds scans, and for each of `CASES` a standing cluster that was stopped after its job
+had saved iteration 100. Commit a86eac3 made `guessed`, and 0.2.0 the others. Never remake it with
+a later version.
+"""
+
+import json
+import subprocess
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from nearhit.cluster.launch import local
+from nearhit.state.ledger import Ledger, list_jobs
+from tests.recon.jobs import command, distance, read, wait_for
+from tests.recon.test_released_job import run, unpacked
+
+ARCHIVE = Path(__file__).with_name("begun-by-earlier-releases.tar.xz")
+FOLDER = Path("/tmp/nearhit-spoilt")
+CASES = {
+    "plate": "plate.h5 --lamino-angle 8 --slices 6 --rotation-axis 16",
+    "speck": "speck.h5 --lamino-angle 20 --slices 8 --rotation-axis 24",
+    "step": "step.h5 --lamino-angle 20 --slices 8 --rotation-axis 16",
+    "body": "body.h5 --lamino-angle 20 --rotation-axis 16",
+    "guessed": "plate.h5 --lamino-angle 8 --rotation-axis 16",
+}
+
+
+def recon(case):
+    return f"recon {CASES[case]} --iterations 400 --no-cache"
+
+
+def again(case):
+    return f"{recon(case)} --cluster {case} --out {case}-out.h5 --report run.json"
+
+
+def report():
+    return json.loads((FOLDER / "run.json").read_text())
+
+
+@contextmanager
+def upgraded(case):
+    """The job and its ledger, once today's nodes have done what they do with it by themselves."""
+    with unpacked(ARCHIVE, FOLDER):
+        try:
+            registry = local.up(FOLDER / case, 2).registry
+            [job] = list_jobs(registry)
+            ledger = Ledger(registry, job)
+            wait_for(lambda: ledger.read().status != "running", "the nodes to look at the job")
+            assert (ledger.read().status, ledger.read().saves) == ("interrupted", [100])
+            yield job, ledger
+        finally:
+            local.down(FOLDER / case)
+
+
+@pytest.mark.parametrize(
+    ("case", "why"),
+    [("plate", "false layers"), ("speck", "turned TV off"), ("step", "release's reading")],
+)
+def test_a_job_that_would_give_another_volume_starts_afresh(case, why):
+    with upgraded(case) as (job, ledger):
+        run(FOLDER, again(case))
+        assert not report()["resumed_from"] and ledger.read().saved.iteration == 100
+        assert any(job in notice and why in notice for notice in report()["notices"])
+        run(FOLDER, f"{recon(case)} --nodes 2 --out fresh.h5")
+        assert distance(read(FOLDER / f"{case}-out.h5"), read(FOLDER / "fresh.h5")) < 1e-5
+
+
+def test_nor_is_a_plate_resumed_whose_guessed_slab_has_false_layers():
+    with upgraded("guessed") as (job, ledger):
+        said = subprocess.run(command(*again("guessed").split()), cwd=FOLDER, capture_output=True)
+        assert all(text in said.stderr.decode() for text in ("--slices N", job, "false layers"))
+        assert ledger.read().saved.iteration == 100
+
+
+@pytest.mark.parametrize("more", ["", "--slices all"])
+def test_a_job_of_the_whole_depth_resumes_with_or_without_saying_so(more):
+    with upgraded("body") as (job, _):
+        assert job in run(FOLDER, "cluster up body --nodes 2")
+        run(FOLDER, f"{again('body')} {more}")
+        assert (report()["job"], report()["resumed_from"]) == (job, [100])
+        assert any("earlier release chose" in each for each in report()["notices"]) == (not more)
+        run(FOLDER, f"{recon('body')} --slices all --nodes 2 --out fresh.h5")
+        assert distance(read(FOLDER / "body-out.h5"), read(FOLDER / "fresh.h5")) < 1e-5
