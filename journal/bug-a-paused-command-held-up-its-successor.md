@@ -7,6 +7,7 @@
 **Fix.** While an answer is due, the worker calls the command on a new connection every 5 s, and turns to the next if that gets none. Preferring the newest command
 would not have covered one that is paused in mid-request.
 
-**Cost.** A command that is paused for over 10 s is sent its request again. All requests bear that.
+**Cost.** A command that is paused for over 10 s is sent its request again. `Begin` did not bear that, so
+[beats have replaced those calls](bug-a-slow-command-was-taken-for-a-lost-one.md).
 
 **Test.** `test_a_paused_command_is_given_up_for_one_that_answers` in `tests/recon/test_outside_waits.py`.

@@ -7,7 +7,9 @@ the registry or the disks didn't answer for a moment, therefore counted as made.
 nothing saved between 21 and 61.
 
 **Fix.** The leader tries again after 2 s, and doubles that pause until a save commits. A fixed pause would have the solver
-stage its state every 2 s for as long as a disk stays full. `--save-every N` still waits for the next multiple of N.
+stage its state every 2 s for as long as a disk stays full.
+`--save-every N` at first still waited for the next multiple of N, as an independent retest by a model found. It now tries again in the
+same way, and makes up for a save that it had to skip because the one before was overdue or only one disk was up.
 
 **Cost.** A few more stagings while saves fail, and none otherwise.
 

@@ -24,7 +24,7 @@ def job(monkeypatch):
     monkeypatch.setattr(module, "Team", Mock())
     monkeypatch.setattr(module, "CopyGuard", lambda _: Mock(lost=False, has_save=True))
 
-    def run(failing):
+    def run(failing, every=None, one_disk=()):
         tried = []
 
         def commit(iteration, tiles, meta):
@@ -38,9 +38,9 @@ def job(monkeypatch):
         saver.secure_all = lambda packs: [SimpleNamespace(name=p.tile, size=8) for p in packs]
         mesh = Mock(rank=0, gather=lambda mine, *_: [mine])
         now[0] = -SET_UP
-        saving = Saving(saver, mesh, [], ITERATIONS, None, 8)
+        saving = Saving(saver, mesh, [], ITERATIONS, every, 8)
         for iteration in range(1, ITERATIONS):
-            now[0] = float(iteration)
+            now[0], saver.can_save = float(iteration), iteration not in one_disk
             if order := saving.decide(iteration, urgent=False):
                 tiles = {part.name.lower(): np.zeros(1) for part in order}
                 saving.start(iteration * (order != order.DATA), order, tiles, b"", Mock())
@@ -62,6 +62,12 @@ def test_saves_that_keep_failing_are_tried_ever_less_often(job):
     tried, saved = job(failing=range(undisturbed[2], ITERATIONS))
     assert saved == undisturbed[:2]
     assert [later - earlier for earlier, later in pairwise(tried[2:6])] == [3, 5, 9]
+
+
+def test_with_save_every_a_failed_or_missed_save_does_not_wait_for_the_next_multiple(job):
+    assert job(failing=(), every=30)[1] == [30, 60, 90]
+    assert job(failing=[30], every=30)[1] == [33, 60, 90]
+    assert job(failing=(), every=30, one_disk=range(55, 65))[1] == [30, 65, 90]
 
 
 @pytest.mark.xfail(strict=True, reason="saves are spared in short jobs, and where they are slow")

@@ -24,6 +24,7 @@ _MAX_VECTORS = 1024  # IOV_MAX
 _SLICES = 8
 """A timeout is waited out in this many parts, so that a pause of this process uses up only one."""
 _ROUND_TRIP = struct.Struct("=148xI")  # the shortest so far, in microseconds
+_MOVED = struct.Struct("=120xQQ")  # bytes that were acknowledged, and received
 _TRICKLE_RATE = 320e6
 """Bytes a second that the window allows at the shortest round trip. Under load it is a quarter."""
 _LEAST_WINDOW, _MOST_WINDOW = 128 << 10, 416 << 10  # Linux's usual limit on what may be asked for
@@ -115,6 +116,13 @@ class Connection:
             window = max(round(_ROUND_TRIP.unpack(info)[0] * 1e-6 * _TRICKLE_RATE), _LEAST_WINDOW)
             if window <= _MOST_WINDOW and leaves_machine(self.socket):
                 self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, window // 2)  # doubled
+
+    def bytes_moved(self) -> int:
+        """What has arrived at either end, read or not. 0 once it is closed."""
+        with suppress(OSError, struct.error):
+            info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _MOVED.size)
+            return sum(_MOVED.unpack(info))
+        return 0
 
     def send(self, header: Any, *buffers: Buffer, checked: bool = True) -> None:
         """Send one frame whose payload is the C-contiguous buffers, one after another."""

@@ -1,6 +1,8 @@
 """The command's side of the relay: it reads and writes for the nodes that can't see its files."""
 
 import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 import msgspec
 
@@ -18,6 +20,8 @@ from nearhit.scans.volumes.staging import Draft
 from nearhit.wire import WireError
 from nearhit.wire.connection import Connection
 
+_BEAT_SECONDS = 1.0
+
 
 class Relay:
     """`progress` and `report` are what the leader could not post."""
@@ -28,6 +32,8 @@ class Relay:
         self._outputs = {volume.path for volume in spec.volumes}
         # Every thread of every node may ask at once, and each request has its own working memory.
         self._working = threading.BoundedSemaphore(2 * machine_cores())
+        self._naming = threading.Lock()
+        """A node that has given up on a request sends it again, perhaps while it is served."""
         self._writers: dict[tuple[str, str, int], writing.Writer] = {}
         self.progress: Progress | None = None
         self.report: RunReport | None = None
@@ -36,18 +42,21 @@ class Relay:
     def answer(self, link: Connection) -> None:
         if link.receive(str)[0] != self._job:
             return
-        while True:
-            request, _ = link.receive(asked.Request)
-            try:
-                content = self._serve(request, link.receive_bytes())
-            except NearhitError as error:
-                link.send(asked.Answer(str(error)))
-            except WireError:
-                raise
-            except Exception as error:  # or the node would ask again for an hour
-                link.send(asked.Answer(f"the command failed to serve a node: {error!r}"))
-            else:
-                link.send(asked.Answer(), content)
+        with _beating(link) as busy:
+            while True:
+                request, _ = link.receive(asked.Request)
+                busy.set()
+                error, content = self._outcome(request, link.receive_bytes())
+                busy.clear()
+                link.send(asked.Answer(error), content)
+
+    def _outcome(self, request: asked.Request, payload: bytearray) -> tuple[str, bytes]:
+        try:
+            return "", self._serve(request, payload)
+        except NearhitError as error:
+            return str(error), b""
+        except Exception as error:  # or the node would ask again for an hour
+            return f"the command failed to serve a node: {error!r}", b""
 
     def _serve(self, request: asked.Request, payload: bytearray) -> bytes:
         scan = self._scan
@@ -62,14 +71,16 @@ class Relay:
             case asked.CheckScan(stamp):
                 self._stamp.check(stamp)
             case asked.Begin(draft, wanted):
-                return bytes([staging.begin(self._own(draft), wanted)])
+                with self._naming:
+                    return bytes([staging.begin(self._own(draft), wanted)])
             case asked.Write(draft, y0, z0):
                 with self._working:
                     self._writer(draft).write(writing.Block(y0, z0, *unpack(payload)))
             case asked.Commit(draft, cuts):
                 self._writer(draft).commit(cuts)
             case asked.Finish(draft):
-                writing.finish(self._own(draft))
+                with self._naming:
+                    writing.finish(self._own(draft))
             case asked.Announce(final=False):
                 self.progress = msgspec.json.decode(payload, type=Progress)
             case asked.Announce(final=True, epoch=epoch):
@@ -86,3 +97,21 @@ class Relay:
         if (key := (draft.spec.path, draft.run, draft.epoch)) not in self._writers:
             self._writers.setdefault(key, writing.Writer(self._own(draft)))
         return self._writers[key]
+
+
+@contextmanager
+def _beating(link: Connection) -> Iterator[threading.Event]:
+    """While the event is set, the node hears that it is a disk that it waits for, not the link."""
+    busy, ended = threading.Event(), threading.Event()
+
+    def beat() -> None:
+        with suppress(WireError):
+            while not ended.wait(_BEAT_SECONDS):
+                if busy.is_set():
+                    link.send(asked.Answer(busy=True))
+
+    threading.Thread(target=beat, name="beat", daemon=True).start()
+    try:
+        yield busy
+    finally:
+        ended.set()

@@ -1,10 +1,13 @@
-"""A worker's connections to the `recon` commands that are attached to its job."""
+"""A worker's connections to the `recon` commands that are attached to its job.
 
-import math
-import select
+A request may take any time: the link may be slow, and so may the command's disk. What counts is
+whether the command is heard, by its beats or by bytes that move. A silent request is given up only
+for a command that answers, since sending it again would otherwise just add to the queue.
+"""
+
 import threading
-from collections.abc import Sequence
-from contextlib import suppress
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from typing import NamedTuple
 
 from nearhit.clock import awake
@@ -17,15 +20,24 @@ from nearhit.wire import Address, WireError, WireTimeout
 from nearhit.wire.connection import Connection
 
 WAITING = "waiting for the recon command: the nodes cannot see its files as they were submitted"
-_ANSWER_SECONDS = 120.0
 _CONNECT_SECONDS = 5.0
-_SEND_SECONDS = 30.0
+_SILENT_SECONDS = 10.0
 _RETRY_SECONDS = 0.5
+_FIRST_BYTES = 1024
+"""So many bytes of a request prove nothing: a link that loses only large packets passes them."""
 
 
 class Reply(NamedTuple):
     content: bytearray
     command: Address
+
+
+class _Call:
+    """A request that is under way."""
+
+    def __init__(self, link: Connection, address: Address) -> None:
+        self.link, self.address = link, address
+        self.heard_at, self.moved = awake(), link.bytes_moved() + _FIRST_BYTES
 
 
 class Commands:
@@ -38,55 +50,53 @@ class Commands:
         self._job_records, self._secret, self._mesh = job_records, secret, mesh
         self.addresses: Sequence[Address] = ()
         """As the orders last gave them, so that they are known while the registry is down."""
-        self.notice = ""
+        self.gave_up = False
         self._last: Address | None = None
+        self._last_pinged: Address | None = None
         self._lock = threading.Lock()
         self._idle: dict[Address, list[Connection]] = {}
         self._open: set[Connection] = set()
+        self._calls: set[_Call] = set()
+        self._askers, self._heard_at, self._refused = 0, awake(), False
+        self._unwatched = threading.Lock()
         mesh.on_end(self._close)
+
+    @property
+    def notice(self) -> str:
+        """Empty unless a request waits, and no command is heard."""
+        silent = self._silence() > _SILENT_SECONDS
+        return WAITING if self._askers and (silent or self._refused) else ""
 
     def ask(self, request: Request, payload: bytes = b"") -> Reply:
         """Waits for the command to be run again if all have gone."""
-        deadline = awake() + PATIENCE
-        while awake() < deadline:
-            if reply := self.try_asking(request, payload, _ANSWER_SECONDS):
-                self.notice = ""
-                return reply
-            self.notice = WAITING
-            self._mesh.ended.wait(_RETRY_SECONDS)
-            self._mesh.check()
-        raise NearhitError(f"gave up {self.notice}. Run the command again to go on.")
+        with self._asking():
+            while not (reply := self.try_asking(request, payload, None)):
+                if self._silence() > PATIENCE:
+                    self.gave_up = True
+                    raise NearhitError(f"gave up {WAITING}. Run the command again to go on.")
+                self._refused = not self._calls
+                self._mesh.ended.wait(_RETRY_SECONDS)
+                self._mesh.check()
+        return reply
 
-    def try_asking(self, request: Request, payload: bytes, timeout: float) -> Reply | None:
+    def try_asking(self, request: Request, payload: bytes, timeout: float | None) -> Reply | None:
         """None if no command answers. Raises if those that do all fail."""
-        errors, tried = [], set[Address]()
-        for fresh in (False, True):
-            if fresh:
-                self._look_up()
-            for address in sorted(self.addresses, key=lambda each: each != self._last):
-                if address not in tried:
-                    tried.add(address)
-                    try:
-                        reply = self._exchange(address, request, payload, timeout)
-                        self._last = address
-                        return reply
-                    except WireError:
-                        self._mesh.check()
-                    except NearhitError as error:
-                        errors.append(str(error))
+        errors = []
+        for address in self._candidates(self._last):
+            try:
+                reply = self._exchange(address, request, payload, timeout)
+                self._last = address
+                return reply
+            except WireError:
+                self._mesh.check()
+            except NearhitError as error:
+                errors.append(str(error))
         if errors:
             raise NearhitError(errors[0])
         return None
 
     def any_answers(self) -> bool:
-        return any(map(self._answers, self.addresses or self._look_up()))
-
-    def _answers(self, address: Address) -> bool:
-        with suppress(WireError), Connection.open(address, self._secret, _CONNECT_SECONDS) as link:
-            link.send(self._job_records.job)
-            link.send(Ping())
-            return bool(link.receive(Answer))
-        return False
+        return self._one_that_answers() is not None
 
     def tell_all(self, request: Request, payload: bytes) -> bool:
         """Whether any command has heard it."""
@@ -96,6 +106,25 @@ class Commands:
                 heard = bool(self._exchange(address, request, payload, _CONNECT_SECONDS))
         return heard
 
+    def _one_that_answers(self) -> Address | None:
+        for address in self._candidates(self._last_pinged):
+            with (
+                suppress(WireError),
+                Connection.open(address, self._secret, _CONNECT_SECONDS) as link,
+            ):
+                link.send(self._job_records.job)
+                link.send(Ping())
+                link.receive(Answer)
+                self._last_pinged = address
+                return address
+        return None
+
+    def _candidates(self, first: Address | None) -> Iterator[Address]:
+        """The known commands, and then any that have come since."""
+        known = self.addresses
+        yield from sorted(known, key=lambda each: each != first)
+        yield from (address for address in self._look_up() if address not in known)
+
     def _look_up(self) -> Sequence[Address]:
         with suppress(RegistryUnavailable):
             if orders := self._job_records.orders.peek():
@@ -103,37 +132,83 @@ class Commands:
         return self.addresses
 
     def _exchange(
-        self, address: Address, request: Request, payload: bytes, timeout: float
+        self, address: Address, request: Request, payload: bytes, timeout: float | None
     ) -> Reply:
-        link = self._link_to(address, min(timeout, _CONNECT_SECONDS))
+        """Without a `timeout`, it lasts until the answer comes or `_watch` ends it."""
+        link = self._link_to(address, min(timeout or _CONNECT_SECONDS, _CONNECT_SECONDS))
+        call, began = _Call(link, address), awake()
+        with self._lock:
+            self._calls.add(call)
         try:
-            link.settimeout(min(timeout, _SEND_SECONDS))
+            link.settimeout(timeout)
             link.send(request, payload)
-            self._await_answer(link, address, timeout)
-            answer, _ = link.receive(Answer)
+            while (answer := link.receive(Answer)[0]).busy:
+                self._hear(call)
+                if timeout and awake() - began > timeout:
+                    raise WireTimeout(f"the command at {address[0]} is busy")
             content = link.receive_bytes()
         except WireError:
             self._drop(link)
             raise
+        finally:
+            with self._lock:
+                self._calls.remove(call)
+        self._hear(call)
         with self._lock:
             self._idle.setdefault(address, []).append(link)
         if answer.error:
             raise NearhitError(answer.error)
         return Reply(content, address)
 
-    def _await_answer(self, link: Connection, address: Address, timeout: float) -> None:
-        """A command's disk may take long, but the command itself must answer meanwhile."""
-        ready = select.poll()
-        if (descriptor := link.fileno()) < 0:
-            raise WireError("the connection was closed")
-        ready.register(descriptor, select.POLLIN)
-        for left in reversed(range(math.ceil(timeout / _CONNECT_SECONDS))):
-            if ready.poll(1000 * min(timeout, _CONNECT_SECONDS)):
-                return
-            if left and not self._answers(address):
-                break
-        if not ready.poll(0):
-            raise WireTimeout(f"the command at {address[0]} doesn't answer")
+    @contextmanager
+    def _asking(self) -> Iterator[None]:
+        if self._unwatched.acquire(blocking=False):
+            threading.Thread(target=self._watch, name="commands", daemon=True).start()
+        with self._lock:
+            if not self._askers:
+                self._heard_at, self._refused = awake(), False
+            self._askers += 1
+        try:
+            yield
+        finally:
+            with self._lock:
+                self._askers -= 1
+
+    def _hear(self, call: _Call) -> None:
+        call.heard_at = self._heard_at = awake()
+        self._refused = False
+
+    def _silence(self) -> float:
+        """Seconds since any command was heard."""
+        with self._lock:
+            for call in self._calls:
+                if (moved := call.link.bytes_moved()) > call.moved:
+                    call.moved = moved
+                    self._hear(call)
+        return awake() - self._heard_at
+
+    def _silent_commands(self) -> set[Address]:
+        """A worker's requests share a link, so one may stand still while another moves."""
+        self._silence()
+        with self._lock:
+            heard = {c.address for c in self._calls if awake() - c.heard_at < _SILENT_SECONDS}
+            return {call.address for call in self._calls} - heard
+
+    def _watch(self) -> None:
+        while not self._mesh.ended.wait(_RETRY_SECONDS):
+            if not self._silent_commands():
+                continue
+            if (other := self._one_that_answers()) or self._silence() > PATIENCE:
+                for address in self._silent_commands():
+                    self._last = other
+                    self._hang_up(address)
+
+    def _hang_up(self, address: Address) -> None:
+        with self._lock:
+            links = self._idle.pop(address, [])
+            links += [call.link for call in self._calls if call.address == address]
+        for link in links:
+            self._drop(link)
 
     def _drop(self, link: Connection) -> None:
         link.close()

@@ -156,7 +156,7 @@ class Files:
         try:
             yield self._fetched
         except NearhitError:
-            if not self.notice and not self._mesh.ended.is_set():
+            if not self._commands.gave_up and not self._mesh.ended.is_set():
                 self._commands.ask(asked.CheckScan(valid))  # a change would explain the error
             raise
         finally:

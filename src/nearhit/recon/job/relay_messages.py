@@ -62,6 +62,8 @@ class Finish(msgspec.Struct, tag=True):
 
 class Answer(msgspec.Struct):
     error: str = ""
+    busy: bool = False
+    """A beat, which says that the command is still at work on a request. The answer follows."""
 
 
 Request = (

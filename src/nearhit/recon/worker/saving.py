@@ -66,6 +66,8 @@ class Saving:
         self._saver, self._mesh = saver, mesh
         self.iterations, self._every = iterations, every
         self.saved = list(saved)
+        self._tried = max(saved, default=0)
+        """The iteration of the last save that was begun."""
         self.seconds: list[float] = []
         self._delay = "" if saver.can_save else _ONE_DISK
         self._constant: list[Tile] = []
@@ -154,7 +156,8 @@ class Saving:
         if urgent or (self._every and iteration % self._every == 0):
             due = self.wait()
         elif self._every:
-            due = False
+            missed = self._tried < iteration - iteration % self._every
+            due = self._is_idle() and (missed or self._is_time_to_retry())
         elif last:
             due = len(self.saved) < LEAST and self.wait() and len(self.saved) < LEAST
             gap = awake() - self._began
@@ -167,10 +170,13 @@ class Saving:
             if not due and not self.saved:
                 return Order.DATA
             due |= not self._constant
-            due |= self._retry_after is not None and awake() - self._ended >= self._retry_after
+            due |= self._is_time_to_retry()
         if not due:
             return Order.NONE
         return Order.STATE if self._constant else Order.EVERYTHING
+
+    def _is_time_to_retry(self) -> bool:
+        return self._retry_after is not None and awake() - self._ended >= self._retry_after
 
     def was_busy_within(self, seconds: float) -> bool:
         """Whether a save has kept this node busy within that time, and is not overdue."""
@@ -221,7 +227,7 @@ class Saving:
         """Every rank calls this on the leader's order. The solver may change `tiles` afterwards."""
         if Order.REGROUP in order:
             self._clear_the_way()
-        self._began = awake()
+        self._began, self._tried = awake(), iteration
         pause = 2 * self._retry_after if self._retry_after else _RETRY_GAP
         self._retry_after = min(pause, LONGEST_GAP)
         staged: list[list[Staged]] | str

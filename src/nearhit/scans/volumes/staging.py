@@ -170,7 +170,12 @@ def _create(draft: Draft, wanted: VolumeSpec) -> None:
     (made / _LAYOUT).write_bytes(msgspec.json.encode(Layout(wanted, offset)))
     (made / draft.written.name).mkdir()
     in_threads(_sync, [made, *made.rglob("*")])
-    made.rename(draft.folder)  # fails unless that is empty
+    try:
+        made.rename(draft.folder)  # fails unless that is empty
+    except OSError:
+        if not (draft.folder / _LAYOUT).exists():
+            raise
+        shutil.rmtree(made, ignore_errors=True)  # the other has made the same
     sync_folder(made.parent)
 
 

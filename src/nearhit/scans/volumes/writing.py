@@ -187,9 +187,13 @@ class Writer:
 def finish(draft: Draft) -> None:
     """Give the volume its name, once every row is committed. Harmless if that has been done."""
     if not staging.is_published(draft.spec, draft.run):
-        with explained(draft.spec):
-            Writer(draft).complete()
-            staging.publish(draft)
+        try:
+            with explained(draft.spec):
+                Writer(draft).complete()
+                staging.publish(draft)
+        except NearhitError:
+            if not staging.is_published(draft.spec, draft.run) or draft.folder.exists():
+                raise  # or else another command has finished it meanwhile
     staging.abandon(draft.spec, draft.run)
 
 

@@ -1,0 +1,160 @@
+"""A command that is slow, paused or far away is waited for, and asked once."""
+
+import select
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from unittest.mock import MagicMock
+
+import numpy as np
+import pytest
+
+from nearhit.errors import NearhitError
+from nearhit.recon.comm.mesh import Mesh
+from nearhit.recon.command import serving
+from nearhit.recon.job import commands
+from nearhit.recon.job import relay_messages as asked
+from nearhit.recon.job.commands import WAITING, Commands
+from nearhit.scans.volumes import staging, writing
+from nearhit.scans.volumes.spec import VolumeSpec
+from nearhit.scans.volumes.staging import Draft
+from nearhit.wire.server import Server
+from tests.recon.jobs import read, wait_for
+
+SECRET = b"s" * 32
+SILENT = 1.0
+
+
+@pytest.fixture
+def calls(monkeypatch):
+    monkeypatch.setattr(commands, "_CONNECT_SECONDS", SILENT / 2)
+    monkeypatch.setattr(commands, "_SILENT_SECONDS", SILENT, raising=False)
+    monkeypatch.setattr(serving, "_BEAT_SECONDS", SILENT / 20, raising=False)
+    mesh, records = Mesh(0, ["node0"]), MagicMock(job="job")
+    with ExitStack() as stack:
+        stack.callback(mesh.end, "the test is over")
+        calls = Commands(records, SECRET, mesh)
+
+        def serve(handler):
+            server = stack.enter_context(Server("127.0.0.1", SECRET, handler))
+            records.orders.peek().relays = (server.address,)
+            return server
+
+        calls.serve = serve
+        yield calls
+
+
+def notices_during(calls, *request):
+    notices = set()
+    with ThreadPoolExecutor() as pool:
+        reply = pool.submit(calls.ask, *request)
+        try:
+            wait_for(lambda: notices.add(calls.notice) or reply.done(), "the answer", 30)
+        finally:
+            calls._mesh.end("the test is over")
+        reply.result()
+    return notices - {""}
+
+
+def test_a_slow_disk_is_not_taken_for_a_cut_link(calls, monkeypatch):
+    monkeypatch.setattr(commands, "_ANSWER_SECONDS", SILENT, raising=False)
+    stamp = MagicMock()
+    stamp.check.side_effect = lambda _: time.sleep(3 * SILENT)
+    calls.serve(serving.Relay("job", MagicMock(), MagicMock(), stamp).answer)
+    assert not notices_during(calls, asked.CheckScan(""))
+    assert stamp.check.call_count == 1
+
+
+def test_bytes_that_move_show_life_though_no_ping_gets_through(calls):
+    requests = []
+
+    def trickle(link):
+        link.receive(str)
+        request, size = link.receive(asked.Request)
+        if request == asked.Ping():
+            link.receive(bool)  # until the caller hangs up
+        requests.append(request)
+        for _ in range(128):
+            link.receive_into(bytearray(size // 128))
+            time.sleep(0.03)
+        link.send(asked.Answer())
+
+    calls.serve(trickle)
+    assert not notices_during(calls, asked.CheckScan(""), bytes(2 << 20))
+    assert len(requests) == 1
+
+
+def test_a_paused_command_is_named_but_not_asked_again(calls):
+    requests, wakes_at = [], time.monotonic() + 4 * SILENT
+
+    def paused(link):
+        link.receive(str)
+        if (request := link.receive(asked.Request)[0]) == asked.Ping():
+            link.receive(bool)
+        requests.append(request)
+        time.sleep(max(wakes_at - time.monotonic(), 0))
+        link.send(asked.Answer())
+
+    calls.serve(paused)
+    assert notices_during(calls, asked.CheckScan("")) == {WAITING}
+    assert len(requests) == 1
+
+
+def test_a_silent_connection_is_replaced_if_a_new_one_passes(calls):
+    requests = []
+
+    def deaf_at_first(link):
+        link.receive(str)
+        requests.append(link.receive(asked.Request)[0])
+        if len(requests) == 1:
+            select.select([link], [], [])
+        link.send(asked.Answer())
+
+    calls.serve(deaf_at_first)
+    notices_during(calls, asked.CheckScan(""))
+    assert requests.count(asked.CheckScan("")) == 2
+
+
+def test_the_wait_for_a_silent_command_ends(calls, monkeypatch):
+    monkeypatch.setattr(commands, "PATIENCE", 2 * SILENT)
+    calls.serve(lambda link: (link.receive(str), link.receive(asked.Request), link.receive(bool)))
+    with pytest.raises(NearhitError, match="gave up waiting for the recon command"):
+        notices_during(calls, asked.CheckScan(""))
+
+
+def test_a_neighbour_tries_the_command_that_was_run_again(calls):
+    relay = serving.Relay("job", MagicMock(), MagicMock(), MagicMock())
+    first = calls.serve(relay.answer)
+    assert calls.any_answers()
+    calls.serve(relay.answer)
+    first.close()
+    assert calls.any_answers()
+
+
+@pytest.fixture
+def draft(tmp_path):
+    spec = VolumeSpec(str(tmp_path / "v.h5"), "h5", (2, 4, 4))
+    staging.prepare(spec, "run")
+    return Draft(spec, "run", 1)
+
+
+def overtaken(monkeypatch, owner, name, action):
+    """Do `action` while another caller stands just before `name` in it."""
+    real, first = getattr(owner, name), threading.Lock()
+
+    def later(*arguments):
+        if first.acquire(blocking=False):
+            action()
+        return real(*arguments)
+
+    monkeypatch.setattr(owner, name, later)
+    action()
+
+
+def test_two_commands_may_begin_and_finish_a_draft_at_once(draft, monkeypatch, tmp_path):
+    overtaken(monkeypatch, staging, "create_empty", lambda: staging.begin(draft, draft.spec))
+    (writer := writing.Writer(draft)).write(writing.Block(0, 0, np.ones((4, 2, 4), "f4")))
+    writer.commit([0, 4])
+    overtaken(monkeypatch, staging, "publish", lambda: writing.finish(draft))
+    assert read(draft.spec.path).all() and [path.name for path in tmp_path.iterdir()] == ["v.h5"]
