@@ -11,6 +11,6 @@ A paged array may still be touched outside a `using`. A page that is found in me
 job. A probe in the solver's tests showed no such touch but the tests' own. Explicit reads into ordinary memory were considered. They would also cover a page that the
 kernel swaps during its use, but any forgotten `using` would then read zeros in silence.
 
-**Cost.** One pass of XXH3 over each byte moved. A page that is wanted again just after its release now waits for the write and the read.
+**Cost.** One pass of XXH3 over each byte moved. A page that is wanted again just after its release now waits for the write and the read. With all fixes of this release, `one_machine.py FOLDER 512:128:2:300M` takes 55.5 s instead of 38.7 (medians of three, in turn with 0.2.0); this fix was not timed alone.
 
 **Test.** `tests/state/test_offload_damage.py`.

@@ -13,8 +13,18 @@ A `--tolerance` that is given keeps the cache on. The job's id still follows fro
 
 The tests' scans are all small. They set `NEARHIT_ALWAYS_CACHE`, so that none of them loses the cached path, and the fault tests give a tolerance.
 
+Time over that of `--no-cache`, with default settings on a quiet 32-core machine. Each figure is a ratio of medians of three, taken three times in turn with 0.2.0.
+
+| Scan | 0.2.0 | Now |
+|---|---|---|
+| 128²×32 | 1.14–1.22 | 0.97–0.99 |
+| 224²×56 | 1.05–1.10 | 0.99–1.00 |
+| 256²×64, untilted, 100 photons | 1.07–1.12 | 0.98–1.02 |
+| 512²×128, the same | 1.07–1.09 | 1.00–1.02 |
+| 256²×64, which keeps the cache | 1.01–1.07 | 1.07–1.11 |
+
 **Cost.** Such jobs have no hits. On one or two cores, a scan of about 200 pixels might have gained a little.
 
-**What remains.** The phantoms of 256 pixels keep the cache, since their hits are promised too. On 32 cores they gain nothing from it. Nor can the command know beforehand that a dense part will take the hits.
+**What remains.** The phantoms of 256 pixels keep the cache, since their hits are promised too. On 32 cores they gain nothing from it. Nor can the command know beforehand that a dense part or weak TV will take the hits.
 
 Tests: `tests/recon/test_exact_choice.py`.
