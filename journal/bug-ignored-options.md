@@ -10,3 +10,5 @@
   stored job that holds such an option.
 - **Cost and limits:** A command with such an option now stops until it is left out.
 - **Test:** `tests/cli/test_idle_options.py`.
+
+A review by a model found that the fix compared `--tv-weight` as text, and so refused `0.00` with `fbp`. It now compares the number.

@@ -9,5 +9,11 @@
   and every command, take the newest receipt and raise the epoch above all that the disks have seen.
 - **Cost:** One small synced file for each disk and save, and one call to each node when a command or a first epoch
   starts. A job that the registry had never heard of reports no misfit, since the 100 kB of sampled pixels are not in
-  the receipt. Saves of earlier releases have no receipts.
-- **Tests:** `test_a_job_resumes_from_the_disks`, and `tests/state/test_restored_records.py`.
+  the receipt.
+- **Saves of earlier releases** have no receipts. If the record's save has gone, the disks look through their packs for manifests, and the newest whole
+  save is taken. A manifest is stored only after its tiles, so it is a true state even if it was never committed. Its checksum is lost with the record, so two
+  copies must agree. That needs a record with some save: without one, the geometry that was solved is unknown, and the job begins again.
+- **A whole work folder from a backup** counts as a copy, and its folders in `NEARHIT_DATA_DIR` got links to the packs but not to the receipts, so it advised `--restart`
+  (found by an independent test, run by a model). They now get both. A copy that has run on its own, and then gets one more machine on which the original has
+  saved later, may thus be sent to a save of which it reaches only a part.
+- **Tests:** `test_a_job_resumes_from_the_disks`, `test_a_work_folder_from_a_backup_resumes_from_the_local_disks`, and `tests/state/test_restored_records.py`.

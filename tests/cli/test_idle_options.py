@@ -41,6 +41,7 @@ def test_programs_are_refused(tmp_path, scan, mode, option):
         {"path": "scan.h5", "angles_file": "a.txt", "angles_column": 2, "dark_path": "/darks"},
         {"path": "recipe.json", "flip": "none", "binning": 1, "iterations": 3},
         {"path": "scan.h5", "reconstruction_type": "fbp", "tv_weight": (1.0,), "no_cache": True},
+        {"path": "scan.h5", "reconstruction_type": "fbp", "tv_weight": "0.00"},
     ],
 )
 def test_options_that_apply_pass(given):

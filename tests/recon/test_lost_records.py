@@ -155,10 +155,14 @@ def small_disk(tmp_path):
     subprocess.run(["umount", "--lazy", small], check=True)
 
 
-@pytest.mark.xfail(strict=True, raises=NearhitError, reason="it writes before it deletes the saves")
 def test_a_restart_makes_room_on_a_disk_that_the_jobs_saves_have_filled(solve, small_disk):
     stop_after(solve, 10, work_dir=small_disk / "work")
     with open(small_disk / "filler", "wb", buffering=0) as filler, suppress(OSError):
         while True:
             filler.write(bytes(1 << 16))
+    saves = list(small_disk.rglob("*.pack"))
+    for refused in ({"slices": None}, {"iterations": 599}):
+        with pytest.raises(NearhitError):
+            solve(work_dir=small_disk / "work", restart=True, **refused)
+    assert all(pack.exists() for pack in saves)
     assert not solve(work_dir=small_disk / "work", restart=True).resumed_from

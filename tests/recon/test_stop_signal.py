@@ -8,8 +8,10 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 import psutil
 import pytest
+from msgspec.structs import replace
 
 import nearhit
 from nearhit.cluster.handle import Cluster
@@ -216,3 +218,38 @@ def test_a_copy_of_the_work_folder_leaves_the_originals_saves_alone(job, volume)
         (job.folder / "v.h5").unlink()
         if aside.exists():
             aside.rename(work)
+
+
+def test_a_work_folder_from_a_backup_resumes_from_the_local_disks(job, volume):
+    job.hold("stuck")
+    job.kill()
+    work, aside = job.folder / "work", job.folder / "aside"
+    shutil.copytree(work.rename(aside), work)
+    registry = Cluster.open(work).registry
+    [(name, record)] = list_jobs(registry).items()
+    unsaved = replace(record, saved=None, saves=[], version=0)
+    assert registry.swap(f"ledger/{name}", record.version, msgspec.json.encode(unsaved))
+    job.start("none")
+    assert f"resumed from iteration {BEFORE}" in job.said()
+    assert distance(read(job.folder / "v.h5"), volume) < 1e-4
+
+
+def test_cancel_deletes_the_local_saves_of_killed_ranks(job):
+    job.hold("stuck")
+    job.kill()
+    [name] = list_jobs(Cluster.open(work := job.folder / "work").registry)
+    assert list(job.folder.glob("local/**/*.pack"))
+    subprocess.run(command("jobs", "cancel", work, name), check=True)
+    assert not list(job.folder.glob("local/**/*.pack"))
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells such a move from a copy, so they are named")
+def test_a_move_to_another_file_system_leaves_no_local_saves(job):
+    job.hold("stuck")
+    job.kill()
+    work, aside = job.folder / "work", job.folder / "aside"
+    shutil.copytree(work.rename(aside), work)
+    shutil.rmtree(aside)
+    job.start("none")
+    job.said()
+    assert not list(job.folder.glob("local/**/*.pack"))

@@ -221,3 +221,14 @@ def test_tooth(outside_data, tmp_path, options):
         assert np.array(sheet.convert("L"))[500:].std() > 40
     assert json.loads((tmp_path / "trials.json").read_text())["suggestion"] == result.suggestion
     assert (tmp_path / "notes.txt").exists()
+
+
+def test_a_second_trial_leaves_a_running_one_alone(tmp_path):
+    source, options = recipe(tmp_path), TrialOptions("try", 20, center_search_width=1)
+
+    def try_again(_):
+        with pytest.raises(NearhitError, match="another trial is writing"):
+            run_trials(source, options, tmp_path / "out")
+
+    result = run_trials(source, options, tmp_path / "out", progress=try_again)
+    assert len(slices_of(result)) > 1 and not list((tmp_path / "out").glob(".*"))

@@ -7,7 +7,7 @@ import pytest
 
 from nearhit.recon.job.parts import Parts
 from nearhit.state.disks.service import StateService
-from nearhit.state.errors import Fenced, StateLost
+from nearhit.state.errors import Fenced
 from nearhit.state.ledger import finding_key
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import delete_saves, discard
@@ -40,8 +40,7 @@ def test_the_newest_save_and_its_geometry_come_back(rig):
     assert rig.resume()[1].iteration == 3
 
 
-@pytest.mark.xfail(strict=True, raises=StateLost, reason="nothing says that they were committed")
-def test_so_do_saves_without_receipts_as_0_2_0_made_them(rig):
+def restore_without_receipts(rig):
     rig.save(savers := rig.new_epoch(), 1)
     restore = back_up(rig)
     for iteration in (2, 3, 4):
@@ -50,8 +49,25 @@ def test_so_do_saves_without_receipts_as_0_2_0_made_them(rig):
     for name in rig.nodes:
         for receipt in list(rig.store(name).folder.glob("*.receipt")):
             receipt.unlink()
+
+
+def test_so_do_saves_without_receipts_as_0_2_0_made_them(rig):
+    restore_without_receipts(rig)
     recall(rig).catch_up(rig.ledger.read())
     assert rig.resume()[1].iteration == 4
+
+
+@pytest.mark.parametrize("fault", ["a tile is lost", "a manifest is changed"])
+def test_but_not_one_that_is_incomplete_or_damaged(rig, fault):
+    restore_without_receipts(rig)
+    packs = [pack for name in rig.nodes for pack in rig.store(name).folder.glob("*.pack")]
+    manifests = [pack for pack in packs if b'{"iteration":4' in pack.read_bytes()]
+    if fault == "a tile is lost":
+        for pack in set(packs) - set(manifests):
+            pack.unlink()
+    else:
+        manifests[0].write_bytes(manifests[0].read_bytes().replace(b'tion":4', b'tion":5'))
+    assert recall(rig).catch_up(record := rig.ledger.read()) == record
 
 
 def test_a_later_run_outlasts_the_record_of_an_earlier_one(rig):

@@ -14,7 +14,8 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.registry.etcd_url import is_url
 from nearhit.cluster.resources import parse_size
 from nearhit.errors import NearhitError, check_recordable
-from nearhit.recon.command.choose_cluster import cluster_for
+from nearhit.recon.command.choose_cluster import cluster_for, work_folder
+from nearhit.recon.command.full_disk import make_room
 from nearhit.recon.command.task_group import task_group
 from nearhit.recon.job.modes import check_modes
 from nearhit.recon.job.options import Options
@@ -62,6 +63,8 @@ def run(
         stop.caught() if together else nullcontext(),  # on a standing cluster the job just goes on
         task_group(source, options, options.out, options.work_dir, together=together) as group,
     ):
+        if options.restart and together and group.place and not group.place.rank:
+            make_room(work_folder(options), source, options, stop)
         while group.place:
             with cluster_for(options, group.place, group.name, stop) as ready:
                 if ready:

@@ -1,11 +1,12 @@
 """What a geometry trial leaves behind: labelled slices, a contact sheet and their scores."""
 
+import fcntl
 import io
 import os
 import re
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any, Self
 
@@ -62,8 +63,9 @@ class TrialFolder:
     def __init__(self, path: Path, options: TrialOptions, size: int) -> None:
         self.path, self._unfinished = path, path / ".unfinished"
         self._name = options.varied.file
-        with self._explained():
+        with self._explained(), ExitStack() as held:
             path.mkdir(exist_ok=True)
+            held.enter_context(_alone_in(path))
             self._earlier()
             shutil.rmtree(self._unfinished, ignore_errors=True)
             free = shutil.disk_usage(path).free
@@ -73,12 +75,14 @@ class TrialFolder:
                     "free; pass --binning or try fewer candidates"
                 )
             self._unfinished.mkdir()
+            self._held = held.pop_all()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         shutil.rmtree(self._unfinished, ignore_errors=True)
+        self._held.close()
 
     @contextmanager
     def _explained(self) -> Iterator[None]:
@@ -113,6 +117,27 @@ class TrialFolder:
                 file.unlink()
             for name in [*(trial.file for trial in result.trials), SHEET, RECORD]:
                 (self._unfinished / name).rename(self.path / name)
+
+
+@contextmanager
+def _alone_in(folder: Path) -> Iterator[None]:
+    """Two trials would mix their slices. Where locks don't work, each goes on without one."""
+    path = folder / ".lock"
+    with open(path, "ab") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            is_free = os.path.samestat(os.fstat(lock.fileno()), path.stat())
+        except OSError as error:
+            is_free = not isinstance(error, BlockingIOError | FileNotFoundError)
+        if not is_free:
+            raise NearhitError(
+                f"another trial is writing to {folder}; wait for it, or choose another --out"
+            )
+        try:
+            yield
+        finally:
+            with suppress(OSError):
+                path.unlink()
 
 
 def _shown(count: int, best: int) -> list[int]:

@@ -169,7 +169,7 @@ def remove(folder: Place) -> None:
     """Delete a stopped private cluster with its saved state. Other files in the folder stay."""
     path = Path(folder).expanduser().resolve()
     if cluster_folder.holds_cluster(path) and not is_standing(path):
-        with _exclusive(path):
+        with exclusive(path):
             if any(data_folder.in_use(node, _POLITE) for node in path.glob("nodes/*/")):
                 raise ClusterBusy(f"a node is still running in {path}")
             made_here = cluster_folder.clear(path)
@@ -243,7 +243,7 @@ def open_folder(folder: Place) -> tuple[Cluster, Path]:
 @contextmanager
 def take_over(cluster: Cluster, path: Path) -> Iterator[BinaryIO]:
     """Lock a folder for one command, and strike out the nodes and jobs that the last one left."""
-    with _exclusive(path) as lock:
+    with exclusive(path) as lock:
         view = cluster.roster.refresh()
         rows = roster.stopped(m for m in view.members.values() if m.life not in view.stopped)
         for job in view.jobs:
@@ -271,7 +271,7 @@ def tied_nodes(
         launcher.dismiss()
 
 
-def _exclusive(path: Path) -> BinaryIO:
+def exclusive(path: Path) -> BinaryIO:
     busy = f"another nearhit command or a running cluster is using {path}"
     return data_folder.lock(path / "lock", busy, patience=3.0)
 

@@ -31,25 +31,36 @@ def folder_for(cluster: Cluster, index: int) -> Path | None:
 
 
 def take_over_saves(cluster: Cluster, data_dir: Path, indices: range) -> None:
-    """Bring here the packs of this machine's folders with those `indices`, before a node starts."""
+    """Bring here the saves of this machine's folders with those `indices`, before a node starts."""
     scratch = os.environ.get(DATA_VARIABLE)
     if not (
         scratch and os.path.isdir(Path(scratch, cluster.identity)) and (home := _home(cluster))
     ):
         return
-    is_new = not (data_dir / "state").exists()
-    homes = home.parent.glob(f"{cluster.identity}*") if is_new else [home]
-    for pack in sorted(pack for each in homes for pack in each.glob("*/state/*/*.pack")):
-        host, _, index = (folder := pack.parents[2]).name.rpartition("-")
-        if host == socket.gethostname() and index.isdigit() and int(index) in indices:
-            target = data_dir / pack.relative_to(folder)
+    is_new, runs = not (data_dir / "state").exists(), set(data_dir.glob("state/*"))
+    found = home.parent.glob(f"{cluster.identity}*/*/state/*/*")
+    others = set()
+    for file in sorted(file for file in found if file.suffix in (".pack", ".receipt")):
+        host, _, index = (folder := file.parents[2]).name.rpartition("-")
+        if not (host == socket.gethostname() and index.isdigit() and int(index) in indices):
+            continue
+        target, is_own = data_dir / file.relative_to(folder), folder.parent == home
+        # A folder that comes back to an inode that it once had needs the packs made meanwhile.
+        if is_own or is_new or (file.suffix == ".pack" and target.parent in runs):
             try:
                 if not target.exists():  # either copy may be the only intact one
-                    _copy(pack, target)
-                    if folder.parent == home:
-                        pack.unlink()
+                    _copy(file, target)
+                    if is_own:
+                        file.unlink()
+                    else:
+                        others.add(folder)
             except OSError as error:
-                _log.warning(f"note: cannot bring the saved {pack} to {data_dir}: {error.strerror}")
+                _log.warning(f"note: cannot bring the saved {file} to {data_dir}: {error.strerror}")
+    for folder in sorted(others):
+        _log.warning(
+            f"note: {folder} keeps the saves of another copy of this work folder; "
+            "delete it if that copy is gone, as after a move to another file system"
+        )
 
 
 def _home(cluster: Cluster) -> Path | None:

@@ -20,6 +20,11 @@ from nearhit.state.disks.store import PackStore, runs_in
 from nearhit.state.ledger import job_of, list_jobs, may_delete
 
 
+def work_folder(options: Options) -> Path:
+    out = Path(options.out).expanduser().absolute()
+    return Path(options.work_dir or f"{out}.work").expanduser()
+
+
 @contextmanager
 def cluster_for(
     options: Options, place: Ranks, group: str, stop: StopSignal
@@ -35,7 +40,7 @@ def cluster_for(
     out = Path(options.out).expanduser().absolute()
     if not out.parent.is_dir():
         raise NearhitError(f"cannot write {out}: the folder {out.parent} does not exist")
-    folder = Path(options.work_dir or f"{out}.work").expanduser()
+    folder = work_folder(options)
     # Only rank 0 opens the folder yet, since it may still be removing that of an earlier job.
     if marked_standing(folder) if place.rank else local.is_standing(folder):
         raise NearhitError(

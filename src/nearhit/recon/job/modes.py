@@ -6,6 +6,7 @@ this: a stored job may hold such an option, and its nodes must still be able to 
 
 import os
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 from nearhit.errors import NearhitError
@@ -73,12 +74,16 @@ _MODES = (
         idle=(*_ITERATING, "tv_weight", "weighting", "save_format", "report", "cluster", "nodes"),
     ),
 )
-_NEUTRAL = {"flip": ("none",), "bright_ratio": (1,), "tv_weight": ("0", "0.0", "1.0", (0,), (1,))}
+_NEUTRAL = {"flip": ("none",), "bright_ratio": (1,), "tv_weight": ((0,), (1,))}
 """Values that ask for nothing that a mode can't give."""
 
 
 def check_modes(given: Given) -> list[str]:
     """Refuse what can't be honoured, and return a notice for the rest. Leave out defaults."""
+
+    if isinstance(weight := given.get("tv_weight"), str):
+        with suppress(ValueError):
+            given = {**given, "tv_weight": (float(weight),)}
 
     def flags(names: tuple[str, ...]) -> str:
         asked = [n for n in names if given.get(n) not in (None, *_NEUTRAL.get(n, ()))]

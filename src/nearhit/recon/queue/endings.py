@@ -5,6 +5,7 @@ from pathlib import Path
 
 from nearhit.cluster import data_folder, jobs
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.recon.job.home import is_a_copy
 from nearhit.recon.job.records import JobRecords
@@ -78,9 +79,11 @@ def delete_saves_of_down_nodes(cluster: Cluster, job: str) -> list[str]:
     record = Ledger(cluster.registry, job).read()
     if not (record and record.saves and may_delete(record.run, record)):
         return []
-    left = []
-    for node in cluster.members():
-        if not (node.up or node.cache_only):
+    left, nodes = [], [node for node in cluster.members() if not node.cache_only]
+    # Nodes that were all killed at once are still listed as up.
+    answers = control.for_each(nodes, lambda node: node.up and control.probe(node, cluster.secret))
+    for node, answer in zip(nodes, answers, strict=True):
+        if not answer:
             store = PackStore(Path(node.data_dir), record.run)
             store.discard()
             if not data_folder.holds_disk(store.data_dir, node.disk) or store.packs():

@@ -1,24 +1,48 @@
 """What one node's disk holds of a job, whatever the registry says."""
 
+import os
 import re
+from contextlib import suppress
 from pathlib import Path
 
+from nearhit.errors import NearhitError
 from nearhit.state.disks.protocol import Holdings
 from nearhit.state.disks.store import PackStore, names_in, runs_in
 from nearhit.state.ledger import job_of
+from nearhit.state.packs import EXTENT_SIZE, PAGE, checksum
+from nearhit.state.records import Manifest, Saved, Tile, decode
 
 VOLUMES, PART_NOTES = "volumes", "parts"
 """The data folder's folders for `--out-on-nodes`."""
 _PART = r"[^.].*_y\d{5,}(\.[^.]*)?"
+_MANIFEST_START = b'{"iteration":'
 
 
 def holdings(data_dir: Path, job: str) -> Holdings:
     stores = {run: PackStore(data_dir, run) for run in runs_in(data_dir) if job_of(run) == job}
     notes = (name for name in names_in(data_dir / PART_NOTES) if name.startswith(f"{job}."))
     folder = data_dir / VOLUMES / job
+    receipts = {run: store.receipts() for run, store in stores.items()}
     return Holdings(
-        receipts={run: store.receipts() for run, store in stores.items()},
+        receipts=receipts,
+        manifests={run: _manifests(store) for run, store in stores.items() if not receipts[run]},
         epoch=max((store.last_epoch() for store in stores.values()), default=0),
         parts=[str(folder / name) for name in names_in(folder) if re.fullmatch(_PART, name)],
         part_runs=sorted({".".join(name.split(".")[:2]) for name in notes}),
     )
+
+
+def _manifests(store: PackStore) -> list[Saved]:
+    """Each is the only tile of its pack: JSON, and then zeros to the end of the page."""
+    found = []
+    for pack in store.packs():
+        with suppress(OSError, NearhitError), open(store.folder / pack, "rb") as file:
+            if os.pread(file.fileno(), len(_MANIFEST_START), PAGE) != _MANIFEST_START:
+                continue
+            stored = file.read()[PAGE:].partition(b"\0")[0]
+            manifest = decode(stored, Manifest, "A manifest")
+            starts = range(0, len(stored), EXTENT_SIZE)
+            sums = tuple(checksum(memoryview(stored)[start:][:EXTENT_SIZE]) for start in starts)
+            tile = Tile("manifest", len(stored), pack, PAGE, sums).sealed()
+            found.append(Saved(manifest.iteration, manifest.epoch, tile))
+    return found

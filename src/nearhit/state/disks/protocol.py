@@ -11,6 +11,7 @@ import msgspec
 
 from nearhit.state.disks.store import PACK_NAME, RUN_NAME
 from nearhit.state.packs import BLOCK_SIZE, Extent, checksum
+from nearhit.state.records import Saved
 from nearhit.wire.connection import Connection
 from nearhit.wire.frames import Address, WireError
 
@@ -115,6 +116,8 @@ class Holdings(msgspec.Struct, frozen=True):
     """The paths of the parts of an `--out-on-nodes` volume."""
     part_runs: list[str]
     """The runs that have written such parts."""
+    manifests: dict[str, list[Saved]] = {}
+    """By run, the saves whose manifests it holds, if it has no receipt of that run."""
 
 
 class Space(msgspec.Struct, frozen=True):

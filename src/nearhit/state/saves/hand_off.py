@@ -15,7 +15,7 @@ from nearhit.state.ledger import Ledger, job_of
 from nearhit.state.records import JobRecord, Receipt, by_pack
 from nearhit.state.saves.copies import Copies
 from nearhit.state.saves.placement import Placement, live_disks
-from nearhit.state.saves.recall import sealed
+from nearhit.state.saves.receipts import sealed
 
 PATIENCE = 120.0
 """Seconds from the first failure in which the disks may recover."""

@@ -4,27 +4,24 @@ Each disk keeps a receipt of the last save that was committed. It is written bef
 is deleted, so the newest receipt names a save that still exists.
 """
 
+from collections import Counter
 from contextlib import suppress
 
-import msgspec
+from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster, Member
-from nearhit.cluster.registry.base import seal, unseal
 from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
-from nearhit.state import records
 from nearhit.state.disks import protocol
 from nearhit.state.disks.holdings import holdings
 from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers
 from nearhit.state.disks.protocol import Holdings
 from nearhit.state.disks.store import handoff_store
-from nearhit.state.ledger import Ledger, may_delete
-from nearhit.state.records import JobRecord, Receipt
+from nearhit.state.ledger import Ledger, job_of, may_delete
+from nearhit.state.records import JobRecord, Receipt, Saved
 from nearhit.state.saves.placement import disk_of
-
-
-def sealed(cluster: Cluster, run: str, receipt: Receipt) -> bytes:
-    return seal(cluster.secret, f"receipt/{run}", msgspec.json.encode(receipt))
+from nearhit.state.saves.receipts import unsealed
+from nearhit.state.saves.saver import available
 
 
 class Recall:
@@ -32,6 +29,7 @@ class Recall:
 
     def __init__(self, cluster: Cluster, job: str, members: list[Member]) -> None:
         self._cluster, self._ledger = cluster, Ledger(cluster.registry, job)
+        self._members = members
         peers = Peers(cluster.secret, f"{job}.0", None)
 
         def ask(member: Member) -> Holdings | None:
@@ -48,7 +46,7 @@ class Recall:
 
     def catch_up(self, record: JobRecord) -> JobRecord:
         """The record, with its own run's newest save."""
-        receipt = self._newest(record.run)
+        receipt = self._newest(record.run) or self._in_place_of_a_receipt(record)
         if receipt and record.needs_state and receipt.is_newer_than(record.saved):
             return self._ledger.adopt(record.run, receipt, self._last_epoch, record)
         return record
@@ -69,6 +67,32 @@ class Recall:
         assert receipt
         return self._ledger.adopt(run, receipt, self._last_epoch, record)
 
+    def _in_place_of_a_receipt(self, record: JobRecord) -> Receipt | None:
+        """Releases up to 0.2.0 left none. If the record's save has gone, the newest whole one.
+
+        A manifest is stored only once its tiles are on two disks, so it is a true state even if it
+        was never committed. Its checksum was in the record, so two copies must agree instead.
+        """
+        if not (record.needs_state and (last := record.saved)):
+            return None  # nor would it have the geometry that was solved
+
+        def is_whole(candidate: JobRecord) -> bool:
+            return not available(self._cluster, job_of(record.run), candidate, self._members)
+
+        copies = Counter(each for held in self._held for each in held.manifests.get(record.run, ()))
+        later = [s for s, n in copies.items() if n > 1 and s.iteration > last.iteration]
+        if later and not is_whole(record):
+            for saved in sorted(later, key=lambda each: (each.epoch, each.iteration), reverse=True):
+                if is_whole(replace(record, saved=saved)):
+                    return self._receipt_for(saved, record)
+        return None
+
+    def _receipt_for(self, saved: Saved, record: JobRecord) -> Receipt:
+        nodes = self.by_node.items()
+        holders = tuple(name for name, held in nodes if saved in held.manifests.get(record.run, ()))
+        manifest = replace(saved.manifest, holders=holders).sealed()
+        return Receipt(replace(saved, manifest=manifest), [*record.saves, saved.iteration], {})
+
     @property
     def _last_epoch(self) -> int:
         return max(held.epoch for held in self._held)
@@ -77,8 +101,7 @@ class Recall:
         newest = None
         for stored in {each for held in self._held for each in held.receipts.get(run, ())}:
             with suppress(NearhitError):  # a damaged one counts as absent
-                content = unseal(self._cluster.secret, f"receipt/{run}", stored)
-                receipt = records.decode(content, Receipt, "A receipt")
+                receipt = unsealed(self._cluster, run, stored)
                 if not newest or receipt.is_newer_than(newest.saved):
                     newest = receipt
         return newest

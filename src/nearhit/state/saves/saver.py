@@ -38,7 +38,7 @@ from nearhit.state.saves.copies import Copies, lost
 from nearhit.state.saves.loading import Loading
 from nearhit.state.saves.own_disk import OwnDisk
 from nearhit.state.saves.placement import Placement, disk_of, live_disks
-from nearhit.state.saves.recall import sealed
+from nearhit.state.saves.receipts import sealed
 from nearhit.state.saves.staging import Buffer, Snapshots, Staged, as_array
 from nearhit.state.steps import Step, reached
 
