@@ -9,3 +9,7 @@
   names the original's data folders.
 - **Cost:** None.
 - **Tests:** `test_cancelling_in_a_copy_leaves_the_original_whole`.
+
+**A second way**, found by an independent test, run by a model. Once the job had gone on in the copy with fewer nodes, the copy was its home, but still listed the
+original's other nodes. `cancel` deleted their saves. It now passes over nodes that served another folder that still exists, and only names folders in
+`NEARHIT_DATA_DIR` that are another copy's. The tests are `test_so_it_does_after_the_copy_has_run_on_fewer_nodes` and the last of `tests/recon/test_stop_signal.py`.

@@ -130,6 +130,15 @@ def test_cancelling_in_a_copy_leaves_the_original_whole(solve, tmp_path):
     assert kept and all(path.exists() for path in kept)
 
 
+def test_so_it_does_after_the_copy_has_run_on_fewer_nodes(solve, tmp_path):
+    saved = stop_after(solve, 10, nodes=3)
+    copy = shutil.copytree(work := tmp_path / "v.h5.work", tmp_path / "copy")
+    stop_after(solve, saved + 10, work_dir=copy)
+    [job], kept = list_jobs(Cluster.open(work).registry), list(work.rglob("*.pack"))
+    subprocess.run(command("jobs", "cancel", copy, job), check=True)
+    assert list(work.rglob("*.pack")) == kept and not list(copy.rglob("*.pack"))
+
+
 def test_cancelling_frees_a_disk_that_is_too_full_to_record_it(solve, tmp_path, monkeypatch):
     stop_after(solve, 10)
     cluster = Cluster.open(work := tmp_path / "v.h5.work")

@@ -253,3 +253,13 @@ def test_a_move_to_another_file_system_leaves_no_local_saves(job):
     job.start("none")
     job.said()
     assert not list(job.folder.glob("local/**/*.pack"))
+
+
+def test_cancel_in_a_copy_only_names_the_local_saves_of_an_original_that_has_moved(job):
+    job.hold("stuck")
+    job.kill()
+    work, saves = job.folder / "work", set(job.folder.glob("local/**/*.pack"))
+    shutil.copytree(work.rename(job.folder / "aside"), work)
+    [name] = list_jobs(Cluster.open(work).registry)
+    said = subprocess.run(command("jobs", "cancel", work, name), capture_output=True, text=True)
+    assert saves and all(str(pack.parent) in said.stdout and pack.exists() for pack in saves)

@@ -63,6 +63,18 @@ def take_over_saves(cluster: Cluster, data_dir: Path, indices: range) -> None:
         )
 
 
+def is_a_copys(cluster: Cluster, data_dir: Path) -> bool:
+    """Whether it is a rank's folder for another copy of this work folder, such as the original."""
+    identity, _, inode = data_dir.parent.name.partition(".")
+    if identity != cluster.identity:
+        return False
+    try:
+        owner = inode or (data_dir.parent / "owner").read_text()
+        return owner != str(Path(cluster.spec, MARKER).stat().st_ino)
+    except OSError:  # releases up to 0.2.0 noted no owner
+        return False
+
+
 def _home(cluster: Cluster) -> Path | None:
     if not (scratch := os.environ.get(DATA_VARIABLE)):
         return None

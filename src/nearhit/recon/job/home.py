@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from nearhit.cluster import cluster_folder
-from nearhit.cluster.handle import Cluster
+from nearhit.cluster.handle import Cluster, Member
 from nearhit.errors import NearhitError
 from nearhit.recon.job.spec import JobSpec
 from nearhit.state.ledger import Ledger, job_of
@@ -27,3 +27,10 @@ def is_a_copy(cluster: Cluster, spec: JobSpec, run: str) -> bool:
             if record and record.run == run and record.needs_state:
                 return True
     return False
+
+
+def served_another(cluster: Cluster, node: Member) -> bool:
+    """A copy of a cluster's folder lists the original's nodes until others take their names."""
+    homes = [Path(node.data_dir).parent.parent, *([Path(node.cluster)] if node.cluster else [])]
+    own = cluster.folder
+    return any(own and cluster_folder.holds_cluster(at) and not at.samefile(own) for at in homes)

@@ -5,9 +5,10 @@ from pathlib import Path
 
 from nearhit.cluster import data_folder, jobs
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local_disks
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.recon.job.home import is_a_copy
+from nearhit.recon.job.home import is_a_copy, served_another
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import read_spec
 from nearhit.recon.queue.admission import Queue
@@ -83,9 +84,10 @@ def delete_saves_of_down_nodes(cluster: Cluster, job: str) -> list[str]:
     # Nodes that were all killed at once are still listed as up.
     answers = control.for_each(nodes, lambda node: node.up and control.probe(node, cluster.secret))
     for node, answer in zip(nodes, answers, strict=True):
-        if not answer:
+        if not (answer or served_another(cluster, node)):
             store = PackStore(Path(node.data_dir), record.run)
-            store.discard()
+            if not local_disks.is_a_copys(cluster, store.data_dir):
+                store.discard()
             if not data_folder.holds_disk(store.data_dir, node.disk) or store.packs():
                 left.append(f"{node.name}:{store.folder}")
     return left
