@@ -10,6 +10,10 @@ in which a save ran, unless that save is overdue.
 
 **Not shown.** The whole fault campaign has not been run again on an overloaded machine, where four seeds had failed this way.
 
-**Cost.** A slow node is kept in jobs whose forty iterations take under a second. A slow leader is kept for as long as saves never pause.
+**Cost.** A slow node is kept in jobs whose forty iterations take under a second.
 
-**Tests.** The last two of `tests/recon/test_stragglers.py`.
+**A slow leader** was then kept for as long as saves never paused, as with `--save-every 1`; a model found that by reading. Now, if the leader is late through three
+saves without a pause, the team waits for each save before it goes on, until the leader is cleared or dropped. A leader that ran a tenth of the time was
+dropped after 41 s, and before not at all. A threshold on its lateness was rejected, since nobody knows how much a save may add.
+
+**Tests.** The last three of `tests/recon/test_stragglers.py`.

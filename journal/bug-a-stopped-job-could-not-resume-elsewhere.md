@@ -15,6 +15,10 @@ in the folder was trusted by its name. SIGUSR1 was ignored while the nodes start
 Every rank catches the signals from the start, and the lowest whose node is up stands in for rank 0. If an earlier save holds up the last
 one, the solve goes on until it can be ordered. While the volume is written the copy comes first, unfenced, so the job may still finish.
 
+**Two gaps, mended later.** A retest by a model found that nobody stood in for a rank whose command was paused while its node lived. The rank in charge
+now beats in the registry, and after a signal another takes over once it has heard nothing for 5 s for each lower rank that is up. And a signal during
+the command's imports killed it: `__main__.py` now holds the signals until they can be caught. Only the interpreter's own start is left.
+
 **Rejected.** Waiting for the running save without a limit hands off nothing if a disk stays stalled. Raising the epoch is no fence:
 the workers would join it.
 

@@ -1,5 +1,6 @@
 """Holds a real job in one phase, so that a test can signal it there. No hold depends on timing."""
 
+import os
 import sys
 import time
 from pathlib import Path
@@ -52,6 +53,7 @@ def install(folder):
         @sys.addaudithook
         def _(event, arguments):
             if event == "import" and arguments[0] == "nearhit.cli.recon":
+                Path(folder, f"importing-{os.getpid()}").touch()
                 hold(Path(folder, "signalled").exists)
 
     if phase == "opening":

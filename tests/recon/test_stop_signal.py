@@ -141,15 +141,16 @@ def test_a_signal_while_a_killed_job_resumes(job, volume, phase):
     check_resume(job, volume, BEFORE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="signals are caught only later")
 def test_a_signal_while_the_command_of_a_killed_job_is_still_starting(job):
     job.hold("stuck")
     job.kill()
     job.hold("importing")
+    for task in job.tasks:  # each has got past Python's own start
+        wait_for((job.folder / f"importing-{task.pid}").exists, "every task")
     job.signal(signal.SIGTERM)
     (job.folder / "signalled").touch()
-    job.said()
-    assert job.is_handed_off(BEFORE)
+    said = job.said()
+    assert job.is_handed_off(BEFORE), said
 
 
 @pytest.mark.parametrize(
@@ -173,6 +174,17 @@ def test_the_next_rank_stands_in_for_rank_0(job, volume, lost_first):
     job.signal(signal.SIGTERM, job.tasks[1:])
     job.signal(signal.SIGKILL, job.tasks[:1])
     check_resume(job, volume, BEFORE, BEFORE + 1)  # the others may recover in time to save again
+
+
+@pytest.mark.parametrize("paused", [1, 2])
+def test_the_next_rank_stands_in_for_paused_commands_whose_nodes_live(job, volume, paused):
+    job.hold("stuck")
+    for task in job.tasks[:paused]:
+        task.send_signal(signal.SIGSTOP)
+    job.signal(signal.SIGTERM)
+    job.tasks[paused].wait(100)
+    job.signal(signal.SIGKILL, job.tasks[:paused])
+    check_resume(job, volume, BEFORE)
 
 
 def test_a_damaged_copy_in_the_work_folder_is_made_again(job, volume):
@@ -263,3 +275,12 @@ def test_cancel_in_a_copy_only_names_the_local_saves_of_an_original_that_has_mov
     [name] = list_jobs(Cluster.open(work).registry)
     said = subprocess.run(command("jobs", "cancel", work, name), capture_output=True, text=True)
     assert saves and all(str(pack.parent) in said.stdout and pack.exists() for pack in saves)
+
+
+@pytest.mark.parametrize("words", [["--cluster", "none"], ["--reconstruction-type", "try"]])
+def test_an_early_signal_still_ends_a_command_that_has_nothing_to_hand_off(job, words):
+    job._line[-2:] = words  # in place of the work folder
+    job.hold("importing", ranks=1)
+    job.signal(signal.SIGTERM)
+    (job.folder / "signalled").touch()
+    assert job.tasks[0].wait(100) == -signal.SIGTERM

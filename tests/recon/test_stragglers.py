@@ -110,3 +110,19 @@ def test_the_leaders_work_for_saves_is_not_held_against_it(saving_lately):
     for iteration in range(20):
         pace.judge(figures.ravel(), 3.5, ITERATIONS - iteration)
     assert saving.regroup.called != saving_lately
+
+
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_a_leader_is_judged_in_quiet_iterations_if_saves_never_pause(is_slow):
+    workspace, saving = MagicMock(), MagicMock(saved=[])
+    workspace.mesh.rank, workspace.mesh.names = 0, [f"node{n}" for n in range(NODES)]
+    pace, figures = Pace(workspace, Team([], [], []), saving, bool), np.full((3, NODES), 0.4)
+    quiet = []
+    for iteration in range(60):
+        quiet.append(getattr(pace, "wants_quiet", False))
+        saving.was_busy_within.return_value = not quiet[-1]
+        figures[0, 0] = 3 if is_slow or not quiet[-1] else 0.4
+        pace.judge(figures.ravel(), figures[0, 0] + 0.5, 500 - iteration)
+        saving.saved.append(iteration)
+    assert saving.regroup.called == is_slow
+    assert is_slow or sum(quiet) < len(quiet) / 2

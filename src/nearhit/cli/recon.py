@@ -8,6 +8,7 @@ from typer import Option
 
 from nearhit.cli.options.scan import with_scan_options
 from nearhit.cli.trials import with_trials
+from nearhit.cluster.launch import stop_signal
 from nearhit.errors import NearhitError
 from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
@@ -128,6 +129,8 @@ def recon(
     from nearhit.recon.api import parse_options, run
 
     options = parse_options(given)
+    if options.cluster:
+        stop_signal.release()
     noticed: set[str] = set()
     with progress_bar(cluster=options.cluster, noticed=noticed) as watcher:
         result = run(source, options, watcher, began)

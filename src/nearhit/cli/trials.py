@@ -5,6 +5,7 @@ import sys
 from typing import Any
 
 from nearhit.cli.options.scan import Command, extend, options_from
+from nearhit.cluster.launch import stop_signal
 from nearhit.recon.command.task_group import task_group
 from nearhit.scans.slab import parse_slices
 from nearhit.scans.source import ScanSource
@@ -34,6 +35,7 @@ def with_trials(command: Command) -> Command:
             own = {each.name for each in added}
             command(**{name: value for name, value in given.items() if name not in own})
         else:
+            stop_signal.release()
             given["slices"] = parse_slices(given["slices"])
             options = TrialOptions(**{name: given[name] for name in TrialOptions.__struct_fields__})
             with task_group(given["source"], options, given["out"], together=False) as group:

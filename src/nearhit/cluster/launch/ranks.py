@@ -10,6 +10,7 @@ import ipaddress
 import os
 import signal
 import sys
+import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -19,6 +20,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from nearhit.clock import awake
 from nearhit.cluster import jobs, resources
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local, local_disks, networks
@@ -31,6 +33,8 @@ from nearhit.wire.server import Server
 
 _ORPHANED = 10.0  # seconds that ranks stay on with neither rank 0's node nor a job
 _LEAVING = 5.0
+_BEAT = 1.0
+_SILENT = 5.0  # seconds for which each lower rank is given the chance to stop the job
 _MEETING_AFTER_A_SIGNAL = 30.0  # the nodes may hold an earlier save, which is to be handed off
 _EVERYWHERE = "0.0.0.0"
 T = TypeVar("T")
@@ -63,9 +67,9 @@ def cluster_of_ranks(
     """Make this rank a node, and yield the cluster and the rank once every node is up.
 
     Rank 0 drives the job inside the block. The others leave it at once, and then keep their nodes
-    up, through a `stop` signal too, until rank 0 has left it. If rank 0 is lost, the lowest rank
-    that survives calls `deputise` after the signal, and then ends the cluster. `interface` names
-    the network to use in place of the fastest. Call it from the main thread.
+    up, through a `stop` signal too, until rank 0 has left it. If rank 0 is lost or paused, the
+    lowest rank that runs calls `deputise` after the signal, and then ends the cluster. `interface`
+    names the network to use in place of the fastest. Call it from the main thread.
     """
     with ExitStack() as stack:
         stop = stop or stack.enter_context(StopSignal().caught())
@@ -87,13 +91,13 @@ def cluster_of_ranks(
             raise
         meeting.await_nodes(call)
         if ranks.rank == 0:
-            stack.callback(meeting.adjourn, call)
+            stack.enter_context(meeting.in_charge(call))
         else:
             ctrl_c = signal.SIGINT
             stack.callback(signal.signal, ctrl_c, signal.signal(ctrl_c, signal.SIG_IGN))
         yield cluster, ranks.rank
         if ranks.rank and not meeting.await_end(call):
-            stack.callback(meeting.adjourn, call)
+            stack.enter_context(meeting.in_charge(call))
             deputise(cluster)
 
 
@@ -207,6 +211,7 @@ class _Meeting:
         False if this rank has been told to stop, and no lower one is left to stop the job.
         """
         needed, lower = time.monotonic(), [_name(rank) for rank in range(self._ranks.rank)]
+        beat, heard_at = None, awake()
         while time.monotonic() - needed < _ORPHANED:
             with suppress(RegistryUnavailable):
                 if self._registry.peek("ranks/end") == call:
@@ -214,15 +219,38 @@ class _Meeting:
                 view = self._cluster.roster.refresh(max_age=self._cluster.poll_interval)
                 if view.members[_name(self._ranks.rank)].life in view.stopped:
                     return True
+                if not self._stop.received or beat != (beat := self._registry.peek("ranks/beat")):
+                    heard_at = awake()
             view = self._cluster.roster.view
-            if self._stop.received and not any(view.members[name].up for name in lower):
+            ahead = sum(view.members[name].up for name in lower)
+            if self._stop.received and awake() - heard_at >= _SILENT * ahead:
                 return False
             if self._stop.received or view.jobs or view.members[_name(0)].up:
                 needed = time.monotonic()
             time.sleep(0.1 * self._cluster.poll_interval)
         return True
 
-    def adjourn(self, call: bytes) -> None:
+    @contextmanager
+    def in_charge(self, call: bytes) -> Iterator[None]:
+        """For the rank that is to end the cluster. It beats, since its node may outlast a pause."""
+        ended = threading.Event()
+
+        def beat() -> None:
+            while not ended.wait(_BEAT):
+                with suppress(NearhitError):
+                    self._registry.post("ranks/beat", os.urandom(8))
+
+        (beating := threading.Thread(target=beat, name="in charge", daemon=True)).start()
+        try:
+            yield
+        finally:
+            try:
+                self._adjourn(call)
+            finally:
+                ended.set()
+                beating.join(_LEAVING)  # the folder may be removed next
+
+    def _adjourn(self, call: bytes) -> None:
         """Let the other ranks go, and give their nodes time to stop using the folder."""
         for job in jobs.active(self._cluster):  # or its workers would take this for a failure
             jobs.deactivate(self._cluster, job)

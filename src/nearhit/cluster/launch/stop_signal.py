@@ -11,6 +11,29 @@ from contextlib import ExitStack, contextmanager
 
 from nearhit.cluster.launch import tasks
 
+_STOPPING = (signal.SIGTERM, signal.SIGUSR1)
+_held: list[int] = []
+
+
+def hold() -> None:
+    """Put the signals off while the command starts, until `StopSignal.caught` or `release`."""
+    for number in _STOPPING:
+        if signal.getsignal(number) is signal.SIG_DFL:
+            signal.signal(number, _keep)
+
+
+def release() -> None:
+    """Let the signals take their course, also any that came since `hold`."""
+    for number in _STOPPING:
+        if signal.getsignal(number) is _keep:
+            signal.signal(number, signal.SIG_DFL)
+    while _held:
+        signal.raise_signal(_held.pop())
+
+
+def _keep(number: int, _: object) -> None:
+    _held.append(number)
+
 
 class Interrupted(BaseException):
     """Raised in the main thread as Ctrl-C is, but only within `StopSignal.interrupting`."""
@@ -38,10 +61,12 @@ class StopSignal:
         with ExitStack() as stack:
             if threading.current_thread() is threading.main_thread():
                 handlers = {signal.SIGTERM: self._note}
-                if tasks.detect() or signal.getsignal(signal.SIGUSR1) is signal.SIG_DFL:
+                if tasks.detect() or signal.getsignal(signal.SIGUSR1) in (signal.SIG_DFL, _keep):
                     handlers[signal.SIGUSR1] = lambda *_: signal.raise_signal(signal.SIGTERM)
                 for number, handler in handlers.items():
-                    stack.callback(signal.signal, number, signal.signal(number, handler))
+                    old = signal.signal(number, handler)
+                    stack.callback(signal.signal, number, signal.SIG_DFL if old is _keep else old)
+                release()
             yield self
 
     @contextmanager

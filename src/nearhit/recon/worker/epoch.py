@@ -242,13 +242,13 @@ class Epoch:
                 order = self._saving.decide(iteration, told) if self._leads else Order.NONE
             # While an earlier save holds up the last one, the solve goes on.
             stop = told and iteration < last and (bool(order) or not self._saving.can_save)
-            sums, agreed = solver.agree(mine, [order, stop, *pace.measure()])
+            sums, agreed = solver.agree(mine, [order, stop, pace.wants_quiet, *pace.measure()])
             if not np.isfinite(sums).all():
                 raise NearhitError(f"the volume stopped being finite in iteration {iteration}")
             tally.change.append(math.sqrt(sums[0].change / sums[0].size) if sums[0].size else 0.0)
             solver.check_step(iteration, sums, tally)
             tally.iteration_seconds.append(time.perf_counter() - began)
-            pace.judge(agreed[2:], tally.iteration_seconds[-1], last - iteration)
+            pace.judge(agreed[3:], tally.iteration_seconds[-1], last - iteration)
             self._progress.iteration, self._progress.hit_rate = iteration, solver.hit_rate
             if (order := Order(int(agreed[0]))) == Order.DATA:
                 self._save(0, order, at_start)
@@ -257,6 +257,8 @@ class Epoch:
                 self._save(iteration, order, msgspec.msgpack.encode(figures))
             if agreed[1]:
                 return False
+            if agreed[2]:
+                self._saving.wait_together()
         solver.stop()
         self._tally = solver.added_to(tally)
         unused, whole = self._mesh.allreduce(np.array(idleness.seconds())).tolist()

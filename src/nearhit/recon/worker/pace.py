@@ -12,6 +12,10 @@ from nearhit.recon.worker.team import Team
 
 _STEP = ("descend", "tv", "forward")
 """The phases in which a node waits for no other."""
+_PAUSE = 3
+"""So many iterations between two saves are enough to judge the leader."""
+_UNBROKEN = 3
+"""After so many saves without such a pause, none is expected."""
 
 
 class Pace:
@@ -26,7 +30,10 @@ class Pace:
         self._is_shared, self._left_out = is_shared, len(team.left_out)
         self._workspace, self._saving = workspace, saving
         self._is_apart = len({member.host for member in team.members}) > 1
-        self._stragglers = Stragglers(self._left_out)
+        self._stragglers, self._unexcused = Stragglers(self._left_out), Stragglers(self._left_out)
+        self.wants_quiet = False
+        """Leader: whether the next iteration should wait for the save, to see who is slow then."""
+        self._without_saves, self._saves_at_pause = 0, len(saving.saved)
         self._stepping, self._sent = self._seconds_stepping(), workspace.mesh.bytes_sent
 
     def measure(self) -> np.ndarray:
@@ -47,7 +54,10 @@ class Pace:
         if mesh.rank or not len(total):
             return
         lateness, stepping, sent = total.reshape(3, -1)
-        if self._saving.was_busy_within(seconds):  # a save loads the leader most, whoever that is
+        is_saving = self._saving.was_busy_within(seconds)
+        suspect = self._unexcused.judge(seconds, lateness, stepping, left)
+        self._consider_quiet(bool(suspect and suspect.rank == 0), is_saving)
+        if is_saving:  # a save loads the leader most, whoever that is
             lateness = np.r_[np.median(lateness), lateness[1:]]
         found = self._stragglers.judge(seconds, lateness, stepping, left)
         if found and self._is_shared():
@@ -58,6 +68,16 @@ class Pace:
             reason = f"node {name} was left behind: its {cause} delayed each iteration by {delay}"
             rate = sent[found.rank] / seconds if found.has_slow_link else np.inf
             self._saving.regroup(name, reason, rate, found.usual)
+
+    def _consider_quiet(self, leader_is_late: bool, is_saving: bool) -> None:
+        """If saves never pause, only iterations that wait for them can show a slow leader."""
+        self._without_saves = 0 if is_saving else self._without_saves + 1
+        if self._without_saves >= _PAUSE:
+            self._saves_at_pause = len(self._saving.saved)
+        if self.wants_quiet and not leader_is_late:
+            self.wants_quiet, self._unexcused = False, Stragglers(self._left_out)
+        elif leader_is_late and len(self._saving.saved) - self._saves_at_pause >= _UNBROKEN:
+            self.wants_quiet = True
 
     def _seconds_stepping(self) -> float:
         return sum(self._workspace.timer.seconds.get(phase, 0.0) for phase in _STEP)

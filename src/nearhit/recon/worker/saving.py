@@ -194,6 +194,10 @@ class Saving:
             self._mesh.check()
         return self._is_idle()
 
+    def wait_together(self) -> None:
+        """Collective. The whole team waits as the leader does."""
+        self._mesh.share(self._mesh.rank == 0 and self.wait(), bool)
+
     def _is_idle(self) -> bool:
         """Tells the user what an overdue save is waiting for."""
         if self._idle.is_set():
