@@ -12,9 +12,13 @@ Under a tilt of 20°, a block of 12×16 pixels now leaves a volume 2.7% from the
 **What failed.** An opaque disc on the axis also casts a fixed rectangle, and the first rule took 10 of 2,700 sound scans for dead.
 Now each side must end within one pixel, and something else must be in view.
 
+**A retest by a model found two more.** A dense rod on the axis, under 2% transmission up to its rim, was erased as a dead block. Now a block is dead only if it is
+stuck at one value, or neither it nor any of its lines is surely above the dark. And a block that died in mid-scan was solved as sample, also in 0.2.0. Now 15 frames (5 of a scan over 16 MiB)
+are searched for dark rectangles, and bisection finds where each goes out. One that is whole in one frame and dead in the next three is a gap in all views. A run that falls between those frames is missed.
+
 **Still open.** A block that reads the dark's own level and stands on the top or bottom edge, or spans the width, gives the counts of an opaque pin or plate.
 It is left alone, unless it is whole lines of one fixed value.
 
-**Cost.** A job with a thick gap reads up to 16 more frames.
+**Cost.** A job with a thick gap reads up to 16 more frames, and every job those 5 or 15.
 
 **Tests.** tests/scans/test_screening_pixels.py and tests/recon/test_gap_blocks.py.

@@ -9,6 +9,7 @@ from nearhit.scans import open_scan
 from nearhit.scans.mends import Mends
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.prepare.stripes import remove_stripes
+from nearhit.scans.screening import screen as screening
 from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from tests.scans.making import write_exchange
@@ -114,6 +115,43 @@ def test_an_opaque_part_that_keeps_its_place_is_no_gap(tmp_path, shadow):
     beam = np.ones(TRUTH.shape)
     beam[shadow] = 0
     assert mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Mends()
+
+
+@pytest.mark.parametrize("noisy", [True, False])
+@pytest.mark.parametrize("rows", [np.s_[6:16], np.s_[:]], ids=["short", "long"])
+@pytest.mark.parametrize("density", [1.1, 1.5])
+def test_a_dense_rod_on_the_axis_is_no_gap(tmp_path, noisy, rows, density):
+    beam = np.ones(TRUTH.shape)
+    beam[:, rows] = np.exp(-2 * density * np.sqrt(np.maximum(4**2 - (ACROSS + 0.5) ** 2, 0)))
+    made = scan_with(beam)
+    if not noisy:
+        rod = np.where(beam < 1, beam, np.exp(-TRUTH))
+        made.frames, made.darks = (
+            np.rint(OPEN * GAIN * rod + DARK).astype("u2"),
+            0 * made.darks + DARK,
+        )
+    assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()
+
+
+@pytest.mark.parametrize("large", [False, True])
+@pytest.mark.parametrize("where", [np.s_[8:12, 30:34], np.s_[20:, 10:14]], ids=["inside", "edge"])
+@pytest.mark.parametrize("when", [np.s_[40:], np.s_[86:], np.s_[:30], np.s_[35:60]], ids=str)
+@pytest.mark.parametrize("reads", ["zero", "the dark"])
+def test_a_block_that_dies_in_mid_scan_is_a_gap(tmp_path, monkeypatch, large, where, when, reads):
+    if large:
+        monkeypatch.setattr(screening, "SMALL_SCAN", 0)
+    made = scan_with()
+    made.frames[when, *where] = 0 if reads == "zero" else scan_with(0.0).frames[when, *where]
+    mends = mends_of(write_exchange(tmp_path / "s.h5", made))
+    assert mends.dead == ((*where[0].indices(24)[:2], *where[1].indices(WIDTH)[:2]),)
+    assert not (mends.left_out or mends.beam)
+
+
+@pytest.mark.parametrize("reach", [2, 9, 20])
+def test_an_opaque_bar_that_circles_the_axis_is_no_gap(tmp_path, reach):
+    beam = np.ones(TRUTH.shape)
+    beam[:, 6:16] = np.abs(ACROSS - reach * np.cos(2 * np.pi * TIME)[:, None, None]) > 2
+    assert not mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam)), checks=False).dead
 
 
 def test_air_that_is_stored_as_zero_is_no_gap(tmp_path):

@@ -1,28 +1,38 @@
 """Parts of the detector that measured nothing in the projections, although no flat says so.
 
 A module may fail after the flats, and corrected frames often hold 0 or -1 where they were masked.
-An opaque sample is as dark, but only a pin on the axis or a level plate keeps its place.
+An opaque sample is as dark, but only a pin on the axis or a level plate keeps its place, and some
+light passes at least at its rim.
 """
 
 from itertools import pairwise
 
 import numpy as np
 
+from nearhit.scans.frames import Frames
 from nearhit.scans.mends import Block
 
+Box = tuple[slice, slice]
+
+_FEW = 5  # frames
 _DARK, _LIT = 0.02, 0.05  # transmissions
 _THICK = 3  # pixels; anything thinner is repaired from its neighbours
+_COARSE = np.s_[..., ::_THICK, ::_THICK]
 _FULL = 0.95  # of a rectangle
 _LEAST_OFFSET = 10  # counts in a dark
 _MOST = 0.5  # of the frame
 _ABRUPT = 0.7  # of the light in the next pixel
+_SURE = 5  # standard errors
+_DRIFT = 0.02  # of the dark
+_LEAST_RUN = 3  # frames
+_MOST_TRIED = 8  # rectangles of a frame
 _STEP = 0.2  # of the peak attenuation
 
 
-def in_counts(frames: np.ndarray, flat: np.ndarray, dark: np.ndarray) -> np.ndarray:
-    """Marks such pixels in a few frames. For transmission, `flat` is 1 and `dark` is 0."""
-    coarse = np.s_[..., ::_THICK, ::_THICK]
-    if not _unlit(frames[coarse], flat[coarse], dark[coarse]).any():
+def in_counts(frames: np.ndarray, flat: np.ndarray, darks: np.ndarray) -> np.ndarray:
+    """Marks such pixels in a few frames. For transmission, `flat` is 1 and `darks` are 0."""
+    dark = darks.min(axis=0)
+    if not _unlit(frames[_COARSE], flat[_COARSE], dark[_COARSE]).any():
         return np.zeros(flat.shape, bool)
     from scipy import ndimage  # slow to import, and seldom needed
 
@@ -52,8 +62,93 @@ def in_counts(frames: np.ndarray, flat: np.ndarray, dark: np.ndarray) -> np.ndar
             lines | found | np.isnan(passed), np.nan, (dimmest - dark) / (flat - dark)
         )
         for box in boxes:
-            found[box] |= _ends_abruptly(box, beside)
+            found[box] |= _ends_abruptly(box, beside) and not _sees_light(box, frames, darks)
     return found & (found.mean() < _MOST)
+
+
+def for_a_while(
+    probes: dict[int, np.ndarray], projections: Frames, flat: np.ndarray, darks: np.ndarray
+) -> np.ndarray:
+    """Marks rectangles that go out, or come back, from one frame to the next.
+
+    `probes` has a few of the `projections` by number. More are read only if one of them has a dark
+    rectangle. A sample's shadow doesn't come from nowhere and then stay in its place.
+    """
+    dark, found = darks.min(axis=0), np.zeros(flat.shape, bool)
+
+    def read(at: int) -> np.ndarray:
+        return projections.read(at, at + 1)
+
+    def passed(frame: np.ndarray) -> np.ndarray:
+        return np.where(_responds(flat, dark), (frame[0] - dark) / (flat - dark), np.nan)
+
+    def is_out(box: Box, frame: np.ndarray) -> bool:
+        return bool(np.mean(passed(frame)[box] < _DARK) > _FULL)
+
+    def is_dead(box: Box, frame: np.ndarray) -> bool:
+        if not is_out(box, frame) or _sees_light(box, frame, darks):
+            return False
+        return _ends_abruptly(box, passed(frame))
+
+    def is_whole(box: Box, frame: np.ndarray) -> bool:
+        values = passed(frame)
+        around = tuple(slice(max(side.start - 1, 0), side.stop + 1) for side in box)
+        within, values[box] = values[box].copy(), np.nan
+        rim = np.concatenate([within[0], within[-1], within[:, 0], within[:, -1]])
+        lit = np.mean(within < _DARK) < 1 / 2
+        return bool(lit and np.nanmean(rim) > _ABRUPT * np.nanmean(values[around]))
+
+    def switches(box: Box, at: int, way: int) -> bool:
+        """Whether it is dead for a run from `at` on or around it, and whole in the next frame."""
+        ends = {0, len(projections) - 1}
+        for beyond in sorted(to for to in {*probes, *ends} if (to - at) * way > 0)[::way]:
+            if not is_out(box, probes[beyond][None] if beyond in probes else read(beyond)):
+                break
+            at = beyond
+        else:
+            return False
+        while abs(beyond - at) > 1:
+            middle = (at + beyond) // 2
+            at, beyond = (middle, beyond) if is_out(box, read(middle)) else (at, middle)
+        run = [at - way * back for back in range(_LEAST_RUN)]
+        if not (0 <= run[-1] < len(projections) and is_whole(box, read(beyond))):
+            return False
+        return all(is_dead(box, read(number)) for number in run)
+
+    for at, frame in probes.items():
+        for box in _dark_rectangles(frame[None], flat, dark)[:_MOST_TRIED]:
+            if not found[box].all() and is_dead(box, frame[None]):
+                found[box] |= switches(box, at, -1) or switches(box, at, 1)
+    return found
+
+
+def _dark_rectangles(frames: np.ndarray, flat: np.ndarray, dark: np.ndarray) -> list[Box]:
+    """The largest first."""
+    if not _unlit(frames[_COARSE], flat[_COARSE], dark[_COARSE]).any():
+        return []
+    from scipy import ndimage
+
+    unlit = _unlit(frames, flat, dark)
+    boxes = ndimage.find_objects(ndimage.label(_thick(unlit))[0])
+    full = [box for box in boxes if unlit[box].mean() > _FULL]
+    return sorted(full, key=lambda box: -unlit[box].size)
+
+
+def _sees_light(box: Box, frames: np.ndarray, darks: np.ndarray) -> bool:
+    """Whether a rectangle, or a line of it, is surely above the dark and not stuck at one value."""
+    if len(frames) >= _FEW:  # one may be bad
+        frames = frames[np.argsort(frames[:, *box].mean(axis=(1, 2)))[:-1]]
+    counts, dark = frames[:, *box].astype("f4"), darks[:, *box]
+    if np.mean(counts == np.median(counts)) > _FULL:
+        return False
+    # A dark that saw light only makes the excess smaller.
+    excess = np.nan_to_num(counts.mean(axis=0) - dark.mean(axis=0))
+    noise = min(np.diff(excess, axis=axis).std() for axis in (0, 1)) / np.sqrt(2)
+    drift = _DRIFT * abs(float(dark.mean()))
+    return any(
+        (part.mean(axis=0) > drift + _SURE * noise / np.sqrt(len(part))).any()
+        for part in (excess, excess.T, excess.reshape(-1, 1))
+    )
 
 
 def _shows_a_sample(passed: np.ndarray) -> bool:
@@ -65,7 +160,7 @@ def _shows_a_sample(passed: np.ndarray) -> bool:
     return bool(smooth.size and np.mean(smooth < max(np.quantile(smooth, 0.9), 1) - _LIT) > 0.01)
 
 
-def _ends_abruptly(box: tuple[slice, slice], passed: np.ndarray) -> bool:
+def _ends_abruptly(box: Box, passed: np.ndarray) -> bool:
     """Whether the first pixels on each side of a rectangle are lit, and as much as the next."""
     sides = []
     for (across, along), values in ((box, passed), (box[::-1], passed.T)):
@@ -104,7 +199,7 @@ def in_attenuation(frames: np.ndarray) -> np.ndarray:
     return found & (found.mean() < _MOST)
 
 
-def _cuts(box: tuple[slice, slice], sample: np.ndarray) -> bool:
+def _cuts(box: Box, sample: np.ndarray) -> bool:
     """Whether the sample borders on two opposite sides of a rectangle."""
     for (across, along), marks in ((box, sample), (box[::-1], sample.T)):
         if across.start > 0 and across.stop < len(marks):

@@ -28,7 +28,8 @@ class Pixels(NamedTuple):
     saturation: NearhitError | None
 
 
-def look_at_pixels(scan: Scan, checks: bool, small: bool) -> Pixels:
+def look_at_pixels(scan: Scan, checks: bool, small: bool, died: np.ndarray | bool) -> Pixels:
+    """`died` marks pixels that are known to be dead in a part of the scan."""
     source = scan.source
     frames = few_of(_cheap(scan.projections, small), _FEW)
     flats = few_of(scan.flats, 3) if scan.flats else None
@@ -44,7 +45,7 @@ def look_at_pixels(scan: Scan, checks: bool, small: bool) -> Pixels:
             if not pixel_values.is_ceiling(value, pixels, frames, flats, exposed)
         }
     usable = ~np.any([np.zeros(frames.shape[1:], bool), *gaps.values()], axis=0)
-    dead = _dead(frames, flats, darks, source.normalised) & usable
+    dead = (_dead(frames, flats, darks, source.normalised) | died) & usable
     usable &= ~dead
     if checks and source.normalised:
         pixel_values.check_quantity(source.path, frames, source.normalised)
@@ -62,9 +63,29 @@ def look_at_pixels(scan: Scan, checks: bool, small: bool) -> Pixels:
         for value, pixels in gaps.items()
     ]
     if dead.any():
-        notes.append(f"filled detector gaps: {dead.sum()} pixels measured nothing in any view")
+        views = "some views" if np.any(died) else "any view"
+        notes.append(f"filled detector gaps: {dead.sum()} pixels measured nothing in {views}")
     blocks = dead_blocks.as_blocks(dead, scan.projections.rows.start)
     return Pixels(tuple(gaps), blocks, usable, notes, saturation)
+
+
+def died_in_mid_scan(scan: Scan, small: bool) -> np.ndarray:
+    """Marks blocks that are dead in a run of the projections."""
+    projections, count = scan.projections, len(scan.projections)
+    if scan.source.normalised == "attenuation":
+        return np.zeros(projections.frame_shape, bool)
+    probes = np.unique(np.linspace(0, count - 1, _MORE if small else _FEW).astype(int))
+    if len(_cheap(projections, small)) < count:
+        probes = probes[-1:]
+    frames = projections.only(probes).read(0, len(probes))
+    flat = few_of(scan.flats, 2).max(axis=0) if scan.flats else np.ones_like(frames[0])
+    darks = few_of(scan.darks, 2) if scan.darks else np.zeros_like(frames[:1])
+    return dead_blocks.for_a_while(
+        dict(zip(probes.tolist(), frames, strict=True)),
+        projections,
+        flat.astype("f4"),
+        darks.astype("f4"),
+    )
 
 
 def check_saturation(mended: Scan, usable: np.ndarray, small: bool) -> None:
@@ -92,4 +113,4 @@ def _dead(
     if normalised == "attenuation":
         return dead_blocks.in_attenuation(frames)
     flat = np.ones_like(frames[0]) if flats is None else flats.max(axis=0)
-    return dead_blocks.in_counts(frames, flat.astype("f4"), darks.min(axis=0).astype("f4"))
+    return dead_blocks.in_counts(frames, flat.astype("f4"), darks.astype("f4"))

@@ -3,11 +3,12 @@
 For a job, screening sees some rows of every projection, in the fingerprint's pass if there is one.
 Where many frames are dear to read, it reads a few, and then more around each one that may be bad.
 
-The flats belong to the whole scan, so the beam is judged on all of it, whatever range was chosen.
+The flats belong to the whole scan, so a chosen range without air is also held against the rest.
 """
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from copy import copy
 from dataclasses import replace
 
 import msgspec
@@ -20,22 +21,27 @@ from nearhit.scans.prepare.fixed_pattern import light_in_darks
 from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.prepare.references import darks_for
 from nearhit.scans.scan import Scan
-from nearhit.scans.screening import beam, lost_frames, monitor, seams, undeclared_beam
+from nearhit.scans.screening import beam, chosen_range, lost_frames, monitor, seams, undeclared_beam
 from nearhit.scans.screening.blank_darks import never_filled
 from nearhit.scans.screening.levels import Patches, cheap_band
-from nearhit.scans.screening.pixels import check_saturation, look_at_pixels
+from nearhit.scans.screening.pixels import check_saturation, died_in_mid_scan, look_at_pixels
 
 SMALL_SCAN = 16 << 20
 """Bytes of projections that are cheap enough to read in any case."""
 
 _NO_SAMPLE = "no sample in view, or overexposed"
 _BRIGHT_FLAT = "brighter than the flats taken with it"
+_SAY_WHICH = (
+    "Pass --beam steady to leave them as they are, or --beam changing to scale them by the "
+    "likeliest beam"
+)
 _MIDDLING = 64  # times a small scan: a job decodes every frame of one up to this size
 _PROBES = 24
 _OUTSIDE = 360  # frames spread over the whole scan, of which only a part was chosen
 _DARKEST = 0.003  # transmission; anything darker counts as this
 _NO_BEAM = 0.02  # of the usual transmission
 _MOST_LEFT_OUT = 1 / 3
+_SPARE = 0.05  # of the projections: up to this, losing them beats losing a block in all
 _TOO_BRIGHT = 1.2  # transmission
 _BRIGHTER = 0.02  # the negative attenuation that noise may give a patch
 _OFF_THE_LINE = 0.012  # how far the beam may stray from the line between two groups of flats
@@ -54,7 +60,22 @@ def screen(scan: Scan, checks: bool = True, fingerprint: bool = True) -> Scan:
     with ThreadPoolExecutor(1) as beside, np.errstate(all="ignore"):
         if scan.is_large:  # most scans need no mend, and then their mean flat and dark stand
             beside.submit(scan.references)
-        return _Screening(scan, checks, fingerprint).mend()
+        small = _bytes(scan) <= SMALL_SCAN
+        try:
+            mended = _Screening(scan, checks, fingerprint).mend()
+        except NearhitError:  # a block that dies may look like any other fault
+            if not (died := died_in_mid_scan(scan, small)).any():
+                raise
+        else:
+            spared = len(mended.angles) >= (1 - _SPARE) * len(scan.angles)
+            if not (died := died_in_mid_scan(mended if spared else scan, small)).any():
+                return mended
+        return _Screening(scan, checks, fingerprint, died).mend()
+
+
+def _bytes(scan: Scan) -> int:
+    rows, columns = scan.projections.frame_shape
+    return len(scan.angles) * rows * columns * scan.projections.stack.dtype.itemsize
 
 
 def _whole(scan: Scan) -> Scan:
@@ -74,7 +95,9 @@ class _Screening:
     `_scan` is the whole scan until the beam is known, and then only the `_chosen` part of it.
     """
 
-    def __init__(self, scan: Scan, checks: bool, for_a_job: bool) -> None:
+    def __init__(
+        self, scan: Scan, checks: bool, for_a_job: bool, died: np.ndarray | bool = False
+    ) -> None:
         self._part, self._scan, self._checks = scan, _whole(scan), checks
         self._chosen = np.isin(self._scan.numbers, scan.numbers)
         self._left_out: list[LeftOut] = []
@@ -82,12 +105,10 @@ class _Screening:
         if any(flips := scan.layout.flips):
             ways = [way for way, flip in zip(("up-down", "left-right"), flips, strict=True) if flip]
             self._notes.append(f"undid the {' and '.join(ways)} flip")
-        stack = scan.projections.stack
-        rows, columns = scan.projections.frame_shape
-        self._bytes = len(scan.angles) * rows * columns * stack.dtype.itemsize
+        self._bytes = _bytes(scan)
         self._small, self._for_a_job = self._bytes <= SMALL_SCAN, for_a_job
         self._band = None if self._small else cheap_band(scan.projections)
-        self._pixels = look_at_pixels(scan, checks, self._small)
+        self._pixels = look_at_pixels(scan, checks, self._small, died)
         self._notes += self._pixels.notes
         usable, self._dark_light = self._pixels.usable, 0.0
         rows_read = self._band or scan.projections.rows
@@ -98,6 +119,7 @@ class _Screening:
         self._seen: np.ndarray = np.zeros(len(self._chosen), bool)
         self._dark, self._open = np.zeros(self._patches.count), np.ones(self._patches.count)
         self._beam: np.ndarray = np.ones(len(self._chosen))
+        self._exposed = self._beam
         self._doubtful: list[int] = []
 
     def mend(self) -> Scan:
@@ -122,12 +144,63 @@ class _Screening:
         first = np.zeros(len(self._chosen), bool)
         first[self._chosen] = self._first_look()
         self._see(first)
-        self._look_outside()
-        if scan.flats:
-            self._judge_references(scan.flats)
+        if self._chosen.all():
+            self._judge_beam()
+            return self._mends()
+        return self._with_the_ranges_beam()._mends()
+
+    def _judge_beam(self) -> None:
+        if self._scan.flats:
+            self._judge_references(self._scan.flats)
         else:
             self._doubt_lost()
             self._follow_projections((0, -1))
+
+    def _with_the_ranges_beam(self) -> "_Screening":
+        """A copy that has judged the beam: by the chosen frames alone, unless they need others."""
+        own, error = self._attempt()
+        if not error and chosen_range.has_air(own._attenuation(own._beam)[own._sound()]):
+            return own
+        self._seen |= own._seen
+        self._look_outside()
+        wider, doubt = self._attempt()
+        seen = np.flatnonzero(wider._seen)
+        sound = np.where(self._chosen[seen], ~np.isin(seen, own._doubtful), wider._sound())
+        at = seen[sound]
+        attenuation, chosen = wider._attenuation(wider._exposed)[sound], self._chosen[at]
+        added = np.log(wider._exposed / wider._beam)[at]
+        # Each has its own mean flat, if they left out different ones.
+        apart = np.log(wider._beam / own._beam * np.nanmean(wider._open / own._open))[self._chosen]
+        if chosen.any() and (error or doubt or np.abs(apart).mean() > beam.LEAST_CHANGE):
+            times, angles = self._scan.numbers[at], self._scan.angles[at]
+            if not doubt and chosen_range.is_one_drift(attenuation, added, chosen, times, angles):
+                return wider
+            if chosen_range.may_have_changed(attenuation, added, chosen, times):
+                source = self._scan.source
+                if source.beam == "changing" and not doubt and np.ptp(added) > 0:
+                    return wider
+                if self._checks and not (source.beam or error):
+                    raise NearhitError(
+                        f"the chosen projections of {source.path} differ in brightness from those "
+                        "outside their range, and don't show whether the beam changed or the "
+                        f"sample. {_SAY_WHICH}"
+                    )
+        if error:
+            raise error
+        return own
+
+    def _attempt(self) -> tuple["_Screening", NearhitError | None]:
+        """A copy that has judged the beam by the frames seen so far, and what stopped it."""
+        other = copy(self)
+        other._seen, other._notes, other._left_out = self._seen.copy(), self._notes.copy(), []
+        try:
+            other._judge_beam()
+        except NearhitError as error:
+            return other, error
+        return other, None
+
+    def _mends(self) -> Mends:
+        scan = self._part
         self._scan, chosen = scan, self._chosen
         self._levels, self._seen = self._levels[chosen], self._seen[chosen]
         self._beam, self._chosen = self._beam[chosen], chosen[chosen]
@@ -220,7 +293,7 @@ class _Screening:
         self._open = np.where(lit, brightest, np.nan)
 
         exposed, on_flats = beam.declared_beam(scan.projections, flats, monitor=False)
-        declared = self._beam = exposed
+        declared = self._beam = self._exposed = exposed
         self._doubt_lost()
         if scan.projections.monitor is not None:
             declared, on_flats = self._follow_monitor(flats, levels, on_flats)
@@ -233,11 +306,12 @@ class _Screening:
         if shown and shown.absolute and not shown.proven:
             shown = None  # the flats say more than air that the sample crosses
         passed = np.quantile(self._transmission(declared), 0.9, axis=1)
+        span = self._span()
 
         def misfit(drift: np.ndarray) -> np.ndarray:
             if shown is None:
                 return self._misfit(declared * drift)
-            return np.atleast_1d((np.log(drift) + shown.added).std())
+            return np.atleast_1d((np.log(drift) + shown.added)[span].std())
 
         verdict = beam.judge_flats(
             levels[:, lit] / on_flats[:, None],
@@ -256,8 +330,13 @@ class _Screening:
         before = not mixed or flats.indices[kept[0]] < everything.indices[-1]
         if (verdict.drift == 1).all():
             self._follow_projections((0, -1)[: 2 - mixed] if before else (-1,))
-        elif shown and shown.refines(verdict.drift) and misfit(verdict.drift)[0] > _OFF_THE_LINE:
-            end = 0 if not mixed or flats.indices[kept[0]] < everything.indices[0] else -1
+        elif (
+            shown
+            and shown.refines(verdict.drift, span)
+            and misfit(verdict.drift)[0] > _OFF_THE_LINE
+        ):
+            early = not mixed or flats.indices[kept[0]] < everything.indices[0]
+            end = span.start if early else span.stop - 1
             self._allow(shown.action, verdict.drift[end] * np.exp(shown.added[end] - shown.added))
         else:
             self._allow("interpolated between flats from different times", verdict.drift)
@@ -312,6 +391,11 @@ class _Screening:
             self._note_beam("followed the beam monitor", monitored / exposed)
         return monitored, flats_monitored
 
+    def _span(self) -> slice:
+        """From the first projection seen to the last."""
+        seen = np.flatnonzero(self._seen)
+        return slice(seen[0], seen[-1] + 1)
+
     def _sound(self) -> np.ndarray:
         """Which of the seen projections are not lost. All, if none is."""
         sound = ~np.isin(np.flatnonzero(self._seen), self._doubtful)
@@ -345,24 +429,23 @@ class _Screening:
         """
         if (shown := self._shown_beam(self._beam)) is None:
             return
-        added, source = shown.added, self._scan.source
+        added, source, span = shown.added, self._scan.source, self._span()
         if not (shown.proven or source.beam):
             if self._checks:
                 raise NearhitError(
                     f"the brightness of the projections of {source.path} changes by "
-                    f"{-np.expm1(-np.ptp(added)):.0%}, and they don't show how much of that is "
-                    "the beam and how much the turning sample. Pass --beam steady to leave them "
-                    "as they are, or --beam changing to scale them by the likeliest beam"
+                    f"{-np.expm1(-np.ptp(added[span])):.0%}, and they don't show how much of "
+                    f"that is the beam and how much the turning sample. {_SAY_WHICH}"
                 )
             return
         if not shown.absolute:
             steady = self._attenuation(self._beam * np.exp(-added))[self._sound()]
             light = np.median(np.quantile(steady, 0.15, axis=1))
             # Only fringes are brighter than the beam, which may rule out an end.
-            least = -max(_BRIGHTER, np.ptp(added) / 4)
-            end = next((at for at in flats_at if light + added[at] > least), flats_at[0])
-            added = added - added[end]
-        if self._chosen.all() or np.abs(added[self._chosen]).mean() > beam.LEAST_CHANGE:
+            least = -max(_BRIGHTER, np.ptp(added[span]) / 4)
+            end = next((at for at in flats_at if light + added[span][at] > least), flats_at[0])
+            added = added - added[span][end]
+        if self._chosen.all() or np.abs(added[self._chosen]).max() > beam.LEAST_CHANGE:
             self._allow(shown.action, np.exp(-added))
 
     def _allow(self, action: str, strengths: np.ndarray) -> None:

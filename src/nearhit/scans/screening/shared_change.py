@@ -25,16 +25,14 @@ def from_shared_change(
     """What the beam adds to each projection, but for a constant, and whether that is proven."""
     if len(times) < _LEAST_VIEWS or attenuation.shape[1] < _LEAST_PATCHES:
         return None
-    ordered = np.sort(attenuation, axis=1)
-    # Structure that only moves about leaves the light, middling and dark patches as they were.
-    levels = np.stack([part.mean(axis=1) for part in np.array_split(ordered, 3, axis=1)], axis=1)
+    levels = thirds(attenuation)
     shared = levels @ [0.5, 0.3, 0.2]
     apart = float((levels - shared[:, None]).std(axis=0).mean())
     if np.ptp(shared) < _LEAST_CHANGE or shared.std() < _ALIKE * apart:
         return None
     beam = min(_falling(shared), _monotone(shared, False), key=lambda way: (shared - way).std())
     left = max(float((shared - beam).std()), apart / 2, 1e-3)
-    covered = np.abs(ordered[[0, -1], 0]).min() > plates.CLEAR
+    covered = np.abs(attenuation[[0, -1]].min(axis=1)).min() > plates.CLEAR
     by_sample = _left_by_sample(shared, angles) if covered else shared.std()
     if covered and np.ptp(angles) > REPEATS:
         behind, rest = _behind_sample(shared, times, angles)
@@ -74,6 +72,12 @@ def from_shared_change(
         beam = near[0]
         proven &= all((beam - course).std() < _BETTER * _SAME for course in near)
     return beam, bool(proven)
+
+
+def thirds(attenuation: np.ndarray) -> np.ndarray:
+    """Each view's light, middling and dark patches, which don't change as structure moves."""
+    parts = np.array_split(np.sort(attenuation, axis=1), min(3, attenuation.shape[1]), axis=1)
+    return np.stack([part.mean(axis=1) for part in parts], axis=1)
 
 
 def _monotone(values: np.ndarray, increasing: bool) -> np.ndarray:

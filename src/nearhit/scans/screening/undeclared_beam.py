@@ -36,9 +36,9 @@ class Shown:
     any_shape: bool = True
     proven: bool = True
 
-    def refines(self, drift: np.ndarray) -> bool:
+    def refines(self, drift: np.ndarray, span: slice) -> bool:
         """Whether it gives the course of a beam whose `drift` was interpolated between flats."""
-        left = self.added + np.log(drift)
+        left = (self.added + np.log(drift))[span]
         return self.any_shape and (self.proven or abs(left[-1] - left[0]) < _LEAST_DECAY)
 
 

@@ -1,0 +1,71 @@
+"""Frames outside the chosen range never rescale sound ones inside it."""
+
+import numpy as np
+import pytest
+
+from nearhit.errors import NearhitError
+from nearhit.scans.mends import Mends
+from tests.scans.making import write_exchange
+from tests.scans.test_screening import COUNT, TRUTH, mends_of, scan_with, write_keyed
+from tests.scans.test_screening_arcs import TIME, wide_scan
+from tests.scans.test_screening_beam_evidence import IN_AIR
+
+CUTS = {
+    "start": (np.s_[:20], 20, 90),
+    "most": (np.s_[:55], 55, 90),
+    "after the start": (np.s_[3:30], 30, 90),
+    "end": (np.s_[70:], 0, 70),
+    "before the end": (np.s_[40:85], 0, 40),
+}
+
+
+def in_air(arc, beam):
+    made = scan_with(beam * IN_AIR)
+    made.degrees = TIME * arc
+    return made
+
+
+@pytest.mark.parametrize("air", [True, False])
+@pytest.mark.parametrize("arc", [180, 720])
+@pytest.mark.parametrize("cut", CUTS)
+@pytest.mark.parametrize("passed", [0, 0.3, 0.93, 2, "fading"])
+def test_frames_with_another_beam_that_were_cut_off_change_nothing(tmp_path, air, arc, cut, passed):
+    (bad, start, end), beam = CUTS[cut], np.ones(COUNT)
+    fade = np.linspace(1, 0.3, len(beam[bad]))[:: -1 if start else 1]
+    beam[bad] = fade if passed == "fading" else passed
+    made = in_air(arc, beam[:, None, None]) if air else wide_scan(arc, beam)[0]
+    path = write_exchange(tmp_path / "s.h5", made)
+    assert mends_of(path, start_proj=start, end_proj=end) == Mends()
+
+
+@pytest.mark.parametrize("arc", [180, 360])
+@pytest.mark.parametrize("cut", CUTS)
+@pytest.mark.parametrize("columns", [8, 30, 48])
+def test_a_rig_in_the_frames_that_were_cut_off_is_no_decay(tmp_path, arc, cut, columns):
+    (bad, start, end), beam = CUTS[cut], np.ones(TRUTH.shape)
+    beam[bad, :, :columns] = np.linspace(1, 0.5, len(beam[bad]))[:: -1 if start else 1, None, None]
+    path = write_exchange(tmp_path / "s.h5", in_air(arc, beam))
+    assert mends_of(path, start_proj=start, end_proj=end) == Mends()
+
+
+@pytest.mark.parametrize("write", [write_exchange, write_keyed])
+@pytest.mark.parametrize("how", ["between the turns", "in the first turn", "denser all along"])
+def test_a_later_turn_of_a_changing_sample_is_asked_about(tmp_path, write, how):
+    grown = 0.1 * {
+        "between the turns": TIME > 0.5,
+        "in the first turn": np.minimum(2 * TIME, 1),
+    }.get(how, 0 * TIME)
+    made, truth = wide_scan(720, base=0.2 + grown)
+    if how == "denser all along":
+        made.frames = scan_with(np.exp(TRUTH - truth * (1 + 0.3 * TIME[:, None, None]))).frames
+    path = write(tmp_path / "s.h5", made)
+    with pytest.raises(NearhitError, match=r"--beam steady.*--beam changing"):
+        mends_of(path, start_proj=45)
+    assert mends_of(path, start_proj=45, beam="steady") == Mends()
+    assert max(mends_of(path, start_proj=45, beam="changing").beam) < 0.97
+
+
+def test_a_decay_in_the_range_is_followed_whatever_was_cut_off(tmp_path):
+    beam = np.where(TIME < 0.6, 1 - 0.2 * TIME, 0)
+    path = write_exchange(tmp_path / "s.h5", in_air(360, beam[:, None, None]))
+    np.testing.assert_allclose(mends_of(path, end_proj=50).beam, beam[:50], atol=0.004)
