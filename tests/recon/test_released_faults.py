@@ -24,6 +24,7 @@ CASES = {
     "speck": "speck.h5 --lamino-angle 20 --slices 8 --rotation-axis 24",
     "step": "step.h5 --lamino-angle 20 --slices 8 --rotation-axis 16",
     "body": "body.h5 --lamino-angle 20 --rotation-axis 16",
+    "bead": "bead.h5 --lamino-angle 20 --slices 8 --rotation-axis 20",
     "guessed": "plate.h5 --lamino-angle 8 --rotation-axis 16",
 }
 
@@ -33,7 +34,8 @@ def recon(case):
 
 
 def again(case):
-    return f"{recon(case)} --cluster {case} --out {case}-out.h5 --report run.json"
+    line = f"{recon(case)} --cluster {case} --out {case}-out.h5 --report run.json"
+    return line.replace("--no-cache", "") if case == "bead" else line
 
 
 def report():
@@ -84,3 +86,12 @@ def test_a_job_of_the_whole_depth_resumes_with_or_without_saying_so(more):
         assert any("earlier release chose" in each for each in report()["notices"]) == (not more)
         run(FOLDER, f"{recon('body')} --slices all --nodes 2 --out fresh.h5")
         assert distance(read(FOLDER / "body-out.h5"), read(FOLDER / "fresh.h5")) < 1e-5
+
+
+def test_iterations_that_were_cached_beside_a_dense_bead_are_done_again():
+    with upgraded("bead") as (job, _):
+        run(FOLDER, again("bead"))
+        run(FOLDER, f"{recon('bead')} --nodes 2 --out exact.h5")
+        assert distance(read(FOLDER / "bead-out.h5"), read(FOLDER / "exact.h5")) < 1e-4
+        assert (report()["job"], report()["discarded"]) == (job, 100)
+        assert any("done again" in notice for notice in report()["notices"])

@@ -37,6 +37,7 @@ def test_a_standing_cluster_finishes_its_job(release):
             run(folder, "cluster down cluster")
         report = json.loads((folder / "run.json").read_text())
         assert (report["job"], report["resumed_from"]) == (JOBS[release], [100])
+        assert not report["discarded"]
         assert distance(read(folder / "volume.h5"), read(folder / "exact.h5")) < 0.01
 
 

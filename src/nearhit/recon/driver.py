@@ -103,7 +103,7 @@ def drive(
             run.check_delivered()
             if served.report:
                 run.record_done(report, served.report_epoch)
-            report.notices += notices
+            report.notices += notices + released.repeated(spec, report)
             laps.end("team", watch.started_at)
             report.phases = laps.seconds | report.phases
         report.left_out = list(mends.left_out)

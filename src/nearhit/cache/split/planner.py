@@ -94,6 +94,11 @@ class Planner:
         self._lesson: tuple[Decision, np.ndarray] | None = None
         self._since_fresh = self._digest = 0
 
+    @property
+    def has_dense_part(self) -> bool:
+        """Whether a bright part made up the norm of the inputs that were judged last."""
+        return self._bulk < _EVEN
+
     def start_from_zero(self, key_size: int) -> None:
         """Before a step that has no input to look up."""
         self._keys = np.zeros((self._count, key_size), np.float32)

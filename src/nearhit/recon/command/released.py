@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from nearhit.lamino.geometry import default_slices
 from nearhit.lamino.solver import margin
 from nearhit.recon.job.options import Options
+from nearhit.recon.job.run_report import RunReport
 from nearhit.recon.job.spec import JobSpec, digest, read_spec
 from nearhit.scans.mends import Mends
 from nearhit.scans.scan import Scan
@@ -68,6 +69,12 @@ def notices(solved: JobSpec) -> list[str]:
         f"an earlier release chose the {solved.problem.geometry.nz} slices that this job goes on "
         "with. The density depends on them, so give the true thickness as --slices N if it matters"
     ]
+
+
+def repeated(spec: JobSpec, report: RunReport) -> list[str]:
+    if not (report.cache and 0 < spec.inherited <= report.discarded):
+        return []
+    return [f"the {spec.inherited} iterations that an earlier release had cached were done again"]
 
 
 def relabelled(

@@ -25,7 +25,10 @@ from nearhit.scans.source import FILE_FIELDS, ScanSource
 from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
 
-KEPT = ("problem", "survey", "tiles", "request", "out_on_nodes", "format", "settled", "outline")
+KEPT = (
+    "problem", "survey", "tiles", "request", "out_on_nodes", "format", "settled", "outline",
+    "inherited",
+)  # fmt: skip
 """The fields of `JobSpec` that stay as a run's first command gave them."""
 RENEWED = (
     "source", "scan_stamp", "glimpse", "family", "unsliced", "placeless", "home", "volumes", "gaps",
@@ -98,6 +101,9 @@ class Asked:
         stored, spec = self._stored(job), named(self.spec, job)
         if stored.format == 1:
             spec = replace(spec, volumes=released.relabelled(stored.volumes, spec.volumes))
+        record = Ledger(self._registry, job).read()
+        if not stored.family and record and record.saved:
+            stored = replace(stored, inherited=record.saved.iteration)
         return replace(stored, **{name: getattr(spec, name) for name in RENEWED})
 
     def is_for_rewritten_files(self, job: str, record: JobRecord) -> bool:

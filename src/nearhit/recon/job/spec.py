@@ -87,6 +87,8 @@ class JobSpec(msgspec.Struct, frozen=True):
     """Only with `--slices all`, the `family` of the same command without it."""
     home: str = ""
     """The cluster's folder, as the latest command saw it."""
+    inherited: int = 0
+    """The last iteration that an earlier release saved."""
     glimpse: str = ""
     """A digest of the projections that the survey read."""
     gaps: float = 0.0

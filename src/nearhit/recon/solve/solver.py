@@ -94,7 +94,7 @@ class Solver:
     def check_step(self, iteration: int, sums: list[Sums], tally: Tally) -> None:
         """Start again with a measured step, if the angles or the summed `sums` call for it."""
         w = self._workspace
-        doubtful = iteration == 1 and is_doubtful(w.geometry)
+        doubtful = iteration == tally.discarded + 1 and is_doubtful(w.geometry)
         if tally.shortening is not None or not (doubtful or any(map(step_size.turned_back, sums))):
             return
         with w.timer.timed("step size"):
@@ -105,6 +105,33 @@ class Solver:
             ahead, volume, _ = self.states[0].arrays.values()
             norm = step_size.measure_norm(w.local, self.data_term, self._exact, (ahead, volume))
             tally.shortening = step_size.shortening(w.operator.lipschitz, norm, doubtful)
+            tally.discarded = iteration
+            self.reset()
+
+    def check_inherited(self, iteration: int, tally: Tally) -> None:
+        """Start again if an earlier release's cache may have harmed the state that is loaded.
+
+        Such errors stay to the end. A dense part shows only in the state, so no command can tell.
+        """
+        w, done = self._workspace, iteration - tally.discarded
+        if w.spec.problem.tolerance is None or not done:
+            return
+        w.begin_iterating()
+        self._begin()
+        self._stepping, self._at = self.solves, (done, done + 1)
+        planners = [solve.planner for solve in self.solves if isinstance(solve, CachedSolve)]
+        self._sum(np.zeros(0))
+        is_sound = not any(planner.has_dense_part for planner in planners)
+        is_sound &= all(
+            error_limits.cap_share(tv, w.geometry, w.spec.survey) for tv in self._weights
+        )
+        is_sound &= tally.shortening is not None or not is_doubtful(w.geometry)
+        is_sound &= not (self.narrow and self._must_widen(done))
+        self.stop()
+        if not is_sound:
+            if self.narrow:
+                self._widen()
+                w.begin_iterating()
             tally.discarded = iteration
             self.reset()
 

@@ -230,6 +230,8 @@ class Epoch:
         workspace, tally, iteration = self._workspace, self._tally, self._first - 1
         self._progress.state = "solving"
         at_start, solver = msgspec.msgpack.encode(tally), self._solver
+        if iteration <= self._spec.inherited:
+            solver.check_inherited(iteration, tally)
         idleness = Idleness(workspace.node.cores)
         pace = Pace(workspace, self._team, self._saving, self._is_shared)
         while iteration < (last := self._spec.problem.iterations + tally.discarded):

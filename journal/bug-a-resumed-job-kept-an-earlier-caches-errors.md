@@ -1,0 +1,10 @@
+# A resumed 0.2.0 job kept the errors that its cache had made beside a dense bead
+
+- **Found by:** a lead of an independent test of the operator's tools, run by a model, which we then reproduced.
+- **How it showed:** Resumed at iteration 20 or 60 of 80, faint features' contrast was 11 to 98% from that of `--no-cache`, without a note.
+- **Cause:** Nothing damps such errors, so the mended cache only stopped adding to them.
+- **Fix:** The command notes which iteration an earlier release saved. After loading it, the nodes judge the state as they would in any iteration. If it has a dense
+  part, or today's rules would have widened it, reused nothing or measured the step, they begin again from the saved data term, and the report says so.
+  Starting every cached job afresh would have thrown away sound work, and the command can't see a dense part.
+- **Cost:** Those iterations are done again, with a wide state. Other inherited saves get no second look at their earlier iterations.
+- **Test:** `test_iterations_that_were_cached_beside_a_dense_bead_are_done_again`.
