@@ -8,7 +8,7 @@ and the misfit is as good. So the default was a guess that decided the density.
 **Fix.** Every tilted solve with checks asks for `--slices N` or `all`, as a wide one did. Rows alone could mean a crop or the sample's place, so
 they ask too, and `--slices N` may now go with rows that hold N slices. Job ids are unchanged, and a job whose geometry is settled isn't asked.
 
-**Still open.** A wide *untilted* sample's mean density rests on an estimate of its width. The projections are those of a narrower, denser sample too,
+**Still open.** A wide *untilted* sample's mean density rests on [an estimate of its width](bug-a-very-wide-untilted-sample-read-too-dense.md). The projections are those of a narrower, denser sample too,
 and no option gives the width.
 
 **Cost.** Commands that left out `--slices` stop once. `--slices all` gives them their former volume.

@@ -58,9 +58,18 @@ def test_nor_has_a_thick_strip_under_a_very_slight_tilt():
     np.testing.assert_allclose(densities(2, 32, 0, STRIP), 1, atol=0.05)
 
 
-@pytest.mark.xfail(strict=True, reason="level rays fit a narrower, denser sample as well")
 def test_an_untilted_sample_of_four_widths_gets_its_density():
     np.testing.assert_allclose(densities(0, 8, 0, SQUARE), 1, atol=0.05)
+
+
+@pytest.mark.parametrize("half_width", [170, 230])
+def test_a_still_wider_one_is_not_squeezed_into_three_widths(half_width):
+    np.testing.assert_allclose(densities(0, 8, 0, (half_width, half_width)), 1, atol=0.2)
+
+
+@pytest.mark.xfail(strict=True, reason="level rays fit a narrower, denser sample as well")
+def test_an_untilted_strip_gets_its_density():
+    np.testing.assert_allclose(densities(0, 8, 0, STRIP), 1, atol=0.05)
 
 
 @pytest.mark.xfail(strict=True, reason="the floor at zero draws mass into a layer with fringes")

@@ -177,26 +177,33 @@ def fit(
     return descend(volume, np.eye(projector.depth.count, dtype=np.float32))
 
 
+def best_radius(projector: Projector, mean_view: np.ndarray) -> float:
+    """That of the uniform disc whose shadow is most like the mean view."""
+    centres, widths, turn = projector.centres, projector.widths, projector.turn(np.zeros(1))
+
+    def likeness(radius: float) -> float:
+        shadow = projector.forward(turn, _disc(projector, radius))[0]
+        return abs(float(np.vdot(shadow, mean_view))) / (float(np.linalg.norm(shadow)) or 1)
+
+    radii = np.geomspace(4 * widths.min(), math.sqrt(2) * (centres[-1] + widths[-1] / 2), _RADII)
+    return float(max(radii.tolist(), key=likeness))
+
+
+def _disc(projector: Projector, radius: float) -> np.ndarray:
+    centres, widths = projector.centres, projector.widths
+    distance = np.hypot.outer(centres, centres).reshape(-1, 1).astype(np.float32)
+    width = np.maximum.outer(widths, widths).reshape(-1, 1).astype(np.float32)
+    return np.clip((radius - distance) / width + 0.5, 0, 1).repeat(projector.depth.count, axis=1)
+
+
 def _best_disc(projector: Projector, mean_view: np.ndarray) -> np.ndarray:
     """The disc of uniform layers whose shadow is most like the mean view.
 
     Cut projections leave the density of the centre and the amount of material around it open to
     trade, untilted ones above all. Starting at about the sample's real width settles that.
     """
-    centres, widths, turn = projector.centres, projector.widths, projector.turn(np.zeros(1))
-    distance = np.hypot.outer(centres, centres).reshape(-1, 1).astype(np.float32)
-    width = np.maximum.outer(widths, widths).reshape(-1, 1).astype(np.float32)
-    layers = np.ones(projector.depth.count, np.float32)
-
-    def disc(radius: float) -> np.ndarray:
-        return np.clip((radius - distance) / width + 0.5, 0, 1) * layers
-
-    def likeness(radius: float) -> float:
-        shadow = projector.forward(turn, disc(radius))[0]
-        return abs(float(np.vdot(shadow, mean_view))) / (float(np.linalg.norm(shadow)) or 1)
-
-    radii = np.geomspace(4 * widths.min(), math.sqrt(2) * (centres[-1] + widths[-1] / 2), _RADII)
-    shape = disc(max(radii.tolist(), key=likeness))
+    turn, layers = projector.turn(np.zeros(1)), np.ones(projector.depth.count, np.float32)
+    shape = _disc(projector, best_radius(projector, mean_view))
 
     def by_layer(view: np.ndarray) -> np.ndarray:
         return (shape * projector.adjoint(turn, view)).sum(axis=0)

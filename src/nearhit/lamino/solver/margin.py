@@ -12,11 +12,12 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from nearhit.lamino.geometry import Geometry, field_width
-from nearhit.lamino.solver.coarse import Cells, Projector, fit
+from nearhit.lamino.solver.coarse import Cells, Projector, best_radius, fit
 from nearhit.parallel import parallel_map
 
 _MOST_MISSING = 0.3  # of a coarse pixel that still counts
 _LEAST_RISE = 0.25  # layers, over the reach: rays that rise less count as level
+_LEVEL_REACH = 3.0  # times the reach: a wider sample's shadow is too flat to show its width
 
 
 class Group(Protocol):
@@ -127,7 +128,12 @@ def solve_coarse(
     parallel_map(shrink, np.flatnonzero(np.isin(chosen, mine)).tolist(), pool)
     if group:
         views = group.allreduce(views)
-    measuring = Projector(lateral, depth, cols.measured, rows.measured, g.tilt, far)
+    cells = lateral, depth, cols.measured, rows.measured
+    if g.wide and not far:  # a sample that is squeezed into the even cells would read too dense
+        wider = Projector(*cells, g.tilt, _LEVEL_REACH * reach)
+        if best_radius(wider, views.mean(axis=0)) > reach:
+            far = _LEVEL_REACH * reach
+    measuring = Projector(*cells, g.tilt, far)
     counted = True if missing is None else cols.binning @ missing.T @ rows.binning.T < _MOST_MISSING
     whole = fitted = fit(measuring, every[chosen], views, effort.iterations, pool, counted, far > 0)
     edge = np.clip((g.n / 2 - 1 - abs(measuring.centres)) / lateral.size - 0.5, 0, 1).astype("f4")

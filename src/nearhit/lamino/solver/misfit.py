@@ -62,11 +62,14 @@ class Probe:
             return None
         return np.frombuffer(kept, np.float32, count).reshape(views, 2, rows, columns)
 
-    def misfit(self, samples: np.ndarray, columns: np.ndarray) -> float:
+    def residual(self, samples: np.ndarray, columns: np.ndarray) -> np.ndarray:
         """From every view's `sample`, and the `[plane, view, column]` of a volume's spectra."""
-        model = (self._down @ columns.swapaxes(0, 1)).real * self._reached
+        return (self._down @ columns.swapaxes(0, 1)).real * self._reached - samples[:, 1]
+
+    def misfit(self, samples: np.ndarray, columns: np.ndarray) -> float:
+        """The norm of that, over the data's."""
         data = float(np.linalg.norm(samples[:, 0]))
-        return float(np.linalg.norm(model - samples[:, 1])) / data if data else 0.0
+        return float(np.linalg.norm(self.residual(samples, columns))) / data if data else 0.0
 
 
 def _spread(total: int, most: int) -> np.ndarray:

@@ -1,5 +1,7 @@
 """Everything that the workers need to know about a job."""
 
+import math
+
 import msgspec
 import xxhash
 from msgspec.structs import replace
@@ -13,6 +15,7 @@ from nearhit.scans.volumes.writing import VolumeSpec
 
 FORMAT = 2
 """Format 1 has no `request`, and reads as a job whose geometry is settled already."""
+_NEARLY_LEVEL = math.radians(5)
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -128,6 +131,17 @@ class JobSpec(msgspec.Struct, frozen=True):
             )
 
     @property
+    def density_notice(self) -> str:
+        """Nearly level rays through a wide sample fit a narrower, denser one as well."""
+        g = self.problem.geometry
+        if not (g.wide and self.survey.is_wide and abs(g.tilt) < _NEARLY_LEVEL):
+            return ""
+        return (
+            "the sample is wider than the detector's view, and under 5° of tilt the scan hardly "
+            "shows how wide, so the volume's mean density is an estimate"
+        )
+
+    @property
     def _first_solved(self) -> int:
         """The volume's slice on which the solved slab starts. It may lie outside a window."""
         if self.request is None:
@@ -158,6 +172,8 @@ class JobSpec(msgspec.Struct, frozen=True):
         }
         if self.settled.axis_assumed:
             used["rotation_axis_assumed"] = True
+        if self.density_notice:
+            used["mean_density_estimated"] = True
         return tuple(
             replace(
                 volume,

@@ -1,26 +1,35 @@
 """How well the finished volume explains the scan."""
 
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
 from nearhit.cache.local.codes import WHOLE, Codes, code_bytes, slots_of
+from nearhit.lamino.checks.floor import check_floor
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.lamino.solver.misfit import Probe
 from nearhit.lamino.solver.state import Volume
 from nearhit.recon.comm.stacks import InMemory
 from nearhit.recon.job.findings import Findings
+from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.solve.workspace import Workspace
 
 _BITS, _STRONG = (16, 8), 8
 """Planes travel rounded: the first eighth, which has most of the volume, less so."""
 _LEAST_ROUNDED = 128
+_FLOOR_ROWS = 16
 
 
-def measure_misfit(workspace: Workspace, findings: Findings, volume: Volume) -> float | None:
-    """Collective. Only the leader gets the figure.
+class Measured(NamedTuple):
+    misfit: float | None = None
+    notices: tuple[str, ...] = ()
 
-    A job that an earlier release began may not have kept the pixels to compare with, and gets None.
+
+def measure_misfit(workspace: Workspace, findings: Findings, volume: Volume) -> Measured:
+    """Collective. Only the leader gets the figure, or an error if the floor spoilt the volume.
+
+    A job that an earlier release began may have kept no pixels to compare with, and gets none.
     """
     w, g, probe = workspace, workspace.geometry, Probe(workspace.geometry)
     operator, width = Planes(probe.geometry), piece_width(g.n)
@@ -48,6 +57,27 @@ def measure_misfit(workspace: Workspace, findings: Findings, volume: Volume) -> 
             target = w.stacks.nothing(stack) if isinstance(stack, InMemory) else stack
             w.stacks.each_plane(stack, partial(project, bits), target, chosen)
         columns = w.mesh.allreduce(columns.view(np.float32)).view(np.complex64)
+        zeros = _zeros(w, volume) if _floor_can_move_mass(w.spec) else None
         if w.mesh.rank or (samples := probe.from_bytes(findings.samples.get() or b"")) is None:
-            return None
-        return probe.misfit(samples, columns)
+            return Measured()
+        notices = []
+        if zeros is not None:
+            residual, noise = probe.residual(samples, columns), w.spec.survey.tv_noise
+            notices = check_floor(samples[:, 0], residual, noise, zeros)
+        return Measured(probe.misfit(samples, columns), tuple(notices))
+
+
+def _floor_can_move_mass(spec: JobSpec) -> bool:
+    asked, has_floor = spec.request, spec.problem.nonnegative
+    return bool(asked and asked.checks and asked.tilt and spec.survey.is_wide and has_floor)
+
+
+def _zeros(w: Workspace, volume: Volume) -> np.ndarray:
+    """Collective. Each slice's share of zeros, in a few rows of the middle half of the field."""
+    g = w.geometry
+    middle = slice(g.n // 2 - g.width // 4, g.n // 2 + g.width // 4 + 1)
+    rows, total = np.linspace(middle.start, middle.stop - 1, _FLOOR_ROWS, dtype=int), np.zeros(g.nz)
+    for row in rows[(rows >= w.rows.start) & (rows < w.rows.stop)] - w.rows.start:
+        with w.pager.using([values := volume.values[row : row + 1]]):
+            total += (values[0, :, middle] == 0).mean(axis=1)
+    return w.mesh.allreduce(total) / len(rows)

@@ -21,7 +21,7 @@ from nearhit.recon.job.parts import Parts
 from nearhit.recon.job.relay import Files, RelayedWriter, VolumeSink
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.partition import length, shifted
-from nearhit.recon.solve.misfit import measure_misfit
+from nearhit.recon.solve.misfit import Measured, measure_misfit
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
@@ -46,7 +46,7 @@ def write_and_measure(
     findings: Findings,
     solved: list[Volume],
     drafts: list[Draft],
-) -> tuple[list[str], float | None]:
+) -> tuple[list[str], Measured]:
     """Collective. Returns `NODE:PATH` for each file that stays on this node, and the misfit.
 
     Writing waits for disks and measuring for the network, so they overlap where memory allows.
@@ -55,10 +55,11 @@ def write_and_measure(
     begun = [files.begin(*pair) for pair in pairs] if spec.gathered and not mesh.rank else []
     begun = mesh.share(begun, list[bool])
 
-    def measure() -> float | None:
+    def measure() -> Measured:
         with suppress(RegistryUnavailable):  # the pixels to compare with are kept there
-            return None if spec.problem.direct else measure_misfit(workspace, findings, solved[0])
-        return None
+            if not spec.problem.direct:
+                return measure_misfit(workspace, findings, solved[0])
+        return Measured()
 
     def write() -> list[Draft]:
         mine = [_Rows(workspace, spec, volume) for volume in solved]
@@ -71,11 +72,11 @@ def write_and_measure(
 
     steps: list[Callable[[], Any]] = [measure, write]
     unlimited = workspace.node.memory is None and workspace.budget.window is None
-    misfit, parts = parallel_map(lambda step: step(), steps, 2 if unlimited else None)
+    measured, parts = parallel_map(lambda step: step(), steps, 2 if unlimited else None)
     if spec.out_on_nodes:
         mesh.barrier()  # no part replaces an earlier one until all are whole
         _name_parts(workspace.node, parts)
-    return [f"{workspace.node.name}:{part.spec.path}" for part in parts], misfit
+    return [f"{workspace.node.name}:{part.spec.path}" for part in parts], measured
 
 
 class _Rows:

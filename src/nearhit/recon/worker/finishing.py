@@ -14,6 +14,7 @@ from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.relay import Files
 from nearhit.recon.job.run_report import RunReport, Tally
 from nearhit.recon.job.spec import JobSpec
+from nearhit.recon.solve.misfit import Measured
 from nearhit.recon.solve.output import write_and_measure
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
@@ -49,7 +50,7 @@ class Finishing:
         with workspace.timer.timed("write"):
             spec = files.latest_spec().settle(spec.settled)
             drafts = [Draft(volume, self.record.run, self.record.epoch) for volume in spec.volumes]
-            parts, misfit = write_and_measure(
+            parts, measured = write_and_measure(
                 workspace, spec, files, self.findings, solver.volumes, drafts
             )
             peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10
@@ -64,7 +65,7 @@ class Finishing:
                     self.post("finishing")
                 for draft in drafts if spec.gathered else ():
                     files.finish(draft)
-            report = self._report(spec, tally, usage, misfit)
+            report = self._report(spec, tally, usage, measured)
         while not mesh.share(report and self._record_done(spec, report), bool | None):
             mesh.ended.wait(_RETRY_SECONDS)
         mesh.barrier()
@@ -89,7 +90,7 @@ class Finishing:
         return True
 
     def _report(
-        self, spec: JobSpec, tally: Tally, usage: list[_Usage], misfit: float | None
+        self, spec: JobSpec, tally: Tally, usage: list[_Usage], measured: Measured
     ) -> RunReport:
         saving = self.saving
         return RunReport(
@@ -105,10 +106,10 @@ class Finishing:
             save_seconds=saving.seconds,
             nodes=self.workspace.mesh.size,
             cache=spec.problem.tolerance is not None,
-            misfit=misfit,
+            misfit=measured.misfit,
             parameters=dict(spec.solved_volumes[0].parameters),
             phases=dict(self.workspace.timer.seconds),
             peak_memory=max(peak for peak, _, _ in usage),
             bytes_sent=sum(sent for _, sent, _ in usage),
-            notices=[saving.notice] if saving.notice else [],
+            notices=[*filter(None, [saving.notice, spec.density_notice]), *measured.notices],
         )

@@ -1,0 +1,64 @@
+"""A run says when it could not get a wide sample's densities."""
+
+import numpy as np
+import pytest
+
+from nearhit import NearhitError
+from nearhit.lamino.simulation import projector
+from nearhit.scans.volumes.writing import open_volume
+from tests.recon.jobs import read
+from tests.recon.test_geometry import solve, write
+
+DENSITY = 0.003
+GIVEN = {"tilt": 20, "rotation_axis": 32, "slices": 16}
+
+
+def scan_of(path, sample, tilt=20, height=56):
+    return write(path / "scan.h5", sample, tilt, height, 64, 32.0)
+
+
+def plate(half_width=1e4):
+    return projector.shapes(projector.Kind.BOX, [0, 0, -0.5], [half_width, half_width, 8], DENSITY)
+
+
+def spots(values, count=1800):
+    at = np.random.default_rng(1).uniform(-100, 100, (count, 2))
+    centres = np.c_[at, np.full(count, 5)]
+    return projector.shapes(projector.Kind.ELLIPSOID, centres, 2, np.resize(values, count))
+
+
+@pytest.mark.parametrize("options", [{}, {"no_cache": False, "memory": "400M"}])
+def test_fringes_that_empty_a_plain_layer_stop_the_run(tmp_path, options):
+    scan = scan_of(tmp_path, np.r_[plate(), spots([0.03, -0.03])])
+    with pytest.raises(NearhitError, match=r"floor at zero emptied.*pass --allow-negative"):
+        solve(scan, **GIVEN, **options)
+    assert not (tmp_path / "v.h5").exists()
+    report = solve(scan, **GIVEN, **options, allow_negative=True)
+    levels = read(report.volumes[0])[:, 16:48, 16:48].mean(axis=(1, 2))
+    assert levels.min() > 0.5 * DENSITY
+
+
+def test_without_checks_they_do_not(tmp_path):
+    scan = scan_of(tmp_path, np.r_[plate(), spots([0.03, -0.03])])
+    assert read(solve(scan, **GIVEN, no_checks=True).volumes[0]).min() == 0
+
+
+def test_weaker_fringes_get_a_notice(tmp_path):
+    report = solve(scan_of(tmp_path, np.r_[plate(), spots([0.02, -0.02])]), **GIVEN)
+    assert any("--allow-negative" in notice for notice in report.notices)
+
+
+@pytest.mark.parametrize("sample", [spots([0.03]), np.r_[plate(), spots([0.03])]])
+def test_grains_in_air_or_on_a_plate_go_on(tmp_path, sample):
+    report = solve(scan_of(tmp_path, sample), **GIVEN)
+    assert "mean_density_estimated" not in report.parameters
+
+
+@pytest.mark.parametrize(("half_width", "is_estimated"), [(100, True), (18, False)])
+def test_an_untilted_volume_records_whether_its_mean_density_is_an_estimate(
+    tmp_path, half_width, is_estimated
+):
+    report = solve(scan_of(tmp_path, plate(half_width), 0, 8), 0, rotation_axis=32, iterations=5)
+    assert any("is an estimate" in notice for notice in report.notices) == is_estimated
+    with open_volume(report.volumes[0]) as volume:
+        assert volume.parameters.get("mean_density_estimated", False) == is_estimated
