@@ -17,3 +17,5 @@ saves without a pause, the team waits for each save before it goes on, until the
 dropped after 41 s, and before not at all. A threshold on its lateness was rejected, since nobody knows how much a save may add.
 
 **Tests.** The last three of `tests/recon/test_stragglers.py`.
+
+**One second was too short.** With the machine's load at over twice its cores, seed 348 of the fault campaign again left a healthy node behind, for 0.1 s an iteration over about a second. Slowness must now last 3 s, and a quick job remembers as many iterations as that takes. A truly slow node costs at most 2 s more. Test: `test_a_quick_job_drops_a_node_only_for_seconds_of_slowness`.

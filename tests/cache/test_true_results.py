@@ -160,6 +160,8 @@ class Forwarder:
         (Projector(), {}, 4),
         (hidden(Projector()), {}, 4),
         (forwarder, {}, 4),
+        (lambda x, location, /: x * location, {}, 3),
+        (lambda x, location=0, scale=1, /: x * location * scale, {"scale": 2.0}, 6),
         (Forwarder().apply, {}, 4),
         (Forwarder(), {}, 4),
         (lambda x, **options: x * (options["location"] + ("scale" in options)), {"scale": 2.0}, 4),

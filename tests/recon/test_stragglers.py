@@ -53,6 +53,16 @@ def test_slowness_that_would_not_repay_it_drops_nobody(delay_of):
     assert first_dropped(delay_of) is None
 
 
+@pytest.mark.parametrize(("slow_for", "is_dropped"), [(40, False), (1000, True)])
+def test_a_quick_job_drops_a_node_only_for_seconds_of_slowness(slow_for, is_dropped):
+    judge, found = Stragglers(0), None
+    for iteration in range(300):
+        delay = 0.04 * (20 <= iteration < 20 + slow_for)
+        lateness = np.array([0, 0, 0, delay, 0])
+        found = found or judge.judge(0.01 + delay, lateness, np.full(5, 0.004), 2000)
+    assert bool(found) == is_dropped
+
+
 def test_each_further_node_needs_more_evidence():
     when = [first_dropped(lambda n: (3, 1.5), left_out)[0] for left_out in range(3)]
     assert when[0] < when[1] < when[2]

@@ -1,5 +1,6 @@
 """An mpi4py communicator as the group of a split operator."""
 
+import sys
 from itertools import pairwise, zip_longest
 from typing import Any
 
@@ -58,7 +59,10 @@ class MpiGroup:
             )
 
     def close(self) -> None:
-        self._communicator.Free()
+        """After `MPI.Finalize` any call would abort the program, and the copy has gone anyway."""
+        mpi = sys.modules.get("mpi4py.MPI")
+        if not (mpi and mpi.Is_finalized()):
+            self._communicator.Free()
 
     def _swap(self, sent: dict[int, np.ndarray], received: dict[int, np.ndarray]) -> None:
         requests = [

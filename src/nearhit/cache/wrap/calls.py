@@ -35,6 +35,7 @@ class Function:
         self.takes_location_alone = "location" in self.names and (
             not self.needs_second or self.positional[0] == "location"
         )
+        self.by_place = {p.name for p in positional if p.kind == _Parameter.POSITIONAL_ONLY}
         self.input_label, self.result_label = f"the input of {name}", f"the result of {name}"
 
 
@@ -74,6 +75,10 @@ class Arguments:
                 f"{function.name} was given more arguments than it takes; "
                 "give `location=` and `scale=` by name"
             )
+        for name in function.positional[len(rest) :]:  # ours may be given by name all the same
+            if name not in function.by_place & signatures.OWN & kwargs.keys():
+                break
+            rest.append(kwargs.pop(name))
         named = dict(zip(chain(function.positional, count()), rest, strict=False))
         lacks_second = function.needs_second and not rest and function.positional[0] not in kwargs
         own = {name: kwargs.pop(name) for name in signatures.OWN & kwargs.keys() - function.names}

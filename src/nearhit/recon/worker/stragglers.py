@@ -20,8 +20,8 @@ _REGROUPING, _REGROUPING_SECONDS = 30, 2.0
 """What going on without a node costs: this many usual iterations, and these seconds."""
 _PATIENCE = 0.2
 """The share of that cost which a node must have caused. It doubles with each node left out."""
-_LASTING = 1.0
-"""Seconds. Slowness that has lasted less is a hiccup."""
+_LASTING = 3.0
+"""Seconds. Slowness that has lasted less is a hiccup. Twice this is remembered in any case."""
 _MARGIN = 1.2
 _SLOW_CORES = 1.5
 """A node whose step takes this many times the median's is short of cores, not of a link."""
@@ -43,7 +43,8 @@ class Stragglers:
 
     def __init__(self, left_out: int) -> None:
         self._patience, self._warm = _PATIENCE * 2**left_out, -_COLD
-        self._history = deque[tuple[float, np.ndarray, np.ndarray]](maxlen=_REMEMBERED)
+        self._history = deque[tuple[float, np.ndarray, np.ndarray]]()
+        self._span = 0.0  # the seconds in it
 
     def judge(
         self, seconds: float, lateness: np.ndarray, stepping: np.ndarray, left: int
@@ -54,6 +55,9 @@ class Stragglers:
         `stepping` is how long its own step took.
         """
         self._history.append((seconds, lateness, stepping))
+        self._span += seconds
+        while len(self._history) > _REMEMBERED and self._span > 2 * _LASTING:
+            self._span -= self._history.popleft()[0]
         self._warm, nodes = self._warm + 1, len(lateness)
         if nodes < _LEAST_NODES or self._warm < _LEAST_RECENT:
             return None
