@@ -17,3 +17,10 @@
   (found by an independent test, run by a model). They now get both. A copy that has run on its own, and then gets one more machine on which the original has
   saved later, may thus be sent to a save of which it reaches only a part.
 - **Tests:** `test_a_job_resumes_from_the_disks`, `test_a_work_folder_from_a_backup_resumes_from_the_local_disks`, and `tests/state/test_restored_records.py`.
+
+A second independent test, run by a model, found two more faults for a job that the restored registry doesn't know.
+
+- Nobody restored its second copies while it waited for its command. An idle job's guard now goes by its own disk's receipt, if that is newer than the record.
+  It doesn't hand the receipt on, so the save is no longer found once every disk that had one is lost. The test is `test_an_idle_save_is_guarded_by_its_receipt`.
+- If a part of its save was out of reach, the command began again without a word. It now waits for those nodes and names them, and `--restart` deletes the rest.
+  The test is `test_a_lost_records_save_that_is_partly_out_of_reach_is_waited_for`.

@@ -139,6 +139,34 @@ def test_so_it_does_after_the_copy_has_run_on_fewer_nodes(solve, tmp_path):
     assert list(work.rglob("*.pack")) == kept and not list(copy.rglob("*.pack"))
 
 
+def test_a_restart_in_a_copy_is_recorded_and_leaves_the_original_whole(solve, tmp_path):
+    """Or a receipt of the first run, on a disk outside the folder, would pass for a later one's."""
+    stop_after(solve, 10)
+    copy = shutil.copytree(work := tmp_path / "v.h5.work", tmp_path / "copy")
+    [first] = list_jobs(Cluster.open(work).registry).values()
+    kept = [*work.rglob("*.pack"), *tmp_path.glob(".*.partial/*")]
+    stop_after(solve, 10, work_dir=copy, restart=True)
+    [second] = list_jobs(Cluster.open(copy).registry).values()
+    assert second.ended == [first.run] and second.epoch > first.epoch
+    assert all(path.exists() for path in kept)
+
+
+def test_a_lost_records_save_that_is_partly_out_of_reach_is_waited_for(solve, tmp_path):
+    stop_after(solve, 10)
+    shutil.rmtree((work := tmp_path / "v.h5.work") / "registry")
+    for pack in list(work.rglob("*.pack")):
+        pack.unlink()
+
+    def end_the_wait(progress):
+        if "saved on" in progress.notice:
+            raise KeyboardInterrupt(progress.notice)
+
+    with pytest.raises(KeyboardInterrupt, match="saved on node"):
+        solve(progress=end_the_wait)
+    assert not solve(restart=True).resumed_from
+    assert os.listdir(tmp_path) == ["v.h5"]
+
+
 def test_cancelling_frees_a_disk_that_is_too_full_to_record_it(solve, tmp_path, monkeypatch):
     stop_after(solve, 10)
     cluster = Cluster.open(work := tmp_path / "v.h5.work")

@@ -2,6 +2,7 @@
 
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -9,6 +10,7 @@ from nearhit.recon.job.parts import Parts
 from nearhit.state.disks.service import StateService
 from nearhit.state.errors import Fenced
 from nearhit.state.ledger import finding_key
+from nearhit.state.saves.idle_guard import IdleGuard
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import delete_saves, discard
 from tests.state.rig import JOB, flip
@@ -130,3 +132,26 @@ def test_finished_parts_outlast_a_restored_record(rig, tmp_path):
     rig.ledger.set_status(None, "done")
     parts.sweep(rig.registry, again=True)
     assert not part.exists()
+
+
+@pytest.mark.parametrize("record", ["lost", "older"])
+def test_an_idle_save_is_guarded_by_its_receipt(rig, record):
+    rig.save(savers := rig.new_epoch(), 1)
+    restore = back_up(rig)
+    rig.save(savers, 2)
+    restore()
+    if record == "lost":
+        rig.ledger.delete()
+    for name in ("n0", "n1"):
+        rig.wipe(name)
+        rig.start(name)
+        rig.roster = SimpleNamespace(view=SimpleNamespace(jobs=(), in_order=rig.members()))
+        for node in rig.members():
+            IdleGuard(rig, node.name, Path(node.data_dir)).look(0)
+    disks, found = recall(rig), rig.ledger.read()
+    if found:
+        disks.catch_up(found)
+    else:
+        disks.adopt(disks.later_runs(None)[0].run, None)
+    rig.ledger.create(b"spec")
+    assert rig.resume()[1].iteration == 2

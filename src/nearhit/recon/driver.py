@@ -37,7 +37,7 @@ from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.target import target_of
-from nearhit.state.ledger import Ledger, list_jobs, may_delete
+from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import available, delete_in_folder, delete_saves
@@ -150,11 +150,12 @@ class _Run:
 
     def _caught_up(self, record: JobRecord | None) -> JobRecord | None:
         """With the save that the disks hold, if the registry has lost it."""
-        nodes = solving_nodes(self._cluster)
-        for later in self._disks.later_runs(record):
-            if not available(self._cluster, self.job, later, nodes):
-                self._ledger.store_spec(msgspec.json.encode(self.spec))
-                return self._disks.adopt(later.run, record)
+        nodes, later = solving_nodes(self._cluster), self._disks.later_runs(record)
+        whole = [each for each in later if not available(self._cluster, self.job, each, nodes)]
+        # Rather than begin again in silence, the job waits for the missing nodes and names them.
+        if chosen := whole if record and record.needs_state and record.saved else whole or later:
+            self._ledger.store_spec(msgspec.json.encode(self.spec))
+            return self._disks.adopt(chosen[0].run, record)
         return record and self._disks.catch_up(record)
 
     def finished_unseen(self) -> RunReport | None:
@@ -255,7 +256,7 @@ class _Run:
             self._job_records.delete_report(seen.run)
         for volume in self.spec.gathered:
             staging.prepare(volume, record.run)
-            if seen and may_delete(seen.run, record):
+            if seen and seen.status == "done":
                 staging.abandon(volume, seen.run)
         self._has_prepared = True
         watch.give_orders()  # at which the leader reads the specification again

@@ -34,3 +34,9 @@ def served_another(cluster: Cluster, node: Member) -> bool:
     homes = [Path(node.data_dir).parent.parent, *([Path(node.cluster)] if node.cluster else [])]
     own = cluster.folder
     return any(own and cluster_folder.holds_cluster(at) and not at.samefile(own) for at in homes)
+
+
+def has_own_nodes(cluster: Cluster) -> bool:
+    """Whether nodes run for this very folder. Their disks are then its own, even in a copy."""
+    nodes = (node for node in cluster.members() if node.up and node.cluster)
+    return any(not served_another(cluster, node) for node in nodes)

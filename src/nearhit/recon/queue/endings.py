@@ -8,7 +8,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local_disks
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.recon.job.home import is_a_copy, served_another
+from nearhit.recon.job.home import has_own_nodes, is_a_copy, served_another
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import read_spec
 from nearhit.recon.queue.admission import Queue
@@ -39,7 +39,8 @@ def cancel(cluster: Cluster, job: str, run: str | None = None) -> None:
     if not (record := ledger.read()):
         return
     run = run or record.run
-    if is_a_copy(cluster, spec, run):
+    in_a_copy = is_a_copy(cluster, spec, run)
+    if in_a_copy and not has_own_nodes(cluster):
         delete_in_folder(cluster, run)
         _forget(cluster, job)  # a record that said "cancelled" would condemn shared disks
         return
@@ -48,7 +49,7 @@ def cancel(cluster: Cluster, job: str, run: str | None = None) -> None:
     except RegistryUnavailable:
         delete_in_folder(cluster, run)  # the saves may be what fills the registry's disk
     release(cluster, job, run)
-    for volume in spec.gathered:
+    for volume in () if in_a_copy else spec.gathered:
         staging.abandon(volume, run)
 
 

@@ -14,6 +14,7 @@ from nearhit.state.records import by_pack
 from nearhit.state.saves.copies import Copies
 from nearhit.state.saves.guard import pause_after_scrub
 from nearhit.state.saves.placement import Placement, live_disks
+from nearhit.state.saves.receipts import newest
 
 _RETRY_SECONDS = 10.0
 _SCRUB_SECONDS = 30.0  # at least, since every holder then asks the registry
@@ -70,17 +71,19 @@ class IdleGuard:
         record = Ledger(cluster.registry, job_of(run)).read()
         if may_delete(run, record):  # such as a job that has just finished without its command
             store.discard()
-        if not (record and record.run == run and record.needs_state and record.saved):
             return
-        pack = record.saved.manifest.pack
-        if pack not in store.packs():
+        saved, epoch = (record.saved, record.epoch) if record and record.run == run else (None, 0)
+        receipt = newest(cluster, run, store.receipts())
+        if receipt and receipt.is_newer_than(saved):  # the registry has gone back
+            saved, epoch = receipt.saved, max(epoch, receipt.saved.epoch, store.last_epoch())
+        if not saved or (pack := saved.manifest.pack) not in store.packs():
             return
-        peers = Peers(cluster.secret, run, record.epoch)  # a new epoch fences this work
+        peers = Peers(cluster.secret, run, epoch)  # a new epoch fences this work
         copies = Copies(peers, Placement(disks), cluster.folder, store)
         if run in self._unfinished or [d.node for d in copies.holders(pack)[:1]] == [self._name]:
             self._unfinished.add(run)
-            tiles = copies.manifest(record.saved).tiles
-            packs = by_pack([*tiles, record.saved.manifest])
+            tiles = copies.manifest(saved).tiles
+            packs = by_pack([*tiles, saved.manifest])
             if packs := copies.damaged(packs) if self._scrubs else packs:
                 copies.ensure_two(packs, verify=self._scrubs)
             self._unfinished.remove(run)

@@ -10,7 +10,6 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster, Member
-from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
 from nearhit.state.disks.holdings import holdings
@@ -20,7 +19,7 @@ from nearhit.state.disks.store import handoff_store
 from nearhit.state.ledger import Ledger, job_of, may_delete
 from nearhit.state.records import JobRecord, Receipt, Saved
 from nearhit.state.saves.placement import disk_of
-from nearhit.state.saves.receipts import unsealed
+from nearhit.state.saves.receipts import newest
 from nearhit.state.saves.saver import available
 
 
@@ -98,10 +97,5 @@ class Recall:
         return max(held.epoch for held in self._held)
 
     def _newest(self, run: str) -> Receipt | None:
-        newest = None
-        for stored in {each for held in self._held for each in held.receipts.get(run, ())}:
-            with suppress(NearhitError):  # a damaged one counts as absent
-                receipt = unsealed(self._cluster, run, stored)
-                if not newest or receipt.is_newer_than(newest.saved):
-                    newest = receipt
-        return newest
+        stored = (each for held in self._held for each in held.receipts.get(run, ()))
+        return newest(self._cluster, run, stored)

@@ -1,9 +1,13 @@
 """A receipt as it lies on a disk: sealed with the cluster's secret, for one run."""
 
+from collections.abc import Iterable
+from contextlib import suppress
+
 import msgspec
 
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import seal, unseal
+from nearhit.errors import NearhitError
 from nearhit.state.records import Receipt, decode
 
 
@@ -11,6 +15,11 @@ def sealed(cluster: Cluster, run: str, receipt: Receipt) -> bytes:
     return seal(cluster.secret, f"receipt/{run}", msgspec.json.encode(receipt))
 
 
-def unsealed(cluster: Cluster, run: str, stored: bytes) -> Receipt:
-    """Raises `NearhitError` if it is damaged."""
-    return decode(unseal(cluster.secret, f"receipt/{run}", stored), Receipt, "A receipt")
+def newest(cluster: Cluster, run: str, stored: Iterable[bytes]) -> Receipt | None:
+    found = None
+    for each in set(stored):
+        with suppress(NearhitError):  # a damaged one counts as absent
+            receipt = decode(unseal(cluster.secret, f"receipt/{run}", each), Receipt, "A receipt")
+            if not found or receipt.is_newer_than(found.saved):
+                found = receipt
+    return found
