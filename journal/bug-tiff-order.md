@@ -8,6 +8,8 @@
   than the list, or a counter seems to have wrapped, the run stops, and `--skip-angles 0` confirms the order of the
   names. Pairing files with angles by name was rejected: a counter can equal the angles by chance, and a list may have
   been reversed on purpose.
+- **Found later,** by another such test: times of day that pass midnight rolled the scan, and a table whose lines named or
+  numbered the files in another order gave the mirror image. Both now stop the run in the same way (`angle_rows.py`).
 - **Cost and limits:** A counter of under four digits, with a falling or shuffled list of the same whole degrees, is
   asked about too. A new order changes the job's id, through the frames' digest or the files' stamp.
 - **Test:** `tests/scans/test_tiff_names.py`.

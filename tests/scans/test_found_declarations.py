@@ -137,3 +137,11 @@ def test_flats_share_the_projections_time_however_that_is_stated(
         file.create_group(DETECTOR).update(data=file["exchange/data"], count_time=count_time)
     projections, flats, _ = found(path, **options)
     assert [*flats] == pytest.approx([*projections])
+
+
+@pytest.mark.parametrize("vector, sign", [((0, -0.4, 0.9), 1), ((0, 0.4, -0.9), -1)])
+def test_a_tilted_rotation_in_a_file_whose_z_is_up(tmp_path, made, vector, sign):
+    with h5py.File(path := nxtomo(tmp_path / "s.nx", made), "a") as file:
+        file["entry/sample/rotation_angle"].attrs["vector"] = vector
+        file[f"{DETECTOR}/transformations/gravity"] = np.nan
+    np.testing.assert_allclose(read(path)[1], sign * made.degrees)

@@ -1,5 +1,7 @@
 """A beam is corrected where no sample explains the change, and whichever projections are chosen."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -43,6 +45,43 @@ def test_an_edge_that_sweeps_over_the_air_is_no_beam(tmp_path, seed):
 def test_a_bright_fringe_is_no_beam(tmp_path, kind, seed):
     kind.make(seed).write(tmp_path / "s.h5")
     assert mends_of(tmp_path / "s.h5") == Mends()
+
+
+@pytest.mark.parametrize("seed", range(7000, 7012))
+def test_an_edge_in_an_interlaced_scan_is_no_beam(tmp_path, seed):
+    scan = bar_scans.make(seed)
+    golden = np.argsort(np.argsort(np.arange(len(scan.data)) * 0.381966 % 1))
+    order = np.argsort(scan.degrees)[golden]
+    replace(scan, data=scan.data[order], degrees=scan.degrees[order]).write(tmp_path / "s.h5")
+    assert mends_of(tmp_path / "s.h5") == Mends()
+
+
+@pytest.mark.parametrize("seed", [7009, 7030])
+def test_an_edge_between_coarse_views_is_no_beam(tmp_path, seed):
+    scan = bar_scans.make(seed)
+    few = np.argsort(scan.degrees)[:: len(scan.data) // 30]
+    replace(scan, data=scan.data[few], degrees=scan.degrees[few]).write(tmp_path / "s.h5")
+    assert mends_of(tmp_path / "s.h5") == Mends()
+
+
+@pytest.mark.parametrize("dated", [True, False])
+@pytest.mark.parametrize("flats_before", [0, 6])
+def test_a_light_plate_under_a_stronger_beam_is_no_air(tmp_path, dated, flats_before):
+    beam = 1 + 0.1 * (TIME if flats_before else 1 - TIME)
+    made, path = scan_with(beam[:, None, None] * IN_AIR * 0.94), tmp_path / "s.h5"
+    path = write_keyed(path, made, flats_before) if dated else write_exchange(path, made)
+    np.testing.assert_allclose(mends_of(path).beam, beam, atol=0.004)
+
+
+@pytest.mark.parametrize("dated", [True, False])
+@pytest.mark.parametrize("other", [0.96, 1.04, 1.12, 2])
+@pytest.mark.parametrize("first", [True, False])
+def test_the_air_shows_which_flats_had_the_scans_beam(tmp_path, dated, other, first):
+    flats = np.repeat([other, 1] if first else [1, other], 4)
+    made, path = scan_with(IN_AIR, flats), tmp_path / "s.h5"
+    path = write_keyed(path, made, 4) if dated else write_exchange(path, made)
+    mends = mends_of(path)
+    assert (mends.dropped("flat"), mends.beam) == (np.flatnonzero(flats != 1).tolist(), ())
 
 
 def test_a_thin_window_is_no_beam(tmp_path):

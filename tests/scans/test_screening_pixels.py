@@ -181,3 +181,28 @@ def test_a_dead_block_on_the_bottom_edge_that_reads_the_dark_is_a_gap(tmp_path):
     beam = np.ones(TRUTH.shape)
     beam[:, 10:, 20:28] = 0
     assert mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam))).dead
+
+
+@pytest.mark.parametrize("counter", [False, True])
+@pytest.mark.parametrize("columns", [np.s_[21:28], np.s_[17:32]], ids=["pin", "disc"])
+def test_an_opaque_part_on_the_axis_is_no_gap(tmp_path, counter, columns):
+    beam = np.ones(TRUTH.shape)
+    beam[:, 8:14, columns] = 0
+    made = scan_with(beam)
+    if counter:
+        made.frames[:, 8:14, columns] = made.darks[:] = 0
+    assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()
+
+
+def test_a_dead_block_on_the_bottom_edge_beside_the_axis_is_a_gap(tmp_path):
+    beam = np.ones(TRUTH.shape)
+    beam[:, 16:, 30:38] = 0
+    assert mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam))).dead == ((16, 24, 30, 38),)
+
+
+@pytest.mark.parametrize("dtype", ["u4", "f4"])
+def test_a_mark_in_the_flats_need_not_fit_the_projections_type(tmp_path, dtype):
+    made = scan_with()
+    made.flats = made.flats.astype(dtype)
+    made.flats[:, 5, 30] = 2**32 - 1
+    assert_mended(write_exchange(tmp_path / "s.h5", made))

@@ -223,3 +223,31 @@ def test_times_and_rounded_angles_in_names_make_no_hole(tmp_path, step, names):
 @pytest.mark.parametrize("form", ["scan7.{}", "run7p{}"])
 def test_a_counter_after_a_digit_and_a_dot_is_no_fraction(tmp_path, form, numbers):
     assert_reads_as(folder(tmp_path, [form.format(n) for n in numbers]), tmp_path)
+
+
+@pytest.mark.parametrize("form", ["p_%H%M%S", "p_%H-%M-%S", "p_%d-%m-%y_%H%M%S", "p_%H%M%S000"])
+def test_times_of_day_that_pass_midnight_stop_the_run(tmp_path, form):
+    folder(tmp_path / "night", times(form))
+    for options in ({}, {"angle_step": 15.0}):
+        with pytest.raises(NearhitError, match=r"pass midnight.*began with p_.*23-?59-?40"):
+            read(tmp_path / "night", **options)
+    noon = times(form, datetime(2026, 1, 31, 11, 59, 40))
+    assert_reads_as(folder(tmp_path / "day", noon), tmp_path / "day")
+
+
+def test_a_date_that_sorts_lets_times_pass_midnight(tmp_path):
+    assert_reads_as(folder(tmp_path, times("p_%Y%m%d_%H%M%S")), tmp_path)
+
+
+@pytest.mark.parametrize("heading", ["{},angle\n", ""])
+@pytest.mark.parametrize("kind, form", [("file", "p_{}.tif"), ("file", "a/p_{}"), ("index", "{}")])
+def test_a_table_in_another_order_than_its_frames_stops_the_run(tmp_path, heading, kind, form):
+    made = folder(tmp_path, [f"p_{n}" for n in STEPS], 15.0 * STEPS + 0.5)
+    rows = [f"{form.format(n)},{angle}\n" for n, angle in enumerate(made.degrees)]
+    for wrong in (rows[::-1], sorted(rows)):
+        (tmp_path / "angles.txt").write_text("".join([heading.format(kind), *wrong]))
+        with pytest.raises(NearhitError, match="is for an earlier frame"):
+            read(tmp_path, angles_column=2)
+        read(tmp_path, angles_column=2, skip_angles=0)
+    (tmp_path / "angles.txt").write_text("".join([heading.format(kind), *rows]))
+    assert_reads_as(made, tmp_path)

@@ -9,7 +9,7 @@ import numpy as np
 from nearhit.errors import NearhitError
 from nearhit.scans import signed_counts, unwritten_angles
 from nearhit.scans.frames import Frames, LevelStack
-from nearhit.scans.read import hdf5, hdf5_layout
+from nearhit.scans.read import angle_rows, hdf5, hdf5_layout
 from nearhit.scans.read.angle_text import read_angles
 from nearhit.scans.read.layout import Layout
 from nearhit.scans.scan import Scan
@@ -59,6 +59,8 @@ def _layout(source: ScanSource, files: ExitStack) -> Layout:
     else:
         with hdf5.explaining(path):
             layout = hdf5_layout.read_layout(files.enter_context(hdf5.open_file(path)), source)
+    if angles and source.skip_angles is None:
+        angle_rows.check_order(angles, layout.projections.stack.paths)
     return replace(layout, angles=angles) if angles else layout
 
 

@@ -31,9 +31,18 @@ def _thinned(frames: np.ndarray) -> np.ndarray:
     return frames[:, :: max(1, frames[0].size // _SAMPLED_PIXELS)]
 
 
+def equal_to(frames: np.ndarray, value: float) -> np.ndarray:
+    """Marks a value, which may come from frames of another type and not fit in this one."""
+    if frames.dtype.kind in "ui":
+        limits = np.iinfo(frames.dtype)
+        if value % 1 or not limits.min <= value <= limits.max:
+            return np.zeros(frames.shape, bool)
+    return frames == frames.dtype.type(value)
+
+
 def _holds(frames: np.ndarray, value: float) -> np.ndarray:
     """The pixels that have this value in most frames."""
-    return 2 * (frames == frames.dtype.type(value)).sum(axis=0, dtype=np.uint8) > len(frames)
+    return 2 * equal_to(frames, value).sum(axis=0, dtype=np.uint8) > len(frames)
 
 
 def find_gaps(projections: np.ndarray, flats: np.ndarray | None) -> dict[float, np.ndarray]:
@@ -71,7 +80,7 @@ def is_ceiling(
 
     `exposed` is the projections' declared exposure over the flats'.
     """
-    held = projections == projections.dtype.type(value)
+    held = equal_to(projections, value)
     if np.median(held.mean(axis=(1, 2))) <= _MOST_SATURATED / 2 or value < _BRIGHT:
         return False
     if np.mean(_thinned(projections) > value) > _MOST_SATURATED:

@@ -7,6 +7,7 @@ import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.scans.mends import Mends
+from nearhit.scans.prepare.pixel_values import equal_to
 from nearhit.scans.prepare.references import References
 from nearhit.scans.prepare.repair import BlankFrame, Repairer
 from nearhit.scans.source import ScanSource
@@ -73,7 +74,9 @@ class Preparer:
 
     def missing(self, raw: np.ndarray) -> np.ndarray:
         """The prepared pixels that are mostly dead, or marked as gaps in this raw frame."""
-        marked = ~np.isfinite(raw) | np.isin(raw, np.array(self._mends.gap_values, raw.dtype))
+        marked = ~np.isfinite(raw)
+        for value in self._mends.gap_values:
+            marked |= equal_to(raw, value)
         if self._dead is not None:
             marked |= self._dead
         share = np.empty((1, *(size // self._factor for size in raw.shape)), np.float32)
@@ -92,7 +95,7 @@ class Preparer:
                 else:
                     out += np.log(beam)
             for value in self._mends.gap_values:
-                out[raw == raw.dtype.type(value)] = np.nan
+                out[equal_to(raw, value)] = np.nan
 
     def _blank(self, index: int | None) -> NearhitError:
         which = "a projection"

@@ -78,6 +78,22 @@ def angle_column(path: Path, columns: dict[int, np.ndarray | None], headings: li
     )
 
 
+def frame_numbers(columns: list[np.ndarray | None], headings: list[str], angles: int) -> list[int]:
+    """A column that numbers the frames, in whatever order. One that rises is preferred."""
+    found: list[int] = []
+    for at, values in enumerate(columns):
+        if at == angles or values is None or not counts_frames(np.sort(values)):
+            continue
+        own = columns[angles] if angles < len(columns) else None
+        is_angle = own is not None and len(own) == len(values) and np.abs(own - values).max() < 1
+        if (np.diff(values) > 0).all():
+            return values.astype(int).tolist()
+        named = _names_frames(headings[at]) and not names_angles(headings[at])
+        if named or not (at or headings[at] or is_angle):
+            found = found or values.astype(int).tolist()
+    return found
+
+
 def _hardly_moves(values: np.ndarray, heading: str) -> bool:
     in_radians = units_named(heading[:_LONGEST_HEADING]) == "radians"
     return bool(np.ptp(np.degrees(values) if in_radians else values) <= TWO_TURNS_IN_RADIANS)

@@ -8,13 +8,14 @@ import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import MOST_FRAMES
-from nearhit.scans.read.angle_column import angle_column, names_angles
+from nearhit.scans.read.angle_column import angle_column, frame_numbers, names_angles
 from nearhit.scans.read.angles import MANY_TURNS, TWO_TURNS_IN_RADIANS, quote, units_named
 from nearhit.scans.read.layout import AngleList
 from nearhit.scans.source import AngleUnits
 
 MOST_BYTES = 16 << 20
 _MOST_CELLS = 2 * MOST_FRAMES
+_MOST_COLUMNS = 8  # that are searched for a counter
 
 _NUMBER = re.compile(
     r"([+-]?(?:[0-9]+(?:[.,][0-9]*)?|[.,][0-9]+)(?:e[+-]?[0-9]+)?|[+-]?nan|[+-]?inf)"
@@ -58,7 +59,7 @@ def read_angles(path: Path, column: int | None = None) -> AngleList:
     above = [line.lstrip("# ") for number, line in lines if number < rows[0][0]]
     if len(rows) == 1 and column is None:
         cells = [(rows[0][0], cell) for cell in rows[0][1] if cell]
-        own, titles = "", above
+        own, titles, numbers = "", above, list[int]()
     else:
         width = _usual_width(rows)
         for number, row in rows:
@@ -73,6 +74,7 @@ def read_angles(path: Path, column: int | None = None) -> AngleList:
             raise NearhitError(f"--angles-column {column}: {path} has {width} columns")
         cells = [(number, cell) for (number, _), cell in zip(rows, columns[chosen], strict=True)]
         own = headings[chosen]
+        numbers = frame_numbers(list(map(_values, columns[:_MOST_COLUMNS])), headings, chosen)
         titles = [line for line in above if not _fits(_cells(line, separator), width)]
         if chosen and (signed := _lone_sign(rows, chosen - 1)):
             raise refuse(signed, "a space divides the sign from the angle, or it is no sign")
@@ -95,6 +97,7 @@ def read_angles(path: Path, column: int | None = None) -> AngleList:
         (heading, written[heading]) if heading else None,
         str(path),
         doubt=doubt,
+        numbers=numbers,
     )
 
 

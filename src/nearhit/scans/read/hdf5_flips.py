@@ -54,15 +54,20 @@ def _declared(file: h5py.File, detector: str) -> dict[str, bool]:
     return found
 
 
+def z_is_up(file: h5py.File, detector: str) -> bool:
+    """NeXus has x across and y up. Before version 3, the nxtomo package had y across and z up.
+
+    Its files are those with a `gravity` axis that name no coordinate system.
+    """
+    if f"{detector}/transformations/gravity" not in file:
+        return False
+    entry = file[entry_of(detector + "/data") or "/"]
+    return hdf5.text(entry.attrs.get("NeXus_Coordinate_System", "")) != "McStas"
+
+
 def _turned(file: h5py.File, detector: str) -> dict[str, bool]:
     """For each direction that the transformations speak of, whether they flip it."""
-    # NeXus has x across and y up. Before version 3, the nxtomo package had y across and z up: its
-    # files are those with a `gravity` axis that name no coordinate system.
-    old = f"{detector}/transformations/gravity" in file
-    if old:
-        entry = file[entry_of(detector + "/data") or "/"]
-        old = hdf5.text(entry.attrs.get("NeXus_Coordinate_System", "")) != "McStas"
-    across, up = (1, 2) if old else (0, 1)
+    across, up = (1, 2) if z_is_up(file, detector) else (0, 1)
     found: dict[str, bool] = {}
     for name, dataset in _transformations(file, detector):
         kind = hdf5.text(dataset.attrs.get("transformation_type", "rotation")).lower()

@@ -278,7 +278,9 @@ def _points_down(angles: h5py.Dataset) -> bool:
     if vector.dtype.kind not in "if" or len(vector) != 3:
         return False
     _, y, z = vector.tolist()
-    return bool((y if abs(y) > abs(z) / 20 else z) < -np.abs(vector).max() / 20)
+    detector = f"{hdf5_declared.entry_of(angles.name)}/instrument/detector"
+    up, other = (z, y) if hdf5_flips.z_is_up(angles.file, detector) else (y, z)
+    return bool((up if abs(up) > abs(other) / 20 else other) < -np.abs(vector).max() / 20)
 
 
 def _find_angles(file: h5py.File, data_path: str, frames: int) -> h5py.Dataset | None:

@@ -27,6 +27,8 @@ class AngleList:
     negated: bool = False
     doubt: str = ""
     """Words in the file that may name units other than degrees."""
+    numbers: Sequence[int] = ()
+    """The frame that a table's own counter gives each angle to."""
 
 
 @dataclass(frozen=True)

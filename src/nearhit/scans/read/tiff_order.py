@@ -11,6 +11,11 @@ _WHOLE = "[0-9]+"
 _DECIMAL = r"[0-9]+(?:[.,p][0-9]+)?"
 _SIGNED = f"-?{_DECIMAL}"
 _DATE = re.compile(r"(?<![0-9])([0-3][0-9])([-_.]?)([0-3][0-9])\2(20[0-9][0-9])(?![0-9])")
+_CLOCK = re.compile(
+    r"(?<![0-9])(?=(?:[0-9]{8})?([01][0-9]|2[0-3])([-_.:]?)([0-5][0-9])\2([0-5][0-9])"
+    r"(?:[0-9]{3})?(?![0-9]))"
+)
+_DAY = 86_400  # seconds
 _ANGLE_ROUNDING = 1.0  # degrees, as a name may hold whole ones
 _HOLE = 1.6  # usual steps
 _AS_SORTED = "pass --skip-angles 0 if the first angle is that of {}, and so on in that order"
@@ -75,6 +80,11 @@ def check_pairing(files: list[Path], angles: np.ndarray, listed: bool) -> None:
             f"{files[-1].name}, so that the scan began after {after.name}; "
             f"number the files in the order taken, or {way}"
         )
+    if evening := _before_midnight(files):
+        raise NearhitError(
+            f"the names in {files[0].parent} seem to hold times of day that pass midnight, so that "
+            f"the scan began with {evening.name}; number the files in the order taken, or {way}"
+        )
     if np.ptp(angles) < 4 * np.pi + 0.1 and listed:
         angles = np.rad2deg(angles)
     # A minus is surely a sign only where it follows another separator.
@@ -111,6 +121,24 @@ def _wraps_after(files: list[Path], angles: np.ndarray) -> Path | None:
             at = int(steps.argmax())
             if steps[at] > 1 and turns[at] < _HOLE * np.median(turns):
                 return files[at]
+    return None
+
+
+def _before_midnight(files: list[Path]) -> Path | None:
+    """The first file of an evening whose times of day were sorted after the next morning's."""
+    found = [
+        {
+            time.start(): 3600 * int(time[1]) + 60 * int(time[3]) + int(time[4])
+            for time in _CLOCK.finditer(file.stem)
+        }
+        for file in files
+    ]
+    for place in sorted(set(found[0]).intersection(*found)):
+        seconds = np.array([times[place] for times in found])
+        steps = np.diff(seconds)
+        overnight = seconds[0] + _DAY - seconds[-1]
+        if steps.min() >= 0 and steps.max() > max(_DAY / 12, 10 * overnight):
+            return files[int(steps.argmax()) + 1]
     return None
 
 

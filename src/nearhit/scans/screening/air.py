@@ -19,6 +19,7 @@ _BRIGHT_AIR = 0.03  # negative attenuation that only a stronger beam than the fl
 _SURE = 8  # standard errors
 _SHARED = 0.5  # how much the rest of the frame may stray from the air's course, over its change
 _IN_STEP = 0.15  # and how much other air, or a fitted course
+_SMOOTHER = 1.7  # a ratio of variances
 _LEAST_COLUMNS, _LEAST_SPREAD = 3, 0.004  # of patches, and in attenuation, for an edge to show
 
 
@@ -43,6 +44,9 @@ def from_air(
     if alike.sum() < _LEAST_PATCHES:
         return None
     air = clearest[:, alike].mean(axis=1)
+    if (crossed := _crossed(air, times, angles)) is not None:
+        sure = crossed.std() > _SURE * (air - crossed).std() / np.sqrt(len(air))
+        return Air(crossed, False) if sure and np.ptp(crossed) > 2 * _LEAST_CHANGE else None
     bright = np.median(air) < -_BRIGHT_AIR - 3 * noise
     if bright and _is_no_fringe(order[alike], attenuation.mean(axis=0), places):
         return Air(air)
@@ -58,7 +62,9 @@ def from_air(
         return None  # that is the air, and it matches the flats throughout
     # An edge comes, covers a patch and goes, whereas a decay never pauses or turns.
     steady = _slow(beside_smooth_beam(air, times)) + error**2 / np.sqrt(len(air)) < close
-    if steady or _is_shared(air, rest, error) or _in_step(air, close, attenuation, places.columns):
+    if steady or _is_shared(air, rest, error):
+        return Air(air)
+    if _in_step(air, close, attenuation, places.columns) and not _jumps_alone(air, rest, error):
         return Air(air)
     # A sample changes slowly, and repeats. What else both parts share is the beam's.
     both = np.stack([air, rest], axis=1)
@@ -81,6 +87,13 @@ def contradicts(attenuation: np.ndarray, added: np.ndarray) -> bool:
     if np.count_nonzero(clear) < max(_LEAST_VIEWS, len(clear) / 5):
         return False
     return bool(added[clear].std() > max(4 * lightest[clear].std(), _LEAST_CHANGE))
+
+
+def _crossed(air: np.ndarray, times: np.ndarray, angles: np.ndarray) -> np.ndarray | None:
+    """The slow part of `air`, if the rest is a sample's: interlacing makes that look like noise."""
+    slow = np.polynomial.Polynomial.fit(times, air, 4)(times)
+    in_time, by_angle = _noise(air - slow), _noise((air - slow)[np.argsort(angles, kind="stable")])
+    return slow if in_time > max(_SMOOTHER * by_angle, (_LEAST_SPREAD / 2) ** 2) else None
 
 
 def _noise(values: np.ndarray) -> np.ndarray:
@@ -136,6 +149,13 @@ def _is_shared(air: np.ndarray, rest: np.ndarray, error: float) -> bool:
     return bool(sure and change - 2 * common + others < _SHARED**2 * change)
 
 
+def _jumps_alone(air: np.ndarray, rest: np.ndarray, error: float) -> bool:
+    """Whether `air` has jumps that `rest` lacks, as when an edge sweeps by between two views."""
+    own, others = np.diff(air), np.diff(rest)
+    jumps = np.abs(own) > max(np.ptp(air) / 3, _SURE * error)
+    return bool(jumps.any() and own[jumps] @ others[jumps] < _SHARED * own[jumps] @ own[jumps])
+
+
 def _in_step(air: np.ndarray, close: float, attenuation: np.ndarray, columns: np.ndarray) -> bool:
     """Whether the change comes at once in several columns, which an edge would reach one by one."""
     apart = attenuation - air[:, None]
@@ -146,4 +166,6 @@ def _in_step(air: np.ndarray, close: float, attenuation: np.ndarray, columns: np
     quiet &= spread < 3 * np.sort(spread)[_LEAST_PATCHES - 1] + _SHARED * air.std()
     each = [apart[:, quiet & (columns == at)].mean(axis=1) for at in np.unique(columns[quiet])]
     large = close > (_IN_STEP * _LEAST_SPREAD) ** 2
+    # Between coarse views an edge comes and goes in one step, which is no noise either.
+    each = [one for one in each if one.var() < close + 3 * np.median(np.abs(np.diff(one))) ** 2]
     return bool(large and sum(_slow(column) < close for column in each) >= _LEAST_COLUMNS)

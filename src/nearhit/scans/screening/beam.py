@@ -21,9 +21,12 @@ _ODD_FLAT = 0.08  # in mean attenuation, against the flats taken with it
 _LIT_DARK = 0.005  # of the beam
 _ONE_SIDED, _LEAST_PATCHES = 5, 16
 _HARMONICS = 5
+_EVEN = 0.05  # of a change of beam: how much it may vary over the frame
 
 Misfit = Callable[[np.ndarray], np.ndarray]
 """For a guess at each projection's beam, the `unevenness` that it leaves."""
+MatchesAir = Callable[[np.ndarray, float], bool]
+"""Whether the projections nearest to a time have air at these levels."""
 
 
 def unevenness(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
@@ -118,6 +121,7 @@ def judge_flats(
     end: int,
     misfit: Misfit,
     least: float,
+    matches_air: MatchesAir,
 ) -> FlatVerdict:
     """`flats` are levels above the dark, divided by the declared beam.
 
@@ -143,6 +147,7 @@ def judge_flats(
     else:
         later = np.arange(len(lit)) > np.abs(np.diff(level[lit])).argmax()
         guesses, allowed = [end * later, end * ~later], 0.7
+    rejected = []
     for guess in guesses:
         groups = {float(at): lit[guess == at] for at in np.unique(guess)}
         odd = {at: why for group in groups.values() for at, why in _odd_flats(flats, group).items()}
@@ -152,7 +157,30 @@ def judge_flats(
             ratios = misfit(drift) / np.maximum(misfit(steady), 1e-9)
             if ratios.min() < allowed:
                 return FlatVerdict(unlit | odd, drift)
+            rejected.append((groups, odd))
+    for groups, odd in rejected:
+        if others := _of_another_beam(flats, groups, matches_air):
+            return FlatVerdict(unlit | odd | others, steady)
     return together
+
+
+def _of_another_beam(
+    flats: np.ndarray, groups: dict[float, np.ndarray], matches_air: MatchesAir
+) -> dict[int, str]:
+    """Where the beam didn't drift from one group to the next: those that the air doesn't match."""
+    means = {at: flats[group].mean(axis=0) for at, group in groups.items()}
+    matching = [at for at in groups if matches_air(means[at], at)]
+    if not matching or np.ptp([np.log(means[at].mean()) for at in matching]) > 2 * LEAST_CHANGE:
+        return {}
+    others: dict[int, str] = {}
+    for at in groups.keys() - matching:
+        more = np.log(means[at] / means[matching[0]])
+        if more.mean() > 0 and not more.std() < _EVEN * more.mean() + LEAST_CHANGE:
+            return {}  # the dimmer flats may match because they show the sample
+        if abs(more.mean()) > 2 * LEAST_CHANGE:
+            way = "brighter" if more.mean() > 0 else "dimmer"
+            others |= dict.fromkeys(groups[at].tolist(), f"{way} than the air beside the sample")
+    return others
 
 
 def _odd_flats(flats: np.ndarray, group: np.ndarray) -> dict[int, str]:

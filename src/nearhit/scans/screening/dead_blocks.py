@@ -5,12 +5,15 @@ An opaque sample is as dark, but only a pin on the axis or a level plate keeps i
 light passes at least at its rim.
 """
 
+from collections.abc import Callable
+from functools import cache
 from itertools import pairwise
 
 import numpy as np
 
 from nearhit.scans.frames import Frames
 from nearhit.scans.mends import Block
+from nearhit.scans.screening import mirror
 
 Box = tuple[slice, slice]
 
@@ -29,8 +32,13 @@ _MOST_TRIED = 8  # rectangles of a frame
 _STEP = 0.2  # of the peak attenuation
 
 
-def in_counts(frames: np.ndarray, flat: np.ndarray, darks: np.ndarray) -> np.ndarray:
-    """Marks such pixels in a few frames. For transmission, `flat` is 1 and `darks` are 0."""
+def in_counts(
+    frames: np.ndarray, flat: np.ndarray, darks: np.ndarray, opposite: Callable[[], np.ndarray]
+) -> np.ndarray:
+    """Marks such pixels in a few frames. For transmission, `flat` is 1 and `darks` are 0.
+
+    `opposite` reads two views that face each other.
+    """
     dark = darks.min(axis=0)
     if not _unlit(frames[_COARSE], flat[_COARSE], dark[_COARSE]).any():
         return np.zeros(flat.shape, bool)
@@ -51,18 +59,34 @@ def in_counts(frames: np.ndarray, flat: np.ndarray, darks: np.ndarray) -> np.nda
     ]
     # Noise lifts some dead pixels.
     parts = ndimage.label(_thick(ndimage.median_filter(unlit, 3) & ~found & ~lines))[0]
+    whole_lines = boxes.copy()
     for rows, columns in ndimage.find_objects(parts):
-        stands = rows.start == 0 or rows.stop == len(flat)
-        sides = (columns.start == 0) + (columns.stop == flat.shape[1])
-        if unlit[rows, columns].mean() > _FULL and sides < 2 and (sides or not stands):
+        if unlit[rows, columns].mean() > _FULL and columns != slice(0, flat.shape[1]):
             boxes.append((rows, columns))
+
+    @cache
+    def pair() -> np.ndarray:
+        return np.where(unlit | np.isnan(passed), np.nan, (opposite() - dark) / (flat - dark))
+
+    def may_be_a_pin(box: Box) -> bool:
+        rows, columns = box
+        if columns.start == 0 or columns.stop == flat.shape[1]:
+            return False
+        stands = (rows.start == 0 or rows.stop == len(flat)) and box not in whole_lines
+        counted = (flat != 1).any() and np.mean(darks[:, *box] == usual[box]) > _FULL
+        if fixed[box].mean() > _FULL and not (counted or stands):
+            return False  # only a photon counter shows an opaque part without noise
+        on_axis = mirror.is_axis((columns.start + columns.stop - 1) / 2, pair())
+        return stands if on_axis is None else on_axis
+
     if boxes and _shows_a_sample(np.where(unlit, np.nan, passed)):
         dimmest = np.sort(frames, axis=0)[len(frames) // 5]
         beside = np.where(
             lines | found | np.isnan(passed), np.nan, (dimmest - dark) / (flat - dark)
         )
         for box in boxes:
-            found[box] |= _ends_abruptly(box, beside) and not _sees_light(box, frames, darks)
+            if _ends_abruptly(box, beside) and not _sees_light(box, frames, darks):
+                found[box] |= not may_be_a_pin(box)
     return found & (found.mean() < _MOST)
 
 

@@ -10,7 +10,7 @@ from nearhit.scans.mends import Block
 from nearhit.scans.prepare import pixel_values
 from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.scan import Scan
-from nearhit.scans.screening import beam, dead_blocks
+from nearhit.scans.screening import beam, dead_blocks, mirror
 
 _FEW, _MORE = 5, 15  # projections
 
@@ -45,7 +45,7 @@ def look_at_pixels(scan: Scan, checks: bool, small: bool, died: np.ndarray | boo
             if not pixel_values.is_ceiling(value, pixels, frames, flats, exposed)
         }
     usable = ~np.any([np.zeros(frames.shape[1:], bool), *gaps.values()], axis=0)
-    dead = (_dead(frames, flats, darks, source.normalised) | died) & usable
+    dead = (_dead(scan, frames, flats, darks) | died) & usable
     usable &= ~dead
     if checks and source.normalised:
         pixel_values.check_quantity(source.path, frames, source.normalised)
@@ -106,11 +106,14 @@ def _cheap(projections: Frames, small: bool) -> Frames:
 
 
 def _dead(
-    frames: np.ndarray, flats: np.ndarray | None, darks: np.ndarray, normalised: str | None
+    scan: Scan, frames: np.ndarray, flats: np.ndarray | None, darks: np.ndarray
 ) -> np.ndarray:
     if len(frames) < 3:
         return np.zeros(frames.shape[1:], bool)
-    if normalised == "attenuation":
+    if scan.source.normalised == "attenuation":
         return dead_blocks.in_attenuation(frames)
     flat = np.ones_like(frames[0]) if flats is None else flats.max(axis=0)
-    return dead_blocks.in_counts(frames, flat.astype("f4"), darks.astype("f4"))
+    pair = scan.projections.only(np.array(mirror.opposite_views(scan.angles)))
+    return dead_blocks.in_counts(
+        frames, flat.astype("f4"), darks.astype("f4"), lambda: pair.read(0, 2)
+    )

@@ -37,6 +37,7 @@ _SAY_WHICH = (
 )
 _MIDDLING = 64  # times a small scan: a job decodes every frame of one up to this size
 _PROBES = 24
+_NEAR_FLATS = 6  # projections
 _OUTSIDE = 360  # frames spread over the whole scan, of which only a part was chosen
 _DARKEST = 0.003  # transmission; anything darker counts as this
 _NO_BEAM = 0.02  # of the usual transmission
@@ -154,7 +155,7 @@ class _Screening:
             self._judge_references(self._scan.flats)
         else:
             self._doubt_lost()
-            self._follow_projections((0, -1))
+            self._follow_projections([0, len(self._seen) - 1])
 
     def _with_the_ranges_beam(self) -> "_Screening":
         """A copy that has judged the beam: by the chosen frames alone, unless they need others."""
@@ -313,6 +314,13 @@ class _Screening:
                 return self._misfit(declared * drift)
             return np.atleast_1d((np.log(drift) + shown.added)[span].std())
 
+        def matches_air(open_beam: np.ndarray, time: float) -> bool:
+            seen = np.flatnonzero(self._seen)[self._sound()]
+            near = seen[np.argsort(np.abs(scan.numbers[seen] - time), kind="stable")]
+            near = near[: max(_NEAR_FLATS, len(near) // 20)]
+            counts = (self._levels[near] - self._dark)[:, lit] / declared[near, None]
+            return chosen_range.has_air(-np.log(counts / open_beam))
+
         verdict = beam.judge_flats(
             levels[:, lit] / on_flats[:, None],
             np.searchsorted(everything.indices, flats.indices) if mixed else None,
@@ -320,6 +328,7 @@ class _Screening:
             len(everything),
             misfit,
             np.quantile(passed[self._sound()], 0.05) * brightest[lit].mean(),
+            matches_air,
         )
         too_bright = dict.fromkeys(np.flatnonzero(overexposed).tolist(), _BRIGHT_FLAT)
         reasons = sorted((verdict.reasons | too_bright).items())
@@ -327,9 +336,10 @@ class _Screening:
         kept = np.delete(np.arange(len(flats)), list(verdict.reasons))
         self._open = np.where(lit, levels[kept].mean(axis=0), np.nan)
         self._beam = declared / on_flats[kept].mean()
-        before = not mixed or flats.indices[kept[0]] < everything.indices[-1]
         if (verdict.drift == 1).all():
-            self._follow_projections((0, -1)[: 2 - mixed] if before else (-1,))
+            last = len(self._seen) - 1
+            first_flat = int(np.searchsorted(scan.projections.indices, flats.indices[kept[0]]))
+            self._follow_projections([min(first_flat, last)] if mixed else [0, last])
         elif (
             shown
             and shown.refines(verdict.drift, span)
@@ -422,14 +432,18 @@ class _Screening:
                 return self._shown_beam(strengths)
         return shown
 
-    def _follow_projections(self, flats_at: tuple[int, ...]) -> None:
+    def _follow_projections(self, flats_at: list[int]) -> None:
         """Allow for a change of beam that only the projections show.
 
-        `flats_at` has the ends of the scan at which flats may have been taken, the likelier first.
+        `flats_at` has the projections beside which flats may have been taken, the likelier first.
         """
         if (shown := self._shown_beam(self._beam)) is None:
             return
-        added, source, span = shown.added, self._scan.source, self._span()
+        source, span = self._scan.source, self._span()
+        nearest = np.clip(flats_at, span.start, span.stop - 1).tolist()
+        if nearest == flats_at:
+            shown = shown.held_to(flats_at, self._scan.numbers)
+        added = shown.added
         if not (shown.proven or source.beam):
             if self._checks:
                 raise NearhitError(
@@ -443,8 +457,8 @@ class _Screening:
             light = np.median(np.quantile(steady, 0.15, axis=1))
             # Only fringes are brighter than the beam, which may rule out an end.
             least = -max(_BRIGHTER, np.ptp(added[span]) / 4)
-            end = next((at for at in flats_at if light + added[span][at] > least), flats_at[0])
-            added = added - added[span][end]
+            end = next((at for at in nearest if light + added[at] > least), nearest[0])
+            added = added - added[end]
         if self._chosen.all() or np.abs(added[self._chosen]).max() > beam.LEAST_CHANGE:
             self._allow(shown.action, np.exp(-added))
 

@@ -4,12 +4,12 @@
 every patch, which tells it from a sample that moves or a plate that turns.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from nearhit.scans.screening.air import contradicts, from_air
-from nearhit.scans.screening.beam import unevenness
+from nearhit.scans.screening.beam import beside_smooth_beam, unevenness
 from nearhit.scans.screening.levels import Places
 from nearhit.scans.screening.shared_change import from_shared_change
 
@@ -40,6 +40,19 @@ class Shown:
         """Whether it gives the course of a beam whose `drift` was interpolated between flats."""
         left = (self.added + np.log(drift))[span]
         return self.any_shape and (self.proven or abs(left[-1] - left[0]) < _LEAST_DECAY)
+
+    def held_to(self, flats_at: list[int], times: np.ndarray) -> "Shown":
+        """What is left of it if air must match the flats at one of the times they may be from.
+
+        A light plate matches them too, when the beam is that much stronger than theirs.
+        """
+        there = np.array([np.median(self.added[max(at - 1, 0) : at + 2]) for at in flats_at])
+        slack = _LEAST_DECAY + 2 * np.median(np.abs(np.diff(self.added)))
+        if not self.absolute or np.abs(there).min() < slack or there.max() < 0:
+            return self
+        if beside_smooth_beam(self.added, times).std() < slack / 2:
+            return replace(self, absolute=False)
+        return self if there[0] < 0 else replace(self, proven=False)
 
 
 def shown(

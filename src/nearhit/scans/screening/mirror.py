@@ -1,0 +1,35 @@
+"""Whether a fixed shadow lies on the rotation axis, before the axis has been found.
+
+Without a tilt, opposite views are mirror images about the axis. Under one they show nothing.
+"""
+
+import numpy as np
+
+_ROWS, _COLUMNS = 32, 256  # of the frames that are compared
+_BETTER = 2  # a ratio of mean squares
+_SLACK = 1.5  # pixels
+
+
+def opposite_views(angles: np.ndarray) -> tuple[int, int]:
+    """The first view, and the one that most nearly faces it."""
+    return 0, int(np.cos(angles - angles[0]).argmin())
+
+
+def is_axis(column: float, pair: np.ndarray) -> bool | None:
+    """None if the `pair` doesn't show it. It holds transmission, with NaN where that is unknown."""
+    width = pair.shape[2]
+    one, other = pair[:, :: 1 + pair.shape[1] // _ROWS]
+    step = 1 + width // _COLUMNS
+
+    def misfit(doubled: int) -> float:
+        at = np.arange(max(0, doubled - width + 1), min(width, doubled + 1), step)
+        squares = (one[:, at] - other[:, doubled - at]) ** 2
+        return float(np.nanmean(squares)) if np.isfinite(squares).any() else np.inf
+
+    own = min(map(misfit, range(round(2 * (column - _SLACK)), round(2 * (column + _SLACK)) + 1)))
+    # Nearer to the sides, air would mirror air.
+    others = np.array([misfit(doubled) for doubled in range(width // 2, 3 * width // 2, step)])
+    noise = np.nanmean(np.diff(one, 2) ** 2) / 3
+    if others.min() < np.median(others) / _BETTER**2:
+        return bool(own < _BETTER * others.min())
+    return True if own < _BETTER * noise and width / 4 < column < 3 * width / 4 else None
