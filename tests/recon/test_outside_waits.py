@@ -172,12 +172,11 @@ def test_a_job_that_keeps_its_parts_on_the_nodes_finishes_while_etcd_is_down(wit
     assert without_etcd[0] == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the calling thread itself waits for the disk")
 def test_reconstruct_gives_up_on_a_stalled_scan(scan, tmp_path, stalling):  # noqa: F811
     stalling(scan.name, "pipe:", 1)
     call = (
         f"nearhit.reconstruct({str(scan)!r}, lamino_angle={TILT}, slices=16, out='v.h5', nodes=1)"
     )
     program = [sys.executable, "-c", f"import nearhit; {call}"]
-    ended = subprocess.run(program, cwd=tmp_path, capture_output=True, text=True, timeout=10)
+    ended = subprocess.run(program, cwd=tmp_path, capture_output=True, text=True, timeout=100)
     assert "NearhitError: the disk of" in ended.stderr

@@ -5,7 +5,9 @@ import os
 import time
 from collections.abc import Callable
 from contextlib import nullcontext
-from typing import Any
+from functools import partial
+from operator import call
+from typing import Any, cast
 
 import msgspec
 
@@ -14,7 +16,9 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.registry.etcd_url import is_url
 from nearhit.cluster.resources import parse_size
 from nearhit.errors import NearhitError, check_recordable
+from nearhit.recon.command import errand
 from nearhit.recon.command.choose_cluster import cluster_for, work_folder
+from nearhit.recon.command.errand import Watcher
 from nearhit.recon.command.full_disk import make_room
 from nearhit.recon.command.task_group import task_group
 from nearhit.recon.job.modes import check_modes
@@ -48,16 +52,25 @@ def reconstruct(
     with limits.heeding():
         source, parsed = source.checked(), parse_options(options)
         check_modes(msgspec.structs.asdict(source) | msgspec.structs.asdict(parsed))
-        return run(source, _anchored(parsed), progress or (lambda _: None), began)
+        try:
+            return run(source, _anchored(parsed), progress or (lambda _: None), began, errand.run)
+        except errand.DiskStalled as error:
+            raise NearhitError(str(error)) from None
 
 
 def run(
-    source: ScanSource, options: Options, watcher: Callable[[Progress], None], began: float
+    source: ScanSource,
+    options: Options,
+    watcher: Watcher,
+    began: float,
+    do: Callable[[Callable[[Watcher], Any], Watcher], Any] = call,
 ) -> RunReport | None:
-    """Tasks that come late are taken in by stopping at a save, and resuming with them."""
+    """Tasks that come late are taken in by stopping at a save, and resuming with them.
+
+    `do(step, watcher)` runs each step that may have to wait for the scan's or the volume's disk.
+    """
     together = not options.cluster
-    places = filter(None, (options.out, options.work_dir, options.cluster))
-    check_recordable(*source.files, *(os.path.realpath(at) for at in places if not is_url(at)))
+    do(lambda _: _check_paths(source, options), watcher)
     stop = StopSignal()
     with (
         stop.caught() if together else nullcontext(),  # on a standing cluster the job just goes on
@@ -71,14 +84,23 @@ def run(
                     # Imported only now, so that the workers import NumPy at the same time.
                     from nearhit.recon.driver import drive
 
+                    step = partial(
+                        drive, ready, source, options,
+                        began=began, stop=stop, has_latecomers=group.has_latecomers,
+                    )  # fmt: skip
                     with stop.interrupting():
-                        if report := drive(
-                            ready, source, options, watcher, began, stop, group.has_latecomers
-                        ):
-                            return report
+                        if report := do(step, watcher):
+                            return cast(RunReport, report)
             options = msgspec.structs.replace(options, restart=False)
             group.regroup()
     return None
+
+
+def _check_paths(source: ScanSource, options: Options) -> None:
+    for file in source.files:
+        os.path.realpath(file)  # a disk that has stalled already shows here
+    places = filter(None, (options.out, options.work_dir, options.cluster))
+    check_recordable(*source.files, *(os.path.realpath(at) for at in places if not is_url(at)))
 
 
 def _anchored(options: Options) -> Options:

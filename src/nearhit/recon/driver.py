@@ -14,10 +14,11 @@ from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.recon.command import exact_choice, reaching, released, rivals
+from nearhit.recon.command.errand import Watcher
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.same_request import Asked, named
 from nearhit.recon.command.serving import Relay
-from nearhit.recon.command.watching import StallWatch, Watch, Watcher
+from nearhit.recon.command.watching import StallWatch, Watch
 from nearhit.recon.job.error_limits import check_tv_weights
 from nearhit.recon.job.findings import as_solved
 from nearhit.recon.job.options import Options

@@ -16,7 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from nearhit.clock import awake
-from nearhit.cluster.registry.base import Registry, RegistryUnavailable
+from nearhit.cluster.registry.base import Race, Registry, RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.state import records
 from nearhit.state.errors import Fenced, SaveDelayed
@@ -271,11 +271,12 @@ class Ledger:
         return outcome[-1]
 
     def _persist(self, attempt: Callable[[], bool]) -> None:
-        deadline = awake() + self._patience
+        deadline, race = awake() + self._patience, Race(f"job {self._job}")
         while True:
             try:
                 if attempt():
                     return
+                race.lost()
             except RegistryUnavailable:
                 if awake() > deadline:
                     raise

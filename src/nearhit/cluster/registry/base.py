@@ -5,9 +5,11 @@ import os
 from collections.abc import Collection, Mapping
 from typing import NamedTuple, Protocol
 
+from nearhit.clock import awake
 from nearhit.errors import NearhitError
 
 FORMAT = 1
+RACE_SECONDS = 60.0
 
 _MAGIC = b"nhr"
 _NONCE_SIZE = 12
@@ -17,6 +19,20 @@ TAG_SIZE = 3
 
 class RegistryUnavailable(NearhitError):
     """The registry did not answer. A write may or may not have happened."""
+
+
+class Race:
+    """Bounds a loop that swaps again whenever another writer seems to have got in first."""
+
+    def __init__(self, what: str) -> None:
+        self._what, self._began = what, awake()
+
+    def lost(self) -> None:
+        if awake() - self._began > RACE_SECONDS:
+            raise RegistryUnavailable(
+                f"the registry has refused every change of {self._what} for {RACE_SECONDS:.0f} s; "
+                "on NFS, this machine may be reading an old copy of it"
+            )
 
 
 class Record(NamedTuple):

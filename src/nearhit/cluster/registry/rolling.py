@@ -7,7 +7,7 @@ never written again, which makes the first write of the next one a swap like any
 
 from collections.abc import Callable
 
-from nearhit.cluster.registry.base import Record, Registry
+from nearhit.cluster.registry.base import Race, Record, Registry
 
 _VERSIONS = 16
 
@@ -23,6 +23,7 @@ class RollingRecord:
 
     def change(self, update: Callable[[bytes], bytes]) -> bytes:
         """Apply `update` and return the result. It may be called again on its own result."""
+        race = Race(self._prefix)
         while True:
             number, (version, old) = self._latest()
             if (new := update(old)) == old:
@@ -30,6 +31,7 @@ class RollingRecord:
             if version >= _VERSIONS:
                 number, version = number + 1, 0
             if not self._registry.swap(self._key(number), version, new):
+                race.lost()
                 continue
             if version:
                 return new

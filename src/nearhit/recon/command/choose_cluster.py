@@ -14,6 +14,7 @@ from nearhit.cluster.launch.tasks import Ranks
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.resources import default_nodes
 from nearhit.errors import NearhitError
+from nearhit.recon.command.errand import DiskStalled
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords
 from nearhit.state.disks.store import PackStore, runs_in
@@ -75,8 +76,8 @@ def cluster_for(
                 _stop_jobs(Cluster.open(folder))
                 raise NearhitError("stopped before the job began") from None
         succeeded = True
-    except local.NodesFailed:
-        started = False  # the message points to the logs
+    except (local.NodesFailed, DiskStalled):
+        started = False  # the message points to the logs, or the folder may be on that disk
         raise
     finally:
         if started:

@@ -15,6 +15,7 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
+from nearhit.recon.command.errand import Watcher
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.stopping import order_stop, stop_job
 from nearhit.recon.job import file_waits
@@ -40,8 +41,6 @@ SILENCE = 120.0
 """How long a job may show no sign of life, not counting time in which the command is paused."""
 UNRECORDED = SILENCE
 """How long finished parts may wait for the registry."""
-
-Watcher = Callable[[Progress], None]
 
 
 class Watch:

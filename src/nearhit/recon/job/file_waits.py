@@ -13,6 +13,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from enum import IntEnum
 from pathlib import Path
+from weakref import WeakSet
 
 from nearhit.clock import awake
 
@@ -26,6 +27,7 @@ _OTHER_FILES = (
     "nearhit.cluster.data_folder", "nearhit.cluster.disk.", "nearhit.cluster.registry.folder",
 )  # fmt: skip
 _looking = threading.Lock()
+_disregarded = WeakSet[threading.Thread]()
 
 
 class Stalled(IntEnum):
@@ -55,13 +57,17 @@ class Waits:
     then to retry.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, only: threading.Thread | None = None) -> None:
+        self._only = only
         self._since: dict[tuple[Stalled, int, str], float] = {}
 
     def longest(self, any_file: bool = False) -> tuple[float, Stalled]:
         """Look again. The seconds for which some thread has stalled, and on which file."""
         now = awake()
-        self._since = {wait: self._since.get(wait, now) for wait in threads_in_files(any_file)}
+        found = threads_in_files(any_file)
+        if self._only:
+            found = [wait for wait in found if wait[1] == self._only.native_id]
+        self._since = {wait: self._since.get(wait, now) for wait in found}
         waits = ((now - began, wait[0]) for wait, began in self._since.items())
         return max(waits, default=(0.0, Stalled.NOTHING))
 
@@ -116,12 +122,18 @@ def threads_in_files(any_file: bool = False) -> list[tuple[Stalled, int, str]]:
     stacks, found = modules_by_thread(), []
     for number, thread in threads_by_id().items():
         which = _file_of(stacks.get(thread.ident or 0, ["threading"]))
-        if which and (any_file or which is not Stalled.OTHER):
+        if which and thread not in _disregarded and (any_file or which is not Stalled.OTHER):
             with suppress(OSError):
                 stat = Path(f"/proc/self/task/{number}/stat").read_text(errors="replace")
                 ticks = " ".join(stat.rpartition(")")[2].split()[11:13])
                 found.append((which, number, ticks))
     return found
+
+
+def disregard_those_waiting() -> None:
+    """They have been given up on, and must not stop a later job of this process."""
+    threads = threads_by_id()
+    _disregarded.update(threads[n] for _, n, _ in threads_in_files(True) if n in threads)
 
 
 def _file_of(modules: list[str]) -> Stalled:

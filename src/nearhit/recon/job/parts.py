@@ -8,16 +8,21 @@ compares the notes with the job's record, also after it has been down or has hun
 
 import fcntl
 import shutil
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 
+from nearhit.clock import awake
 from nearhit.cluster.disk.files import create_once, make_folder
 from nearhit.cluster.registry.base import Registry
 from nearhit.state.disks.holdings import PART_NOTES, VOLUMES
+from nearhit.state.errors import DiskFailed
 from nearhit.state.ledger import Ledger, job_of, may_delete_drafts, may_delete_parts
+
+LOCK_SECONDS = 60.0
 
 
 class _Note(msgspec.Struct, frozen=True):
@@ -109,5 +114,19 @@ class Parts:
     def _locked(self) -> Iterator[None]:
         """Or the agent could delete a part just after a later epoch had taken its name."""
         with open(self._notes / "lock", "ab") as file:
-            fcntl.flock(file, fcntl.LOCK_EX)
+            deadline = awake() + LOCK_SECONDS
+            while not _try_locking(file.fileno()):
+                if awake() > deadline:
+                    raise DiskFailed(
+                        f"another of this node's processes has held {file.name} for "
+                        f"{LOCK_SECONDS:.0f} s; it may be paused, or its disk may have stalled"
+                    )
+                time.sleep(0.01)
             yield
+
+
+def _try_locking(file: int) -> bool:
+    with suppress(BlockingIOError):
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        return True
+    return False

@@ -16,7 +16,7 @@ import numpy as np
 from nearhit.clock import awake
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.recon.comm.mesh import Mesh, MeshBroken
+from nearhit.recon.comm.mesh import PATIENCE, Mesh, MeshBroken
 from nearhit.recon.worker.save_schedule import LONGEST_GAP, Schedule
 from nearhit.recon.worker.team import Team
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
@@ -282,8 +282,12 @@ class Saving:
         self._mesh.share(None, None)
 
     def wait_until_idle(self) -> None:
+        """The user hears what an overdue save waits for, and in the end the epoch is given up."""
+        mesh, deadline = self._mesh, awake() + self.patience + PATIENCE
         while not self._idle.wait(LOOK_SECONDS):
-            self._mesh.check()
+            if mesh.rank == 0 and not self._is_idle() and awake() > deadline:
+                mesh.end(f"the team waited {PATIENCE:.0f} s for a save: {self._delay}")
+            mesh.check()
         self._mesh.check()
 
     def _complete(

@@ -1,0 +1,102 @@
+"""Doing a program's `reconstruct` on a thread that can be left behind if a disk stalls.
+
+Nothing interrupts such a wait. The `nearhit` command ends its process then, but a library must not.
+"""
+
+import ctypes
+import queue
+import threading
+from collections.abc import Callable
+from concurrent.futures import Future
+from contextlib import suppress
+from typing import Generic, TypeVar
+
+from nearhit.clock import awake
+from nearhit.errors import NearhitError
+from nearhit.recon.job import file_waits
+from nearhit.recon.job.records import STUCK, Progress
+
+GRACE = 5.0
+"""Seconds in which a thread that has been told to end may do so in order."""
+Result = TypeVar("Result")
+Watcher = Callable[[Progress], None]
+
+
+class DiskStalled(NearhitError):
+    """A thread has been left waiting for a disk."""
+
+
+class _Recalled(BaseException):
+    """Raised in the errand's thread, in place of what interrupted the caller."""
+
+
+def run(task: Callable[[Watcher], Result], watcher: Watcher) -> Result:
+    """As `task(watcher)`. The watcher is still called on this thread, and Ctrl-C ends both."""
+    errand, grace = _Errand(task), GRACE
+    try:
+        errand.thread.start()
+        return errand.attend(watcher)
+    except DiskStalled:
+        grace = 0.0  # it has had that already
+        raise
+    finally:
+        errand.recall(grace)
+
+
+class _Errand(Generic[Result]):
+    def __init__(self, task: Callable[[Watcher], Result]) -> None:
+        self._news = queue.SimpleQueue[tuple[Progress, Future[None]] | None]()
+        self._outcome: Future[Result] = Future()
+        self._recalled = False
+        self.thread = threading.Thread(target=self._work, args=(task,), name="errand", daemon=True)
+
+    def attend(self, watcher: Watcher) -> Result:
+        waits, cause, deadline = file_waits.Waits(self.thread), "", float("inf")
+        looked = awake()
+        while not self._outcome.done():
+            if news := self._next_news():
+                progress, heard = news
+                if progress.state == STUCK:
+                    cause, deadline = progress.notice, awake() + GRACE
+                try:
+                    watcher(progress)
+                    heard.set_result(None)
+                except Exception as error:
+                    heard.set_exception(error)
+            if awake() - looked >= file_waits.LOOK:
+                looked, seconds = awake(), waits.longest(any_file=True)[0]
+                if looked > deadline or seconds > file_waits.LONGEST + GRACE:
+                    raise DiskStalled(cause or file_waits.failure("a file", "the command"))
+        return self._outcome.result()
+
+    def recall(self, grace: float) -> None:
+        """If the thread has to be left behind, it ends as soon as it wakes."""
+        self._recalled = True
+        if self.thread.ident and not self._outcome.done():
+            ident = ctypes.c_ulong(self.thread.ident)
+            ctypes.pythonapi.PyThreadState_SetAsyncExc(ident, ctypes.py_object(_Recalled))
+            self.thread.join(grace)
+            if self.thread.is_alive():
+                file_waits.disregard_those_waiting()
+
+    def _next_news(self) -> tuple[Progress, Future[None]] | None:
+        with suppress(queue.Empty):
+            return self._news.get(timeout=file_waits.LOOK)
+        return None
+
+    def _work(self, task: Callable[[Watcher], Result]) -> None:
+        with suppress(_Recalled):
+            try:
+                self._outcome.set_result(task(self._tell))
+            except BaseException as error:
+                if not self._outcome.done():
+                    self._outcome.set_exception(error)
+            self._news.put(None)
+
+    def _tell(self, progress: Progress) -> None:
+        heard, answered = Future[None](), threading.Event()
+        heard.add_done_callback(lambda _: answered.set())
+        self._news.put((progress, heard))
+        while not self._recalled:
+            if answered.wait(0.1):
+                return heard.result()
