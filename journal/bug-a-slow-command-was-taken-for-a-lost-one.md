@@ -1,6 +1,6 @@
 # A paused command failed its job, and a slow disk or link to it cost healthy nodes
 
-**Found by** an independent retest of earlier fixes, run by a model. All four need nodes that can't see the command's files.
+**Found by** an independent retest of earlier fixes, run by a model. All need nodes that can't see the command's files.
 
 **How it showed.**
 
@@ -8,6 +8,7 @@
 - When the command's disk stalled for 140 s, the leader was dropped as unable to reach it.
 - On a working link of 100 kbit/s with a deep queue, three of four nodes were dropped, and writing took 173 s instead of 27 s.
 - A command that was run again while the leader's link to it was silent waited for ever.
+- A later test, also by a model: a silent link cost a node that was sending rows 52 s, of which 35 s passed without a notice. It is now 26 s and 10 s.
 
 **Cause.** A request was given up after 120 s, or as soon as a ping on another connection failed, and was then sent again. But a ping queues behind
 the write that it should check, and says nothing of a disk. The leader's neighbours called only the addresses that they had known before.

@@ -1,6 +1,5 @@
 """A command that is slow, paused or far away is waited for, and asked once."""
 
-import select
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -101,18 +100,20 @@ def test_a_paused_command_is_named_but_not_asked_again(calls):
     assert len(requests) == 1
 
 
-def test_a_silent_connection_is_replaced_if_a_new_one_passes(calls):
+@pytest.mark.parametrize("size", [0, 64 << 20])
+def test_a_silent_connection_is_replaced_if_a_new_one_passes(calls, size):
     requests = []
 
     def deaf_at_first(link):
         link.receive(str)
         requests.append(link.receive(asked.Request)[0])
         if len(requests) == 1:
-            select.select([link], [], [])
+            calls._mesh.ended.wait()
+        link.receive_bytes()
         link.send(asked.Answer())
 
     calls.serve(deaf_at_first)
-    notices_during(calls, asked.CheckScan(""))
+    notices_during(calls, asked.CheckScan(""), bytes(size))
     assert requests.count(asked.CheckScan("")) == 2
 
 
