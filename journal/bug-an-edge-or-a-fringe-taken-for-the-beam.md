@@ -32,6 +32,9 @@ A sum of plates as the rival fitted shallow sags with narrow spikes, and lost 27
 **Cost.** Air that flickers by 0.5% is now followed, so such a stored job starts afresh. A fall of only 2% in a little noisy air is followed in 200 of 221 scans
 instead of 219, and asked about in 7. Two looser tests won back 5 and 13, but altered 1 and 11 of 4,600 sound scans.
 
-**Still open.** That slight fall, and a flicker or a sag where no air is in view. Both have failing tests.
+**Without air,** `screening/flicker.py` follows a white flicker from 0.7% that the light, middling and dark patches share. It mends 162 of 600 scans with a flicker of 1.5%,
+leaving 164 missed or off, and altered none of them when they were sound. It needs 48 evenly spaced views, since uneven steps make a plate's smooth course look like noise.
+
+**Still open.** That slight fall, and a sag where no air is in view, which a plate can cause. Both have failing tests.
 
 **Tests.** tests/scans/test_screening_beam_evidence.py.

@@ -12,3 +12,6 @@
   angles then stops it. A large `%b` scan's stamp now has its parts, so its stored job is not taken on the old stamp
   alone.
 - **Test:** `tests/scans/test_lost_parts.py`.
+
+A writer may skip chunks that hold only zeros, and such a file is refused too. That stays: HDF5 stores a skipped chunk exactly as one that a crashed
+writer never reached, so nothing in the file tells them apart. A copy of the dataset with every chunk written is read.

@@ -46,7 +46,6 @@ def test_steady_darks_that_may_be_either(tmp_path):
         left_out(tmp_path / "s.h5", EVEN, 400, darks)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a counter's lit dark")
 def test_a_lone_real_dark_whose_noise_is_like_shot_noise_is_not_displaced(tmp_path):
     darks = np.random.default_rng(1).normal(400, 20, (6, *SHAPE))
     darks[1:] = 0

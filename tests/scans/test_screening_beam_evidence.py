@@ -150,8 +150,10 @@ def test_a_slight_fall_is_followed_in_a_little_noisy_air(tmp_path):
     assert mends_of(write_lit(tmp_path / "s.h5", scan, np.linspace(1, 0.98, len(scan.data)))).beam
 
 
-@pytest.mark.xfail(strict=True, reason="without air, only a beam that falls or rises is sought")
-@pytest.mark.parametrize("course", ["flicker", "sag"])
+LIKE_A_PLATE = pytest.mark.xfail(strict=True, reason="a plate that turns has the same course")
+
+
+@pytest.mark.parametrize("course", ["flicker", pytest.param("sag", marks=LIKE_A_PLATE)])
 def test_a_beam_that_ends_where_it_began_is_followed_without_air(tmp_path, course):
     made, truth = wide_scan(180, COURSES[course])
     assert offset(write_exchange(tmp_path / "s.h5", made), truth) < 0.01

@@ -15,6 +15,7 @@ from tests.scans.test_screening import (
     COUNT,
     HEIGHT,
     IGNORED,
+    TRUTH,
     WIDTH,
     mends_of,
     scan_with,
@@ -91,3 +92,14 @@ def test_a_false_step_of_the_monitor_is_asked_about_in_noisy_air(tmp_path):
         file["entry/control/data"] = np.repeat([1, 1.05], [20, len(scan.data)])
     with pytest.raises(NearhitError, match="monitor"):
         mends_of(path)
+
+
+@pytest.mark.parametrize("count", [45, 46])
+def test_two_half_turns_of_different_samples_are_no_full_turn(tmp_path, count):
+    made = scan_with()
+    assert mends_of(write_exchange(tmp_path / "s.h5", made), angle_step=4.0).describe() == []
+    made.frames[count:] = scan_with(np.exp(TRUTH - np.roll(TRUTH, 7, axis=1))).frames[:-count]
+    path = write_exchange(tmp_path / "s.h5", made)
+    with pytest.raises(NearhitError, match=f"another scan began with projection {count}"):
+        mends_of(path, angle_step=4.0)
+    assert mends_of(path, angle_step=4.0, end_proj=count).describe() == []

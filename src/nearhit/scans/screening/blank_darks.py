@@ -7,6 +7,7 @@ from nearhit.scans.frames import Frames
 
 _OPEN_SHUTTER = 0.5  # of the flat
 _STEADY = 0.02
+_FLATS, _POISSON = 8, 0.05  # how many are read, and how nearly their variance must be their mean
 
 
 def never_filled(darks: Frames, levels: np.ndarray, flats: Frames, checks: bool) -> np.ndarray:
@@ -26,13 +27,24 @@ def never_filled(darks: Frames, levels: np.ndarray, flats: Frames, checks: bool)
         return np.zeros(len(zero), bool)  # they show the beam
     if not level / 2 < min(spread, rest) < 2 * level:
         return zero  # light would have its shot noise
-    if checks and np.count_nonzero(means < means.min() * (1 + _STEADY)) > 1:
+    several = np.count_nonzero(means < means.min() * (1 + _STEADY)) > 1
+    if checks and (several or not _count_photons(flats)):
         raise NearhitError(
             f"{zero.sum()} of the darks in {darks.stack.name} are zero, and the others about "
             f"{level:.3g}: either those were never filled, or these saw light. "
             "Pass the right ones with --dark-file-name"
         )
     return np.zeros(len(zero), bool)
+
+
+def _count_photons(flats: Frames) -> bool:
+    """Whether their noise may be that of single photons, with no gain or offset."""
+    if len(flats) < 2:
+        return True
+    frames = np.nan_to_num(flats.read(0, _FLATS)[:, :: 1 + len(flats.rows) // 64].astype(float))
+    steps = np.diff(frames, axis=0) / np.sqrt(np.maximum(frames[1:] + frames[:-1], 1))
+    error = np.sqrt(3 / steps.size)
+    return bool(abs(np.median(steps.var(axis=(1, 2))) - 1) < max(_POISSON, 4 * error))
 
 
 def _variance(frame: np.ndarray) -> float:

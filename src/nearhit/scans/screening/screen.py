@@ -23,6 +23,7 @@ from nearhit.scans.prepare.references import darks_for
 from nearhit.scans.scan import Scan
 from nearhit.scans.screening import beam, chosen_range, lost_frames, monitor, seams, undeclared_beam
 from nearhit.scans.screening.blank_darks import never_filled
+from nearhit.scans.screening.flicker import flicker
 from nearhit.scans.screening.levels import Patches, cheap_band
 from nearhit.scans.screening.pixels import check_saturation, died_in_mid_scan, look_at_pixels
 
@@ -209,6 +210,8 @@ class _Screening:
         self._doubtful = list(reasons)
         if self._checks and self._seen.all():
             seams.check_order(scan, self._attenuation(self._beam), self._sound())
+        if self._seen.all():
+            self._follow_flicker()
         self._left_out[:0] = [
             LeftOut("projection", int(scan.numbers[at]), reasons[at]) for at in sorted(reasons)
         ]
@@ -461,6 +464,16 @@ class _Screening:
             added = added - added[end]
         if self._chosen.all() or np.abs(added[self._chosen]).max() > beam.LEAST_CHANGE:
             self._allow(shown.action, np.exp(-added))
+
+    def _follow_flicker(self) -> None:
+        source, sound = self._scan.source, self._sound()
+        if source.beam == "steady" or source.normalised == "attenuation":
+            return
+        added = flicker(self._attenuation(self._beam)[sound], self._scan.angles[sound])
+        if added is not None:
+            strengths = np.ones(len(sound))
+            strengths[sound] = np.exp(-added)
+            self._allow("followed the flicker that the whole frame shows", strengths)
 
     def _allow(self, action: str, strengths: np.ndarray) -> None:
         self._beam = self._beam * strengths

@@ -18,13 +18,35 @@ _RARE = 0.15  # of the views: if more look like one, it could go on anywhere
 
 def check_order(scan: Scan, attenuation: np.ndarray, sound: np.ndarray) -> None:
     """Stop at a seam among the `sound` projections. `attenuation` is `[projection, patch]`."""
-    if seam := _find_seam(attenuation[sound], scan.angles[sound]):
+    attenuation, angles = attenuation[sound], scan.angles[sound]
+    if scan.source.angle_step is not None and (second := _second_scan(attenuation, angles)):
+        raise NearhitError(
+            f"the frames of {scan.source.path} jump after half a turn, as if another scan began "
+            f"with projection {scan.numbers[sound][second]}. Choose one with --start-proj or "
+            "--end-proj or, if they are one scan, pass --angles-file with each frame's angle"
+        )
+    if seam := _find_seam(attenuation, angles):
         own, neighbour, match = scan.numbers[sound][list(seam)]
         raise NearhitError(
             f"the frames of {scan.source.path} are not in the order of their angles: projection "
             f"{own} is unlike {neighbour}, which has the next angle, and like {match}. Check the "
             "names of the files, or pass --angles-file with each frame's angle"
         )
+
+
+def _second_scan(attenuation: np.ndarray, angles: np.ndarray) -> int | None:
+    """The view after a jump at a half turn, where even steps would run on into another scan."""
+    if len(angles) < _LEAST_VIEWS or attenuation.shape[1] < _LEAST_PATCHES:
+        return None
+    views = attenuation - attenuation.mean(axis=1, keepdims=True)
+    steps, turn = np.linalg.norm(np.diff(views, axis=0), axis=1), np.abs(np.diff(angles))
+    turned = np.abs(angles[1:] - angles[0])
+    for at in np.flatnonzero(np.abs(turned - np.pi - turn / 2) <= turn).tolist():
+        if len(steps) // 4 <= at < 3 * len(steps) // 4 and turn[at] < _CONTINUES * turn.min():
+            near = np.r_[at - _AROUND : at, at + 1 : at + 1 + _AROUND]
+            if steps[at] > _JUMP * max(steps[near].max(), np.median(steps)):
+                return at + 1
+    return None
 
 
 def _find_seam(attenuation: np.ndarray, angles: np.ndarray) -> tuple[int, int, int] | None:
