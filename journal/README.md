@@ -217,6 +217,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-closing-raises-with-mpi4py-3](bug-closing-raises-with-mpi4py-3.md) | With mpi4py 3.1, closing a cache that had a split operator raised `AttributeError`. |
 | [bug-cluster-down-stopped-nothing-on-a-full-disk](bug-cluster-down-stopped-nothing-on-a-full-disk.md) | On a full disk, `cluster down` stopped nothing |
 | [bug-connect-needs-the-registry](bug-connect-needs-the-registry.md) | `connect` stalled for ten seconds and raised while the registry was down |
+| [bug-damaged-entries-on-disk-dropped-the-node](bug-damaged-entries-on-disk-dropped-the-node.md) | An entry that its disk had damaged rolled `recon` back and cost the node its place |
 | [bug-darks-in-sub-folders](bug-darks-in-sub-folders.md) | Darks in a TIFF scan's folder were silently taken as zero |
 | [bug-dead-blocks-taken-for-sample](bug-dead-blocks-taken-for-sample.md) | Dead or masked pixels that no flat showed were solved as sample, and gaps that hid the sample passed |
 | [bug-deadline-grew-with-size](bug-deadline-grew-with-size.md) | A large lookup was given more than the promised 5 ms |

@@ -3,6 +3,8 @@
 import json
 import os
 import time
+from concurrent.futures import wait
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -39,10 +41,24 @@ def spent(budget, way):
     return replace(budget, wide=wide)
 
 
-def install(folder, way, damage=(), again=False, unseen=False, slow=0.0):
+def _spoil(pager, name):
+    wait([write for writes in pager._writing.values() for write in writes])
+    for link in Path("/proc/self/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if f"/{name}-" in os.readlink(link):
+                with open(link, "r+b", 0) as file:
+                    content = bytearray(file.read())
+                    content[::512] = bytes(byte ^ 0x20 for byte in content[::512])
+                    os.pwrite(file.fileno(), content, 0)
+                    os.fsync(file.fileno())
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def install(folder, way, damage=(), again=False, unseen=False, slow=0.0, on_disk=""):
     """The leader's entries are damaged after each of the steps in `damage`, once the last save is
     committed, and only once unless `again`. The check before a step misses damage that is `unseen`,
-    as if that came just after it. Its planes each take `slow` seconds more."""
+    as if that came just after it. Its planes each take `slow` seconds more. With `on_disk`, the
+    damage is done to the offloaded array of that name."""
     saving = []
     if unseen:
         Entries.are_sound = lambda self: True
@@ -63,7 +79,10 @@ def install(folder, way, damage=(), again=False, unseen=False, slow=0.0):
             if done in damage and (again or not struck.exists()):
                 struck.touch()
                 saving[0].wait()
-                self.solves[0].entries.gradient_rows[0, 0, 0] ^= 1
+                if on_disk:
+                    _spoil(workspace.pager, on_disk)
+                else:
+                    self.solves[0].entries.gradient_rows[0, 0, 0] ^= 1
             if slow and not done:
                 around(workspace.operator, "convolve")(
                     lambda convolve, *a, **k: time.sleep(slow) or convolve(*a, **k)

@@ -54,6 +54,16 @@ def test_entries_that_are_damaged_in_every_iteration_are_misses(way, tmp_path, m
     assert_on_course(run, exact)
 
 
+@pytest.mark.parametrize("file", ["held", "owed", "gradient"])
+def test_entries_that_their_disk_has_damaged_are_misses(file, tmp_path, monkeypatch):
+    simulate(tmp_path / "scan.h5", size=64, slices=16)
+    exact = solve(tmp_path, "exact.h5", no_cache=True)
+    hooks.use(monkeypatch, tmp_path, "offloaded", damage=(12, 16), on_disk=file)
+    run = solve(tmp_path, "cached.h5")
+    assert not run.recoveries
+    assert_on_course(run, exact)
+
+
 def test_entries_that_are_always_damaged_in_use_stop_the_job(tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=32, slices=8)
     hooks.use(monkeypatch, tmp_path, "shared", damage=(7,), again=True, unseen=True)

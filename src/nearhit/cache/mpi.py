@@ -39,7 +39,9 @@ class MpiGroup:
         self, locations: list[int], source: np.ndarray, work: Work, target: np.ndarray
     ) -> None:
         """See `Stages.exchange`. A rank holds one whole location at a time."""
-        ends = np.cumsum([0, *self._communicator.allgather(source.shape[1])])
+        counts = np.empty(self.size, np.int64)
+        self._communicator.Allgather(np.array([source.shape[1]], np.int64), counts)
+        ends = np.cumsum([0, *counts])
         spans = [slice(*pair) for pair in pairwise(ends)]
         joined = np.empty((ends[-1], *source.shape[2:]), source.dtype)
         result = np.empty((ends[-1], *target.shape[2:]), target.dtype)

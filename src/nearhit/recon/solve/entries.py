@@ -5,6 +5,8 @@ term, in its own rows of the volume. An answer is added to it, and a hit adds no
 plane the node also holds the input that its result is for. See `cache/split/owed.py`.
 """
 
+from functools import partial
+
 import numpy as np
 
 from nearhit.cache.local.codes import WHOLE, Table
@@ -13,6 +15,8 @@ from nearhit.lamino.operators.planes import piece_width
 from nearhit.parallel import parallel_map, threads_of
 from nearhit.recon.partition import length, shifted, split
 from nearhit.recon.solve.workspace import Workspace
+
+HELD, OWED, TOTAL = "held", "owed", "total"
 
 
 class Entries:
@@ -33,8 +37,11 @@ class Entries:
         self.held_rows = w.pager.banded("held", shape, np.uint8, w.local.cuts)
         each = g.n, owed.owed_bytes(self.width)
         self.owed = w.exchange.table("owed", owners, each, np.uint8) if rounded else {}
-        self.met_damage = False
-        """Whether this node has, in a held input or in what it owed, since the last fresh start."""
+        self.damaged: set[str] = set()
+        """In which parts this node has met damage since the last fresh start."""
+        self.held_rows.on_damage = partial(self.damaged.add, HELD)
+        w.pager.forgive(self.owed.values(), partial(self.damaged.add, OWED))
+        w.pager.forgive([self.gradient_rows], partial(self.damaged.add, TOTAL))
         self._local = w.local
         self._pool = None if w.is_streaming else w.local.pool  # which streamed planes keep busy
 
@@ -45,11 +52,11 @@ class Entries:
         def of_rows(rows: slice) -> bool:
             return self.gradient.is_sound(total[rows], rows.start)
 
-        sound = not self.met_damage
+        sound = True
         for band in local.stream(local.cuts, lambda rows: [total[rows]]):
             parts = split(length(band), min(length(band), threads_of(self._pool)))
             sound &= all(parallel_map(of_rows, [shifted(p, band.start) for p in parts], self._pool))
-        return sound
+        return sound and not self.damaged
 
     @property
     def memory(self) -> list[np.ndarray]:

@@ -5,7 +5,6 @@ is stored as *bands*, ranges of the second axis, each holding its part of every 
 the first axis. A band is one long read. A group of layers is a few short reads from each band.
 """
 
-import errno
 import math
 import os
 import weakref
@@ -18,7 +17,7 @@ import xxhash
 from numpy.typing import DTypeLike
 
 from nearhit.state.errors import DiskFailed
-from nearhit.state.offload.mapping import DAMAGED, HUGE_PAGE
+from nearhit.state.offload.mapping import HUGE_PAGE, fail
 from nearhit.state.offload.transfers import MOST_AT_ONCE, Transfer, transfer
 from nearhit.state.packs import aligned_buffer, whole_pages
 
@@ -46,6 +45,7 @@ class Banded:
     ) -> None:
         self.shape, self.dtype, self.cuts = shape, np.dtype(dtype), bands
         self._disk = disk
+        self.on_damage: Callable[[], None] = fail
         self._checksums: dict[int, int] = {}  # of each piece that was written, by its offset
         row = math.prod(shape[2:]) * self.dtype.itemsize
         self._pitches = [whole_pages((band.stop - band.start) * row) for band in bands]
@@ -164,7 +164,7 @@ class Banded:
             for first in range(0, len(joined), MOST_AT_ONCE):
                 transfer(self._file, buffer, joined[first : first + MOST_AT_ONCE], write)
             if not write and any(self._checksums.get(at, c) != c for at, c in checksums().items()):
-                raise OSError(errno.EIO, DAMAGED)
+                self.on_damage()
         except OSError as error:
             raise DiskFailed(f"the disk of offloaded state failed: {error.strerror}") from None
 

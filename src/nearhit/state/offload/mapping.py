@@ -20,6 +20,11 @@ _WRITE_AND_WAIT = 7
 DAMAGED = "it gave back other bytes than were written"
 
 
+def fail() -> None:
+    """What damage leads to, unless the array's owner can make it again."""
+    raise OSError(errno.EIO, DAMAGED)
+
+
 def _bind(name: str, result: type, *arguments: type) -> Callable[..., int]:
     """The `mmap` module lacks some of these, and holds the GIL during the others."""
     return ctypes.CFUNCTYPE(result, *arguments, use_errno=True)((name, ctypes.CDLL(None)))
@@ -47,6 +52,7 @@ class Mapping:
 
     def __init__(self, file: int, size: int, resident: int) -> None:
         self._file = file
+        self.on_damage: Callable[[], None] = fail
         weakref.finalize(self, os.close, file)
         self.size = size - resident
         self.pins = [0] * -(-self.size // HUGE_PAGE)
@@ -85,7 +91,7 @@ class Mapping:
             for offset in range(start, stop, _READ_AHEAD):  # before Linux 5.14
                 os.posix_fadvise(self._file, offset, _READ_AHEAD, os.POSIX_FADV_WILLNEED)
         if any(self._checksum(at) != checksum for at, checksum in expected.items()):
-            raise OSError(errno.EIO, DAMAGED)
+            self.on_damage()
 
     def evict(self, start: int, stop: int) -> None:
         """Write pages out and drop them from this process and from the page cache."""

@@ -163,6 +163,11 @@ class Pager:
             with self.using(views_of(item), upcoming):
                 yield item
 
+    def forgive(self, views: Iterable[np.ndarray], on_damage: Callable[[], None]) -> None:
+        """Damage to these views' arrays is no failure. `on_damage` is called before it is used."""
+        for mapping, _ in self._spans(views):
+            mapping.on_damage = on_damage
+
     def is_offloaded(self, view: np.ndarray) -> bool:
         """Whether any of it lies on the disk."""
         return bool(self._spans([view]))
