@@ -19,8 +19,22 @@ tests followed: declared FISTA over five kinds, 30% to 25% (it gets 28%); on a p
 40% to 30% (34%), 35% to 20% (22%) and, handed over, 15% to 10% (11%). A falsely declared split ADMM
 is now noticed on the undersampled problem, since on blur it gets no hit to warn of.
 
-**What is left.** Under a bound at zero, the streaks of a large part 300 or more times as dense hold
-the light part at exactly zero, where it looks like air. A declared FISTA then ends 0.1% off, but 6 to
-21% over the light part. Counting zeros as matter would end reuse for every small or sparse object.
+**What is left.** Under a bound at zero, the streaks of a large part over 100 times as dense hold the
+light part at zero, where it looks like air. A declared FISTA then ends under 0.4% off, but 2 to 30% over the
+light part. In every such solve that we looked at, the exact answer holds only streaks there: its
+correlation with the truth is at most 0.33. Of 100 solves with more views, the 51 that resolve the light part
+kept it within 1.2%.
+
+No rule can mend this and keep hits for an object in air. As the light part's density goes to zero, the
+calls become those of the dense part alone, so the cache must treat both alike. And errors that are safe
+for the dense part are as large as the light one. What we tried, on the 14 failing solves:
+
+| Rule for `"plain-fista"` | Worst over the light part | Cost |
+|---|---|---|
+| A dim part that has once shown counts for good | 10% | `examples/pyproximal_fista.py` falls from 61 hits to 10 |
+| Almost no cap where over 40% of the values are zero, beside haze | 2.5% | The inputs of both examples are such. Tomography in `families` falls from 42% to 1% |
+| The gates of `"fixed-step"` | 1.4% | Plain samples fall from 44% of hits to 8%, and to none through a split operator |
+
+Only the last keeps the limit, and it ends the gain for every FISTA. An undeclared solver is exact.
 
 **Test.** `tests/cache/test_bright_parts.py`.

@@ -19,7 +19,6 @@ or a wide one with such settings, gets no hits and a wide state. The first three
 **Cost.** `--weighting 0` loses up to 11 points of hits, and the floor in its test went from 50% to
 45% (it gets 47%). The first misses send about twice as much.
 
-**What is left.** That one scan, at 12%: 25 markers 10,000 times as dense as a matrix whose features
-the exact solve doesn't resolve. Finer first steps would cost every job a fifth more traffic.
+That one scan, at 12%, needed more: see `bug-markers-showed-too-late.md`.
 
 **Test.** `test_small_scans_keep_room_in_the_contrast` in `tests/cache/test_on_course.py`.

@@ -9,6 +9,7 @@ from benchmarks.reuse.one_node import iterate, one_node
 from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.keys.contrast import contrast_of_array, contrast_of_rows, share_of_cap
 from nearhit.lamino.solver.survey import Survey, survey, tv_threshold
+from nearhit.recon.job.run_report import Tally
 
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
 TEXTURE = np.random.default_rng(0).random((48, 16, 64), np.float32)
@@ -123,9 +124,37 @@ def test_without_a_bright_part_it_still_hits():
     assert outcome.on_course and outcome.hits > 0.3, outcome
 
 
-@pytest.mark.xfail(strict=False, reason="the first steps are rounded before the markers show")
-def test_features_a_millionth_as_dense_as_many_markers_keep_their_contrast():
-    """The exact solve doesn't resolve them. Rounding differs between processors, so not strict."""
-    markers = {"bright": 10_000, "markers": 25, "marker_radius": 0.05}
-    case = Case("tissue", 32, dose=1e7, contrast=0.33, arc=180, seed=17077, **markers)
-    assert Trial(case).in_recon()[0].on_course
+def among_markers(size, seed, **options):
+    """The exact solve doesn't resolve its features, which are a millionth as dense as those."""
+    usual = {"bright": 10_000, "markers": 25, "marker_radius": 0.05, "dose": 1e7, "arc": 180}
+    return Trial(Case("tissue", size, contrast=0.33, seed=seed, **usual | options))
+
+
+@pytest.mark.parametrize("seed", [17077, 2])
+def test_features_a_millionth_as_dense_as_many_markers_keep_their_contrast(seed):
+    for outcome in among_markers(32, seed).on_both_routes():
+        assert outcome.on_course and outcome.contrast < 0.02, outcome
+
+
+@pytest.mark.parametrize(("seed", "radius"), [(173, 0.05), (167, 0.08)])
+def test_markers_still_count_when_all_else_has_sunk_to_the_level_of_air(seed, radius):
+    for outcome in among_markers(64, seed, tilt=0, marker_radius=radius).on_both_routes():
+        assert outcome.on_course and outcome.contrast < 0.07, outcome
+
+
+def test_markers_that_crowd_a_small_untilted_scan_leave_the_contrast_alone():
+    trial = among_markers(64, 59, tilt=0, markers=60, dose=1e8, arc=120)
+    assert trial.in_recon()[0].on_course
+
+
+def test_a_solve_that_has_left_the_cache_stays_out_of_it_after_a_resume():
+    trial, tally = Trial(Case("tissue", 48, iterations=40)), Tally(left_cache=True)
+    with one_node(trial.problem(), trial.survey, trial.data_term, narrow=False) as solver:
+        for done in range(40):
+            solver.check_step(done + 1, solver.agree(solver.step(done, 40))[0], tally)
+        assert not solver.added_to(tally).lookups
+
+
+def test_an_ordinary_solve_does_not_start_again():
+    _, tally, narrow = Trial(Case("tissue", 64, iterations=20)).in_recon()
+    assert narrow and not tally.discarded

@@ -45,6 +45,18 @@ def test_late_damage_sends_a_job_back_on_either_side_of_widening(way, tmp_path, 
 
 
 @every_way
+def test_a_job_starts_again_when_markers_show(way, tmp_path, monkeypatch):
+    case = Case("tissue", 48, dose=1e7, bright=10_000, markers=25, marker_radius=0.05, seed=4)
+    write_scan(simulator := simulator_of(case), tmp_path / "scan.h5")
+    job = {"slices": simulator.slices, "rotation_axis": simulator.axis, "save_every": 1}
+    exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
+    hooks.use(monkeypatch, tmp_path, way)
+    run = solve(tmp_path, "cached.h5", **job)
+    assert run.left_cache and 0 < run.discarded == len(run.change) - 24 == len(run.hits) - 24
+    assert measure_drift(read(run.volumes[0]), read(exact.volumes[0])).whole < 1e-7
+
+
+@every_way
 def test_entries_that_are_damaged_in_every_iteration_are_misses(way, tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=32, slices=8)
     exact = solve(tmp_path, "exact.h5", slices=8, no_cache=True)

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import xxhash
 
-from nearhit.cache.keys.bulk import bulk_share, mean_square
+from nearhit.cache.keys.bulk import bulk_share, dim_share, mean_square
 from nearhit.cache.keys.contrast import levels_in, share_of_cap
 from nearhit.cache.keys.key import accepted_distance
 from nearhit.cache.local.codes import WHOLE, Damaged
@@ -30,6 +30,8 @@ _FIRST_LATE = 10  # the iteration from which answers may be late
 _FAINT, _FAINTEST = 0.5, 0.05  # shares of the cap
 _BLURRED, _FIRST_BITS = 4, 8
 """Until this iteration a bright part may be too blurred to show, so misses get as many bits."""
+_SHOWN = 40
+"""By this iteration one has shown, if it is so bright that the errors until then spoil the rest."""
 _EVEN = 0.8  # of `bulk_share`
 _LONGEST_UNDAMPED = 16
 """Iterations between fresh starts of an undamped solve. A sum of differences keeps single
@@ -61,7 +63,7 @@ class Planner:
     `cap` is the solve's share of the cap on errors. If it is `damped`, a regulariser removes noise
     from what the operator doesn't see. With `owners`, misses are evened out among those.
     The regulariser is too weak for inputs whose root mean square is over `most_damped`. Their
-    values up to `air` are mere noise.
+    values up to `air` are mere noise. A `dim_share` under `least_dim` counts as a bright part.
     """
 
     def __init__(
@@ -75,12 +77,15 @@ class Planner:
         owners: np.ndarray | None = None,
         most_damped: float = math.inf,
         air: float = 0.0,
+        least_dim: float = 0.0,
     ) -> None:
         self.late_answers = 0
         self.hits: list[np.ndarray] = []
         self.contrast = 1.0
         """The latest inputs' `share_of_cap`."""
         self.damped = damped
+        self.is_spoilt = False
+        """Whether a bright part has shown so early that the solve is to start again, exactly."""
         self.early: Plan | None = None
         """The plan for the iteration after the one that was judged last."""
         self.owners = owners
@@ -88,6 +93,7 @@ class Planner:
         self._path = SolverPath(locations)
         self._count, self._tolerance, self._cap = locations, tolerance, cap
         self._most_damped, self._air, self._bulk = most_damped, air, 1.0
+        self._least_dim, self._is_even = least_dim, True
         self._stored: np.ndarray | None = None  # this node's share of the keys of the entries
         self._keys: np.ndarray | None = None
         self._decision: Decision | None = None  # behind the early plan
@@ -96,8 +102,8 @@ class Planner:
 
     @property
     def has_dense_part(self) -> bool:
-        """Whether a bright part made up the norm of the inputs that were judged last."""
-        return self._bulk < _EVEN
+        """Whether a bright part has made up the norm of any inputs that were judged."""
+        return not self._is_even
 
     def start_from_zero(self, key_size: int) -> None:
         """Before a step that has no input to look up."""
@@ -129,10 +135,7 @@ class Planner:
             squares = np.array([changes, changes, sizes])[:, self._lesson[1]]
             self._policy.learn(*self._lesson, squares)
         self.late_answers += int(np.count_nonzero(late))
-        self.contrast = share_of_cap(contrast, self._air)
-        self._bulk = bulk_share(levels := levels_in(contrast), self._air)
-        # Rounding follows the norm, so that must be within reach of both the bulk and TV.
-        self.damped &= self._bulk >= _EVEN and math.sqrt(mean_square(levels)) <= self._most_damped
+        self._weigh(contrast, iteration)
         scale = math.sqrt(own.mean()) if 1e-24 < own.max() < 1e34 else math.nan
         radius = accepted_distance(self._tolerance * scale, scale)
         norm, distance = np.sqrt(own), np.sqrt(apart)
@@ -178,6 +181,22 @@ class Planner:
 
     def report(self) -> dict[str, Any]:
         return self._policy.report()
+
+    def _weigh(self, sums: np.ndarray, iteration: int) -> None:
+        """Take in the inputs' sums of `contrast`.
+
+        A bright part that has shown ends hits for good. As its blur clears, what lies beside it can
+        sink to the level of air, and leave an input that looks even.
+        """
+        levels = levels_in(sums)
+        self._bulk = min(self._bulk, bulk_share(levels, self._air))
+        if self._is_even and (self._bulk < _EVEN or dim_share(levels, self._air) < self._least_dim):
+            # After a resume, it has shown before, unless only the first step has been taken.
+            self.is_spoilt = iteration <= (_SHOWN if self.hits else 1)
+            self._is_even = False
+        self.contrast = share_of_cap(sums, self._air) if self._is_even else 0.0
+        # Rounding follows the norm, so that must be within reach of both the bulk and TV.
+        self.damped &= self._is_even and math.sqrt(mean_square(levels)) <= self._most_damped
 
     def _decide(self, iteration: int, travel: np.ndarray, fit: Fit) -> tuple[Decision, Plan]:
         size = fit.norm * _steepened(self.contrast) * self._cap

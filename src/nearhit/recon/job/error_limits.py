@@ -27,6 +27,7 @@ enough for the solve not to follow their rounding."""
 _NOISY, _USUAL_NOISE, _STEEPNESS = 0.04, 0.025, 1.6
 """Noise over peak: from where the cap falls, as this power of the usual noise over the scan's."""
 _FEW_VIEWS = 16
+_LEVEL, _DIM = math.radians(5), 0.3
 _SMALL_GRID = 128
 """On a narrower one noise can't be told from structure, least of all in a plate that fills it."""
 _FINEST_TOLERANCE = 0.01
@@ -71,6 +72,14 @@ def most_damped(tv_threshold: float) -> float:
 def air_level(geometry: Geometry, survey: Survey, lipschitz: float) -> float:
     """Voxels up to this are too faint to hold any feature that the scan could show."""
     return _AIR * survey.noise * noise_gain(geometry) / lipschitz
+
+
+def least_dim(geometry: Geometry) -> float:
+    """Under this `dim_share`, a solve is taken to have a bright part.
+
+    Without a tilt, blur clears so soon that crowded markers never stand out from the bulk.
+    """
+    return _DIM if abs(geometry.tilt) < _LEVEL else 0.0
 
 
 def cap_share(tv_weight: float, geometry: Geometry, survey: Survey) -> float:

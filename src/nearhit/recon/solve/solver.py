@@ -6,6 +6,7 @@ from functools import partial
 import msgspec
 import numpy as np
 
+from nearhit.cache.split.planner import Planner
 from nearhit.lamino.operators.lipschitz import is_doubtful
 from nearhit.lamino.solver import step_size
 from nearhit.lamino.solver.fista import Sums
@@ -46,7 +47,7 @@ class Solver:
         self.states = [self._new_state(number) for number in range(len(self._weights))]
         self.solves: list[Solve] = []
         self._counted = Tally()  # by solves that have been given up
-        self._judged = False
+        self._judged = self._spoilt = self._bypasses = False
 
     @property
     def volumes(self) -> list[Volume]:
@@ -79,6 +80,9 @@ class Solver:
                 w.mesh.barrier()  # others may still be reading the last solve's shared planes
             sums.append(solve.step(done, shortening))
         self._at = done + 1, iterations
+        if self._bypasses:
+            self._counted.hits.append("0" * w.geometry.planes)
+            self._counted.bypassed += w.geometry.planes * len(sums)
         return np.array(sums)
 
     def agree(self, mine: np.ndarray, votes: Sequence[float] = ()) -> tuple[list[Sums], np.ndarray]:
@@ -86,15 +90,26 @@ class Solver:
         total = self._sum(np.concatenate([mine.ravel(), votes]))
         sums = [Sums(*each) for each in total[: mine.size].reshape(-1, _SUMS).tolist()]
         done, iterations = self._at
+        self._spoilt = any(planner.is_spoilt for planner in self._planners)
         if self.narrow and done < iterations and self._must_widen(done):
             with self._workspace.timer.timed("widen"):
                 self._widen()
         return sums, total[mine.size :]
 
     def check_step(self, iteration: int, sums: list[Sums], tally: Tally) -> None:
-        """Start again with a measured step, if the angles or the summed `sums` call for it."""
+        """Start again with a measured step, if the angles or the summed `sums` call for it.
+
+        Also start again, without the cache, if a bright part was too blurred to show at first.
+        """
         w = self._workspace
         doubtful = iteration == tally.discarded + 1 and is_doubtful(w.geometry)
+        if self._spoilt and not tally.left_cache:
+            tally.left_cache, tally.discarded = True, iteration
+            w.begin_iterating()
+            self.reset()
+        if tally.left_cache and not self._bypasses:  # after a resume, one step has missed in full
+            self.stop()
+            self._bypasses = True
         if tally.shortening is not None or not (doubtful or any(map(step_size.turned_back, sums))):
             return
         with w.timer.timed("step size"):
@@ -195,7 +210,7 @@ class Solver:
         if self.solves:
             return
         cached = partial(CachedSolve, room=w.budget.streams // max(len(self.states), 1))
-        kind = Solve if w.spec.problem.tolerance is None else cached
+        kind = Solve if w.spec.problem.tolerance is None or self._bypasses else cached
         self.solves = [
             kind(w, state, self.data_term, weight)
             for state, weight in zip(self.states, self._weights, strict=True)
@@ -209,8 +224,12 @@ class Solver:
     def _new_state(self, number: int) -> State:
         return State(self._shape, self.narrow, self._workspace.local.array, str(number))
 
+    @property
+    def _planners(self) -> list[Planner]:
+        return [solve.planner for solve in self._stepping if isinstance(solve, CachedSolve)]
+
     def _must_widen(self, done: int) -> bool:
-        planners = [solve.planner for solve in self._stepping if isinstance(solve, CachedSolve)]
+        planners = self._planners
         contrast = min((planner.contrast for planner in planners), default=1.0)
         faint = error_limits.must_widen(contrast, done, self._workspace.spec.survey, self._weights)
         return faint or not all(planner.damped for planner in planners)
