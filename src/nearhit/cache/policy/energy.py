@@ -3,7 +3,8 @@
 A line search on `xᵀA x` compares values that differ by the square of its step, and a plain blend
 `ŷ = A x̂` gets them wrong in first order of its residual `r = x − x̂`. But `xᵀA x` equals
 `2 xᵀŷ − x̂ᵀŷ + rᵀA r`, and `x̂ᵀŷ` follows from the products of stored inputs with stored results.
-Adding a multiple of `x` to `ŷ` then removes the part of its error that lies along `x`.
+Scaling `ŷ` then puts `xᵀŷ` right. That changes each value in proportion to itself, so a solver may
+take longer steps where the operator is weak, as SIRT does.
 """
 
 import math
@@ -38,12 +39,12 @@ def blend_energy(entries: Sequence[tuple[bytes, Products]], weights: Sequence[fl
     return sum([v * w * known.get(frozenset((a, b)), math.nan) for a, v in terms for b, w in terms])
 
 
-def correct(blend: np.ndarray, x: np.ndarray, norm: float, energy: float) -> None:
-    """Change `blend` in place, given the norm of `x` and the `blend_energy`."""
-    numbers, given = as_floats(blend), as_floats(x)
-    factor = (product(x, blend) - energy) / norm**2
-    for start in range(0, len(given), _BLOCK):
-        numbers[start : start + _BLOCK] += factor * given[start : start + _BLOCK]
+def correct(blend: np.ndarray, x: np.ndarray, energy: float) -> None:
+    """Change `blend` in place, given the `blend_energy`."""
+    numbers, along = as_floats(blend), product(x, blend)
+    share = 1 - energy / along if along else 0.0  # single precision couldn't hold 1 + share
+    for start in range(0, len(numbers), _BLOCK):
+        numbers[start : start + _BLOCK] += share * numbers[start : start + _BLOCK]
 
 
 def is_unrelated(product: float, bound: float, size: int) -> bool:

@@ -145,9 +145,7 @@ class Offers:
         if offer.corrects:
             if not are_alike(given, out):
                 return None
-            alone = len(x.request.arrays) == 1
-            norm = x.encoded.norm if alone else _length(given)
-            energy.correct(out, given, norm, blend_energy)
+            energy.correct(out, given, blend_energy)
         return out
 
     def as_returned(self, place: Location, offer: Offer) -> Offer:

@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from nearhit.cache.local.codes import flat_rows
 from nearhit.cache.policy import rounding
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.solver_path import SolverPath
@@ -86,7 +87,8 @@ class Stream:
         fit, reuse = decision.fit, decision.reuse
         # Without an entry, the difference is from zero.
         distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * ~reuse
-        allowed, ordinary = decision.allowed_rounding, rounding.is_ordinary(1.0, self.contrast)
+        allowed = decision.allowed_rounding * rounding.evenness(flat_rows(out))
+        ordinary = rounding.is_ordinary(1.0, self.contrast)
         width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped, ordinary)
         shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
         shrunk |= near.too_extreme | (fit.norm < _SMALLEST)
