@@ -16,4 +16,8 @@ Momentum that makes no swing is not seen, nor are swings while the cache has ste
 
 FISTA with restarts makes exactly the calls of plain FISTA until its first restart. If hits keep its criterion from ever being met, the whole cached run is, call for call, that of a plain FISTA on the same problem. No rule that sees only calls can then treat the two differently, and the plain one must get its hits and no error. So a false `"plain-fista"` can still end 16% off in silence: 2 of 240 solves with restarts or a line search, as before.
 
+The same holds for momentum that makes no swing: where a bound keeps it from turning back, its inputs move steadily one way, as those of a preconditioned fixed-step solver may. It then only goes unnoticed. We have no such solve that ends off course.
+
+Giving `"plain-fista"` the gates of `"fixed-step"` would leave only near ties. We measured its cost: plain tomography falls from 44% of hits to 8%, and from 22% to none through a split operator. That would end the gain of every true declaration to protect false ones, so we kept the gates.
+
 Tests: `tests/cache/test_declarations.py`, which keeps that case as an expected failure.

@@ -8,6 +8,8 @@ The restarts were real falls of the step. Where a few values make the step, it p
 
 Excusing a fall if *any* recent step was narrow let five more false declarations end off course in silence, since the step after a restart often is. Most steps must be narrow.
 
-Still open: with an operator of rank 2 to 20 on many unknowns, 2 of 300 solves get the error. Many values then meet a bound together, which looks like a restart or a line search, and is kept as an expected failure. And a false declaration whose steps are made by a few values now gets only the warning.
+Values that all stop at a bound take a step back, as a line search does. But a search needs a further call. So it is blamed only after a second call in an iteration or, where iterations aren't marked, more or fewer calls than were announced. A search that puts off each new trial until the next iteration now gets no error.
+
+Still open: 11 of 1,200 true solves that were built to provoke it, all with 512 or fewer unknowns, get the error. Nine have an operator of rank 2 to 20, under which many values stop at a bound together: the step then falls at once, in one call, as after a restart. The other two neither mark nor announce their iterations. Dropping the error would let false declarations end off course in silence. And a false declaration whose steps are made by a few values gets only the warning.
 
 Tests: `test_plain_fista_on_a_few_unknowns_gets_no_closing_error` and those around it.

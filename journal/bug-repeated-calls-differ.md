@@ -4,8 +4,8 @@ The independent test of clients, run by a model, saw differences of one bit at o
 
 - The blending loop is chosen by the output's address, and only the AVX-512 one fused multiply and add. None does now.
 - A location remembered only its last answer. It now remembers the round's, and keeps the entries behind them until the round ends.
-- Split operators remembered nothing. They now repeat the latest answer, and copy the first when a second call is about to replace it. Any other repeat is computed exactly, and so can differ from an approximate answer: keeping all would take a volume for each inner step. Blends cost one more read, to seal them.
+- Split operators remembered nothing. They now copy an approximate answer when another call of the iteration is about to replace it, and compute an exact one again. Copies after the first count in `memory`. Once half of that is used, the iteration's further calls are exact. The nodes vote on which call is repeated, since one node's rows can be the same in several. Blends cost one more read, to seal them.
 
 A repeat that passes the deadline is still computed.
 
-Tests: `test_a_call_that_is_repeated_within_an_iteration_gets_the_same_bits`, `test_a_split_operator_repeats_its_answer_within_an_iteration`.
+Tests: `test_a_call_that_is_repeated_within_an_iteration_gets_the_same_bits`, `test_a_split_operator_repeats_its_answer_within_an_iteration`, `test_a_split_operator_repeats_any_answer_of_an_iteration`.

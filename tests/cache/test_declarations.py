@@ -168,11 +168,19 @@ def test_the_end_of_a_swing_of_plain_fista_is_not_taken_for_a_restart(way):
     assert sum(closes_quietly(way, basis * [1, w] @ basis.T, basis.sum(1)) for w in weakest)
 
 
-@pytest.mark.xfail(strict=True, reason="the step that is taken back looks like a line search")
 def test_plain_fista_whose_values_all_meet_their_bound_at_once_gets_no_closing_error():
     data = np.r_[np.random.default_rng(0).random(128) / 3, np.ones(128)]
     for way, weak in [("wrap", 1e-3), ("split", 1e-3), ("split", 3e-3)]:
         closes_quietly(way, np.repeat([1, weak], 128), data, 0.4)
+
+
+@pytest.mark.xfail(strict=True, raises=nearhit.NearhitError, reason="it looks like a restart")
+def test_plain_fista_of_low_rank_whose_values_stop_together_gets_no_closing_error():
+    for seed in 0, 82, 215, 276:
+        rng = np.random.default_rng(seed)
+        basis = np.linalg.qr(rng.standard_normal((512, 3)))[0]
+        gains = basis * np.r_[1, 10 ** rng.uniform(-3, 0, 2)] @ basis.T
+        closes_quietly("split", gains, 10 * basis @ rng.standard_normal(3), 0.4)
 
 
 @pytest.mark.xfail(strict=True, reason="until the restart that hits hide, the calls are FISTA's")
@@ -212,10 +220,16 @@ def test_a_split_operator_repeats_its_answer_within_an_iteration(blend, between)
     assert any(approximate)
 
 
-@pytest.mark.xfail(strict=True, reason="only the first and the latest answer are kept")
-def test_a_split_operator_repeats_any_answer_of_an_iteration():
-    with connect() as cache:
-        wrapped, calls = through(cache, "split", "fixed-step"), []
+@pytest.mark.parametrize("blend", [False, True])
+@pytest.mark.parametrize("memory", [1 << 25, 1 << 22], ids=["room for all", "room for 33"])
+def test_a_split_operator_repeats_any_answer_of_an_iteration(blend, memory):
+    with connect(memory=memory) as cache:
+        split = cache.split_operator("n", None, solver="fixed-step", blend=blend)
+        wrapped, calls = split.wrap(exact), []
         cache.next_iteration()
         descend(lambda x: calls.append((x, y := wrapped(x))) or y)
         assert all(np.array_equal(wrapped(x), y) for x, y in calls)
+        approximate = sum(not np.array_equal(y, exact(x)) for x, y in calls)
+        assert 2 < approximate <= 1 + memory // 2 // (1 << 16)
+        cache.next_iteration()
+        assert cache._context.store.room_for_records == memory // 2

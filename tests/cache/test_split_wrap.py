@@ -62,6 +62,25 @@ def test_a_wrapped_function_is_reused_over_nodes(truth, options):
     assert bool(stats[0]["near_misses"]) == ("blend" not in options)
 
 
+def test_repeats_are_told_apart_although_a_node_has_the_same_rows_in_each():
+    def node(group, rows):
+        with connect() as cache:
+            normal = cache.split_operator("planes", group, solver="unchecked").wrap(operate)
+            cache.next_iteration()
+
+            def call(*scales):
+                return normal(np.float32(scales[min(group.rank, 2)]) * TRUTH[:, rows])
+
+            inputs = [(1, 1, 1), (1, 1, 1.01), (1, 2, 1), (1, 2, 1.02), (1, 3, 1), (1, 3, 1.01)]
+            first = [call(*each) for each in inputs]
+            assert cache.stats()["hits_local"] >= 2 * PLANES
+            return first, [call(*each) for each in inputs], call(1, 1, 1.02)
+
+    first, again, mixed = zip(*on_nodes(node), strict=True)
+    np.testing.assert_equal(again, first)
+    assert distance(np.concatenate(mixed, 1), np.array(OPERATORS) @ TRUTH) < 0.03
+
+
 def test_a_result_belongs_to_the_caller():
     with connect() as cache:
         normal = cache.split_operator("planes", None).wrap(operate)

@@ -164,10 +164,12 @@ class DeclarationCheck:
         """Whether the solver moved smoothly along the operator's strongest direction. It must then
         scale the results far down, and their errors with them."""
         self._iterations = iterations
-        self._reused = self._searched = False
+        self._reused = self._searched = self._called_again = False
         self._witnesses: deque[SolverPath] = deque(maxlen=_WITNESSES)
 
-    def follow(self, path: SolverPath, travel: Each, norm: float, searching: bool) -> bool:
+    def follow(
+        self, path: SolverPath, travel: Each, norm: float, searching: bool, again: bool
+    ) -> bool:
         """Take in a call at the locations of one unknown. True if the solver has restarted.
 
         FISTA soon moves smoothly, along directions that its gradient hardly feels. A denoiser's
@@ -178,6 +180,7 @@ class DeclarationCheck:
             self.plausible |= bool(slope < _WEAK * norm or slope > _EXPANDING)
             self.insensitive |= bool(slope > max(_STRONGEST * norm, _EXPANDING))
         self._reused |= path.has_reused
+        self._called_again |= again
         if searching and not path.searching and path.has_reused and _is_spread(path):
             steps = [step for step, _ in path.recent[-2:]]
             self._searched |= len(steps) == 2 and steps[1] > _SLOWING * steps[0]
@@ -200,18 +203,23 @@ class DeclarationCheck:
                 return True
         return False
 
-    def finish(self, name: str, done: int | None) -> None:
+    def finish(self, name: str, done: int | None, marked: bool) -> None:
         """Raise if a false declaration may have sent the solve off course."""
-        if harm := self.harm(done):
+        if harm := self.harm(done, marked):
             raise NearhitError(
                 f"the operator {name} is declared with solver={PLAIN_FISTA!r}, but "
                 f"the solver {harm}, which plain FISTA never does. Reused results may have caused "
                 "that, so its answer may be far off: solve again without `solver=`"
             )
 
-    def harm(self, done: int | None) -> str | None:
-        """What stale results may have made the solver do, now that it has `done` iterations."""
-        if self._searched:
+    def harm(self, done: int | None, marked: bool) -> str | None:
+        """What stale results may have made the solver do, now that it has `done` iterations.
+
+        Unless they were `marked`, each call has counted as one.
+        """
+        # FISTA too takes back a step, where values stop at a bound, but needs no further call.
+        once_each = not self._called_again if marked else done == self._iterations
+        if self._searched and not once_each:
             return "shortened its step in a line search"
         if self._shown(lambda path: 0 < _CONVERGED * path.step_at_restart < _step(path)):
             return "restarted"

@@ -230,7 +230,7 @@ class ReusePolicy:
     ) -> None:
         last, path.step = path.step, self._pooled(path, travel[0])
         if self._check:
-            restarted = self._check.follow(path, travel, self._norm, searching)
+            restarted = self._check.follow(path, travel, self._norm, searching, again)
             if self._check.insensitive and self.gates.gain < Gates.gain:
                 self.gates = replace(self.gates, gain=Gates.gain)
             path.cautious |= searching

@@ -61,8 +61,9 @@ class SolverWatch:
     def next_iteration(self) -> None:
         self._iterations, self._calls = self._iterations + 1, 0
 
-    def finish(self, name: str) -> None:
+    def finish(self, name: str, marked: bool) -> None:
         """Raise if a false declaration may have sent the solve off course."""
         check, self.check = self.check, None
         if check:
-            check.finish(name, self._iterations + bool(self._calls) if self._iterations else None)
+            done = self._iterations + bool(self._calls) if self._iterations else None
+            check.finish(name, done, marked and bool(self._iterations))

@@ -221,7 +221,7 @@ class Driver:
         check, self._check = self._check, None
         if check:
             done = admission.iteration + bool(admission.calls)
-            check.finish(self._declared.name, done if counted else None)
+            check.finish(self._declared.name, done if counted else None, admission.told)
 
     def report(self) -> dict[str, Any]:
         with self._lock:

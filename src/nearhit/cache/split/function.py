@@ -51,7 +51,7 @@ class SplitFunction:
 
     def finish(self) -> None:
         if self._split:
-            self._split.finish()
+            self._split.finish(marked=bool(self._marks))
 
     def stats(self) -> dict[str, Any]:
         return self._split.stats() if self._split else Counts().as_dict()

@@ -94,7 +94,7 @@ class SplitOperator:
                 SolverPath(layout.locations),
                 kept,
                 each,
-                Repeats(group, kept.sums),
+                Repeats(group, kept.sums, context.store),
                 np.full((layout.locations, _DIGEST), np.nan, np.float32),
             )
             for each, kept in zip(watches, results, strict=True)
@@ -173,7 +173,7 @@ class SplitOperator:
         digests = None
         if keys is not None and self._solver is None:
             keys, digests = keys[:, :-_DIGEST], keys[:, -_DIGEST:]
-        if not (stages and self._gated):
+        if solve.repeats.is_full or not (stages and self._gated):
             # This call renews results, but not the inputs that differences start from.
             solve.near = None
         elif keys is not None and not solve.near:
@@ -184,6 +184,9 @@ class SplitOperator:
             compute(np.arange(count))
             return
 
+        if solve.repeats.is_full:
+            solve.path.reused = np.zeros(count, bool)
+            decision = decision._replace(reuse=np.zeros(count, bool))
         if solve.near and stages:
             try:
                 done = solve.by_differences(solve.near, decision, keys, out, stages, pool)
@@ -217,11 +220,14 @@ class SplitOperator:
             if solve.watch:
                 solve.watch.next_iteration()
 
-    def finish(self) -> None:
-        """Raise if a false declaration may have sent the solve off course."""
+    def finish(self, marked: bool = True) -> None:
+        """Raise if a false declaration may have sent the solve off course.
+
+        Unless `marked`, it was not the solver that called `next_iteration`.
+        """
         for solve in self._streams:
             if solve.watch:
-                solve.watch.finish(self._name)
+                solve.watch.finish(self._name, marked)
 
     def stats(self) -> dict[str, Any]:
         """Counts, and for each stream its audited errors and hits by iteration and location."""
@@ -238,7 +244,7 @@ class SplitOperator:
         }
 
     def _asks_for_keys(self) -> bool:
-        may_repeat = any(solve.repeats.first for solve in self._streams)
+        may_repeat = any(solve.repeats.has_approximated for solve in self._streams)
         return self._context.tolerance >= RESOLUTION and bool(
             self._travelling or may_repeat or self._payoff.uses_cache
         )

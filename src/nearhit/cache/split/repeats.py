@@ -7,59 +7,76 @@ import xxhash
 
 from nearhit.cache.local.rows import SealedRows
 from nearhit.cache.split.group import Group, any_node
+from nearhit.cache.store import EntryStore
+
+_LEAST_CHARGE = 1 << 16  # bytes; it bounds the copies, and so the length of a vote
 
 
 class Repeats:
     """One solve's calls in the current iteration, known by their keys.
 
-    The last answer is still in `out`. The first is copied, if it was approximate, once another call
-    is about to replace it. Any other is computed again, so that no more copies are kept.
+    The last answer is still in `out`. An approximate one is copied once another call is about to
+    replace it, and an exact one is computed again. Copies after the first count in the client's
+    memory.
     """
 
-    def __init__(self, group: Group, sums: SealedRows) -> None:
+    def __init__(self, group: Group, sums: SealedRows, store: EntryStore) -> None:
         """`sums` are kept up to date with each answer."""
-        self._group, self._sums = group, sums
+        self._group, self._sums, self._store = group, sums, store
         self._seen: set[bytes] = set()
         self._last: bytes | None = None
-        self.first: bytes | None = None
-        """The name of the iteration's first call, if its answer was approximate."""
-        self._copy: np.ndarray | None = None
+        self._is_last_approximate = False
+        # In the same order on every node, whose own rows may be the same in several calls.
+        self._copies: list[tuple[bytes, np.ndarray | None]] = []
+        self._charged = 0
+        self.has_approximated = False
+        self.is_full = False
+        """Whether a node has no room for another copy, so that this call's answer must be exact."""
 
     def answer(self, keys: np.ndarray, out: np.ndarray, compute: Callable[[], None]) -> bool:
         """Collective. If the call is a repeat, see that `out` has its answer, and return True."""
         if not self._seen:
             return False
-        name = _name(keys)
-        saves = self._copy is None and self.first is not None and self.first == self._last
-        wanted = saves or name == self._last
+        name, last = _name(keys), self._last
+        saves = last is not None and self._is_last_approximate
+        wanted = saves or name == last
         is_there = wanted and not self._sums.check(out, np.arange(len(out))).damaged.any()
-        copied = name == self.first and self._copy is not None
-        in_place = is_there and name == self._last
-        votes = np.array([name not in self._seen, not in_place, not copied])
-        is_new, is_gone, has_no_copy = any_node(self._group, votes)[0]
+        charge = max(out.nbytes, _LEAST_CHARGE)
+        owed = charge * (saves and bool(self._copies))
+        is_full = self.has_approximated and self._store.room_for_records < owed + charge
+        votes = np.array([name not in self._seen, not (is_there and name == last), is_full])
+        others = np.array([each != name or copy is None for each, copy in self._copies], bool)
+        (is_new, is_gone, self.is_full), others = any_node(self._group, votes, others)
         if not is_gone:
             return True
-        if saves and is_there:
-            self._copy = out.copy()
+        if last and saves:
+            self._copies.append((last, out.copy() if is_there else None))
+            self._charge(owed)
         self._last = None
         if is_new:
             return False
-        if has_no_copy:
+        if others.all():
             compute()
         else:
-            out[...] = self._copy
+            out[...] = self._copies[others.argmin()][1]
         return True
 
     def remember(self, keys: np.ndarray, approximate: bool) -> None:
         """`out` now holds the answer for these keys."""
-        self._last = _name(keys)
-        if approximate and not self._seen:
-            self.first = self._last
+        self._last, self._is_last_approximate = _name(keys), approximate
+        self.has_approximated |= approximate
         self._seen.add(self._last)
 
     def next_iteration(self) -> None:
         self._seen.clear()
-        self._last = self.first = self._copy = None
+        self._copies.clear()
+        self._charge(-self._charged)
+        self._last, self.has_approximated, self.is_full = None, False, False
+
+    def _charge(self, size: int) -> None:
+        if size:
+            self._charged += size
+            self._store.charge(size)
 
 
 def _name(keys: np.ndarray) -> bytes:
