@@ -87,7 +87,8 @@ class Stream:
         fit, reuse = decision.fit, decision.reuse
         # Without an entry, the difference is from zero.
         distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * ~reuse
-        allowed = decision.allowed_rounding * rounding.evenness(flat_rows(out))
+        share = rounding.share_of_rounding(flat_rows(out), decision.pooled)
+        allowed = decision.allowed_rounding * share
         ordinary = rounding.is_ordinary(1.0, self.contrast)
         width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped, ordinary)
         shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
