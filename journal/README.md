@@ -255,6 +255,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-lookup-waits-while-memory-is-freed](bug-lookup-waits-while-memory-is-freed.md) | A lookup stalled for a second while its client gave memory back |
 | [bug-lost-frames-that-screening-missed](bug-lost-frames-that-screening-missed.md) | Screening missed lost frames in interlaced, faint and compressed scans |
 | [bug-lost-record-deletes-saves](bug-lost-record-deletes-saves.md) | A restored or missing registry made nodes and commands delete saves |
+| [bug-markers-showed-too-late](bug-markers-showed-too-late.md) | Beside many dense markers, `recon` changed unresolved features by 12%, and without a tilt by far more |
 | [bug-measuring-the-step-overran-memory](bug-measuring-the-step-overran-memory.md) | Measuring the step size took two volumes that `--memory` didn't count |
 | [bug-messages-were-neither-checked-nor-signed](bug-messages-were-neither-checked-nor-signed.md) | Messages between processes had no checksum and no signature, and ranks listened on every interface |
 | [bug-mirrors-use-up-descriptors](bug-mirrors-use-up-descriptors.md) | Mirrors used up the descriptors of the solver and of the cache process |
@@ -296,6 +297,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-slab-rows-under-binning](bug-slab-rows-under-binning.md) | Under binning, `--lamino-start-row` and `--lamino-end-row` chose other slices |
 | [bug-small-jobs-paid-for-the-cache](bug-small-jobs-paid-for-the-cache.md) | Small or very noisy jobs took up to 1.14 times as long as with `--no-cache` |
 | [bug-sound-tiffs-refused](bug-sound-tiffs-refused.md) | Sound TIFF scans were refused |
+| [bug-steps-that-differ-by-pixel](bug-steps-that-differ-by-pixel.md) | SIRT and FISTA drifted by up to 5.5% when their fixed step differed by pixel |
 | [bug-tests-had-been-weakened](bug-tests-had-been-weakened.md) | Some tests had been weakened until the product passed them |
 | [bug-the-floor-empties-a-layer-beside-fringes](bug-the-floor-empties-a-layer-beside-fringes.md) | With the true slices, the floor at zero empties a plain layer beside strong phase fringes |
 | [bug-the-matching-flats-were-left-out](bug-the-matching-flats-were-left-out.md) | The flats that matched the scan were left out, and brighter ones kept |

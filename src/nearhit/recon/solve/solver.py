@@ -136,7 +136,8 @@ class Solver:
         self._stepping, self._at = self.solves, (done, done + 1)
         planners = [solve.planner for solve in self.solves if isinstance(solve, CachedSolve)]
         self._sum(np.zeros(0))
-        is_sound = not any(planner.has_dense_part for planner in planners)
+        tally.left_cache = any(planner.has_dense_part for planner in planners)
+        is_sound = not tally.left_cache
         is_sound &= all(
             error_limits.cap_share(tv, w.geometry, w.spec.survey) for tv in self._weights
         )
