@@ -12,7 +12,7 @@
 
 **A second way**, found by an independent test, run by a model. Once the job had gone on in the copy with fewer nodes, the copy was its home, but still listed the
 original's other nodes. `cancel` deleted their saves. It now passes over nodes that served another folder that still exists, and only names folders in
-`NEARHIT_DATA_DIR` that are another copy's. The tests are `test_so_it_does_after_the_copy_has_run_on_fewer_nodes` and the last of `tests/recon/test_stop_signal.py`.
+`NEARHIT_DATA_DIR` that are another copy's. The tests are `test_so_it_does_after_the_copy_has_run_on_fewer_nodes` and `test_cancel_in_a_copy_only_names_the_local_saves_of_an_original_that_has_moved`.
 
 **The first fix undid `--restart`**, as the same test found. A copy only forgot the job, so the next run began at epoch 0, and the old run's receipts, on disks
 outside the folder, passed for those of a later run. The next command went back to it. Now a copy for which nodes are running records the end as any cluster does,

@@ -9,3 +9,7 @@
   recorded.
 - **Cost:** A node that was down while an earlier release restarted a job keeps that old run's packs.
 - **Tests:** `test_a_job_resumes_from_the_disks`, and `tests/state/test_restored_records.py`.
+
+A second independent test, run by a model, found that a refused command still removed a work folder without a registry, if the saves were in `NEARHIT_DATA_DIR`.
+They are useless without its secret. A command that fails now keeps any folder that it didn't make and that lists no job, and saves on the local disks count too.
+The test is `test_a_refused_command_keeps_the_secret_of_saves_on_other_machines`.

@@ -284,3 +284,29 @@ def test_an_early_signal_still_ends_a_command_that_has_nothing_to_hand_off(job, 
     job.signal(signal.SIGTERM)
     (job.folder / "signalled").touch()
     assert job.tasks[0].wait(100) == -signal.SIGTERM
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_fewer_ranks_leave_no_saves_on_their_machine(job, ranks):
+    job.hold("stuck")
+    job.kill()
+    first, last = (next(job.folder.glob(f"local/*/*-{index}/state")) for index in (0, RANKS - 1))
+    shutil.copytree(first, last, dirs_exist_ok=True)  # second copies, which no rank takes over
+    job.start("none", ranks)
+    assert f"resumed from iteration {BEFORE}" in job.said()
+    assert not list(job.folder.glob("local/**/*.pack"))
+
+
+def test_a_refused_command_keeps_the_secret_of_saves_on_other_machines(job):
+    job.hold("stuck")
+    job.kill()
+    shutil.rmtree(job.folder / "work/registry")
+    (job.folder / "local").rename(job.folder / "elsewhere")
+    (job.folder / "v.h5").write_text("mine")
+    job.start("none")
+    assert "never replaced" in job.said()
+    (job.folder / "v.h5").unlink()
+    shutil.rmtree(job.folder / "local")
+    (job.folder / "elsewhere").rename(job.folder / "local")
+    job.start("none")
+    assert f"resumed from iteration {BEFORE}" in job.said()

@@ -63,6 +63,16 @@ def take_over_saves(cluster: Cluster, data_dir: Path, indices: range) -> None:
         )
 
 
+def own_folders(cluster: Cluster) -> list[Path]:
+    """Those of all the ranks that this work folder has had on this machine."""
+    if not (cluster.folder and (scratch := os.environ.get(DATA_VARIABLE))):
+        return []
+    with suppress(OSError):
+        found = Path(scratch).glob(f"{cluster.identity}*/{socket.gethostname()}-*")
+        return [folder for folder in found if not is_a_copys(cluster, folder)]
+    return []
+
+
 def is_a_copys(cluster: Cluster, data_dir: Path) -> bool:
     """Whether it is a rank's folder for another copy of this work folder, such as the original."""
     identity, _, inode = data_dir.parent.name.partition(".")

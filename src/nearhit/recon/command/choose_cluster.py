@@ -5,10 +5,10 @@ from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
-from nearhit.cluster.cluster_folder import marked_standing
+from nearhit.cluster.cluster_folder import holds_cluster, marked_standing
 from nearhit.cluster.data_folder import ClusterBusy
 from nearhit.cluster.handle import Cluster
-from nearhit.cluster.launch import local, ranks
+from nearhit.cluster.launch import local, local_disks, ranks
 from nearhit.cluster.launch.stop_signal import Interrupted, StopSignal
 from nearhit.cluster.launch.tasks import Ranks
 from nearhit.cluster.registry.base import RegistryUnavailable
@@ -63,6 +63,7 @@ def cluster_for(
         return
     nodes = options.nodes or default_nodes()
     started = succeeded = False
+    is_new = not holds_cluster(folder)
     try:
         with ExitStack() as stack:
             if place.size > 1:
@@ -81,20 +82,22 @@ def cluster_for(
         raise
     finally:
         if started:
-            _tidy(folder, succeeded)
+            _tidy(folder, succeeded, is_new)
 
 
-def _tidy(folder: Path, succeeded: bool) -> None:
+def _tidy(folder: Path, succeeded: bool, is_new: bool) -> None:
     """Remove the work folder unless it holds saves, or a report that no command has had."""
-    registry = Cluster.open(folder).registry
+    registry = (cluster := Cluster.open(folder)).registry
     records = list_jobs(registry)
+    if not (records or is_new or succeeded):
+        return  # its registry may be lost, and saves on other machines need its secret
     collected = [
         JobRecords(registry, job).collected(record)
         for job, record in records.items()
         if record.status == "done"
     ]
     is_needed = any(record.needs_state for record in records.values()) or any(
-        not may_delete(run, records.get(job_of(run))) for run in _saved_runs(folder)
+        not may_delete(run, records.get(job_of(run))) for run in _saved_runs(cluster, folder)
     )
     if not is_needed and (succeeded or all(each.peek() for each in collected)):
         with suppress(ClusterBusy):  # no reason to fail a finished job
@@ -106,8 +109,8 @@ def _tidy(folder: Path, succeeded: bool) -> None:
                 each.post(True)
 
 
-def _saved_runs(folder: Path) -> Iterator[str]:
-    for disk in (folder / "handoff", *folder.glob("nodes/*")):
+def _saved_runs(cluster: Cluster, folder: Path) -> Iterator[str]:
+    for disk in (folder / "handoff", *folder.glob("nodes/*"), *local_disks.own_folders(cluster)):
         with suppress(OSError):  # what can't be listed can't be deleted either
             yield from [run for run in runs_in(disk) if PackStore(disk, run).packs()]
 

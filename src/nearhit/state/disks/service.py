@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local_disks
 from nearhit.errors import NearhitError
 from nearhit.parallel import parallel_map
 from nearhit.state.disks import protocol
@@ -61,7 +62,12 @@ class StateService:
 
     def sweep(self, run: str) -> None:
         if may_delete(run, Ledger(self._cluster.registry, job_of(run)).read()):
-            PackStore(self._data_dir, run).discard()
+            self._discard(run)
+
+    def _discard(self, run: str) -> None:
+        """Also for ranks that this machine no longer has."""
+        for folder in (self._data_dir, *local_disks.own_folders(self._cluster)):
+            PackStore(folder, run).discard()
 
     def _keep_sweeping(self) -> None:
         while not self._closed.is_set():
@@ -123,7 +129,7 @@ class StateService:
                         store.keep_receipt(peers.epoch_to_write, iteration, receipt)
                     store.collect(peers.epoch_to_write, iteration, keep)
                 case protocol.Sweep(finished=True):
-                    store.discard()
+                    self._discard(peers.run)
                 case protocol.Sweep() if store.folder.exists():
                     self.sweep(peers.run)
                 case protocol.List(verify) if verify:
