@@ -79,10 +79,12 @@ def is_a_copys(cluster: Cluster, data_dir: Path) -> bool:
     if identity != cluster.identity:
         return False
     try:
+        if not inode and "owner" not in os.listdir(data_dir.parent):
+            return False  # releases up to 0.2.0 noted none
         owner = inode or (data_dir.parent / "owner").read_text()
         return owner != str(Path(cluster.spec, MARKER).stat().st_ino)
-    except OSError:  # releases up to 0.2.0 noted no owner
-        return False
+    except OSError:
+        return True  # it can't be shown to be this one's
 
 
 def _home(cluster: Cluster) -> Path | None:

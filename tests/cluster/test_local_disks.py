@@ -1,0 +1,36 @@
+"""Each copy of a work folder has folders of its own on a machine's disk."""
+
+import shutil
+
+import pytest
+
+from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local_disks
+
+
+@pytest.fixture
+def twins(tmp_path, monkeypatch):
+    """A cluster and its copy, each with its first rank's folder."""
+    monkeypatch.setenv(local_disks.DATA_VARIABLE, str(tmp_path / "local"))
+    first = Cluster.open(tmp_path / "work", create=True)
+    second = Cluster.open(shutil.copytree(tmp_path / "work", tmp_path / "copy"))
+    pairs = [(cluster, local_disks.folder_for(cluster, 0)) for cluster in (first, second)]
+    for _, folder in pairs:
+        (folder / "state/job.1").mkdir(parents=True)
+    return pairs
+
+
+def test_a_folder_that_gets_its_old_inode_back_finds_the_packs_made_meanwhile(twins):
+    (cluster, old), (_, meanwhile) = twins
+    (meanwhile / "state/job.1/2-40-ab.pack").write_text("newer")
+    local_disks.take_over_saves(cluster, old, range(1))
+    assert [(at / "state/job.1/2-40-ab.pack").read_text() for at in (old, meanwhile)] == [
+        "newer"
+    ] * 2
+
+
+def test_no_copy_takes_the_others_folders_for_its_own(twins):
+    for cluster, folder in twins:
+        assert local_disks.own_folders(cluster) == [folder]
+        shutil.rmtree(cluster.spec)
+        assert local_disks.own_folders(cluster) == []
