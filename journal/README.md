@@ -285,6 +285,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-put-changes-tuples-and-tensors](bug-put-changes-tuples-and-tensors.md) | `lookup` returned a tuple as one promoted array, and a tensor as an array. |
 | [bug-python-refused-a-list-of-numpy-weights](bug-python-refused-a-list-of-numpy-weights.md) | `reconstruct` refused a list of NumPy numbers, and `find_geometry(out="/")` raised `ValueError` |
 | [bug-records-hide-attributes-from-scopes](bug-records-hide-attributes-from-scopes.md) | Two geometries shared results if a dataclass held more than its declared fields. |
+| [bug-remembered-answers-outgrew-memory](bug-remembered-answers-outgrew-memory.md) | The answers kept for repeated calls took 101 MiB under `memory=` of 16 MiB |
 | [bug-repeated-calls-differ](bug-repeated-calls-differ.md) | A call that was repeated within an iteration got another answer. |
 | [bug-report-follows-a-change-of-folder](bug-report-follows-a-change-of-folder.md) | A relative `report` followed the calling program's change of folder |
 | [bug-restored-registry-loses-saves](bug-restored-registry-loses-saves.md) | After a registry was restored, a job that had saved since could not resume |

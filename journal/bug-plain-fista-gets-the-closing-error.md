@@ -12,4 +12,6 @@ Values that all stop at a bound take a step back, as a line search does. But a s
 
 Still open: 11 of 1,200 true solves that were built to provoke it, all with 512 or fewer unknowns, get the error. Nine have an operator of rank 2 to 20, under which many values stop at a bound together: the step then falls at once, in one call, as after a restart. The other two neither mark nor announce their iterations. Dropping the error would let false declarations end off course in silence. And a false declaration whose steps are made by a few values gets only the warning.
 
+A later test of clients, run by a model, found another: without `iterations=`, a FISTA that evaluates its answer after the loop gets the error. That last input is `x` without momentum, exactly as in a solver that restarts and then stops, and such a solver can be 30% off. The calls are the same, so the error stays, and names the remedy: announce the iterations.
+
 Tests: `test_plain_fista_on_a_few_unknowns_gets_no_closing_error` and those around it.

@@ -3,6 +3,7 @@
 import os
 import threading
 import time
+import tracemalloc
 
 import numpy as np
 import pytest
@@ -107,3 +108,20 @@ def test_no_more_locations_are_followed_than_fit_and_old_ones_give_way(monkeypat
         assert len(operator._driver.admission.places) == 128
         assert 2 * MB < cache.stats()["store"]["bytes"] <= 4 * MB
         assert [hits(range(1000, 1100)) for _ in range(18)][-1] > 90
+
+
+def test_the_answers_of_a_long_iteration_count_in_the_clients_memory():
+    memory, inputs = 4 << 20, np.random.default_rng(0).random((800, 256))
+    options = {"tolerance": 0.1, "memory": memory, "cost_rule": False}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        double = cache.operator("double").wrap(lambda x: 2 * x)
+        cache.next_iteration()
+        tracemalloc.start()
+        try:
+            for x in inputs:
+                for location in range(4):
+                    double(x, location=location)
+            held = tracemalloc.get_traced_memory()[0]
+        finally:
+            tracemalloc.stop()
+    assert held < memory

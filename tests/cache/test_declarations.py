@@ -183,6 +183,21 @@ def test_plain_fista_of_low_rank_whose_values_stop_together_gets_no_closing_erro
         closes_quietly("split", gains, 10 * basis @ rng.standard_normal(3), 0.4)
 
 
+UNTOLD = pytest.mark.xfail(strict=True, raises=nearhit.NearhitError, reason="a restart's calls")
+
+
+@pytest.mark.parametrize("iterations", [80, pytest.param(None, marks=UNTOLD)])
+def test_plain_fista_may_evaluate_its_answer_after_the_last_iteration(iterations):
+    x = ahead = np.zeros_like(DATA)
+    with connect(iterations=iterations) as cache:
+        apply = through(cache, "wrap", "plain-fista")
+        for i in range(80):
+            new = ahead - apply(ahead) + DATA
+            x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
+            cache.next_iteration()
+        assert drift(apply(x), exact(x)) < 0.01 and cache.stats()["hits_local"] > 10
+
+
 @pytest.mark.xfail(strict=True, reason="until the restart that hits hide, the calls are FISTA's")
 def test_fista_with_restarts_that_is_declared_plain_ends_on_course_or_in_an_error():
     outcome = measure(Setting("FISTA with restarts", "ramp-weighted", 302), "plain-fista")

@@ -28,6 +28,10 @@ PASSED_UP = (
     f"is declared. If one of them is true, give {_CHOICES}. The first two need a linear operator"
 )
 HAS_MOMENTUM = "its solver has momentum that was not declared, so only identical inputs hit"
+_IF_EVALUATED = (
+    ". A call after the last iteration, as for the misfit, looks the same: if that is all it did, "
+    "give `connect` the number of `iterations`"
+)
 
 _WEAK, _STRONGEST = 0.5, 0.75  # of the operator's norm
 _EXPANDING = 1.5  # a denoiser that lengthened steps this much would diverge
@@ -206,10 +210,11 @@ class DeclarationCheck:
     def finish(self, name: str, done: int | None, marked: bool) -> None:
         """Raise if a false declaration may have sent the solve off course."""
         if harm := self.harm(done, marked):
+            hint = "" if self._iterations else _IF_EVALUATED
             raise NearhitError(
                 f"the operator {name} is declared with solver={PLAIN_FISTA!r}, but "
                 f"the solver {harm}, which plain FISTA never does. Reused results may have caused "
-                "that, so its answer may be far off: solve again without `solver=`"
+                f"that, so its answer may be far off: solve again without `solver=`{hint}"
             )
 
     def harm(self, done: int | None, marked: bool) -> str | None:

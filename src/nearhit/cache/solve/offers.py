@@ -24,6 +24,7 @@ from nearhit.cache.store import Reach
 _BLENDABLE = frozenset(np.dtype(code).str for code in "fdFD")
 _MOST_REPEATS = round(1 / AUDIT_SHARE)  # of an exact answer, before the policy is asked again
 _MOST_ANSWERS = 4096  # of one location in one round
+_FREE_ANSWERS, _ANSWER = 2, 8 << 10  # those that a location's charge covers; each other's bytes
 # The fits of no entry, and of one whose input is the same.
 _NO_FIT = fit_blends(np.zeros((2, 2)), 0.0, linear=False)
 EXACT_FIT = fit_blends(np.ones((2, 2)), 0.0, linear=False)
@@ -65,12 +66,17 @@ class Offers:
         self, place: Location, scope: bytes, encoded: Encoded, offer: Offer | None, now: int
     ) -> Answer:
         """Hold the lock."""
-        if place.answered != now or len(place.answers) >= _MOST_ANSWERS:
+        count, question = len(place.answers), _question(scope, encoded)
+        is_new = question not in place.answers
+        has_room = count < _FREE_ANSWERS or self._store.room_for_records >= _ANSWER
+        if place.answered != now or (is_new and (count >= _MOST_ANSWERS or not has_room)):
             self.forget(place)
+        elif is_new and count >= _FREE_ANSWERS:
+            self._store.charge(_ANSWER)
         place.answered = now
         if offer and not offer.identical:
             place.approximated = now
-        answer = place.answers[_question(scope, encoded)] = Answer(offer)
+        answer = place.answers[question] = Answer(offer)
         return answer
 
     def retire(self, place: Location, entry: Entry) -> None:
@@ -88,6 +94,8 @@ class Offers:
 
     def forget(self, place: Location) -> None:
         """Drop a round's answers, and what was kept only for them. Hold the lock."""
+        if (charged := len(place.answers) - _FREE_ANSWERS) > 0:
+            self._store.charge(-charged * _ANSWER)
         place.answers.clear()
         while place.held:
             self._store.supersede(place.held.pop())
