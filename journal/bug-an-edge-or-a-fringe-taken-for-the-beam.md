@@ -34,6 +34,7 @@ instead of 219, and asked about in 7. Two looser tests won back 5 and 13, but al
 
 **Without air,** `screening/flicker.py` follows a white flicker from 0.7% that the light, middling and dark patches share. It mends 162 of 600 scans with a flicker of 1.5%,
 leaving 164 missed or off, and altered none of them when they were sound. It needs 48 evenly spaced views, since uneven steps make a plate's smooth course look like noise.
+Its slow part remains, so the benchmark, which counts a flicker that is left alone as right, fell from 183 to 141 of 200. Those 162 are left with under 1% of error instead of 1.5%.
 
 **Still open.** That slight fall, and a sag where no air is in view, which a plate can cause. Both have failing tests.
 

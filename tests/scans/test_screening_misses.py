@@ -103,3 +103,9 @@ def test_two_half_turns_of_different_samples_are_no_full_turn(tmp_path, count):
     with pytest.raises(NearhitError, match=f"another scan began with projection {count}"):
         mends_of(path, angle_step=4.0)
     assert mends_of(path, angle_step=4.0, end_proj=count).describe() == []
+
+
+@pytest.mark.parametrize("seed", range(20, 40))
+def test_flats_that_only_flicker_are_all_kept(seed):
+    outcome = planted.outcome(varied_scans.make(seed), planted.flicker, seed, False)
+    assert outcome != "good frames left out"

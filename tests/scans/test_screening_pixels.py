@@ -206,3 +206,13 @@ def test_a_mark_in_the_flats_need_not_fit_the_projections_type(tmp_path, dtype):
     made.flats = made.flats.astype(dtype)
     made.flats[:, 5, 30] = 2**32 - 1
     assert_mended(write_exchange(tmp_path / "s.h5", made))
+
+
+@pytest.mark.parametrize("holds", ["transmission", "attenuation"])
+@pytest.mark.parametrize("value", [0, -1])
+def test_a_block_that_is_masked_from_mid_scan_on_is_a_gap(tmp_path, holds, value):
+    made = wide_scan(360)[0]
+    made.frames = corrected(made, holds)
+    made.frames[50:, 8:12, 30:34] = value
+    path = write_exchange(tmp_path / "s.h5", made, without=REFERENCES)
+    assert mends_of(path, normalised=holds).dead == ((8, 12, 30, 34),)

@@ -21,9 +21,13 @@ _SPECKLED = 0.01  # the share of lone pixels, on the border between clipped and 
 _SAMPLED_PIXELS = 1 << 16
 
 
+def spread_over(total: int, count: int) -> list[int]:
+    return sorted({total * (2 * step + 1) // (2 * count) for step in range(count)})
+
+
 def few_of(frames: Frames, count: int) -> np.ndarray:
     """Up to `count` frames, spread over all of them."""
-    picks = sorted({len(frames) * (2 * step + 1) // (2 * count) for step in range(count)})
+    picks = spread_over(len(frames), count)
     return np.concatenate(in_threads(lambda at: frames.read(at, at + 1), picks))
 
 

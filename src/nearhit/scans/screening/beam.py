@@ -173,11 +173,12 @@ def _of_another_beam(
     if not matching or np.ptp([np.log(means[at].mean()) for at in matching]) > 2 * LEAST_CHANGE:
         return {}
     others: dict[int, str] = {}
+    flicker = max(np.log(flats[group].mean(axis=1)).std() for group in groups.values())
     for at in groups.keys() - matching:
         more = np.log(means[at] / means[matching[0]])
         if more.mean() > 0 and not more.std() < _EVEN * more.mean() + LEAST_CHANGE:
             return {}  # the dimmer flats may match because they show the sample
-        if abs(more.mean()) > 2 * LEAST_CHANGE:
+        if abs(more.mean()) > max(2 * LEAST_CHANGE, 6 * flicker):
             way = "brighter" if more.mean() > 0 else "dimmer"
             others |= dict.fromkeys(groups[at].tolist(), f"{way} than the air beside the sample")
     return others

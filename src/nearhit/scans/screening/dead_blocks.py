@@ -5,9 +5,9 @@ An opaque sample is as dark, but only a pin on the axis or a level plate keeps i
 light passes at least at its rim.
 """
 
-from collections.abc import Callable
-from functools import cache
-from itertools import pairwise
+from collections.abc import Callable, Iterator
+from functools import cache, partial
+from itertools import pairwise, product
 
 import numpy as np
 
@@ -100,9 +100,6 @@ def for_a_while(
     """
     dark, found = darks.min(axis=0), np.zeros(flat.shape, bool)
 
-    def read(at: int) -> np.ndarray:
-        return projections.read(at, at + 1)
-
     def passed(frame: np.ndarray) -> np.ndarray:
         return np.where(_responds(flat, dark), (frame[0] - dark) / (flat - dark), np.nan)
 
@@ -116,34 +113,81 @@ def for_a_while(
 
     def is_whole(box: Box, frame: np.ndarray) -> bool:
         values = passed(frame)
-        around = tuple(slice(max(side.start - 1, 0), side.stop + 1) for side in box)
         within, values[box] = values[box].copy(), np.nan
         rim = np.concatenate([within[0], within[-1], within[:, 0], within[:, -1]])
         lit = np.mean(within < _DARK) < 1 / 2
-        return bool(lit and np.nanmean(rim) > _ABRUPT * np.nanmean(values[around]))
-
-    def switches(box: Box, at: int, way: int) -> bool:
-        """Whether it is dead for a run from `at` on or around it, and whole in the next frame."""
-        ends = {0, len(projections) - 1}
-        for beyond in sorted(to for to in {*probes, *ends} if (to - at) * way > 0)[::way]:
-            if not is_out(box, probes[beyond][None] if beyond in probes else read(beyond)):
-                break
-            at = beyond
-        else:
-            return False
-        while abs(beyond - at) > 1:
-            middle = (at + beyond) // 2
-            at, beyond = (middle, beyond) if is_out(box, read(middle)) else (at, middle)
-        run = [at - way * back for back in range(_LEAST_RUN)]
-        if not (0 <= run[-1] < len(projections) and is_whole(box, read(beyond))):
-            return False
-        return all(is_dead(box, read(number)) for number in run)
+        return bool(lit and np.nanmean(rim) > _ABRUPT * np.nanmean(values[_with_rim(box)]))
 
     for at, frame in probes.items():
         for box in _dark_rectangles(frame[None], flat, dark)[:_MOST_TRIED]:
             if not found[box].all() and is_dead(box, frame[None]):
-                found[box] |= switches(box, at, -1) or switches(box, at, 1)
+                found[box] |= any(
+                    is_whole(box, beyond) and all(is_dead(box, frame) for frame in run)
+                    for run, beyond in _ends_of_run(partial(is_out, box), at, probes, projections)
+                )
     return found
+
+
+def masked_for_a_while(probes: dict[int, np.ndarray], projections: Frames) -> np.ndarray:
+    """The same in attenuation: rectangles of 0 or -1 that cut through the sample for a while."""
+    found = np.zeros(projections.frame_shape, bool)
+
+    def holds(box: Box, value: int, frame: np.ndarray) -> bool:
+        return bool((frame[0][box] == value).all())
+
+    def holds_only(box: Box, value: int, frame: np.ndarray) -> bool:
+        """Unlike air that is stored as 0, whose outline moves."""
+        around = frame[0][_with_rim(box)]
+        return holds(box, value, frame) and np.count_nonzero(around == value) == found[box].size
+
+    for (at, frame), value in product(probes.items(), (0, -1)):
+        held = frame == value
+        if not 0 < held[_COARSE].mean() < _MOST:
+            continue
+        from scipy import ndimage
+
+        size = np.abs(np.nan_to_num(frame) - value)
+        sample = size > _STEP * np.quantile(size, 0.9)
+        for box in ndimage.find_objects(ndimage.label(_thick(held))[0])[:_MOST_TRIED]:
+            if held[box].all() and not found[box].all() and _cuts(box, sample):
+                ends = _ends_of_run(partial(holds, box, value), at, probes, projections)
+                found[box] |= any(
+                    (beyond[0][box] != value).mean() > _FULL
+                    and all(holds_only(box, value, frame) for frame in run)
+                    for run, beyond in ends
+                )
+    return found
+
+
+def _with_rim(box: Box) -> tuple[slice, ...]:
+    return tuple(slice(max(side.start - 1, 0), side.stop + 1) for side in box)
+
+
+def _ends_of_run(
+    is_out: Callable[[np.ndarray], bool],
+    start: int,
+    probes: dict[int, np.ndarray],
+    projections: Frames,
+) -> Iterator[tuple[list[np.ndarray], np.ndarray]]:
+    """For each end in mid-scan of the run around `start`: its last frames, and the next one."""
+
+    def read(at: int) -> np.ndarray:
+        return probes[at][None] if at in probes else projections.read(at, at + 1)
+
+    for way in (-1, 1):
+        stops = sorted(to for to in {*probes, 0, len(projections) - 1} if (to - start) * way > 0)
+        at = start
+        for beyond in stops[::way]:
+            if not is_out(read(beyond)):
+                break
+            at = beyond
+        else:
+            continue
+        while abs(beyond - at) > 1:
+            middle = (at + beyond) // 2
+            at, beyond = (middle, beyond) if is_out(read(middle)) else (at, middle)
+        if 0 <= at - way * (_LEAST_RUN - 1) < len(projections):
+            yield [read(at - way * back) for back in range(_LEAST_RUN)], read(beyond)
 
 
 def _dark_rectangles(frames: np.ndarray, flat: np.ndarray, dark: np.ndarray) -> list[Box]:

@@ -15,7 +15,7 @@ _COVERED = 0.03  # attenuation
 _EVEN = 0.1  # of a step between angles
 _WHITE = 0.7  # how much of it must be left in higher differences
 _ALIKE = 0.25  # of it: how much the parts of the frame may differ
-_WINDOW = 11  # views
+_WINDOWS = (11, 21, 41, 81, 161)  # views
 
 
 def flicker(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray | None:
@@ -32,12 +32,17 @@ def flicker(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray | None:
     apart = max(_scatter(part - shared, 4) for part in levels.T)
     if size < max(_LEAST, _WHITE * _scatter(shared, 2), apart / _ALIKE):
         return None
-    # Each view is held against a parabola through those around it.
-    powers = np.vander(np.arange(_WINDOW), 3)
-    fitted = sliding_window_view(shared, _WINDOW) @ powers @ np.linalg.pinv(powers)
-    half = _WINDOW // 2
-    smooth = np.r_[fitted[0, :half], fitted[:, half], fitted[-1, -half:]]
-    return (shared - smooth).clip(-3 * size, 3 * size)[np.argsort(order)]
+    fits = [_beside_parabolas(shared, window) for window in _WINDOWS if window <= len(shared)]
+    return min(fits, key=lambda fit: fit[1])[0].clip(-3 * size, 3 * size)[np.argsort(order)]
+
+
+def _beside_parabolas(values: np.ndarray, window: int) -> tuple[np.ndarray, float]:
+    """Each value less a parabola through those around it, and how badly the others predict it."""
+    powers, half = np.vander(np.linspace(-1, 1, window), 3), window // 2
+    weights, windows = powers @ np.linalg.pinv(powers), sliding_window_view(values, window)
+    ends = weights[:half] @ windows[0], weights[-half:] @ windows[-1]
+    left = values - np.r_[ends[0], windows @ weights[half], ends[1]]
+    return left, float(left.std() / (1 - weights[half, half]))
 
 
 def _scatter(values: np.ndarray, order: int) -> float:

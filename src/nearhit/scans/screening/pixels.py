@@ -8,7 +8,7 @@ from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames
 from nearhit.scans.mends import Block
 from nearhit.scans.prepare import pixel_values
-from nearhit.scans.prepare.pixel_values import few_of
+from nearhit.scans.prepare.pixel_values import few_of, spread_over
 from nearhit.scans.scan import Scan
 from nearhit.scans.screening import beam, dead_blocks, mirror
 
@@ -19,6 +19,7 @@ class Pixels(NamedTuple):
     """The values and the blocks that mark gaps, the pixels that are in none, and notes.
 
     `saturation` is the error to raise, unless the frames that gave it prove to be bad ones.
+    `frames` are those that were read, by their index in the stack.
     """
 
     gap_values: tuple[float, ...]
@@ -26,12 +27,14 @@ class Pixels(NamedTuple):
     usable: np.ndarray
     notes: list[str]
     saturation: NearhitError | None
+    frames: dict[int, np.ndarray]
 
 
 def look_at_pixels(scan: Scan, checks: bool, small: bool, died: np.ndarray | bool) -> Pixels:
     """`died` marks pixels that are known to be dead in a part of the scan."""
     source = scan.source
-    frames = few_of(_cheap(scan.projections, small), _FEW)
+    cheap = _cheap(scan.projections, small)
+    frames = few_of(cheap, _FEW)
     flats = few_of(scan.flats, 3) if scan.flats else None
     darks = few_of(scan.darks, 2) if scan.darks else np.zeros_like(frames[:1])
     gaps = {}
@@ -66,26 +69,24 @@ def look_at_pixels(scan: Scan, checks: bool, small: bool, died: np.ndarray | boo
         views = "some views" if np.any(died) else "any view"
         notes.append(f"filled detector gaps: {dead.sum()} pixels measured nothing in {views}")
     blocks = dead_blocks.as_blocks(dead, scan.projections.rows.start)
-    return Pixels(tuple(gaps), blocks, usable, notes, saturation)
+    read = dict(zip(cheap.indices[spread_over(len(cheap), _FEW)].tolist(), frames, strict=True))
+    return Pixels(tuple(gaps), blocks, usable, notes, saturation, read)
 
 
-def died_in_mid_scan(scan: Scan, small: bool) -> np.ndarray:
-    """Marks blocks that are dead in a run of the projections."""
+def died_in_mid_scan(scan: Scan, small: bool, known: dict[int, np.ndarray]) -> np.ndarray:
+    """Marks blocks that are dead in a run of the projections. `known` is `Pixels.frames`."""
     projections, count = scan.projections, len(scan.projections)
+    by_number = {at: known[i] for at, i in enumerate(projections.indices.tolist()) if i in known}
+    more = {count - 1} if len(_cheap(projections, small)) < count else {0, count - 1}
+    for at in more.union(spread_over(count, _MORE) if small else ()) - by_number.keys():
+        by_number[at] = projections.read(at, at + 1)[0]
+    by_number = dict(sorted(by_number.items()))
+    blank = np.zeros((1, *projections.frame_shape), "f4")
     if scan.source.normalised == "attenuation":
-        return np.zeros(projections.frame_shape, bool)
-    probes = np.unique(np.linspace(0, count - 1, _MORE if small else _FEW).astype(int))
-    if len(_cheap(projections, small)) < count:
-        probes = probes[-1:]
-    frames = projections.only(probes).read(0, len(probes))
-    flat = few_of(scan.flats, 2).max(axis=0) if scan.flats else np.ones_like(frames[0])
-    darks = few_of(scan.darks, 2) if scan.darks else np.zeros_like(frames[:1])
-    return dead_blocks.for_a_while(
-        dict(zip(probes.tolist(), frames, strict=True)),
-        projections,
-        flat.astype("f4"),
-        darks.astype("f4"),
-    )
+        return dead_blocks.masked_for_a_while(by_number, projections)
+    flat = few_of(scan.flats, 2).max(axis=0) if scan.flats else blank[0] + 1
+    darks = few_of(scan.darks, 2) if scan.darks else blank
+    return dead_blocks.for_a_while(by_number, projections, flat.astype("f4"), darks.astype("f4"))
 
 
 def check_saturation(mended: Scan, usable: np.ndarray, small: bool) -> None:

@@ -62,22 +62,17 @@ def screen(scan: Scan, checks: bool = True, fingerprint: bool = True) -> Scan:
     with ThreadPoolExecutor(1) as beside, np.errstate(all="ignore"):
         if scan.is_large:  # most scans need no mend, and then their mean flat and dark stand
             beside.submit(scan.references)
-        small = _bytes(scan) <= SMALL_SCAN
+        screening = _Screening(scan, checks, fingerprint)
         try:
-            mended = _Screening(scan, checks, fingerprint).mend()
+            mended = screening.mend()
         except NearhitError:  # a block that dies may look like any other fault
-            if not (died := died_in_mid_scan(scan, small)).any():
+            if not (died := screening.died_in(scan)).any():
                 raise
         else:
             spared = len(mended.angles) >= (1 - _SPARE) * len(scan.angles)
-            if not (died := died_in_mid_scan(mended if spared else scan, small)).any():
+            if not (died := screening.died_in(mended if spared else scan)).any():
                 return mended
         return _Screening(scan, checks, fingerprint, died).mend()
-
-
-def _bytes(scan: Scan) -> int:
-    rows, columns = scan.projections.frame_shape
-    return len(scan.angles) * rows * columns * scan.projections.stack.dtype.itemsize
 
 
 def _whole(scan: Scan) -> Scan:
@@ -107,7 +102,9 @@ class _Screening:
         if any(flips := scan.layout.flips):
             ways = [way for way, flip in zip(("up-down", "left-right"), flips, strict=True) if flip]
             self._notes.append(f"undid the {' and '.join(ways)} flip")
-        self._bytes = _bytes(scan)
+        stack = scan.projections.stack
+        rows, columns = scan.projections.frame_shape
+        self._bytes = len(scan.angles) * rows * columns * stack.dtype.itemsize
         self._small, self._for_a_job = self._bytes <= SMALL_SCAN, for_a_job
         self._band = None if self._small else cheap_band(scan.projections)
         self._pixels = look_at_pixels(scan, checks, self._small, died)
@@ -136,6 +133,9 @@ class _Screening:
         if saturation:
             check_saturation(mended, self._pixels.usable, self._small)
         return mended
+
+    def died_in(self, scan: Scan) -> np.ndarray:
+        return died_in_mid_scan(scan, self._small, self._pixels.frames)
 
     def _judge(self) -> Mends:
         scan = self._part
