@@ -14,8 +14,9 @@
   save is taken. A manifest is stored only after its tiles, so it is a true state even if it was never committed. Its checksum is lost with the record, so two
   copies must agree. That needs a record with some save: without one, the geometry that was solved is unknown, and the job begins again.
 - **A whole work folder from a backup** counts as a copy, and its folders in `NEARHIT_DATA_DIR` got links to the packs but not to the receipts, so it advised `--restart`
-  (found by an independent test, run by a model). They now get both. A copy that has run on its own, and then gets one more machine on which the original has
-  saved later, may thus be sent to a save of which it reaches only a part.
+  (found by an independent test, run by a model). It now finds the save by its manifests, as above. Linking the receipts was our first fix, and wrong: epochs mean
+  nothing between two copies, and a retest showed a used copy sending the original back from iteration 820 to 180. So a backup from before the first save begins again,
+  and one that holds a whole save of its own goes on from that.
 - **Tests:** `test_a_job_resumes_from_the_disks`, `test_a_work_folder_from_a_backup_resumes_from_the_local_disks`, and `tests/state/test_restored_records.py`.
 
 A second independent test, run by a model, found two more faults for a job that the restored registry doesn't know.

@@ -34,3 +34,11 @@ def test_no_copy_takes_the_others_folders_for_its_own(twins):
         assert local_disks.own_folders(cluster) == [folder]
         shutil.rmtree(cluster.spec)
         assert local_disks.own_folders(cluster) == []
+
+
+def test_a_new_folder_gets_another_copys_packs_but_not_its_receipts(twins, tmp_path):
+    (cluster, _), (_, other) = twins
+    for name in ("9-40-ab.pack", "9-40.receipt"):
+        (other / "state/job.1" / name).touch()
+    local_disks.take_over_saves(cluster, tmp_path / "new", range(1))
+    assert [file.name for file in tmp_path.glob("new/state/job.1/*")] == ["9-40-ab.pack"]

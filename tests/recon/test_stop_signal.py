@@ -239,8 +239,10 @@ def test_a_work_folder_from_a_backup_resumes_from_the_local_disks(job, volume):
     shutil.copytree(work.rename(aside), work)
     registry = Cluster.open(work).registry
     [(name, record)] = list_jobs(registry).items()
-    unsaved = replace(record, saved=None, saves=[], version=0)
-    assert registry.swap(f"ledger/{name}", record.version, msgspec.json.encode(unsaved))
+    collected = replace(record.saved.manifest, pack="1-1-00.pack").sealed()
+    saved = replace(record.saved, iteration=1, manifest=collected)
+    older = replace(record, saved=saved, saves=[1], version=0)
+    assert registry.swap(f"ledger/{name}", record.version, msgspec.json.encode(older))
     job.start("none")
     assert f"resumed from iteration {BEFORE}" in job.said()
     assert distance(read(job.folder / "v.h5"), volume) < 1e-4

@@ -46,7 +46,8 @@ def take_over_saves(cluster: Cluster, data_dir: Path, indices: range) -> None:
             continue
         target, is_own = data_dir / file.relative_to(folder), folder.parent == home
         # A folder that comes back to an inode that it once had needs the packs made meanwhile.
-        if is_own or is_new or (file.suffix == ".pack" and target.parent in runs):
+        # Another copy's receipts would pass its history off as this one's.
+        if is_own or (file.suffix == ".pack" and (is_new or target.parent in runs)):
             try:
                 if not target.exists():  # either copy may be the only intact one
                     _copy(file, target)

@@ -67,8 +67,9 @@ class Recall:
         return self._ledger.adopt(run, receipt, self._last_epoch, record)
 
     def _in_place_of_a_receipt(self, record: JobRecord) -> Receipt | None:
-        """Releases up to 0.2.0 left none. If the record's save has gone, the newest whole one.
+        """If the record's save has gone, the furthest whole one.
 
+        Releases up to 0.2.0 left no receipts, and a work folder from a backup gets none.
         A manifest is stored only once its tiles are on two disks, so it is a true state even if it
         was never committed. Its checksum was in the record, so two copies must agree instead.
         """
@@ -80,8 +81,9 @@ class Recall:
 
         copies = Counter(each for held in self._held for each in held.manifests.get(record.run, ()))
         later = [s for s, n in copies.items() if n > 1 and s.iteration > last.iteration]
+        later = [saved for saved in later if saved.epoch >= last.epoch]
         if later and not is_whole(record):
-            for saved in sorted(later, key=lambda each: (each.epoch, each.iteration), reverse=True):
+            for saved in sorted(later, key=lambda each: (each.iteration, each.epoch), reverse=True):
                 if is_whole(replace(record, saved=saved)):
                     return self._receipt_for(saved, record)
         return None
