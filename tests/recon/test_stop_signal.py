@@ -232,7 +232,11 @@ def test_a_copy_of_the_work_folder_leaves_the_originals_saves_alone(job, volume)
             aside.rename(work)
 
 
-def test_a_work_folder_from_a_backup_resumes_from_the_local_disks(job, volume):
+NO_SAVE = pytest.mark.xfail(strict=True, reason="a copy gets no receipts, which have the geometry")
+
+
+@pytest.mark.parametrize("had_saved", [True, pytest.param(False, marks=NO_SAVE)])
+def test_a_work_folder_from_a_backup_resumes_from_the_local_disks(job, volume, had_saved):
     job.hold("stuck")
     job.kill()
     work, aside = job.folder / "work", job.folder / "aside"
@@ -241,7 +245,7 @@ def test_a_work_folder_from_a_backup_resumes_from_the_local_disks(job, volume):
     [(name, record)] = list_jobs(registry).items()
     collected = replace(record.saved.manifest, pack="1-1-00.pack").sealed()
     saved = replace(record.saved, iteration=1, manifest=collected)
-    older = replace(record, saved=saved, saves=[1], version=0)
+    older = replace(record, saved=saved if had_saved else None, saves=[1] * had_saved, version=0)
     assert registry.swap(f"ledger/{name}", record.version, msgspec.json.encode(older))
     job.start("none")
     assert f"resumed from iteration {BEFORE}" in job.said()
