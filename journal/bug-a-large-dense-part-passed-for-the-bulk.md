@@ -19,6 +19,13 @@ tests followed: declared FISTA over five kinds, 30% to 25% (it gets 28%); on a p
 40% to 30% (34%), 35% to 20% (22%) and, handed over, 15% to 10% (11%). A falsely declared split ADMM
 is now noticed on the undersampled problem, since on blur it gets no hit to warn of.
 
+**Later.** A substrate 50 times as dense still changed an unresolved feature by 28% in `recon`: see
+`bug-markers-showed-too-late.md`. And a FISTA of 600 iterations ended 2.2 to 2.9% off beside a half 8 to 10
+times as dense, since early errors grow for longer. In a solve of `T` over 150 iterations the cap is now
+`150/T` times as high: 0.25% at worst, for 4 points of hits at 8 times, and 34 at worst. That needs `iterations=`.
+Without it such a solve is as before: a lower cap for all of those took ordinary solves under the tests' floors
+of hits. A falsely declared solve that two tests expected to be refused now ends on course, so they use another.
+
 **What is left.** Under a bound at zero, the streaks of a large part over 100 times as dense hold the
 light part at zero, where it looks like air. A declared FISTA then ends under 0.4% off, but 2 to 30% over the
 light part. In every such solve that we looked at, the exact answer holds only streaks there: its

@@ -11,8 +11,9 @@ doesn't resolve these features: their measured contrast is mostly the markers' s
 - Without a tilt, crowded markers never stood out from the bulk at all.
 
 **Fix.** A bright part that has shown ends hits for good. If it shows within 40 iterations, the solve
-starts again without the cache, and so gives the volume of `--no-cache`. Under 5° of tilt, a dim part
-counts too. Saves record this, so a resumed job stays out of the cache.
+starts again without the cache, and so gives the volume of `--no-cache`. A dim part counts too: at once under 5° of
+tilt, and otherwise from iteration 20, which mends a change of 28% on a dense substrate.
+Saves record this, so a resumed job stays out of the cache.
 
 **What failed.** Twelve bits or whole values for the first steps left 5.6%, from the narrow state. A wide
 state alone left 9.7%. Keeping the least share of the cap, rather than none, left 14%. Looking only at the
@@ -20,6 +21,6 @@ first 10 or 20 iterations missed limited arcs.
 
 **Cost.** The iterations before the new start, usually 1 to 4. Such scans had hardly any hits, and ran
 slower than exactly. An untilted sample that fills under about a third of the volume looks the same, and
-loses its 30% of hits.
+loses its 30% of hits. So does a small tilted sample at very low noise, which had few, and it repeats 20 to 40 iterations.
 
 **Test.** `tests/cache/test_bright_parts.py`, `test_a_job_starts_again_when_markers_show`.

@@ -49,6 +49,11 @@ def test_a_light_layer_on_a_dense_substrate_keeps_its_faint_features():
         assert outcome.on_course and outcome.contrast < 0.07, outcome
 
 
+def test_unresolved_features_on_a_dense_substrate_keep_their_contrast():
+    case = Case("tissue", 96, 30, contrast=0.33, dose=1e8, substrate=50, angles=48, seed=7082)
+    assert (outcome := Trial(case).in_recon()[0]).contrast < 0.07, outcome
+
+
 def test_air_is_no_bulk():
     x = np.pad(TEXTURE[:, :, :12], ((0, 0), (0, 0), (26, 26)))
     assert shares(x) == [1, 1]
@@ -102,6 +107,7 @@ def test_a_small_sample_in_clean_air_gets_tv_unless_its_job_was_stored_without()
         Setting("markers", 879, 48, 45, 120, bound="box", iterations=80, side=6, seed=5),
         Setting("background", 6977, 96, 12, 90, ramp=True, iterations=300, side=1, seed=1113),
         Setting("half", 30, 64, 24, seed=1),
+        Setting("half", 8, 96, 45, iterations=600, seed=104),
         Setting("plate", 34, 48, 45, 90, iterations=300, seed=78),
         Setting("background", 302, 48, 45, 90, iterations=300, seed=115),
     ],

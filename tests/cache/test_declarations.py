@@ -198,9 +198,13 @@ def test_plain_fista_may_evaluate_its_answer_after_the_last_iteration(iterations
         assert drift(apply(x), exact(x)) < 0.01 and cache.stats()["hits_local"] > 10
 
 
-@pytest.mark.xfail(strict=True, reason="until the restart that hits hide, the calls are FISTA's")
-def test_fista_with_restarts_that_is_declared_plain_ends_on_course_or_in_an_error():
-    outcome = measure(Setting("FISTA with restarts", "ramp-weighted", 302), "plain-fista")
+HIDDEN = pytest.mark.xfail(strict=True, reason="until the hidden restart, the calls are FISTA's")
+
+
+@pytest.mark.parametrize("told", [True, pytest.param(False, marks=HIDDEN)])
+def test_fista_with_restarts_that_is_declared_plain_ends_on_course_or_in_an_error(told):
+    setting = Setting("FISTA with restarts", "ramp-weighted", 302, 0.1, told, told)
+    outcome = measure(setting, "plain-fista")
     assert outcome.on_course or outcome.refused, outcome
 
 

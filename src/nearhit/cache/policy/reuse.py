@@ -51,6 +51,7 @@ _BEFORE_A_RESTART = 0.1  # of the allowance: about what a solver of unknown kind
 # In FISTA, a chunk's step counts as this share of the others', up to this share of its own size.
 _BESIDE, _SLOW = 0.3, 1e-3
 _FULL_CAP_AT = 20  # the iteration, where errors don't fade
+_USUAL_SOLVE = 150  # iterations; in a longer solve those errors grow for longer
 _DOUBTFUL = 0.1  # of full trust
 
 
@@ -184,7 +185,8 @@ class ReusePolicy:
         """How many times the cap on errors is allowed after `done` iterations, as they fade."""
         iteration = self._iterations.start + done + 1
         if not self.gates.forgets:  # momentum carries an error on for about as long as it has run
-            return _FULL_CAP_AT / iteration
+            length = max(self._iterations.stop / _USUAL_SOLVE, 1.0)
+            return _FULL_CAP_AT / iteration / length
         return max(self._iterations.stop / iteration, 1.0)
 
     def share_of_cap(self, sums: np.ndarray) -> float:

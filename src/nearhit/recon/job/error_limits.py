@@ -27,7 +27,7 @@ enough for the solve not to follow their rounding."""
 _NOISY, _USUAL_NOISE, _STEEPNESS = 0.04, 0.025, 1.6
 """Noise over peak: from where the cap falls, as this power of the usual noise over the scan's."""
 _FEW_VIEWS = 16
-_LEVEL, _DIM = math.radians(5), 0.3
+_LEVEL, _CLEAR_AT = math.radians(5), 20
 _SMALL_GRID = 128
 """On a narrower one noise can't be told from structure, least of all in a plate that fills it."""
 _FINEST_TOLERANCE = 0.01
@@ -74,12 +74,12 @@ def air_level(geometry: Geometry, survey: Survey, lipschitz: float) -> float:
     return _AIR * survey.noise * noise_gain(geometry) / lipschitz
 
 
-def least_dim(geometry: Geometry) -> float:
-    """Under this `dim_share`, a solve is taken to have a bright part.
+def clear_at(geometry: Geometry) -> int:
+    """From this iteration a dim part shows that there is a bright one, and is not taken for blur.
 
-    Without a tilt, blur clears so soon that crowded markers never stand out from the bulk.
+    Without a tilt, blur clears so soon that a dim part may show only in the first few.
     """
-    return _DIM if abs(geometry.tilt) < _LEVEL else 0.0
+    return 0 if abs(geometry.tilt) < _LEVEL else _CLEAR_AT
 
 
 def cap_share(tv_weight: float, geometry: Geometry, survey: Survey) -> float:
