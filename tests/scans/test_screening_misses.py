@@ -10,7 +10,7 @@ from benchmarks import varied_scans
 from nearhit.errors import NearhitError
 from nearhit.scans.screening import lost_frames
 from nearhit.scans.screening import screen as screening
-from tests.scans.making import write_exchange
+from tests.scans.making import Made, write_exchange
 from tests.scans.test_screening import (
     COUNT,
     HEIGHT,
@@ -109,3 +109,15 @@ def test_two_half_turns_of_different_samples_are_no_full_turn(tmp_path, count):
 def test_flats_that_only_flicker_are_all_kept(seed):
     outcome = planted.outcome(varied_scans.make(seed), planted.flicker, seed, False)
     assert outcome != "good frames left out"
+
+
+@pytest.mark.parametrize("empty", [range(78, 90), range(40, 43)])
+def test_frames_without_a_compact_sample_are_left_out(tmp_path, empty):
+    rows, columns = np.ogrid[:48, :128]
+    across = 64 + 9 * np.cos(2 * np.pi * TIME)[:, None, None]
+    ball = 0.04 * np.sqrt(np.maximum(10**2 - (rows - 24) ** 2 - (columns - across) ** 2, 0))
+    ball[empty] = 0
+    light = np.exp(-ball), np.ones((6, 48, 128)), np.zeros((6, 48, 128))
+    counts = (np.random.default_rng(0).poisson(20_000 * part + 100).astype("u2") for part in light)
+    path = write_exchange(tmp_path / "s.h5", Made(*counts, 360 * TIME, None))
+    assert mends_of(path).dropped("projection") == list(empty)

@@ -216,3 +216,20 @@ def test_a_block_that_is_masked_from_mid_scan_on_is_a_gap(tmp_path, holds, value
     made.frames[50:, 8:12, 30:34] = value
     path = write_exchange(tmp_path / "s.h5", made, without=REFERENCES)
     assert mends_of(path, normalised=holds).dead == ((8, 12, 30, 34),)
+
+
+@pytest.mark.parametrize("kind", ["flats", "darks"])
+def test_a_zinger_in_one_flat_or_dark_stays_out_of_the_mean(tmp_path, kind):
+    made, found = scan_with(), []
+    for name in ("clean.h5", "hit.h5"):
+        with open_scan(ScanSource(str(write_exchange(tmp_path / name, made)))) as scan:
+            found.append(scan.references().frame(scan.references().response))
+        getattr(made, kind)[2, [3, 9, 20], [40, 12, 25]] += 9000
+    np.testing.assert_allclose(found[1], found[0], rtol=0.01)
+
+
+@pytest.mark.parametrize("reach", [1.2, 2, 3])
+def test_an_opaque_edge_that_uncovers_a_line_of_pixels_is_no_seam(tmp_path, reach):
+    beam = np.ones(TRUTH.shape)
+    beam[:, 6:16] = np.abs(ACROSS - reach * np.cos(2 * np.pi * TIME)[:, None, None]) > 2
+    assert mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Mends()

@@ -158,7 +158,10 @@ class Scan:
 
     def outline(self) -> str:
         """A digest like `fingerprint`, but without the projections' values."""
-        references = msgspec.msgpack.encode(self.references())
+        # Stored jobs are known by the plain means.
+        frames = self.projections, self.flats, self.darks
+        plain = measure_references(*frames, self._view, self._mends.dead, zingers=True)
+        references = msgspec.msgpack.encode(plain)
         return self._digest(self.projections.stack.dtype.str.encode() + references)
 
     def _digest(self, content: bytes) -> str:

@@ -7,6 +7,9 @@ from nearhit.errors import NearhitError
 from nearhit.scans.frames import Frames, in_threads, thread_count
 from nearhit.scans.mends import Block
 
+_ZINGER, _LEAST_ZINGER = 8, 20  # times the usual gap between the two largest values, and counts
+_MOST_ZINGERS = 0.02  # of the pixels
+
 
 class References(msgspec.Struct, frozen=True):
     """Unbinned float32 frames: the mean dark, and the mean flat less that dark.
@@ -39,8 +42,9 @@ def measure_references(
     darks: Frames | None,
     view: tuple[slice, slice],
     dead: tuple[Block, ...] = (),
+    zingers: bool = False,
 ) -> References:
-    """`view` turns a stored frame the right way round."""
+    """`view` turns a stored frame the right way round. With `zingers`, the means keep those."""
     if flats is None:
         if not dead:
             return References()
@@ -49,9 +53,9 @@ def measure_references(
     dark = under_flats = np.zeros(flats.frame_shape, "<f4")
     if darks is not None:
         own, others = darks_for(projections, darks), darks_for(flats, darks)
-        dark = _mean(darks.only(own))[0]
-        under_flats = dark if (own == others).all() else _mean(darks.only(others))[0]
-    flat, first_flats = _mean(flats)
+        dark = _mean(darks.only(own), zingers)[0]
+        under_flats = dark if (own == others).all() else _mean(darks.only(others), zingers)[0]
+    flat, first_flats = _mean(flats, zingers)
     with np.errstate(invalid="ignore"):
         response = flat - under_flats
     if np.count_nonzero(response > 0) * 4 < response.size * 3:
@@ -71,20 +75,36 @@ def _without(dead: tuple[Block, ...], response: np.ndarray, rows: range) -> np.n
     return response
 
 
-def _mean(frames: Frames) -> tuple[np.ndarray, list[np.ndarray]]:
+def _mean(frames: Frames, zingers: bool) -> tuple[np.ndarray, list[np.ndarray]]:
     """The mean, and the first two frames.
 
     Summed in one order on any number of cores, so that the bits are always the same.
     """
     total, first = np.zeros(frames.frame_shape, np.float64), list[np.ndarray]()
+    top, second = np.full((2, *frames.frame_shape), -np.inf, np.float32)
     batches, step = frames.batches(), thread_count()
     with np.errstate(invalid="ignore"):
         for start in range(0, len(batches), step):
             for batch in in_threads(lambda edges: frames.read(*edges), batches[start:][:step]):
                 for frame in batch:
                     total += frame
+                    np.maximum(second, np.minimum(top, frame), out=second, casting="unsafe")
+                    np.maximum(top, frame, out=top, casting="unsafe")
                 first = [*first, *batch[:2]][:2]
-    return (total / len(frames)).astype("<f4"), first
+    mean = total / len(frames)
+    if len(frames) > 2 and not zingers:
+        hit = _zingers(top, second)
+        mean[hit] = (total[hit] - top[hit]) / (len(frames) - 1)
+    return mean.astype("<f4"), first
+
+
+def _zingers(top: np.ndarray, second: np.ndarray) -> np.ndarray:
+    """The few pixels whose largest value is far above their next, as after a stray X-ray's hit."""
+    with np.errstate(invalid="ignore"):
+        gap = np.nan_to_num(top - second, posinf=0)
+        usual = np.quantile(gap[:: max(1, len(gap) // 64)], 0.9)
+        hit = gap > np.maximum(max(_ZINGER * usual, _LEAST_ZINGER), 0.05 * np.abs(second))
+    return hit & (hit.mean() < _MOST_ZINGERS)
 
 
 def _noise(flats: list[np.ndarray], response: np.ndarray) -> float:

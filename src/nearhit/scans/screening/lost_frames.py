@@ -15,6 +15,7 @@ _HISTORY = 4
 _AROUND = 3  # views on each side
 _OVEREXPOSED = 0.5
 _APART = 4  # times the whole range of the other frames
+_LEAST_PATCHES, _LEAST_VIEWS = 3, 48
 _CLEAR_GAP = 3  # times what the empty frames show
 _FAINT, _WIDE = 0.02, 0.2  # an attenuation, and the share of the patches that must have it
 
@@ -64,17 +65,22 @@ def too_bright(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
     return bad if bad.mean() < 1 / 4 else np.zeros(len(bad), bool)
 
 
-def like_flats(attenuation: np.ndarray) -> np.ndarray:
+def like_flats(attenuation: np.ndarray, columns: np.ndarray) -> np.ndarray:
     """Marks a few frames that match the flats in every patch, however faint the sample is.
 
-    `attenuation` is `[frame, patch]`. A sample that leaves the view does so through frames that
-    show part of it, unless it is small.
+    `attenuation` is `[frame, patch]`, and `columns` has each patch's. A sample that leaves the
+    view does so through frames that show part of it, unless it is small and nears the sides.
     """
     size = np.sqrt((attenuation**2).mean(axis=1))
     empty = size < np.median(size) / _APART
     if 0 < empty.mean() < 1 / 4 and size[~empty].min() > _CLEAR_GAP * size[empty].max():
-        covered = (attenuation[~empty] > max(_CLEAR_GAP * size[empty].max(), _FAINT)).mean(axis=1)
-        if covered.min() > _WIDE:
+        covered = attenuation[~empty] > max(_CLEAR_GAP * size[empty].max(), _FAINT)
+        if covered.mean(axis=1).min() > _WIDE:
+            return empty
+        mass = attenuation[~empty].sum(axis=1)
+        inside = not covered[:, (columns == columns.min()) | (columns == columns.max())].any()
+        solid = covered.sum(axis=1).min() >= _LEAST_PATCHES and len(mass) >= _LEAST_VIEWS
+        if inside and solid and mass.min() > 0.75 * np.median(mass):
             return empty
     # Where noise hides that in single patches, their mean still shows it.
     mean = attenuation.mean(axis=1)

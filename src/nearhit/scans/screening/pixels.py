@@ -13,6 +13,7 @@ from nearhit.scans.scan import Scan
 from nearhit.scans.screening import beam, dead_blocks, mirror
 
 _FEW, _MORE = 5, 15  # projections
+_OPAQUE = 0.05
 
 
 class Pixels(NamedTuple):
@@ -87,6 +88,21 @@ def died_in_mid_scan(scan: Scan, small: bool, known: dict[int, np.ndarray]) -> n
     flat = few_of(scan.flats, 2).max(axis=0) if scan.flats else blank[0] + 1
     darks = few_of(scan.darks, 2) if scan.darks else blank
     return dead_blocks.for_a_while(by_number, projections, flat.astype("f4"), darks.astype("f4"))
+
+
+def opaque_pixels(scan: Scan, at: int) -> np.ndarray:
+    """Marks those of a projection that pass far less than its clear parts, and their rim."""
+    from scipy import ndimage  # slow to import, and seldom needed
+
+    passed = scan.projections.read(at, at + 1)[0].astype("f4")
+    if scan.source.normalised == "attenuation":
+        passed = np.exp(-passed)
+    elif scan.flats:
+        dark = few_of(scan.darks, 1)[0].astype("f4") if scan.darks else 0
+        passed = (passed - dark) / (few_of(scan.flats, 3).max(axis=0) - dark)
+    opaque = passed < _OPAQUE * np.quantile(np.where(np.isfinite(passed), passed, 0), 0.85)
+    # Lone pixels are dead, or saw no photon by chance.
+    return ndimage.binary_dilation(ndimage.binary_opening(opaque, np.ones((1, 2))), iterations=2)
 
 
 def check_saturation(mended: Scan, usable: np.ndarray, small: bool) -> None:

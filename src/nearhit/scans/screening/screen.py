@@ -25,7 +25,12 @@ from nearhit.scans.screening import beam, chosen_range, lost_frames, monitor, se
 from nearhit.scans.screening.blank_darks import never_filled
 from nearhit.scans.screening.flicker import flicker
 from nearhit.scans.screening.levels import Patches, cheap_band
-from nearhit.scans.screening.pixels import check_saturation, died_in_mid_scan, look_at_pixels
+from nearhit.scans.screening.pixels import (
+    check_saturation,
+    died_in_mid_scan,
+    look_at_pixels,
+    opaque_pixels,
+)
 
 SMALL_SCAN = 16 << 20
 """Bytes of projections that are cheap enough to read in any case."""
@@ -38,6 +43,7 @@ _SAY_WHICH = (
 )
 _MIDDLING = 64  # times a small scan: a job decodes every frame of one up to this size
 _PROBES = 24
+_SOME_PIXELS = 0.05  # of a patch
 _NEAR_FLATS = 6  # projections
 _OUTSIDE = 360  # frames spread over the whole scan, of which only a part was chosen
 _DARKEST = 0.003  # transmission; anything darker counts as this
@@ -209,7 +215,7 @@ class _Screening:
         reasons = self._judge_projections()
         self._doubtful = list(reasons)
         if self._checks and self._seen.all():
-            seams.check_order(scan, self._attenuation(self._beam), self._sound())
+            seams.check_order(scan, self._attenuation(self._beam), self._sound(), self._opaque)
         if self._seen.all():
             self._follow_flicker()
         self._left_out[:0] = [
@@ -510,6 +516,13 @@ class _Screening:
                 means = [means[0] - light * (flat_levels[usual].mean(axis=0) - means[0])] * 2
         return means[0], means[1]
 
+    def _opaque(self, at: int) -> np.ndarray:
+        """Which counted patches of a projection hold an opaque part."""
+        scan = self._scan
+        rows = self._band or scan.projections.rows
+        marks = opaque_pixels(scan, at)[rows.start - scan.projections.rows.start :][: len(rows)]
+        return self._patches.levels(marks[None])[0, self._counted()] > _SOME_PIXELS
+
     def _counted(self) -> np.ndarray:
         """The lit patches, or all if none is."""
         counted = np.isfinite(self._open) & np.isfinite(self._levels[self._seen]).any(axis=0)
@@ -573,7 +586,8 @@ class _Screening:
         reasons = dict.fromkeys(seen[unlit].tolist(), "no beam")
         tests = {"blocked, or the beam dropped": lost_frames.blocked}
         if self._scan.source.normalised != "attenuation":
-            empty = lost_frames.like_flats(self._attenuation(self._beam))
+            columns = self._patches.places(self._counted()).columns
+            empty = lost_frames.like_flats(self._attenuation(self._beam), columns)
             reasons |= dict.fromkeys(seen[empty].tolist(), _NO_SAMPLE)
             tests = {_NO_SAMPLE: lost_frames.too_bright} | tests
         for reason, test in tests.items():

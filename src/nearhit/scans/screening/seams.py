@@ -3,10 +3,14 @@
 Within each run the views change smoothly. At a seam they jump, and go on elsewhere in the scan.
 """
 
+from collections.abc import Callable
+
 import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.scans.scan import Scan
+
+Views = tuple[int, ...]
 
 _LEAST_VIEWS, _LEAST_PATCHES = 32, 6
 _AROUND = 3  # steps on each side of a seam
@@ -16,16 +20,31 @@ _CONTINUES = 1.5  # times the longest step
 _RARE = 0.15  # of the views: if more look like one, it could go on anywhere
 
 
-def check_order(scan: Scan, attenuation: np.ndarray, sound: np.ndarray) -> None:
-    """Stop at a seam among the `sound` projections. `attenuation` is `[projection, patch]`."""
-    attenuation, angles = attenuation[sound], scan.angles[sound]
-    if scan.source.angle_step is not None and (second := _second_scan(attenuation, angles)):
+def check_order(
+    scan: Scan, attenuation: np.ndarray, sound: np.ndarray, opaque: Callable[[int], np.ndarray]
+) -> None:
+    """Stop at a seam among the `sound` projections. `attenuation` is `[projection, patch]`.
+
+    `opaque` marks the patches in which a projection has an opaque part. Its edge may uncover a
+    whole line of pixels in one step, which is no seam.
+    """
+    attenuation, angles, places = attenuation[sound], scan.angles[sound], np.flatnonzero(sound)
+
+    def beside_opaque(find: Callable[[np.ndarray, np.ndarray], Views | None]) -> Views | None:
+        counted = np.ones(attenuation.shape[1], bool)
+        while found := find(attenuation[:, counted], angles):
+            if not (edges := counted & (opaque(places[found[0]]) | opaque(places[found[1]]))).any():
+                break
+            counted &= ~edges
+        return found
+
+    if scan.source.angle_step is not None and (second := beside_opaque(_second_scan)):
         raise NearhitError(
             f"the frames of {scan.source.path} jump after half a turn, as if another scan began "
-            f"with projection {scan.numbers[sound][second]}. Choose one with --start-proj or "
+            f"with projection {scan.numbers[sound][second[1]]}. Choose one with --start-proj or "
             "--end-proj or, if they are one scan, pass --angles-file with each frame's angle"
         )
-    if seam := _find_seam(attenuation, angles):
+    if seam := beside_opaque(_find_seam):
         own, neighbour, match = scan.numbers[sound][list(seam)]
         raise NearhitError(
             f"the frames of {scan.source.path} are not in the order of their angles: projection "
@@ -34,8 +53,8 @@ def check_order(scan: Scan, attenuation: np.ndarray, sound: np.ndarray) -> None:
         )
 
 
-def _second_scan(attenuation: np.ndarray, angles: np.ndarray) -> int | None:
-    """The view after a jump at a half turn, where even steps would run on into another scan."""
+def _second_scan(attenuation: np.ndarray, angles: np.ndarray) -> Views | None:
+    """The views around a jump at a half turn, where even steps would run on into another scan."""
     if len(angles) < _LEAST_VIEWS or attenuation.shape[1] < _LEAST_PATCHES:
         return None
     views = attenuation - attenuation.mean(axis=1, keepdims=True)
@@ -45,11 +64,11 @@ def _second_scan(attenuation: np.ndarray, angles: np.ndarray) -> int | None:
         if len(steps) // 4 <= at < 3 * len(steps) // 4 and turn[at] < _CONTINUES * turn.min():
             near = np.r_[at - _AROUND : at, at + 1 : at + 1 + _AROUND]
             if steps[at] > _JUMP * max(steps[near].max(), np.median(steps)):
-                return at + 1
+                return at, at + 1
     return None
 
 
-def _find_seam(attenuation: np.ndarray, angles: np.ndarray) -> tuple[int, int, int] | None:
+def _find_seam(attenuation: np.ndarray, angles: np.ndarray) -> Views | None:
     """A view, its unlike neighbour in angle, and the distant view that does continue it."""
     if len(angles) < _LEAST_VIEWS or attenuation.shape[1] < _LEAST_PATCHES:
         return None

@@ -1,0 +1,13 @@
+# A sound scan with an opaque stub or pin was stopped for the order of its frames
+
+Found by an independent test, run by a model, and also in 0.2.0: 5 of about 450 scans.
+
+**Cause.** An opaque edge that moves slowly uncovers a whole line of pixels in one step. That is a jump among small steps, and the mirrored view is alike, as at a seam.
+
+**Fix.** The two frames of a seam are read, and the search is repeated without the patches that hold an opaque part in them.
+
+**What failed.** Comparing transmissions instead of their logarithms: the jump is in the counts too.
+
+**Limit.** A seam that shows only in such patches is missed.
+
+**Test.** `test_an_opaque_edge_that_uncovers_a_line_of_pixels_is_no_seam`.
