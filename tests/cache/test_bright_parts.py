@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
+import nearhit
 from benchmarks.reuse.bright_parts import WAYS, Setting, Solve
 from benchmarks.reuse.one_node import iterate, one_node
 from benchmarks.reuse.trials import Case, Trial
@@ -123,6 +124,14 @@ def test_a_declared_fista_keeps_its_course_beside_bright_parts(setting):
 def test_a_dim_part_that_a_large_bright_one_pushes_against_the_bound_keeps_its_course():
     setting = Setting("half", 1000, 64, 24, iterations=80, seed=1)
     assert Solve(setting).through("wrap").on_course
+
+
+@pytest.mark.xfail(strict=False, reason="early errors grow for longer than the cap assumes")
+def test_a_long_solve_that_does_not_announce_its_length_keeps_its_course(monkeypatch):
+    """It is near the limit, and rounding differs between processors, so not strict."""
+    connect = nearhit.connect
+    monkeypatch.setattr(nearhit, "connect", lambda *a, **k: connect(*a, **k | {"iterations": None}))
+    assert Solve(Setting("half", 8, 96, 45, iterations=600, seed=104)).through("wrap").on_course
 
 
 def test_without_a_bright_part_it_still_hits():
