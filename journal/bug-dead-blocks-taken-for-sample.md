@@ -12,12 +12,15 @@ Under a tilt of 20°, a block of 12×16 pixels now leaves a volume 2.7% from the
 **What failed.** An opaque disc on the axis also casts a fixed rectangle, and the first rule took 10 of 2,700 sound scans for dead.
 Now each side must end within one pixel, and something else must be in view.
 
-**A retest by a model found two more.** A dense rod on the axis, under 2% transmission up to its rim, was erased as a dead block. Now a block is dead only if it is
-stuck at one value, or neither it nor any of its lines is surely above the dark. And a block that died in mid-scan was solved as sample, also in 0.2.0. Now about 17 frames (7 of a scan over 16 MiB)
+**A retest by a model found two more.** A dense rod on the axis, under 2% transmission up to its rim, was erased as a dead block. Now a block is sample
+if its rim is surely brighter than its middle. And a block that died in mid-scan was solved as sample, also in 0.2.0. Now about 17 frames (7 of a scan over 16 MiB)
 are searched for dark or masked rectangles, and bisection finds where each goes out. One that is whole in one frame and dead in the next three is a gap in all views. A run that falls between those frames is missed.
 
 **Another test by a model** had wholly opaque pins and discs on the axis erased or refused. Such a rectangle is now sample if opposite views are mirror images about its middle
 (`screening/mirror.py`). The same test lets a block on the top or bottom edge be filled, where it shows the axis to be elsewhere.
+
+**What failed there,** as a second retest by a model showed. Taking any level above the dark for light missed dead blocks in scans without darks. And a large block that was out in 7% of the frames
+became a gap that stopped the run. Frames that it darkens enough are left out as before, unless they are over a sixth of the scan and four times the block's share of the frame.
 
 **Still open.** A block that reads the dark's own level and is centred on an untilted axis, or spans the width, gives the counts of an opaque pin or plate. So may one on the top or bottom edge of a tilted scan.
 They are left alone, unless they are whole lines of one fixed value.

@@ -233,3 +233,19 @@ def test_an_opaque_edge_that_uncovers_a_line_of_pixels_is_no_seam(tmp_path, reac
     beam = np.ones(TRUTH.shape)
     beam[:, 6:16] = np.abs(ACROSS - reach * np.cos(2 * np.pi * TIME)[:, None, None]) > 2
     assert mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Mends()
+
+
+@pytest.mark.parametrize("when", [np.s_[:], np.s_[40:]], ids=str)
+@pytest.mark.parametrize("without", [(), ("data_dark",)])
+def test_a_dead_block_may_read_more_than_the_darks(tmp_path, when, without):
+    made = scan_with()
+    made.frames[when, 8:14, 30:36] = scan_with(0.0).frames[when, 8:14, 30:36] + 15
+    path = write_exchange(tmp_path / "s.h5", made, without=without)
+    assert mends_of(path).dead == ((8, 14, 30, 36),)
+
+
+def test_a_large_block_that_is_out_for_a_while_costs_only_those_frames(tmp_path):
+    made = scan_with()
+    made.frames[40:50, 12:, 24:] = 0
+    mends = mends_of(write_exchange(tmp_path / "s.h5", made))
+    assert (mends.dropped("projection"), mends.dead) == (list(range(40, 50)), ())

@@ -17,7 +17,6 @@ from nearhit.scans.screening import mirror
 
 Box = tuple[slice, slice]
 
-_FEW = 5  # frames
 _DARK, _LIT = 0.02, 0.05  # transmissions
 _THICK = 3  # pixels; anything thinner is repaired from its neighbours
 _COARSE = np.s_[..., ::_THICK, ::_THICK]
@@ -26,7 +25,7 @@ _LEAST_OFFSET = 10  # counts in a dark
 _MOST = 0.5  # of the frame
 _ABRUPT = 0.7  # of the light in the next pixel
 _SURE = 5  # standard errors
-_DRIFT = 0.02  # of the dark
+_DRIFT = 0.02  # of the counts
 _LEAST_RUN = 3  # frames
 _MOST_TRIED = 8  # rectangles of a frame
 _STEP = 0.2  # of the peak attenuation
@@ -68,8 +67,14 @@ def in_counts(
     def pair() -> np.ndarray:
         return np.where(unlit | np.isnan(passed), np.nan, (opposite() - dark) / (flat - dark))
 
-    def may_be_a_pin(box: Box) -> bool:
+    def may_be_sample(box: Box) -> bool:
         rows, columns = box
+        excess = np.nan_to_num(usual[box] - darks[:, *box].mean(axis=0))
+        stuck = np.mean(usual[box] == np.median(usual[box])) > _FULL
+        if box in whole_lines and not stuck and np.median(excess) > 0:
+            return True  # made without noise
+        if not stuck and _rim_is_lit(excess, _DRIFT * abs(usual[box].mean())):
+            return True
         if columns.start == 0 or columns.stop == flat.shape[1]:
             return False
         stands = (rows.start == 0 or rows.stop == len(flat)) and box not in whole_lines
@@ -85,8 +90,7 @@ def in_counts(
             lines | found | np.isnan(passed), np.nan, (dimmest - dark) / (flat - dark)
         )
         for box in boxes:
-            if _ends_abruptly(box, beside) and not _sees_light(box, frames, darks):
-                found[box] |= not may_be_a_pin(box)
+            found[box] |= _ends_abruptly(box, beside) and not may_be_sample(box)
     return found & (found.mean() < _MOST)
 
 
@@ -107,9 +111,7 @@ def for_a_while(
         return bool(np.mean(passed(frame)[box] < _DARK) > _FULL)
 
     def is_dead(box: Box, frame: np.ndarray) -> bool:
-        if not is_out(box, frame) or _sees_light(box, frame, darks):
-            return False
-        return _ends_abruptly(box, passed(frame))
+        return is_out(box, frame) and _ends_abruptly(box, passed(frame))
 
     def is_whole(box: Box, frame: np.ndarray) -> bool:
         values = passed(frame)
@@ -202,21 +204,14 @@ def _dark_rectangles(frames: np.ndarray, flat: np.ndarray, dark: np.ndarray) -> 
     return sorted(full, key=lambda box: -unlit[box].size)
 
 
-def _sees_light(box: Box, frames: np.ndarray, darks: np.ndarray) -> bool:
-    """Whether a rectangle, or a line of it, is surely above the dark and not stuck at one value."""
-    if len(frames) >= _FEW:  # one may be bad
-        frames = frames[np.argsort(frames[:, *box].mean(axis=(1, 2)))[:-1]]
-    counts, dark = frames[:, *box].astype("f4"), darks[:, *box]
-    if np.mean(counts == np.median(counts)) > _FULL:
-        return False
-    # A dark that saw light only makes the excess smaller.
-    excess = np.nan_to_num(counts.mean(axis=0) - dark.mean(axis=0))
-    noise = min(np.diff(excess, axis=axis).std() for axis in (0, 1)) / np.sqrt(2)
-    drift = _DRIFT * abs(float(dark.mean()))
-    return any(
-        (part.mean(axis=0) > drift + _SURE * noise / np.sqrt(len(part))).any()
-        for part in (excess, excess.T, excess.reshape(-1, 1))
-    )
+def _rim_is_lit(excess: np.ndarray, least: float) -> bool:
+    """Whether an outer column of a rectangle is surely brighter than the rest, as a chord's is.
+
+    Their common level says nothing: the darks may be missing, or have drifted.
+    """
+    columns = excess.mean(axis=0) - np.median(excess.mean(axis=0))
+    noise = np.diff(excess, axis=0).std() / np.sqrt(2 * len(excess))
+    return bool(columns[[0, -1]].max() > least + _SURE * max(noise, np.median(np.abs(columns))))
 
 
 def _shows_a_sample(passed: np.ndarray) -> bool:

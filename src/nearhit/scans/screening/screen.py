@@ -49,7 +49,7 @@ _OUTSIDE = 360  # frames spread over the whole scan, of which only a part was ch
 _DARKEST = 0.003  # transmission; anything darker counts as this
 _NO_BEAM = 0.02  # of the usual transmission
 _MOST_LEFT_OUT = 1 / 3
-_SPARE = 0.05  # of the projections: up to this, losing them beats losing a block in all
+_SPARE = 1 / 6  # of the projections: beyond this, a small block is rather lost in all of them
 _TOO_BRIGHT = 1.2  # transmission
 _BRIGHTER = 0.02  # the negative attenuation that noise may give a patch
 _OFF_THE_LINE = 0.012  # how far the beam may stray from the line between two groups of flats
@@ -75,8 +75,10 @@ def screen(scan: Scan, checks: bool = True, fingerprint: bool = True) -> Scan:
             if not (died := screening.died_in(scan)).any():
                 raise
         else:
-            spared = len(mended.angles) >= (1 - _SPARE) * len(scan.angles)
-            if not (died := screening.died_in(mended if spared else scan)).any():
+            lost = 1 - len(mended.angles) / len(scan.angles)
+            if not (lost > _SPARE and 0 < (died := screening.died_in(scan)).mean() < lost / 4):
+                died = screening.died_in(mended)
+            if not died.any():
                 return mended
         return _Screening(scan, checks, fingerprint, died).mend()
 
