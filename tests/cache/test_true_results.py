@@ -196,6 +196,56 @@ def test_a_function_that_does_not_ask_gets_no_keywords():
         np.testing.assert_array_equal(seen(X, location=3, scale=2.0), X)
 
 
+class Subclass(Forwarder):
+    def apply(self, x, **kwargs):
+        return super().apply(x, **kwargs)
+
+
+def through_a_local(x, **options):
+    hidden = chunk  # which is also a global
+    return hidden(x, **options)
+
+
+def updating(x, **options):
+    (settings := {"location": 0}).update(**options)
+    return chunk(x, settings["location"])
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x, **given: chunk(x, {"location": 0, **given}["location"]),
+        lambda x, **given: chunk(x, dict({"location": 0}, **given)["location"]),
+        lambda x, **given: chunk(x, **({"location": 0} | given)),
+        lambda x, **given: chunk(x, **{**given}),
+        lambda x, **given: sum(chunk(x, given.get("location", 0)) for _ in range(1)),
+        Subclass().apply,
+        through_a_local,
+        updating,
+    ],
+)
+def test_a_location_reaches_a_function_that_reads_it_indirectly(function):
+    with connect() as cache:
+        np.testing.assert_array_equal(cache.operator("f").wrap(function)(X, location=3), 4 * X)
+
+
+def test_looking_at_a_function_runs_none_of_it_and_ignores_other_calls():
+    class Lazy:
+        @property
+        def plan(self):
+            return self.ready
+
+        def __call__(self, x, **options):
+            return self.plan(x, **options)
+
+    with connect() as cache:
+        wrapped = cache.operator("lazy").wrap(lazy := Lazy())
+        lazy.ready = np.negative
+        np.testing.assert_array_equal(wrapped(X, location=3), -X)
+        starred = cache.operator("f").wrap(lambda x, **given: np.negative(chunk(*[x]), **given))
+        np.testing.assert_array_equal(starred(X, location=3), -X)
+
+
 def test_a_function_that_only_mentions_a_keyword_does_not_get_it():
     def scaled(x, **options):
         settings = {"scale": 2, "location": 0}

@@ -6,6 +6,7 @@ import time
 from concurrent.futures import wait
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
@@ -13,6 +14,7 @@ from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.recon.solve.entries import Entries
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.worker.saving import Saving
+from nearhit.state.offload.mapping import Mapping
 from tests.faults.recorder import around
 
 
@@ -54,6 +56,14 @@ def _spoil(pager, name):
                     os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+def _evict_to_a_bad_spot(name, evict, mapping, start, stop):
+    evict(mapping, start, stop)
+    if not start and f"/{name}-" in os.readlink(f"/proc/self/fd/{mapping._file}"):
+        os.pwrite(mapping._file, bytes(1 << 15), 0)
+        os.fsync(mapping._file)
+        os.posix_fadvise(mapping._file, 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def install(folder, way, damage=(), again=False, unseen=False, slow=0.0, on_disk=""):
     """The leader's entries are damaged after each of the steps in `damage`, once the last save is
     committed, and only once unless `again`. The check before a step misses damage that is `unseen`,
@@ -83,6 +93,8 @@ def install(folder, way, damage=(), again=False, unseen=False, slow=0.0, on_disk
                     _spoil(workspace.pager, on_disk)
                 else:
                     self.solves[0].entries.gradient_rows[0, 0, 0] ^= 1
+                if on_disk and again:  # a bad spot, which spoils whatever is written there
+                    around(Mapping, "evict")(partial(_evict_to_a_bad_spot, on_disk))
             if slow and not done:
                 around(workspace.operator, "convolve")(
                     lambda convolve, *a, **k: time.sleep(slow) or convolve(*a, **k)

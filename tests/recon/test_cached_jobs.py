@@ -76,6 +76,13 @@ def test_entries_that_their_disk_has_damaged_are_misses(file, tmp_path, monkeypa
     assert_on_course(run, exact)
 
 
+def test_a_lasting_bad_spot_under_the_total_is_never_computed_on(tmp_path, monkeypatch):
+    simulate(tmp_path / "scan.h5", size=64, slices=16)
+    hooks.use(monkeypatch, tmp_path, "offloaded", damage=(12,), on_disk="gradient", again=True)
+    with pytest.raises(NearhitError, match="gave back other bytes"):
+        solve(tmp_path, "cached.h5", nodes=1)
+
+
 def test_entries_that_are_always_damaged_in_use_stop_the_job(tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=32, slices=8)
     hooks.use(monkeypatch, tmp_path, "shared", damage=(7,), again=True, unseen=True)

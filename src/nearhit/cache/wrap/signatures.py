@@ -8,7 +8,7 @@ from functools import partial
 from inspect import Parameter
 from typing import Any
 
-from nearhit.cache.wrap.bytecode import given_keywords, keywords_read
+from nearhit.cache.wrap.bytecode import KeywordUse
 
 OWN = frozenset({"scale", "location"})
 _LAYERS = 4  # of decorators
@@ -32,11 +32,11 @@ def asked_for(function: Callable[..., Any], layers: int = _LAYERS) -> set[str]:
         body: Any = _receiver(function)
         if not inspect.isroutine(body):
             body = body.__call__
+        inner = list(_held_by(function))
         if inspect.isfunction(getattr(body, "__func__", body)):
-            names |= keywords_read(body, parameters[-1].name)
-            inner = [*given_keywords(body), *_held_by(function)]
-        else:
-            inner = list(_held_by(function))
+            use = KeywordUse(body, parameters[-1].name)
+            names |= use.keys
+            inner += use.callees
         for each in filter(callable, inner):
             names |= asked_for(each, layers - 1)
     return names & OWN

@@ -5,6 +5,8 @@ term, in its own rows of the volume. An answer is added to it, and a hit adds no
 plane the node also holds the input that its result is for. See `cache/split/owed.py`.
 """
 
+import weakref
+from collections.abc import Callable
 from functools import partial
 
 import numpy as np
@@ -15,8 +17,6 @@ from nearhit.lamino.operators.planes import piece_width
 from nearhit.parallel import parallel_map, threads_of
 from nearhit.recon.partition import length, shifted, split
 from nearhit.recon.solve.workspace import Workspace
-
-HELD, OWED, TOTAL = "held", "owed", "total"
 
 
 class Entries:
@@ -37,12 +37,11 @@ class Entries:
         self.held_rows = w.pager.banded("held", shape, np.uint8, w.local.cuts)
         each = g.n, owed.owed_bytes(self.width)
         self.owed = w.exchange.table("owed", owners, each, np.uint8) if rounded else {}
-        self.damaged: set[str] = set()
-        """In which parts this node has met damage since the last fresh start."""
-        self.held_rows.on_damage = partial(self.damaged.add, HELD)
-        w.pager.forgive(self.owed.values(), partial(self.damaged.add, OWED))
-        w.pager.forgive([self.gradient_rows], partial(self.damaged.add, TOTAL))
-        self._local = w.local
+        self.met_damage = False
+        """Whether this node has, in any entry, since the last fresh start."""
+        self.held_rows.on_damage = note = self._noting()
+        w.pager.forgive(self.owed.values(), note)
+        self._local, self._pager = w.local, w.pager
         self._pool = None if w.is_streaming else w.local.pool  # which streamed planes keep busy
 
     def are_sound(self) -> bool:
@@ -53,10 +52,16 @@ class Entries:
             return self.gradient.is_sound(total[rows], rows.start)
 
         sound = True
+        self._pager.forgive([total], self._noting())
         for band in local.stream(local.cuts, lambda rows: [total[rows]]):
             parts = split(length(band), min(length(band), threads_of(self._pool)))
             sound &= all(parallel_map(of_rows, [shifted(p, band.start) for p in parts], self._pool))
-        return sound and not self.damaged
+        self._pager.forgive([total])  # no longer: a step reads parts of it back unchecked
+        return sound and not self.met_damage
+
+    def _noting(self) -> Callable[[], None]:
+        """The arrays keep this, so it must not keep them."""
+        return partial(setattr, weakref.proxy(self), "met_damage", True)
 
     @property
     def memory(self) -> list[np.ndarray]:

@@ -31,7 +31,7 @@ from nearhit.recon.comm.stacks import InMemory, Stack
 from nearhit.recon.comm.trip import Layout, Trip
 from nearhit.recon.job.memory import STREAMED_COPIES
 from nearhit.recon.partition import length
-from nearhit.recon.solve.entries import HELD, OWED, Entries
+from nearhit.recon.solve.entries import Entries
 from nearhit.recon.solve.workspace import Workspace
 
 _LEAST_MESSAGE = 128 << 10
@@ -194,7 +194,7 @@ class NearMisses(Misses):
         port: Any = self._update.sender(held, codes, (0, rows.start))
         super()._make(rows, lines, held, port)
         if self._update.damaged.any():
-            self._entries.damaged.add(HELD)
+            self._entries.met_damage = True
 
     def _paged(self, plane: int) -> list[np.ndarray]:
         owing = self._entries.owed
@@ -222,4 +222,4 @@ class NearMisses(Misses):
                 squares = owed.answer(operate, difference, reply, *kept, self.plan.fresh)
                 self.squares[:, plane] = squares
             except Damaged:  # the answer lacks only what an earlier one's rounding lost
-                entries.damaged.add(OWED)
+                entries.met_damage = True

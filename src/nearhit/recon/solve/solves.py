@@ -12,7 +12,7 @@ import numpy as np
 
 from nearhit.cache.keys.contrast import SUMS, contrast_of_rows, sums_of_norm
 from nearhit.cache.keys.key import Sketch
-from nearhit.cache.local.codes import WHOLE, Codes, Damaged, narrow_values
+from nearhit.cache.local.codes import WHOLE, Codes, narrow_values
 from nearhit.cache.split.planner import Planner, Verdict
 from nearhit.lamino.operators.planes import piece_width
 from nearhit.lamino.solver.fista import Fista, Gradient, Sums
@@ -23,7 +23,7 @@ from nearhit.recon.comm.socket_exchange import SocketExchange
 from nearhit.recon.job import error_limits
 from nearhit.recon.job.run_report import Tally
 from nearhit.recon.partition import length
-from nearhit.recon.solve.entries import TOTAL, Entries
+from nearhit.recon.solve.entries import Entries
 from nearhit.recon.solve.halos import Halos, halo_bits
 from nearhit.recon.solve.misses import Misses, NearMisses
 from nearhit.recon.solve.workspace import Workspace
@@ -222,8 +222,6 @@ class CachedSolve(Solve):
             for rows, results in self._results(lacking, order):
                 yield results, update.adder(entries.gradient_rows[rows], (rows.start, 0))
             update.check("the total of the planes' results")
-            if TOTAL in entries.damaged and not fresh:  # an old page passes its own checksums
-                raise Damaged("the total of the planes' results did not match its checksum")
 
         narrow = narrow_values(entries.gradient_rows) if entries.narrow else None
         gradient = Gradient(
@@ -276,7 +274,7 @@ class CachedSolve(Solve):
         log.warning("an entry did not match its checksum, so every plane is computed again")
         w.mesh.barrier()  # until then, an owner may be working on the plans that are given up
         w.stacks.release()
-        self.entries.damaged.clear()
+        self.entries.met_damage = False
         misses = NearMisses(w, self.planner.start_afresh(), self.entries)
         misses.stack(self.state.lines, self._inputs)
         return misses

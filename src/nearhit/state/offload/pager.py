@@ -18,7 +18,7 @@ from numpy.typing import DTypeLike
 from nearhit.cluster.disk.space import reserve
 from nearhit.state.errors import DiskFailed
 from nearhit.state.offload.banded import Banded
-from nearhit.state.offload.mapping import HUGE_PAGE, Mapping
+from nearhit.state.offload.mapping import HUGE_PAGE, Mapping, fail
 from nearhit.state.packs import PAGE, aligned_buffer, open_direct
 
 _PAGES_A_TASK = 2
@@ -163,8 +163,8 @@ class Pager:
             with self.using(views_of(item), upcoming):
                 yield item
 
-    def forgive(self, views: Iterable[np.ndarray], on_damage: Callable[[], None]) -> None:
-        """Damage to these views' arrays is no failure. `on_damage` is called before it is used."""
+    def forgive(self, views: Iterable[np.ndarray], on_damage: Callable[[], None] = fail) -> None:
+        """Call `on_damage`, instead of failing, before damage to these views' arrays is used."""
         for mapping, _ in self._spans(views):
             mapping.on_damage = on_damage
 
