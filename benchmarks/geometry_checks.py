@@ -146,7 +146,10 @@ def tilt(seed: int) -> dict[str, bool | float]:
     scan = varied_scans.make(seed)
     if not scan.tilt:
         return {}
-    with tempfile.TemporaryDirectory() as folder, mock.patch.object(trial_folder, "_draw_sheet"):
+    blank = mock.patch.object(
+        trial_folder, "_draw_sheet", lambda _, folder: (folder / trial_folder.SHEET).touch()
+    )
+    with tempfile.TemporaryDirectory() as folder, blank:
         scan.write(f"{folder}/scan.h5")
         start, out = scan.tilt + (3.1 if seed % 2 else -2.93), f"{folder}/volume.h5"
         found = nearhit.find_geometry(

@@ -15,6 +15,7 @@ that layer, and the solve takes the mass from other slices. Nothing in the data 
 
 The limits were chosen on 149 solves of wide samples. Ten stop, all with fringes or negative spots, and with some slice at 0 to 0.53 of its density.
 Without fringes, the largest excess outside sparse samples was 0.23 of the noise.
+Of 50 fresh wide scans (from 140000), 10 with fringes, one stopped and one got the notice. Both had fringes and wrong levels, and no other had a slice under 0.3 of its density.
 
 **Still open.** Scan 74006 has an excess of 3% and gets only the notice. Sound dense grains in air reach 3% too, and there the emptied slices are right.
 Weaker fringes leave no sign: a plate with spots of ±4 times its density has a slice at 0.08 of its density, an excess of 2%, and no slice over 13% on the floor.

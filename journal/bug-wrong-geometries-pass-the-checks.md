@@ -15,10 +15,44 @@ Test: `test_no_tilt_stops_a_tilted_scan_whose_views_barely_agree`.
 
 **An odd number of untilted interlaced turns, with sorted angles.** Opposite views still agree, as for a symmetric sample.
 But such a sample's centre of mass stands still, and this one goes round once under the interlaced order. Three turns of 32
-fresh scans (91000 to 91399): 12 stopped, and 18 do now. A cut shadow has no centre of mass, so that stays open.
+fresh scans (91000 to 91399): 12 stopped, and 18 do now. A cut shadow has no centre of mass; see below.
 Test: `test_an_odd_number_of_untilted_turns_with_sorted_angles_stops`.
 
 Of 221 fresh sound untilted scans (93000 to 93239, projected anew) one stops, as it did before. Plain shapes: 22 of 400, as before.
+
+## Kept in a second attempt
+
+**The mean view of an arc.** Views are compared without their mean. Over an arc that mean is no sample's shadow, so it leaves a ghost
+of a plain outline in each view, which may fit a false tilt, roll or axis best. Such a finding is now compared again with whole views, and dropped if those
+give the user's geometry under 0.85 of the misfit. Wrong geometries lost their stop only on two plain shapes whose true geometry had stopped too.
+
+**An axis under a roll that was not taken.** The axis came from the best roll, even where the run then solved without it. A cut disc (plain scan 22020)
+got an axis 4.5 columns off, with no question. It now comes from the roll that is used.
+
+**A vague centre of mass** gave axes up to 1.45 columns off. It is now asked for if the views and flats show a standard error over 0.4 columns of the copy.
+A limit on the whole error, with its allowance for short arcs, asked for a clean arc of 120° too.
+
+**Shuffled views of a square** agree by 0.05, which counted as real, so their order was not looked at. It now is, under an agreement of 0.15.
+
+**Small errors of tilt** were found to 0.2°, but gained too little to stop a run. A textured sample now needs two thirds of that gain.
+
+**Interlaced turns of a wide sample.** Their views come again a part of a step later, and a symmetric sample's at the exact angles.
+The test compares the pairs of views on which the two explanations differ. It needs fine detail above the noise, and three turns of 3m + 2 views have no such pairs.
+
+| Fresh scans | Counted | Before | Now |
+|---|---|---|---|
+| Plain shapes 23000 to 23199 | sound, but stopped | 8 | 6 |
+| The same, given only the tilt | an axis over a column off, with no question | 2 | 0 |
+| `geometry_checks` 120000 to 120099 | sound, but stopped; asked for the axis | 0; 5 | 0; 5 |
+| The 93 tilted ones | stopped for a tilt 3° or 1.5° off | 80, 59 | 81, 65 |
+| The same | stopped for an axis 6 columns off | 90 | 90 |
+| All 100 | stopped for shuffled frames | 92 | 92 |
+| 347 untilted half turns, layered scans 112000 to 129999 | asked for the axis; over a column off, with no stop | 145; 1 | 149; 0 |
+| 200 untilted scans in 3, 5 or 7 interlaced turns, most of them wide | stopped | 43 | 76 |
+
+The first six rows were counted before the limit on the centre of mass was added. The new test of the order stopped none of those 200 scans in their right order, and none of
+200 symmetric samples. Of plain shapes 22000 to 22399, on which the first two changes were made, 17 stop where 22 did: 12 for their slab, 4 for their tilt and 1 for its axis.
+It costs a few more comparisons over an arc, and one of all pairs of views for an untilted turn. Tests: `tests/lamino/test_plain_shapes_and_faint_mistakes.py`.
 
 ## Not kept
 
@@ -36,10 +70,18 @@ may add. Lowering that floor, for 100 fresh scans at 48° to 65° (96000 to 9609
 The second misfit over the first was 0.96 to 1.09 for 13 false stops, and 3.6 and 5.1 for two false tilts. For eight true stops it was
 0.39 to 1.005. So asking for a decisive fall loses true stops. A veto only where the misfit rises would free those two; it was not built.
 
-## Not tried again
+**Half the slices.** 75 of 93 fresh scans stop (120000 to 120099). Believing the focus nearer to a face made that 74 to 77, half the limit on the energy 76,
+a lower limit for lattices 76, and higher frequencies 74. No sound scan among them stopped, but plain shapes already pass those limits, so none was kept for two scans.
 
-Half the slices, small errors of tilt, a wrong axis or shuffled frames under noise, frames on their side, an axis 1.1 columns off, and a
-tilt trial 0.4° off. [Asking for the slab](asking-for-the-slab.md) and [checking the tilt](checking-the-tilt.md) have the earlier attempts.
+**False stops for the slab.** Five of the twelve come from the mean view's focus alone, with 4% to 11% of the slab's energy outside. A cone in half its slices has 8%, so no limit parts them.
+
+**Frames on their side**, with 96 or 200 binned views in place of 24. Six faint scans reached a clarity of 4.5 at most, where 6.5 is needed.
+
+## Not changed
+
+A wrong axis or shuffled frames where the views show little but noise. In an untilted half turn, the two ends can give an axis 0.8 columns off.
+Of 122 tilt trials (78000 to 78059 and 150000 to 150079), those up to 0.46° off had a warning, except for two that were just over 0.2° off.
+[Asking for the slab](asking-for-the-slab.md) and [checking the tilt](checking-the-tilt.md) have the earlier attempts.
 
 ## What no data shows
 

@@ -3,15 +3,15 @@
 import numpy as np
 import pytest
 
-from benchmarks import plain_scans, varied_scans
-from benchmarks.geometry_checks import make, right_geometry, verdict
+from benchmarks import layered_scans, plain_scans, varied_scans
+from benchmarks.geometry_checks import make, right_geometry, tilt, verdict
 from nearhit.lamino.checks.examine import Given
 from tests.lamino.test_examine import TURN, balls
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 
-@pytest.mark.parametrize("seed", [22011, 22027], ids=["slab", "tilt"])
+@pytest.mark.parametrize("seed", [22011, 22000], ids=["slab", "tilt"])
 def test_a_sound_plain_shape_goes_on(seed):
     scan = plain_scans.make(seed)
     assert verdict(scan.attenuation(), scan.degrees, right_geometry(scan)).finding is None
@@ -34,8 +34,8 @@ def test_a_reversed_rotation_with_the_tilt_negated_stops():
     assert verdict(scan.attenuation(), -scan.degrees, Given(-scan.tilt, scan.axis)).finding
 
 
-def test_a_tilt_three_degrees_off_stops_a_faint_scan():
-    scan = make(77027)
+def test_a_tilt_three_degrees_off_stops_a_fainter_scan():
+    scan = make(77053)
     given = right_geometry(scan)._replace(tilt=scan.tilt + 3)
     assert verdict(scan.attenuation(), scan.degrees, given).finding
 
@@ -43,3 +43,13 @@ def test_a_tilt_three_degrees_off_stops_a_faint_scan():
 def test_faint_frames_on_their_side_stop():
     scan = make(77011)
     assert verdict(scan.attenuation().swapaxes(1, 2), scan.degrees, Given(scan.tilt)).finding
+
+
+def test_a_tilt_trial_is_within_a_fifth_of_a_degree_or_warns():
+    assert tilt(150013)["  or else doubted"]
+
+
+def test_a_found_axis_is_within_the_tolerance_for_a_given_one():
+    scan = layered_scans.make(116271)
+    axis = verdict(scan.attenuation(), scan.degrees, Given(0)).axis
+    assert axis is None or axis == pytest.approx(scan.axis, abs=0.6)

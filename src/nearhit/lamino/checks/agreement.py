@@ -153,13 +153,18 @@ class Agreement:
         first, second = opposites[np.arange(len(frequency)) * len(opposites) // len(frequency)].T
         return Pairs(first, second, frequency, None)
 
-    def compare(self, pairs: Pairs, tilt: float, roll: float = 0.0) -> Curve:
-        """Under a tilt and a roll, and for every axis at once."""
+    def compare(
+        self, pairs: Pairs, tilt: float, roll: float = 0.0, still: Spectra | None = None
+    ) -> Curve:
+        """Under a tilt and a roll, and for every axis at once. `still` is added to each view."""
         spectra, length = self._spectra, self._spectra.width * _AXIS_STEPS
         line, lean = _lines(pairs, tilt), np.complex64(np.exp(1j * roll))
         one, other = line * lean, -line.conj() * lean
         first, second = spectra.read(pairs.first, one), spectra.read(pairs.second, other)
         white = 1 / spectra.power_at(line)
+        if still:
+            first, second = first + still.read(0, one), second + still.read(0, other)
+            white = 1 / (spectra.power_at(line) + still.power_at(line))
         power = (abs(first) ** 2 + abs(second) ** 2) * white / 2
         if not power.any():
             return Curve(np.zeros(length), Fit(spectra.width / 2, 0.0, 0.0, 1.0, 1.0, 0.0))

@@ -13,7 +13,7 @@ _UNBEATABLE, _UNBEATABLE_UNTILTED = 0.6, 0.75  # agreement
 _BROAD, _VAGUE = 0.75, 5.5  # the steepness and the clarity that broad shapes stay under
 _COARSE, _SMOOTH = 1.2, 10.0  # those that a round outline stays under
 _BIAS = 1.5  # over the copy's width: the agreement that its edges may add
-_TO_STOP = 3.0  # times that
+_TO_STOP, _TO_STOP_TEXTURED = 3.0, 2.0  # times that
 _JAGGED = 0.01  # of the misfit: what comparing other frequencies may change
 _SURE = 20.0  # variances by which a nearby geometry must fit better
 _CENTRAL = 0.2  # of the width
@@ -56,9 +56,13 @@ class Attempt(NamedTuple):
         return self.strength > _REAL and (self.is_distinct or self.fit.agreement > _HIGH)
 
     @property
+    def is_fair(self) -> bool:
+        return self.fit.agreement > _FAIR
+
+    @property
     def is_plausible(self) -> bool:
         """Whether the views agree well enough to rely on this geometry, if it is the user's."""
-        return self.is_real or (self.strength > _REAL and self.fit.agreement > _FAIR)
+        return self.is_real or (self.strength > _REAL and self.is_fair)
 
     @property
     def is_textured(self) -> bool:
@@ -103,7 +107,8 @@ class Attempt(NamedTuple):
 
     def overrules(self, given: "Attempt", width: int) -> bool:
         """Like `improves_on`, but by enough to stop a job."""
-        return self.improves_on(given, width / _TO_STOP)
+        is_tilt = self.is_textured and self.task.tilt != given.task.tilt
+        return self.improves_on(given, width / (_TO_STOP_TEXTURED if is_tilt else _TO_STOP))
 
     def rules_out_its_axis(self, width: int) -> bool:
         """Views share little about an axis near the edge, so a lattice's false ones may beat it."""

@@ -25,6 +25,7 @@ from nearhit.lamino.checks.shadow import Plate
 
 _SAME = 0.1  # pixels by which a found axis or roll may move things and still be the default one
 _NEAR = 2.0  # columns of the copy between two estimates of one axis
+_VAGUE = 0.4  # columns of the copy: a centre of mass with more noise is not taken for the axis
 _SLIGHT = 8.0  # degrees; rods that the detector cuts agree best under a slight tilt, or none
 _SHORT = math.radians(150)  # an arc, whose views are alike under any geometry
 _ENOUGH = 0.5  # agreement of the views, which then need no help from their mean
@@ -33,6 +34,7 @@ _SEAM = (
 )
 _CAUTION, _SIDEWAYS = 3.0, 1.5
 _DEPTH_PARTS = 8
+_DISORDERS: tuple[Sign, ...] = "order", "turns", "repeats"
 
 _Where = tuple[float, float, float]
 """A tilt and a roll in degrees, and an axis in columns of the copy."""
@@ -82,20 +84,21 @@ class _Examination:
         views, rival = self._best(stated)
         if (rival or not views.is_plausible) and self._lies_on_its_side(stated):
             return Verdict(given.axis, given.roll or 0.0, Finding("sideways"))
-        if not views.is_plausible or self._compares_ends(views):
+        # Shuffled views of a square agree a little, since some land near a likeness of their own.
+        if not (views.is_plausible and views.is_fair) or self._compares_ends(views):
             self._look("degrees", "order")
-        if not (given.tilt or self._is_cut):
-            self._look("turns")
+        if not given.tilt:
+            self._look(*(("repeats",) if self._is_cut else ("repeats", "turns")))
         witness = views
         if not rival and (self._is_clipped or not views.is_unbeatable):
             self._look(*(("balance",) if given.tilt else ("balance", "overlap")))
             witness = self._or_the_mean_view(views, stated)
         roll, wrong_roll = self._roll(witness)
-        axis, wrong_axis = self._axis(witness)
+        axis, wrong_axis = self._axis(self._under(roll, witness))
         findings = [
             Finding("radians") if spans_radians(sampling) else None,
             Finding("degrees") if self._seen.get("degrees") else None,
-            Finding("order") if self._seen.get("order") or self._seen.get("turns") else None,
+            Finding("order") if any(map(self._seen.get, _DISORDERS)) else None,
             rival,
             Finding("negative") if given.nonnegative and self._seen["negative"] else None,
             wrong_roll,
@@ -172,16 +175,29 @@ class _Examination:
             return given, Finding("roll", found, best.misfits_against(assumed))
         return given, None
 
+    def _under(self, roll: float, best: Attempt) -> Attempt:
+        """For a sample off the middle row, a roll that is not taken has another axis."""
+        [taken] = self._search.tried([replace(best.task, roll=roll)])
+        moved = abs(taken.fit.axis - best.fit.axis) * self._sampling.factor
+        return taken if moved > self._sampling.close else best
+
     def _axis(self, best: Attempt) -> tuple[float | None, Finding | None]:
         sampling, given, fit = self._sampling, self._given.axis, best.fit
         misfits = 1 - best.about_assumed, 1 - fit.agreement
-        if not (shown := self._shown_axis(best)):
+        shown = self._shown_axis(best)
+        if not shown or shown.axis == fit.axis:
+            column = None if given is None else sampling.binned(given)
+            if self._search.refutes_axis(best, column):
+                return given, _no_axis(sampling, self._given)
+        if not shown:
             is_weak = self._is_clipped or not best.task.tilt  # then a lattice shows in few views
             if given is not None and not is_weak and best.rules_out_its_axis(sampling.shape[1]):
                 return given, Finding("axis", sampling.unbinned(fit.axis), misfits)
             return given, _no_axis(sampling, self._given)
         found, error = sampling.unbinned(shown.axis), shown.error * sampling.factor
         if given is None:
+            if shown.noise > _VAGUE:
+                return None, _no_axis(sampling, self._given)
             middle = sampling.width / 2
             return round(found, 3) if abs(found - middle) > _SAME else middle, None
         if abs(found - given) <= sampling.close + 4 * error:

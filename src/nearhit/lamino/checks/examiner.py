@@ -44,6 +44,7 @@ Sign = Literal[
     "degrees",
     "order",
     "turns",
+    "repeats",
     "cut",
     "cut sides",
     "edges",
@@ -64,6 +65,8 @@ class Compare(msgspec.Struct, frozen=True, tag=True):
     mean_view: bool = False
     """Whether to compare the mean view with its own mirror image, and not the views."""
     pairs: int = PAIRS
+    whole: bool = False
+    """Whether tilted views keep their mean."""
 
 
 class Depths(msgspec.Struct, frozen=True, tag=True):
@@ -147,9 +150,11 @@ class Examiner:
         count: int,
         rival: int | None = None,
         mean_view: bool = False,
+        whole: bool = False,
     ) -> Curve:
         agreement, pairs = self.pairs(tilt, count, rival, mean_view)
-        return agreement.compare(pairs, math.radians(tilt), math.radians(roll))
+        still = self._subtracted if whole else None
+        return agreement.compare(pairs, math.radians(tilt), math.radians(roll), still)
 
     def _do(self, task: Task) -> list[float]:
         if isinstance(task, Look):
@@ -157,7 +162,8 @@ class Examiner:
         if isinstance(task, Sideways):
             return self._sideways(task.tilt)
         if isinstance(task, Compare):
-            curve = self.curve(task.tilt, task.roll, task.pairs, task.rival, task.mean_view)
+            how = task.pairs, task.rival, task.mean_view, task.whole
+            curve = self.curve(task.tilt, task.roll, *how)
             return [*curve.fit, curve.at(task.axis)]
         where = math.radians(task.tilt), math.radians(task.roll), complex(task.axis, self._row)
         if isinstance(task, Outline):
@@ -206,6 +212,8 @@ class Examiner:
                 return [1.0] * order.is_out_of_order(views, sampling)
             case "turns":
                 return [1.0] * order.circles_several_times(views, sampling)
+            case "repeats":
+                return [1.0] * order.repeats_out_of_step(views, sampling)
         return [1.0] * is_negative(views)
 
     def _angles(self, rival: int | None) -> np.ndarray:
@@ -226,6 +234,10 @@ class Examiner:
         """The detector's edges that cut the sample's shadow."""
         some = self._views[:: max(len(self._views) // SURVEY_FRAMES, 1)]
         return set(survey(some, tilt=1).cut_at)
+
+    @cached_property
+    def _subtracted(self) -> Spectra:
+        return Spectra(self._mean[None])
 
     @cached_property
     def _still(self) -> Spectra:

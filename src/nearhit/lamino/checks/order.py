@@ -29,6 +29,7 @@ _ALONE = 2.0  # times the usual step: the most for the steps beside a jump
 _BANDS = 8  # of rows, each with a centre of mass of its own
 _CIRCLING = 0.6  # of the variance of those centres
 _LEAST_SWING = 0.03  # of the shadow's standard deviation in width: more than a stage wobbles
+_NEARER, _SURELY_NEARER = 0.97, 4.0  # of a squared distance, and standard errors
 _STANDS_OUT = 1.1  # of the likeness that the closest pairs have by chance
 
 
@@ -98,6 +99,41 @@ def circles_several_times(views: np.ndarray, sampling: Sampling) -> bool:
         > max(_CIRCLING * len(views) * shifts.var(axis=0).sum(), _swing(skews, each), least)
         for each in rivals
     )
+
+
+def repeats_out_of_step(views: np.ndarray, sampling: Sampling) -> bool:
+    """Whether the views come again several times in a turn, each time a part of a step later.
+
+    Interlaced turns do that, with or without air in view. A symmetric sample's views come again
+    at the very angles that its symmetry gives, so the two disagree on which pairs are most alike.
+    """
+    rivals = _interlaced(sampling, _MOST_PASSES)
+    if not rivals or len(views) < _FEWEST_VIEWS or is_arc(sampling.scan_angles):
+        return False
+    (first, second), count = np.triu_indices(len(views), 1), len(views) // 3
+    step, moving = usual_step(sampling.scan_angles), _changes(views, _SCALES[-1])
+    products = moving @ moving.T
+    powers = products.diagonal()
+    unlike = 1 - 2 * products[first, second] / (powers[first] + powers[second] + 1e-30)
+    neighbours = unlike[second == first + 1].mean()
+
+    def apart(angles: np.ndarray) -> np.ndarray:
+        return abs((angles[first] - angles[second] + np.pi) % (2 * np.pi) - np.pi)
+
+    def closest(own: np.ndarray, other: np.ndarray) -> np.ndarray:
+        disputed = np.flatnonzero(other - own > step / 2)
+        return disputed[np.argsort(own[disputed], kind="stable")[:count]]
+
+    for turns, rival in enumerate(rivals, 2):
+        interlaced, symmetric = apart(rival), apart(turns * sampling.angles)
+        near, far = closest(interlaced, symmetric), closest(symmetric, interlaced)
+        if min(len(near), len(far)) < count or symmetric[near].mean() < symmetric[far].mean():
+            continue
+        error = math.sqrt((unlike[near].var() + unlike[far].var()) / count)
+        most = min(unlike[far].mean(), neighbours)
+        if unlike[near].mean() < min(_NEARER * most, most - _SURELY_NEARER * error):
+            return True
+    return False
 
 
 def _swing(values: np.ndarray, angles: np.ndarray) -> float:

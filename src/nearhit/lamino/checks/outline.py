@@ -20,6 +20,8 @@ class Estimate(NamedTuple):
 
     axis: float
     error: float
+    noise: float = 0.0
+    """For a centre of mass, the part of that error which the views and the flats show."""
 
 
 def overlap_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:
@@ -69,5 +71,6 @@ def balance_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:
     flaws = 0.6 * np.median(abs(np.diff(mean, 2))) * np.linalg.norm(np.arange(len(mean)) - axis)
     # On a short arc, any slow error of the centres passes for another axis.
     slow = _SLOW * np.linalg.norm(solver[0]) * math.sqrt(len(angles))
-    error = math.hypot(scatter, flaws / masses.mean(), slow)
-    return Estimate(axis, error) if error < 1 and shadow[0] < axis < shadow[-1] else None
+    noise = math.hypot(scatter, flaws / masses.mean())
+    error = math.hypot(noise, slow)
+    return Estimate(axis, error, noise) if error < 1 and shadow[0] < axis < shadow[-1] else None

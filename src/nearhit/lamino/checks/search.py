@@ -22,6 +22,7 @@ _ROUGH_PAIRS, _FINALISTS = 3000, 3
 _MOST_STEPS = 16
 _FAR_STEEPER, _FAR_ROLLED = 25.0, 10.0  # degrees, over which real structure stops agreeing
 _GOOD = 0.7  # agreement
+_REFUTED = 0.85  # of a geometry's misfit, in whole views
 
 
 class Search:
@@ -57,16 +58,45 @@ class Search:
             if far.task.rival is None and far.task.tilt * stated.tilt > 0:
                 is_better = far.improves_on(near, width) and not self._is_lure(far, own)
                 near = far if is_better else near
-            elif self._replaces(far, _highest([own, near])):
+            elif self._replaces(far, _highest([own, near])) and not self.refutes(own, far):
                 return far, self._finding(far, own)
         [rolled] = self.tried([replace(near.task, tilt=stated.tilt)])
         kept = _highest([own, rolled])
         moved = np.ptp(np.sin(np.radians([near.task.tilt, stated.tilt]))) * self._sampling.width / 2
         is_clear = near.is_real and near.fit.shows_axis
         is_better = near.overrules(kept, width) if is_clear else near.outdoes(kept)
-        if moved > self._sampling.close and is_better:
+        stops = moved > self._sampling.close and is_better
+        if stops and not (self.refutes(own, near) or self.refutes(kept, near)):
             return near, self._finding(near, own)
-        return rolled, None
+        return own if self.refutes(own, rolled) else rolled, None
+
+    def refutes(self, plain: Attempt, better: Attempt) -> bool:
+        """Whether `better` owes its lead to the mean view of an arc, which is no sample's shadow.
+
+        Views are compared without their mean, since the detector's flaws stand still. Over an arc
+        that leaves a ghost of a plain outline in each, which may fit a false geometry best.
+        """
+        if plain.task == better.task or not self._may_have_ghosts(plain, better):
+            return False
+        one, other = self.tried(replace(each.task, whole=True) for each in (plain, better))
+        return 1 - one.fit.agreement < _REFUTED * (1 - other.fit.agreement)
+
+    def refutes_axis(self, best: Attempt, axis: float | None) -> bool:
+        """The same for the axis of `best`, against this one or any other."""
+        if not self._may_have_ghosts(best):
+            return False
+        columns = best.fit.axis, best.fit.axis if axis is None else axis
+        found, other = self.tried(replace(best.task, axis=at, whole=True) for at in columns)
+        agreement = other.fit.agreement if axis is None else other.about_assumed
+        moved = abs((other.fit.axis if axis is None else axis) - best.fit.axis)
+        is_far = moved * self._sampling.factor > self._sampling.close
+        return is_far and 1 - agreement < _REFUTED * (1 - found.about_assumed)
+
+    def _may_have_ghosts(self, *attempts: Attempt) -> bool:
+        return is_arc(self._sampling.angles) and all(
+            each.task.tilt and each.task.rival is None and not each.task.mean_view
+            for each in attempts
+        )
 
     def _is_lure(self, other: Attempt, own: Attempt) -> bool:
         """Whether a distant geometry gains no more than a bare outline gives it.
