@@ -39,13 +39,24 @@ def test_the_rim_is_sharp_on_any_number_of_nodes(tmp_path):
     assert distance(volumes[2], volumes[1]) < 1e-4
 
 
-def test_a_rough_solve_through_the_cache_keeps_the_drift_low(tmp_path, monkeypatch):
+@pytest.mark.parametrize("in_a_plate", [False, True])
+def test_a_rough_solve_through_the_cache_keeps_the_drift_low(in_a_plate, tmp_path, monkeypatch):
+    """Balls in air look like markers, so that solve starts again without the cache."""
     monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
-    scan = write(tmp_path / "scan.h5", balls(80, count=160), height=72, axis=41.2)
+    plate = projector.shapes(projector.Kind.CYLINDER, [0, 0, 0], [80, 80, 9], 0.012 * in_a_plate)
+    sample = np.concatenate([balls(80, count=160), plate])
+    scan = write(tmp_path / "scan.h5", sample, height=72, axis=41.2)
     options = {"rotation_axis": 41.2, "slices": 20, "nodes": 3}
     exact, cached = solve(scan, **options), solve(scan, name="c.h5", no_cache=False, **options)
     assert distance(read(cached.volumes[0]), read(exact.volumes[0])) < 0.005
-    assert len(cached.hits) == 80
+    assert len(cached.hits) == 80 + cached.discarded
+    assert not in_a_plate or (cached.hits_local and not cached.discarded)
+
+
+@pytest.mark.xfail(strict=True, reason="their blur looks like a light matrix around markers")
+def test_sparse_particles_in_air_get_hits(tmp_path):
+    scan = write(tmp_path / "scan.h5", balls())
+    assert solve(scan, rotation_axis=48, slices=20, no_cache=False).hit_rate > 0.2
 
 
 def test_the_volume_is_the_same_with_the_least_memory(tmp_path):
