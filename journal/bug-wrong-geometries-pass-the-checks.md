@@ -38,6 +38,8 @@ A limit on the whole error, with its allowance for short arcs, asked for a clean
 
 **Interlaced turns of a wide sample.** Their views come again a part of a step later, and a symmetric sample's at the exact angles.
 The test compares the pairs of views on which the two explanations differ. It needs fine detail above the noise, and three turns of 3m + 2 views have no such pairs.
+Its first form stopped 17 of 200 sound scans over two or three turns, and a few symmetric samples with uneven angles. So it now takes only one even turn.
+A symmetric sample whose angles are a whole step off by the end of the turn gives the same views as interlaced turns, and is sometimes stopped for its order.
 
 | Fresh scans | Counted | Before | Now |
 |---|---|---|---|

@@ -6,6 +6,8 @@ import pytest
 from benchmarks import layered_scans, plain_scans, varied_scans
 from benchmarks.geometry_checks import make, right_geometry, verdict
 from nearhit.lamino.checks.examine import Given
+from nearhit.lamino.checks.order import repeats_out_of_step
+from nearhit.lamino.checks.sampling import Sampling
 from nearhit.lamino.simulation import projector
 
 
@@ -62,3 +64,13 @@ def test_interlaced_turns_of_a_wide_sample_are_told_from_a_symmetric_one(views):
     assert verdict(seen(0)[taken], degrees, given).finding.cause == "order"
     assert verdict(seen(0)[taken], degrees[taken], given).finding is None
     assert verdict(seen(0) + seen(120) + seen(240), degrees, given).finding is None
+
+
+@pytest.mark.parametrize("span", [720, 1080])
+def test_several_turns_with_their_true_angles_are_not_taken_for_sorted_ones(span):
+    sample = varied_scans._sample("balls", 64, 8, 50, 0, np.random.default_rng(0))
+    for views in [*range(60, 72), *range(300, 312)]:
+        angles = np.radians(np.arange(views) * span / views)
+        sampling = Sampling(angles, 8, 64)
+        frames = projector.project(sample, sampling.angles, 0, 8, 64, 32.0)
+        assert not repeats_out_of_step(frames, sampling)

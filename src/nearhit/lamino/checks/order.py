@@ -110,8 +110,12 @@ def repeats_out_of_step(views: np.ndarray, sampling: Sampling) -> bool:
     rivals = _interlaced(sampling, _MOST_PASSES)
     if not rivals or len(views) < _FEWEST_VIEWS or is_arc(sampling.scan_angles):
         return False
+    steps = abs(np.diff(sampling.scan_angles))
+    step = float(steps.mean())
+    if steps.sum() > 2 * np.pi + step / 2 or np.ptp(steps) > step / 4:
+        return False  # only one even turn tells which views should be most alike
     (first, second), count = np.triu_indices(len(views), 1), len(views) // 3
-    step, moving = usual_step(sampling.scan_angles), _changes(views, _SCALES[-1])
+    moving = _changes(views, _SCALES[-1])
     products = moving @ moving.T
     powers = products.diagonal()
     unlike = 1 - 2 * products[first, second] / (powers[first] + powers[second] + 1e-30)
@@ -130,8 +134,10 @@ def repeats_out_of_step(views: np.ndarray, sampling: Sampling) -> bool:
         if min(len(near), len(far)) < count or symmetric[near].mean() < symmetric[far].mean():
             continue
         error = math.sqrt((unlike[near].var() + unlike[far].var()) / count)
-        most = min(unlike[far].mean(), neighbours)
-        if unlike[near].mean() < min(_NEARER * most, most - _SURELY_NEARER * error):
+        # Under a lower symmetry, some of the far pairs would have nothing in common.
+        most = unlike[far].mean()
+        is_nearer = unlike[near].mean() < min(_NEARER * most, most - _SURELY_NEARER * error)
+        if is_nearer and most < neighbours:
             return True
     return False
 
