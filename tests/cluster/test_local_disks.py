@@ -42,3 +42,11 @@ def test_a_new_folder_gets_another_copys_packs_but_not_its_receipts(twins, tmp_p
         (other / "state/job.1" / name).touch()
     local_disks.take_over_saves(cluster, tmp_path / "new", range(1))
     assert [file.name for file in tmp_path.glob("new/state/job.1/*")] == ["9-40-ab.pack"]
+
+
+@pytest.mark.xfail(strict=True, reason="0.2.0 noted nowhere which folder the saves belong to")
+def test_a_copy_does_not_claim_the_saves_that_an_earlier_release_left(twins):
+    (_, original), (copy, _) = twins
+    (original.parent / "owner").unlink()
+    (original / "state/job.1/2-40-ab.pack").touch()
+    assert local_disks.folder_for(copy, 0) != original

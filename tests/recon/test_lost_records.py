@@ -198,7 +198,8 @@ def test_a_restart_makes_room_on_a_disk_that_the_jobs_saves_have_filled(solve, s
         while True:
             filler.write(bytes(1 << 16))
     saves = list(small_disk.rglob("*.pack"))
-    for refused in ({"slices": None}, {"iterations": 599}):
+    mistakes = {"slices": None, "iterations": 599, "memory": "50M", "report": small_disk / "no/r"}
+    for refused in ({name: value} for name, value in mistakes.items()):
         with pytest.raises(NearhitError):
             solve(work_dir=small_disk / "work", restart=True, **refused)
     assert all(pack.exists() for pack in saves)

@@ -12,6 +12,8 @@ from pathlib import Path
 
 import pytest
 
+from nearhit.cli.cluster import _name_held_jobs
+from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.state.ledger import Ledger, list_jobs
 from tests.recon.jobs import command, distance, read, wait_for
@@ -95,3 +97,12 @@ def test_iterations_that_were_cached_beside_a_dense_bead_are_done_again():
         assert distance(read(FOLDER / "bead-out.h5"), read(FOLDER / "exact.h5")) < 1e-4
         assert (report()["job"], report()["discarded"]) == (job, 100)
         assert any("done again" in notice for notice in report()["notices"])
+
+
+def test_naming_held_jobs_changes_no_record(capsys):
+    """The earlier release's nodes may still be running."""
+    with upgraded("body") as (job, _):
+        cluster = Cluster.open(FOLDER / "body")
+        before = list_jobs(cluster.registry)
+        _name_held_jobs(cluster)
+        assert job in capsys.readouterr().out and list_jobs(cluster.registry) == before

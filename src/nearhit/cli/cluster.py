@@ -32,13 +32,17 @@ def up(
 
 
 def _name_held_jobs(cluster: "Cluster") -> None:
+    """It changes no record: that release's nodes may still be running, and can't read ours."""
     from nearhit.state.ledger import list_jobs
+    from nearhit.wire.handshake import VERSION
 
+    if any(member.up and member.protocol != VERSION for member in cluster.members()):
+        return
     for job, record in list_jobs(cluster.registry).items():
         if record.needs_state:
             from nearhit.recon.queue import held
 
-            if held.hold_if_released(cluster, job):
+            if held.is_released(cluster, job):
                 print(f"job {job}: {held.WHY}")
 
 

@@ -16,6 +16,7 @@ from nearhit.errors import NearhitError
 from nearhit.recon.command import exact_choice, reaching, released, rivals
 from nearhit.recon.command.errand import Watcher
 from nearhit.recon.command.make_job import make_job
+from nearhit.recon.command.report_place import check_report
 from nearhit.recon.command.same_request import Asked, named
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.watching import StallWatch, Watch
@@ -57,8 +58,7 @@ def drive(
     """None if the job has been stopped at a save, so that it can take in late tasks."""
     laps = _Laps(began)
     laps.end("imports")
-    if options.report:
-        _check_report(Path(options.report), [*source.files, *map(str, options.outputs)])
+    check_report(source, options)
     with ExitStack() as stack:
         stalls = stack.enter_context(StallWatch(source.path, options, watcher))
         scan = stack.enter_context(open_any(source))
@@ -351,9 +351,3 @@ def _write_report(path: Path, report: RunReport) -> None:
         outputs.write(path, content, "report", "--report")
     except NearhitError as error:
         raise NearhitError(f"{error} (the volume is finished)") from None
-
-
-def _check_report(path: Path, others: list[str]) -> None:
-    if path.resolve() in [Path(other).resolve() for other in others]:
-        raise NearhitError(f"--report {path} would replace the scan or the volume")
-    outputs.check(path, "report", "--report")

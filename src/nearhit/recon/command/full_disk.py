@@ -42,18 +42,24 @@ def _cancel_own_jobs(cluster: Cluster, source: ScanSource, options: Options) -> 
     """A command that is refused for its scan, options or outputs deletes nothing."""
     # Imported only now, since they would delay the start of the nodes.
     from nearhit.recon.command.make_job import make_job
+    from nearhit.recon.command.report_place import check_report
     from nearhit.recon.command.same_request import SPOILT, Asked
     from nearhit.recon.job.error_limits import check_tv_weights
     from nearhit.recon.job.synthetic import open_any
-    from nearhit.recon.queue import endings
+    from nearhit.recon.queue import capacity, endings
     from nearhit.scans.screening.screen import screen
     from nearhit.scans.volumes.target import check_replaceable
     from nearhit.state.ledger import list_jobs
 
+    check_report(source, options)
     with open_any(source) as opened:
         scan = screen(opened, checks=not options.no_checks)
         _, spec = make_job(scan.source, scan, options)
         spec.check_thickness_is_known()
+        if options.slices:
+            capacity.check_thickness(spec.problem.geometry)
+        if options.memory:
+            capacity.check_any_team_fits(spec, options.memory, options.nodes)
         check_tv_weights(spec.survey, spec.problem.tv_weights)
         for volume in spec.gathered:
             check_replaceable(volume)

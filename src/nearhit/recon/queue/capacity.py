@@ -210,6 +210,11 @@ def check_nodes(
         )
 
 
+def check_any_team_fits(spec: JobSpec, memory: int, nodes: int | None) -> None:
+    """Before the nodes are known. The most of them, with a core each, need the least."""
+    _needs(spec, nodes or spec.tiles, 1).budget(memory, "--memory")
+
+
 def check_disks(cluster: Cluster, mine: Holding, others: Sequence[Holding]) -> None:
     for disk in disk_use(cluster, solving_nodes(cluster), mine, others):
         if disk.needed > disk.free + disk.reserved:

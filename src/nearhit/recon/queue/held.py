@@ -11,6 +11,10 @@ from nearhit.state.ledger import Ledger
 WHY = "an earlier release began this job, so it waits until its command is run again"
 
 
+def is_released(cluster: Cluster, job: str) -> bool:
+    return not read_spec(Ledger(cluster.registry, job).spec()).family
+
+
 def hold_if_released(cluster: Cluster, job: str) -> bool:
     """Stop such a job, and keep its saves. Returns whether it is one.
 
