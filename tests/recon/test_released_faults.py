@@ -101,8 +101,8 @@ def test_iterations_that_were_cached_beside_a_dense_bead_are_done_again():
 
 def test_naming_held_jobs_changes_no_record(capsys):
     """The earlier release's nodes may still be running."""
-    with upgraded("body") as (job, _):
+    with unpacked(ARCHIVE, FOLDER):
         cluster = Cluster.open(FOLDER / "body")
-        before = list_jobs(cluster.registry)
+        [job] = before = list_jobs(cluster.registry)
         _name_held_jobs(cluster)
         assert job in capsys.readouterr().out and list_jobs(cluster.registry) == before

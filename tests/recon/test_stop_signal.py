@@ -234,9 +234,18 @@ def test_a_copy_of_the_work_folder_leaves_the_originals_saves_alone(job, volume)
 
 NO_SAVE = pytest.mark.xfail(strict=True, reason="a copy gets no receipts, which have the geometry")
 
+ONE_COPY = pytest.mark.xfail(strict=True, reason="without a receipt, two manifests must agree")
 
-@pytest.mark.parametrize("had_saved", [True, pytest.param(False, marks=NO_SAVE)])
-def test_a_work_folder_from_a_backup_resumes_from_the_local_disks(job, volume, had_saved):
+
+@pytest.mark.parametrize(
+    ("had_saved", "ranks"),
+    [
+        (True, RANKS),
+        pytest.param(False, RANKS, marks=NO_SAVE),
+        pytest.param(True, 1, marks=ONE_COPY),
+    ],
+)
+def test_a_work_folder_from_a_backup_resumes_from_the_local_disks(job, volume, had_saved, ranks):
     job.hold("stuck")
     job.kill()
     work, aside = job.folder / "work", job.folder / "aside"
@@ -247,7 +256,8 @@ def test_a_work_folder_from_a_backup_resumes_from_the_local_disks(job, volume, h
     saved = replace(record.saved, iteration=1, manifest=collected)
     older = replace(record, saved=saved if had_saved else None, saves=[1] * had_saved, version=0)
     assert registry.swap(f"ledger/{name}", record.version, msgspec.json.encode(older))
-    job.start("none")
+    job._line += ["--nodes", "1"] * (ranks == 1)
+    job.start("none", ranks)
     assert f"resumed from iteration {BEFORE}" in job.said()
     assert distance(read(job.folder / "v.h5"), volume) < 1e-4
 
