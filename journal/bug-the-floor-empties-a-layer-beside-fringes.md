@@ -17,6 +17,8 @@ The limits were chosen on 149 solves of wide samples. Ten stop, all with fringes
 Without fringes, the largest excess outside sparse samples was 0.23 of the noise.
 Of 50 fresh wide scans (from 140000), 10 with fringes, one stopped and one got the notice. Both had fringes and wrong levels, and no other had a slice under 0.3 of its density.
 
+Of 40 fresh scans of dense grains in air, none stopped and two got the notice. Of 72 cut plain shapes, one got it and one stopped (a hollow tube, 22113), both with fringes.
+
 **Still open.** Scan 74006 has an excess of 3% and gets only the notice. Sound dense grains in air reach 3% too, and there the emptied slices are right.
 Weaker fringes leave no sign: a plate with spots of ±4 times its density has a slice at 0.08 of its density, an excess of 2%, and no slice over 13% on the floor.
 `--allow-negative` keeps such a layer, but gives all slices about the same level, so it is no true density either.
