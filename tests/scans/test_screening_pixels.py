@@ -249,3 +249,15 @@ def test_a_large_block_that_is_out_for_a_while_costs_only_those_frames(tmp_path)
     made.frames[40:50, 12:, 24:] = 0
     mends = mends_of(write_exchange(tmp_path / "s.h5", made))
     assert (mends.dropped("projection"), mends.dead) == (list(range(40, 50)), ())
+
+
+@pytest.mark.parametrize("reach", [0, 0.6, 3])
+def test_a_tall_opaque_rod_on_a_photon_counter_is_left_alone(tmp_path, reach):
+    rod = np.abs(ACROSS - reach * np.cos(2 * np.pi * TIME)[:, None, None]) > 8.2
+    made = scan_with()
+    made.frames, made.flats, made.darks = (
+        (made.frames - DARK) * rod,
+        made.flats - DARK,
+        0 * made.darks,
+    )
+    assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()

@@ -48,8 +48,11 @@ def look_at_pixels(scan: Scan, checks: bool, small: bool, died: np.ndarray | boo
             for value, pixels in gaps.items()
             if not pixel_values.is_ceiling(value, pixels, frames, flats, exposed)
         }
+    dead = _dead(scan, frames, flats, darks)
+    if flats is not None and 0 in gaps and _is_opaque(gaps[0], dead, flats, darks):
+        del gaps[0]
     usable = ~np.any([np.zeros(frames.shape[1:], bool), *gaps.values()], axis=0)
-    dead = (_dead(scan, frames, flats, darks) | died) & usable
+    dead = (dead | died) & usable
     usable &= ~dead
     if checks and source.normalised:
         pixel_values.check_quantity(source.path, frames, source.normalised)
@@ -112,6 +115,14 @@ def check_saturation(mended: Scan, usable: np.ndarray, small: bool) -> None:
     darks = few_of(mended.darks, 2) if mended.darks else np.zeros_like(frames[:1])
     flats = few_of(mended.flats, _FEW)
     pixel_values.check_saturation(mended.source.path, frames, flats, darks, usable)
+
+
+def _is_opaque(zero: np.ndarray, dead: np.ndarray, flats: np.ndarray, darks: np.ndarray) -> bool:
+    """Whether columns without a count are a rod's shadow on a photon counter."""
+    columns = zero.all(axis=0)
+    thick = (columns[2:] & columns[1:-1] & columns[:-2]).any()
+    counts = np.mean((flats[:, zero].max(axis=0) > 0) & (darks[:, zero].min(axis=0) == 0)) > 0.95
+    return bool(thick and counts and not dead[zero].any())
 
 
 def _cheap(projections: Frames, small: bool) -> Frames:

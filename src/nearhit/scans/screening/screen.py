@@ -47,6 +47,7 @@ _SOME_PIXELS = 0.05  # of a patch
 _NEAR_FLATS = 6  # projections
 _OUTSIDE = 360  # frames spread over the whole scan, of which only a part was chosen
 _DARKEST = 0.003  # transmission; anything darker counts as this
+_OPAQUE = 0.1  # of what the clear patches of the same frame pass
 _NO_BEAM = 0.02  # of the usual transmission
 _MOST_LEFT_OUT = 1 / 3
 _SPARE = 1 / 6  # of the projections: beyond this, a small block is rather lost in all of them
@@ -582,7 +583,9 @@ class _Screening:
             attenuation, unlit = values.mean(axis=1), np.isnan(self._levels[seen]).all(axis=1)
             attenuation /= max(1, np.quantile(np.abs(values), 0.9))  # phase has any scale
         else:
-            attenuation = -np.log(values.clip(_DARKEST, 2)).mean(axis=1)
+            # The logarithm of a nearly opaque patch leaps as an edge uncovers its first pixels.
+            floor = np.maximum(_DARKEST, _OPAQUE * np.quantile(values, 0.85, axis=1, keepdims=True))
+            attenuation = -np.log(np.maximum(values, floor).clip(max=2)).mean(axis=1)
             passed = values.mean(axis=1)
             unlit = passed <= min(_DARKEST, _NO_BEAM * np.quantile(passed, 0.9))
         reasons = dict.fromkeys(seen[unlit].tolist(), "no beam")
