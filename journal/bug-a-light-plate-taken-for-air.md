@@ -4,9 +4,12 @@ Found by an independent test, run by a model: a plate that absorbs 6%, a decay o
 
 **Cause.** Patches counted as air if they matched the flats at any time.
 
-**Fix.** They must match when the flats were taken (`Shown.held_to`). If they are darker then, a smooth course is anchored there, and any other is asked about.
+**Fix.** They must match when the flats were taken (`Shown.held_to`). If they are darker then, a smooth course is anchored there.
 Flats from mid-scan now anchor the beam in mid-scan, not at the start.
 
-**Limit.** A chosen range that doesn't reach the flats can't be held to them.
+**What failed,** as a retest by a model showed. A chosen range that missed the flats escaped the rule; it is now held against the whole scan. Asking about a course that jumps stopped 11 of 660 scans
+with true air under a top-up beam, and neither answer would have saved a plate, so that was undone.
+
+**Limit.** Under a beam that jumps, a light plate gives the frames of air whose beam changed after the flats.
 
 **Test.** `test_a_light_plate_under_a_stronger_beam_is_no_air`.

@@ -15,6 +15,8 @@ a rig in those frames made a false decay (67%), and a later turn of a changing s
 that stands. Otherwise the whole scan is judged too. Where the two differ, the whole scan's beam is taken only if it is one smooth drift, alike in the light and dark parts
 of the frame, that goes on through the range. If not, the run asks for `--beam`, unless the chosen frames are steady and the others only darker, or brighter than the flats.
 
+A second retest found a range between two groups of flats anchored on the line between them, up to 18% off. It is now anchored at the nearer group, and the whole scan's course also counts if it meets both groups.
+
 Random ranges of 300 simulated scans, as over 3% wrong / asked:
 
 | Fault | Before | After |
@@ -22,7 +24,7 @@ Random ranges of 300 simulated scans, as over 3% wrong / asked:
 | none | 0 / 0 | 0 / 0 |
 | another beam in the cut-off frames | 30 / 3 | 0 / 26 |
 | a beam that fades in them | 85 / 6 | 1 / 10 |
-| a true decay of 15% | 25 / 2 | 25 / 44 |
+| a true decay of 15% | 25 / 2 | 25 / 46 |
 
 A sample that thickens evenly and steadily gives the frames of a decay, with or without a range. A refill just before a range without air gives those of a shutter that opened late, and is not followed.
 

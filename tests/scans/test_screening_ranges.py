@@ -69,3 +69,29 @@ def test_a_decay_in_the_range_is_followed_whatever_was_cut_off(tmp_path):
     beam = np.where(TIME < 0.6, 1 - 0.2 * TIME, 0)
     path = write_exchange(tmp_path / "s.h5", in_air(360, beam[:, None, None]))
     np.testing.assert_allclose(mends_of(path, end_proj=50).beam, beam[:50], atol=0.004)
+
+
+@pytest.mark.parametrize("air", [True, False])
+@pytest.mark.parametrize("start, end", [(45, 90), (35, 70)])
+@pytest.mark.parametrize("beam", [1 - 0.08 * (TIME > 0.7), 1 - 0.15 * TIME + 0.1 * (TIME > 0.3)])
+def test_a_range_between_two_groups_of_flats_gets_its_own_level(tmp_path, air, start, end, beam):
+    lit = np.repeat(beam[[0, -1]], 4)
+    made = scan_with(beam[:, None, None] * IN_AIR, lit) if air else wide_scan(360, beam, lit)[0]
+    found = mends_of(write_keyed(tmp_path / "s.nx", made, 4), start_proj=start, end_proj=end).beam
+    np.testing.assert_allclose(found, beam[start:end] / lit.mean(), atol=0.01)
+
+
+def test_a_light_plate_is_no_air_in_a_range_either(tmp_path):
+    beam = 1.1 - 0.1 * TIME
+    path = write_keyed(tmp_path / "s.nx", scan_with(beam[:, None, None] * IN_AIR * 0.94), 0)
+    np.testing.assert_allclose(mends_of(path, end_proj=89).beam, beam[:89], atol=0.005)
+    with pytest.raises(NearhitError, match="--beam changing"):
+        mends_of(path, end_proj=75)
+    found = mends_of(path, end_proj=75, beam="changing").beam
+    np.testing.assert_allclose(found, beam[:75], atol=0.005)
+
+
+def test_a_top_up_beam_may_have_fallen_since_the_flats(tmp_path):
+    beam = 1 - 0.06 * ((3 * TIME + 1 / 3) % 1)
+    path = write_keyed(tmp_path / "s.nx", scan_with(beam[:, None, None] * IN_AIR))
+    np.testing.assert_allclose(mends_of(path).beam, beam, atol=0.004)

@@ -30,7 +30,7 @@ def is_one_drift(
     angles: np.ndarray,
 ) -> bool:
     """Whether the frames bear out `added` as a smooth, even change that goes on in the range."""
-    if not _goes_on(added, chosen, times):
+    if not goes_on(added, chosen, times):
         return False
     if has_air((attenuation - added[:, None])[chosen]):
         return True
@@ -50,12 +50,12 @@ def may_have_changed(
     """
     light, course = thirds(attenuation)[:, 0], added[chosen] - added[chosen].mean()
     along = np.ptp(course) > _AIR and course @ light[chosen] > course @ course / 2
-    along = along and _goes_on(added, chosen, times)
+    along = along and goes_on(added, chosen, times)
     others = light[~chosen & (light > -2 * _AIR)]
     return bool(along or (others < np.quantile(light[chosen], 0.1) - _AIR / 2).any())
 
 
-def _goes_on(added: np.ndarray, chosen: np.ndarray, times: np.ndarray) -> bool:
+def goes_on(added: np.ndarray, chosen: np.ndarray, times: np.ndarray) -> bool:
     """Whether a change is smooth, and the chosen frames have their share of it."""
     pace = np.ptp(added[chosen]) * np.ptp(times) > _OWN_PACE * np.ptp(added) * np.ptp(times[chosen])
     return bool(pace and beside_smooth_beam(added, times).std() < _ROUGH * added.std())

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from copy import copy
 from dataclasses import replace
+from typing import Literal
 
 import msgspec
 import numpy as np
@@ -43,6 +44,7 @@ _SAY_WHICH = (
 )
 _MIDDLING = 64  # times a small scan: a job decodes every frame of one up to this size
 _PROBES = 24
+_BESIDE = 0.02  # of the scan: a projection this near to the flats had their beam
 _SOME_PIXELS = 0.05  # of a patch
 _NEAR_FLATS = 6  # projections
 _OUTSIDE = 360  # frames spread over the whole scan, of which only a part was chosen
@@ -128,6 +130,8 @@ class _Screening:
         self._dark, self._open = np.zeros(self._patches.count), np.ones(self._patches.count)
         self._beam: np.ndarray = np.ones(len(self._chosen))
         self._exposed = self._beam
+        # Whether the projections gave the beam, and if so whether flats at both ends bear it out.
+        self._level: Literal["recorded", "guessed", "closed"] = "recorded"
         self._doubtful: list[int] = []
 
     def mend(self) -> Scan:
@@ -170,24 +174,30 @@ class _Screening:
     def _with_the_ranges_beam(self) -> "_Screening":
         """A copy that has judged the beam: by the chosen frames alone, unless they need others."""
         own, error = self._attempt()
-        if not error and chosen_range.has_air(own._attenuation(own._beam)[own._sound()]):
+        in_air = not error and chosen_range.has_air(own._attenuation(own._beam)[own._sound()])
+        if in_air and own._level != "guessed":
             return own
         self._seen |= own._seen
         self._look_outside()
         wider, doubt = self._attempt()
         seen = np.flatnonzero(wider._seen)
         sound = np.where(self._chosen[seen], ~np.isin(seen, own._doubtful), wider._sound())
-        at = seen[sound]
+        at, source = seen[sound], self._scan.source
         attenuation, chosen = wider._attenuation(wider._exposed)[sound], self._chosen[at]
-        added = np.log(wider._exposed / wider._beam)[at]
+        added, times = np.log(wider._exposed / wider._beam)[at], self._scan.numbers[at]
         # Each has its own mean flat, if they left out different ones.
         apart = np.log(wider._beam / own._beam * np.nanmean(wider._open / own._open))[self._chosen]
-        if chosen.any() and (error or doubt or np.abs(apart).mean() > beam.LEAST_CHANGE):
-            times, angles = self._scan.numbers[at], self._scan.angles[at]
-            if not doubt and chosen_range.is_one_drift(attenuation, added, chosen, times, angles):
+        differ = chosen.any() and (error or doubt or np.abs(apart).mean() > beam.LEAST_CHANGE)
+        if differ and in_air:  # which may be a light plate, if the beam was stronger
+            differ = apart.mean() > beam.LEAST_CHANGE and chosen_range.goes_on(added, chosen, times)
+        if differ:
+            angles = self._scan.angles[at]
+            if not doubt and (
+                wider._level == "closed"
+                or chosen_range.is_one_drift(attenuation, added, chosen, times, angles)
+            ):
                 return wider
             if chosen_range.may_have_changed(attenuation, added, chosen, times):
-                source = self._scan.source
                 if source.beam == "changing" and not doubt and np.ptp(added) > 0:
                     return wider
                 if self._checks and not (source.beam or error):
@@ -348,18 +358,22 @@ class _Screening:
         kept = np.delete(np.arange(len(flats)), list(verdict.reasons))
         self._open = np.where(lit, levels[kept].mean(axis=0), np.nan)
         self._beam = declared / on_flats[kept].mean()
+        flats_at = [0, len(self._seen) - 1]
+        if mixed:
+            taken = np.searchsorted(scan.projections.indices, flats.indices[kept]).clip(*flats_at)
+            flats_at = [int(taken[self._distance(taken).argmin()])]
         if (verdict.drift == 1).all():
-            last = len(self._seen) - 1
-            first_flat = int(np.searchsorted(scan.projections.indices, flats.indices[kept[0]]))
-            self._follow_projections([min(first_flat, last)] if mixed else [0, last])
+            self._follow_projections(flats_at)
         elif (
             shown
             and shown.refines(verdict.drift, span)
             and misfit(verdict.drift)[0] > _OFF_THE_LINE
         ):
-            early = not mixed or flats.indices[kept[0]] < everything.indices[0]
-            end = span.start if early else span.stop - 1
+            nearest = flats_at[self._distance(np.array(flats_at)).argmin()]
+            end = min(max(nearest, span.start), span.stop - 1)
             self._allow(shown.action, verdict.drift[end] * np.exp(shown.added[end] - shown.added))
+            whole = not self._distance(np.array([0, len(self._seen) - 1])).any()
+            self._level = "closed" if whole and shown.closes(verdict.drift, span) else "guessed"
         else:
             self._allow("interpolated between flats from different times", verdict.drift)
 
@@ -418,6 +432,11 @@ class _Screening:
         seen = np.flatnonzero(self._seen)
         return slice(seen[0], seen[-1] + 1)
 
+    def _distance(self, projections: np.ndarray) -> np.ndarray:
+        """How far each lies outside that span."""
+        span = self._span()
+        return np.abs(projections - projections.clip(span.start, span.stop - 1))
+
     def _sound(self) -> np.ndarray:
         """Which of the seen projections are not lost. All, if none is."""
         sound = ~np.isin(np.flatnonzero(self._seen), self._doubtful)
@@ -453,8 +472,8 @@ class _Screening:
             return
         source, span = self._scan.source, self._span()
         nearest = np.clip(flats_at, span.start, span.stop - 1).tolist()
-        if nearest == flats_at:
-            shown = shown.held_to(flats_at, self._scan.numbers)
+        if self._distance(np.array(flats_at)).max() <= _BESIDE * len(self._seen):
+            shown = shown.held_to(nearest, self._scan.numbers)
         added = shown.added
         if not (shown.proven or source.beam):
             if self._checks:
@@ -473,6 +492,7 @@ class _Screening:
             added = added - added[end]
         if self._chosen.all() or np.abs(added[self._chosen]).max() > beam.LEAST_CHANGE:
             self._allow(shown.action, np.exp(-added))
+            self._level = "guessed"
 
     def _follow_flicker(self) -> None:
         source, sound = self._scan.source, self._sound()

@@ -38,8 +38,12 @@ class Shown:
 
     def refines(self, drift: np.ndarray, span: slice) -> bool:
         """Whether it gives the course of a beam whose `drift` was interpolated between flats."""
+        return self.any_shape and (self.proven or self.closes(drift, span))
+
+    def closes(self, drift: np.ndarray, span: slice) -> bool:
+        """Whether it changes from end to end by as much as that `drift`."""
         left = (self.added + np.log(drift))[span]
-        return self.any_shape and (self.proven or abs(left[-1] - left[0]) < _LEAST_DECAY)
+        return bool(abs(left[-1] - left[0]) < _LEAST_DECAY)
 
     def held_to(self, flats_at: list[int], times: np.ndarray) -> "Shown":
         """What is left of it if air must match the flats at one of the times they may be from.
@@ -50,9 +54,9 @@ class Shown:
         slack = _LEAST_DECAY + 2 * np.median(np.abs(np.diff(self.added)))
         if not self.absolute or np.abs(there).min() < slack or there.max() < 0:
             return self
-        if beside_smooth_beam(self.added, times).std() < slack / 2:
-            return replace(self, absolute=False)
-        return self if there[0] < 0 else replace(self, proven=False)
+        # A beam that jumps may also have jumped between the flats and the scan.
+        smooth = beside_smooth_beam(self.added, times).std() < slack / 2
+        return replace(self, absolute=not smooth)
 
 
 def shown(
