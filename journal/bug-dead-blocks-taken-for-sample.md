@@ -14,7 +14,7 @@ Now each side must end within one pixel, and something else must be in view.
 
 **A retest by a model found two more.** A dense rod on the axis, under 2% transmission up to its rim, was erased as a dead block. Now a block is sample
 if its rim is surely brighter than its middle. And a block that died in mid-scan was solved as sample, also in 0.2.0. Now about 17 frames (7 of a scan over 16 MiB)
-are searched for dark or masked rectangles, and bisection finds where each goes out. One that is whole in one frame and dead in the next three is a gap in all views. A run that falls between those frames is missed.
+are searched for dark parts of any shape, or masked rectangles, and bisection finds where each goes out. One that is whole in one frame and dead in the next three is a gap in all views. A run that falls between those frames is missed.
 
 **Another test by a model** had wholly opaque pins and discs on the axis erased or refused. Such a rectangle is now sample if opposite views are mirror images about its middle
 (`screening/mirror.py`). The same test lets a block on the top or bottom edge be filled, where it shows the axis to be elsewhere.

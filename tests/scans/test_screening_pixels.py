@@ -264,3 +264,12 @@ def test_a_tall_opaque_rod_on_a_photon_counter_is_left_alone(tmp_path, reach):
         0 * made.darks,
     )
     assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()
+
+
+def test_a_round_part_that_goes_dark_in_mid_scan_is_a_gap(tmp_path):
+    made, speck = scan_with(), np.hypot(*np.ogrid[-10:14, -36:12]) < 3.5
+    made.frames[60:, speck] = DARK
+    found = np.zeros(speck.shape, bool)
+    for top, bottom, left, right in mends_of(write_exchange(tmp_path / "s.h5", made)).dead:
+        found[top:bottom, left:right] = True
+    np.testing.assert_array_equal(found, speck)

@@ -27,7 +27,7 @@ _ABRUPT = 0.7  # of the light in the next pixel
 _SURE = 5  # standard errors
 _DRIFT = 0.02  # of the counts
 _LEAST_RUN = 3  # frames
-_MOST_TRIED = 8  # rectangles of a frame
+_MOST_TRIED = 8  # parts of a frame
 _STEP = 0.2  # of the peak attenuation
 
 
@@ -97,37 +97,68 @@ def in_counts(
 def for_a_while(
     probes: dict[int, np.ndarray], projections: Frames, flat: np.ndarray, darks: np.ndarray
 ) -> np.ndarray:
-    """Marks rectangles that go out, or come back, from one frame to the next.
+    """Marks parts of any shape that go out, or come back, from one frame to the next.
 
     `probes` has a few of the `projections` by number. More are read only if one of them has a dark
-    rectangle. A sample's shadow doesn't come from nowhere and then stay in its place.
+    part. A sample's shadow doesn't come from nowhere and then stay in its place.
     """
     dark, found = darks.min(axis=0), np.zeros(flat.shape, bool)
-
-    def passed(frame: np.ndarray) -> np.ndarray:
-        return np.where(_responds(flat, dark), (frame[0] - dark) / (flat - dark), np.nan)
-
-    def is_out(box: Box, frame: np.ndarray) -> bool:
-        return bool(np.mean(passed(frame)[box] < _DARK) > _FULL)
-
-    def is_dead(box: Box, frame: np.ndarray) -> bool:
-        return is_out(box, frame) and _ends_abruptly(box, passed(frame))
-
-    def is_whole(box: Box, frame: np.ndarray) -> bool:
-        values = passed(frame)
-        within, values[box] = values[box].copy(), np.nan
-        rim = np.concatenate([within[0], within[-1], within[:, 0], within[:, -1]])
-        lit = np.mean(within < _DARK) < 1 / 2
-        return bool(lit and np.nanmean(rim) > _ABRUPT * np.nanmean(values[_with_rim(box)]))
-
+    beam = np.where(_responds(flat, dark), flat - dark, np.nan)
     for at, frame in probes.items():
-        for box in _dark_rectangles(frame[None], flat, dark)[:_MOST_TRIED]:
-            if not found[box].all() and is_dead(box, frame[None]):
-                found[box] |= any(
-                    is_whole(box, beyond) and all(is_dead(box, frame) for frame in run)
-                    for run, beyond in _ends_of_run(partial(is_out, box), at, probes, projections)
+        for part in _dark_parts(frame[None], flat, dark, beam):
+            if not found[part.box][part.inside].all() and part.is_dead(frame[None]):
+                found[part.box] |= part.inside & any(
+                    part.is_whole(beyond) and all(map(part.is_dead, run))
+                    for run, beyond in _ends_of_run(part.is_out, at, probes, projections)
                 )
     return found
+
+
+class _Part:
+    """The pixels `inside` a box of the frame, and two rings around them."""
+
+    def __init__(self, box: Box, inside: np.ndarray, dark: np.ndarray, beam: np.ndarray) -> None:
+        from scipy.ndimage import binary_dilation, binary_erosion
+
+        self.box, self.inside, self._dark, self._beam = box, inside, dark[box], beam[box]
+        near, far = (binary_dilation(inside, iterations=reach) for reach in (1, 2))
+        known = np.isfinite(self._beam)
+        self._rim = inside & ~binary_erosion(inside, border_value=1)
+        self._near, self._far = near & ~inside & known, far & ~near & known
+
+    def _passed(self, frame: np.ndarray) -> np.ndarray:
+        return np.nan_to_num((frame[0][self.box] - self._dark) / self._beam)
+
+    def is_out(self, frame: np.ndarray) -> bool:
+        return bool(np.mean(self._passed(frame)[self.inside] < _DARK) > _FULL)
+
+    def is_dead(self, frame: np.ndarray) -> bool:
+        """Whether it is out, and the light around it begins abruptly."""
+        near, far = (self._passed(frame)[ring] for ring in (self._near, self._far))
+        if not (len(near) and len(far) and self.is_out(frame)):
+            return False
+        return bool(np.mean(near > _DARK) > 0.9 and near.mean() > _ABRUPT * far.mean())
+
+    def is_whole(self, frame: np.ndarray) -> bool:
+        passed = self._passed(frame)
+        lit = np.mean(passed[self.inside] < _DARK) < 1 / 2
+        return bool(lit and passed[self._rim].mean() > _ABRUPT * passed[self._near].mean())
+
+
+def _dark_parts(
+    frames: np.ndarray, flat: np.ndarray, dark: np.ndarray, beam: np.ndarray
+) -> Iterator[_Part]:
+    """The largest few."""
+    if not _unlit(frames[_COARSE], flat[_COARSE], dark[_COARSE]).any():
+        return
+    from scipy import ndimage
+
+    unlit = _unlit(frames, flat, dark)
+    labels = ndimage.label(unlit & ndimage.binary_dilation(_thick(unlit)))[0]
+    boxes = ndimage.find_objects(labels)
+    for at in np.argsort(-np.bincount(labels.ravel())[1:], kind="stable")[:_MOST_TRIED]:
+        box = _with_rim(_with_rim(boxes[at]))
+        yield _Part(box, labels[box] == at + 1, dark, beam)
 
 
 def masked_for_a_while(probes: dict[int, np.ndarray], projections: Frames) -> np.ndarray:
@@ -161,8 +192,9 @@ def masked_for_a_while(probes: dict[int, np.ndarray], projections: Frames) -> np
     return found
 
 
-def _with_rim(box: Box) -> tuple[slice, ...]:
-    return tuple(slice(max(side.start - 1, 0), side.stop + 1) for side in box)
+def _with_rim(box: Box) -> Box:
+    rows, columns = (slice(max(side.start - 1, 0), side.stop + 1) for side in box)
+    return rows, columns
 
 
 def _ends_of_run(
@@ -190,18 +222,6 @@ def _ends_of_run(
             at, beyond = (middle, beyond) if is_out(read(middle)) else (at, middle)
         if 0 <= at - way * (_LEAST_RUN - 1) < len(projections):
             yield [read(at - way * back) for back in range(_LEAST_RUN)], read(beyond)
-
-
-def _dark_rectangles(frames: np.ndarray, flat: np.ndarray, dark: np.ndarray) -> list[Box]:
-    """The largest first."""
-    if not _unlit(frames[_COARSE], flat[_COARSE], dark[_COARSE]).any():
-        return []
-    from scipy import ndimage
-
-    unlit = _unlit(frames, flat, dark)
-    boxes = ndimage.find_objects(ndimage.label(_thick(unlit))[0])
-    full = [box for box in boxes if unlit[box].mean() > _FULL]
-    return sorted(full, key=lambda box: -unlit[box].size)
 
 
 def _rim_is_lit(excess: np.ndarray, least: float) -> bool:

@@ -119,7 +119,7 @@ def check_saturation(mended: Scan, usable: np.ndarray, small: bool) -> None:
 
 def _is_opaque(zero: np.ndarray, dead: np.ndarray, flats: np.ndarray, darks: np.ndarray) -> bool:
     """Whether columns without a count are a rod's shadow on a photon counter."""
-    columns = zero.all(axis=0)
+    columns = np.asarray(zero.all(axis=0))
     thick = (columns[2:] & columns[1:-1] & columns[:-2]).any()
     counts = np.mean((flats[:, zero].max(axis=0) > 0) & (darks[:, zero].min(axis=0) == 0)) > 0.95
     return bool(thick and counts and not dead[zero].any())

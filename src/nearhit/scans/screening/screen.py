@@ -360,7 +360,7 @@ class _Screening:
         self._beam = declared / on_flats[kept].mean()
         flats_at = [0, len(self._seen) - 1]
         if mixed:
-            taken = np.searchsorted(scan.projections.indices, flats.indices[kept]).clip(*flats_at)
+            taken = np.searchsorted(scan.projections.indices[:-1], flats.indices[kept])
             flats_at = [int(taken[self._distance(taken).argmin()])]
         if (verdict.drift == 1).all():
             self._follow_projections(flats_at)
