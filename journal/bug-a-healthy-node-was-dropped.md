@@ -19,3 +19,5 @@ dropped after 41 s, and before not at all. A threshold on its lateness was rejec
 **Tests.** The last three of `tests/recon/test_stragglers.py`.
 
 **One second was too short.** With the machine's load at over twice its cores, seed 348 of the fault campaign again left a healthy node behind, for 0.1 s an iteration over about a second. Slowness must now last 3 s, and a quick job remembers as many iterations as that takes. A truly slow node costs at most 2 s more. Test: `test_a_quick_job_drops_a_node_only_for_seconds_of_slowness`.
+
+**The leader's neighbour took its blame.** In the next campaign seed 352 failed in the same way, and again it was node 1, with a save in every iteration. While it saves the leader is excused, but node 1, which waits for its halos, was not. It is now excused as much as the leader. The logs don't hold the lateness, so that this caused both failures is an inference. Test: `test_waiting_for_a_saving_leader_is_not_held_against_its_neighbour`.

@@ -122,6 +122,18 @@ def test_the_leaders_work_for_saves_is_not_held_against_it(saving_lately):
     assert saving.regroup.called != saving_lately
 
 
+@pytest.mark.parametrize(("neighbour", "dropped"), [(3, set()), (9, {"node1"})])
+def test_waiting_for_a_saving_leader_is_not_held_against_its_neighbour(neighbour, dropped):
+    workspace, saving = MagicMock(), MagicMock(saved=[])
+    workspace.mesh.rank, workspace.mesh.names = 0, [f"node{n}" for n in range(NODES)]
+    saving.was_busy_within.return_value = True
+    pace, figures = Pace(workspace, Team([], [], []), saving, bool), np.full((3, NODES), 0.4)
+    figures[0, :2] = 3, neighbour
+    for iteration in range(20):
+        pace.judge(figures.ravel(), neighbour + 0.5, ITERATIONS - iteration)
+    assert {call.args[0] for call in saving.regroup.mock_calls} == dropped
+
+
 @pytest.mark.parametrize("is_slow", [False, True])
 def test_a_leader_is_judged_in_quiet_iterations_if_saves_never_pause(is_slow):
     workspace, saving = MagicMock(), MagicMock(saved=[])

@@ -56,9 +56,13 @@ class Pace:
         lateness, stepping, sent = total.reshape(3, -1)
         is_saving = self._saving.was_busy_within(seconds)
         suspect = self._unexcused.judge(seconds, lateness, stepping, left)
-        self._consider_quiet(bool(suspect and suspect.rank == 0), is_saving)
+        self._consider_quiet(bool(suspect and suspect.rank <= 1), is_saving)
         if is_saving:  # a save loads the leader most, whoever that is
-            lateness = np.r_[np.median(lateness), lateness[1:]]
+            excused = max(lateness[0] - (usual := np.median(lateness)), 0)
+            # Its neighbour waits for its halos, and must not take the blame instead.
+            lateness = np.r_[
+                usual, max(lateness[1] - excused, min(lateness[1], usual)), lateness[2:]
+            ]
         found = self._stragglers.judge(seconds, lateness, stepping, left)
         if found and self._is_shared():
             self._stragglers = Stragglers(self._left_out)
