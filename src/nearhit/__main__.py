@@ -10,6 +10,7 @@ def main() -> None:
         stop_signal.hold()  # the nodes' disks may hold a save that is yet to be handed off
     from nearhit.cli import main as cli
 
+    stop_signal.lift()  # reading the arguments looks at the scan, and nothing watches that
     cli.main()
 
 

@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 import weakref
+from contextlib import suppress
 
 import pytest
 
@@ -100,6 +101,35 @@ def test_ctrl_c_ends_a_command_that_is_stuck():
         process.stdout.readline()
         process.send_signal(signal.SIGINT)
         assert process.wait(60) == 1
+
+
+# Python's handlers can't run there either, but a signal that has none still kills.
+HUNG_AT_THE_START = """
+import ctypes, signal, sys
+from nearhit.__main__ import main
+from nearhit.scans.source import ScanSource
+
+def hang(*_):
+    print(flush=True)
+    ctypes.PyDLL(None).system(b"sleep 40")  # it goes on waiting after a handled signal
+
+ScanSource.checked = hang
+sys.argv[1:] = "recon scan.h5 --lamino-angle 20 --out v.h5".split()
+main()
+"""
+
+
+def test_sigterm_ends_a_command_whose_scan_hangs_at_its_start(tmp_path):
+    line = [sys.executable, "-c", HUNG_AT_THE_START]
+    options = {"stdout": subprocess.PIPE, "cwd": tmp_path, "start_new_session": True}
+    with subprocess.Popen(line, **options) as process:
+        try:
+            process.stdout.readline()
+            process.terminate()
+            assert process.wait(20) == -signal.SIGTERM
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
 
 
 def test_long_work_on_a_file_is_no_stall(monkeypatch):

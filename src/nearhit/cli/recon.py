@@ -124,6 +124,7 @@ def recon(
     del given["source"]
     given |= {"tv_weight": _weights(tv_weight), "slices": parse_slices(slices)}
     began = time.monotonic() - _age()
+    stop_signal.hold_again()
 
     from nearhit.cli.progress import progress_bar, summary
     from nearhit.recon.api import parse_options, run

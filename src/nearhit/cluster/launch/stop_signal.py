@@ -13,6 +13,7 @@ from nearhit.cluster.launch import tasks
 
 _STOPPING = (signal.SIGTERM, signal.SIGUSR1)
 _held: list[int] = []
+_lifted: list[int] = []
 
 
 def hold() -> None:
@@ -22,11 +23,23 @@ def hold() -> None:
             signal.signal(number, _keep)
 
 
-def release() -> None:
-    """Let the signals take their course, also any that came since `hold`."""
+def lift() -> None:
+    """Let new signals end the process until `hold_again`. No handler runs while a disk hangs."""
     for number in _STOPPING:
         if signal.getsignal(number) is _keep:
             signal.signal(number, signal.SIG_DFL)
+            _lifted.append(number)
+
+
+def hold_again() -> None:
+    while _lifted:
+        signal.signal(_lifted.pop(), _keep)
+
+
+def release() -> None:
+    """Let the signals take their course, also any that came since `hold`."""
+    lift()
+    _lifted.clear()
     while _held:
         signal.raise_signal(_held.pop())
 
