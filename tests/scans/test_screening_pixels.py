@@ -1,5 +1,7 @@
 """Clipped, overflowed and dead pixels are told from one another, and from an opaque sample."""
 
+from contextlib import suppress
+
 import msgspec
 import numpy as np
 import pytest
@@ -273,3 +275,14 @@ def test_a_round_part_that_goes_dark_in_mid_scan_is_a_gap(tmp_path):
     for top, bottom, left, right in mends_of(write_exchange(tmp_path / "s.h5", made)).dead:
         found[top:bottom, left:right] = True
     np.testing.assert_array_equal(found, speck)
+
+
+@pytest.mark.xfail(strict=True, reason="only blocks that stay dark for a while are sought")
+@pytest.mark.parametrize(
+    "where", [np.s_[45:, 10:12], np.s_[::4, 8:16, 10:18]], ids=["rows", "blinks"]
+)
+def test_pixels_that_go_dark_in_some_frames_are_not_solved_as_sample(tmp_path, where):
+    made = scan_with()
+    made.frames[where] = DARK
+    with suppress(NearhitError):
+        assert mends_of(write_exchange(tmp_path / "s.h5", made)) != Mends()
