@@ -10,6 +10,13 @@
   been reversed on purpose.
 - **Found later,** by another such test: times of day that pass midnight rolled the scan, and a table whose lines named or
   numbered the files in another order gave the mirror image. Both now stop the run in the same way (`angle_rows.py`).
+- **And again,** from that test's leads:
+  - A table's file names were only recognised letter for letter, so spaces, another suffix or other padding hid a wrong
+    order. They are now matched by the series' pattern, and the counter of any one series of names is read as a counter.
+  - A row index that a data frame adds outranked a column headed `frame`. It is now the other way round.
+  - A 12-hour clock that passes one o'clock rolled the scan, and a number that counts down beside a time mirrored it.
+    Both stop the run, unless the names spell the angles.
+  - A table whose only counter falls, under a heading such as `step`, stays refused: a table sorted backwards is the same file.
 - **Cost and limits:** A counter of under four digits, with a falling or shuffled list of the same whole degrees, is
   asked about too. A new order changes the job's id, through the frames' digest or the files' stamp.
 - **Test:** `tests/scans/test_tiff_names.py`.

@@ -251,3 +251,90 @@ def test_a_table_in_another_order_than_its_frames_stops_the_run(tmp_path, headin
         read(tmp_path, angles_column=2, skip_angles=0)
     (tmp_path / "angles.txt").write_text("".join([heading.format(kind), *rows]))
     assert_reads_as(made, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "name, line",
+    [
+        ("my rock {0}", "my rock {0}.tif,{1}"),
+        ("my rock {0}", "my rock {0}.tif {1}"),
+        ("rock (b) {2}", '"D:\\beam time\\rock (b) {2}.tif",{1}'),
+        ("p_{2}", "p_{2}.edf,{1}"),
+        ("p_{2:05d}", "P_{2}.TIFF,{1}"),
+        ("{2}", "{2}.tiff,{1}"),
+        ("2026_{2}", "2026_{2},{1}"),
+        ("p_{0}", "raw{0:03d}.edf,{1}"),
+    ],
+)
+def test_a_table_names_its_files_in_any_spelling(tmp_path, name, line):
+    degrees = 15.0 * STEPS + 0.5
+    made = folder(tmp_path, [name.format(n, 0, 7 * n) for n in STEPS], degrees)
+    rows = [line.format(n, angle, 7 * n) + "\n" for n, angle in enumerate(degrees)]
+    (tmp_path / "angles.txt").write_text("".join(rows))
+    assert_reads_as(made, tmp_path)
+    (tmp_path / "angles.txt").write_text("".join(rows[::-1]))
+    with pytest.raises(NearhitError, match="is for an earlier frame"):
+        read(tmp_path)
+
+
+@pytest.mark.parametrize("heading", [",frame,angle", "index,image number,angle", "n,file,angle"])
+def test_a_row_index_does_not_vouch_for_the_frames_order(tmp_path, heading):
+    made = folder(tmp_path, [f"p_{n}" for n in STEPS], 15.0 * STEPS + 0.5)
+
+    def write(order):
+        rows = [f"{row},{n},{made.degrees[n]}" for row, n in enumerate(order)]
+        (tmp_path / "angles.txt").write_text("\n".join([heading, *rows]))
+
+    write(STEPS)
+    assert_reads_as(made, tmp_path)
+    write(STEPS[::-1])
+    with pytest.raises(NearhitError, match="is for an earlier frame"):
+        read(tmp_path)
+
+
+@pytest.mark.parametrize(
+    "heading, line",
+    [("frame,step,angle", "{0},{2},{1}"), ("file,frames left,angle", "p_{0}.tif,{2},{1}")],
+)
+def test_a_column_that_counts_down_beside_the_frames_is_no_fault(tmp_path, heading, line):
+    made = folder(tmp_path, [f"p_{n}" for n in STEPS], 15.0 * STEPS + 0.5)
+    rows = [line.format(n, angle, 23 - n) for n, angle in enumerate(made.degrees)]
+    (tmp_path / "angles.txt").write_text("\n".join([heading, *rows]))
+    assert_reads_as(made, tmp_path)
+
+
+@pytest.mark.parametrize("form", ["p_%I%M%S", "p_%Y%m%d_%I-%M-%S", "p_%Y%m%d%I%M%S"])
+@pytest.mark.parametrize("start", [(0, 59, 40), (12, 59, 40)])
+def test_a_twelve_hour_clock_that_passes_one_stops_the_run(tmp_path, form, start):
+    folder(tmp_path, times(form, datetime(2026, 1, 31, *start)))
+    with pytest.raises(NearhitError, match=r"12-hour clock.*began with p_.*12-?59-?40"):
+        read(tmp_path)
+
+
+def test_a_twelve_hour_clock_that_passes_midnight_and_one(tmp_path):
+    start = datetime(2026, 1, 30, 23, 50)
+    names = [f"p_{start + timedelta(minutes=4 * int(n)):%Y%m%d_%I%M%S}" for n in STEPS]
+    folder(tmp_path, names)
+    with pytest.raises(NearhitError, match="12-hour clock"):
+        read(tmp_path)
+
+
+@pytest.mark.parametrize("names", [times("p_%Y%m%d_%H%M%S"), [f"p_{2 * n:04d}" for n in STEPS]])
+def test_a_number_that_falls_while_another_rises_is_asked_about(tmp_path, names):
+    made = folder(tmp_path, [f"{name}_left{23 - n}" for n, name in enumerate(names)])
+    for options in ({}, {"angle_step": 15.0}):
+        with pytest.raises(NearhitError, match=r"one number rises.*another falls.*--skip-angles 0"):
+            read(tmp_path, **options)
+    np.testing.assert_allclose(read(tmp_path, skip_angles=0)[0], made.attenuation[::-1], atol=1e-5)
+
+
+@pytest.mark.parametrize("radians", [False, True])
+def test_falling_angles_before_the_counter_settle_the_order(tmp_path, radians):
+    degrees = 15.0 * STEPS[::-1]
+    names = [f"p_{angle:05.1f}_{n:04d}" for n, angle in enumerate(degrees)]
+    made = folder(tmp_path, names, degrees)
+    if radians:
+        np.savetxt(tmp_path / "angles.txt", np.radians(degrees), header="angle (rad)")
+    assert_reads_as(made, tmp_path)
+    made.degrees -= degrees[0]
+    assert_reads_as(made, tmp_path, angle_step=-15.0)

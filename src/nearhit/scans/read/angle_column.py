@@ -22,7 +22,9 @@ from nearhit.scans.read.angles import (
 _ANGLE_WORD = re.compile(
     r".*(?:angle|theta|omega|winkel).*|.{0,6}rot.?|rotat.*|deg(?:ree)?s?|rad(?:ian)?s?|phi|[θωφ°]"
 )
-_FRAME_WORDS = {"frame", "image", "img", "projection", "proj", "view", "file", "#", "n", "i"}
+_FRAMES_OWN = {"frame", "image", "img", "projection", "proj", "view", "file"}
+_FRAME_WORDS = _FRAMES_OWN | {"#", "n", "i"}
+_FILE_NAME = re.compile(r".{1,500}\.[A-Za-z][A-Za-z0-9]{1,3}")
 _OTHER_WORDS = {"tilt", "lamino", "roll", "pitch", "chi", "temp", "temperature"}
 _TIME_WORDS = {"time", "timestamp", "t", "s", "sec", "second", "seconds", "elapsed", "zeit"}
 _LONGEST_HEADING = 200
@@ -79,19 +81,33 @@ def angle_column(path: Path, columns: dict[int, np.ndarray | None], headings: li
 
 
 def frame_numbers(columns: list[np.ndarray | None], headings: list[str], angles: int) -> list[int]:
-    """A column that numbers the frames, in whatever order. One that rises is preferred."""
-    found: list[int] = []
+    """A column that numbers the frames, in whatever order.
+
+    One that is headed as the frames' outranks one that rises, which may only number the lines.
+    """
+    own = columns[angles] if angles < len(columns) else None
+    found: list[tuple[int, list[int]]] = []
     for at, values in enumerate(columns):
         if at == angles or values is None or not counts_frames(np.sort(values)):
             continue
-        own = columns[angles] if angles < len(columns) else None
         is_angle = own is not None and len(own) == len(values) and np.abs(own - values).max() < 1
-        if (np.diff(values) > 0).all():
-            return values.astype(int).tolist()
         named = _names_frames(headings[at]) and not names_angles(headings[at])
-        if named or not (at or headings[at] or is_angle):
-            found = found or values.astype(int).tolist()
-    return found
+        rises = bool((np.diff(values) > 0).all())
+        if named and _has(headings[at], _FRAMES_OWN):
+            found.append((rises, values.astype(int).tolist()))
+        elif rises or named or not (at or headings[at] or is_angle):
+            found.append((3 - rises, values.astype(int).tolist()))
+    return min(found, key=lambda ranked: ranked[0])[1] if found else []
+
+
+def counter_in(names: list[str]) -> np.ndarray | None:
+    """The one number that varies in a column with the names of one series of files."""
+    series = {re.sub("[0-9]+", "#", name) for name in names}
+    if len(series) != 1 or not _FILE_NAME.fullmatch(names[0]):
+        return None
+    found = [re.findall("[0-9]{1,15}", name) for name in names]
+    varying = [field for field in zip(*found, strict=False) if len(set(field)) > 1]
+    return np.array(varying[0], float) if len(varying) == 1 else None
 
 
 def _hardly_moves(values: np.ndarray, heading: str) -> bool:

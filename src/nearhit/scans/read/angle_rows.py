@@ -8,18 +8,12 @@ from pathlib import Path
 from nearhit.errors import NearhitError
 from nearhit.scans.read.layout import AngleList
 
-_NAME = re.compile(r"[^\s,;|\"'/\\]+")
+Line = tuple[int, str]  # its number and its text
 
 
 def check_order(angles: AngleList, files: Sequence[str]) -> None:
     """Stop if its file names, or else its counter, go back. `files` hold the frames, in order."""
-    places = {Path(file).name: at for at, file in enumerate(files)}
-    places |= {Path(name).stem: at for name, at in places.items() if re.match("[A-Za-z]", name)}
-    named = [
-        (line, found[0])
-        for line in angles.lines
-        if (found := [places[word] for word in _NAME.findall(line[1]) if word in places])
-    ]
+    named = _lines_that_name(angles.lines, [Path(file).stem for file in files])
     if len({at for _, at in named}) < 2:
         numbered = len(angles.numbers) == len(angles.lines)
         named = list(zip(angles.lines, angles.numbers, strict=True)) if numbered else []
@@ -30,3 +24,19 @@ def check_order(angles: AngleList, files: Sequence[str]) -> None:
                 "sort the lines into the frames' order, or pass --skip-angles 0 if the first line "
                 "is that of the first frame, and so on"
             )
+
+
+def _lines_that_name(lines: Sequence[Line], stems: list[str]) -> list[tuple[Line, int]]:
+    """Each with its file's place in the series, whatever its case, padding, folder and suffix."""
+    if len(stems) < 2:
+        return []
+    name = "([0-9]{1,30})".join(map(re.escape, re.split("[0-9]+", stems[-1])))
+    suffix = r"(?=\.[a-z])" if re.fullmatch("[0-9.,+-]+", stems[-1]) else ""  # or it is a number
+    series = re.compile(rf"(?<![a-z0-9]){name}(?![0-9]){suffix}", re.IGNORECASE)
+
+    def numbers(text: str) -> list[tuple[int, ...]]:
+        return [tuple(map(int, match.groups())) for match in series.finditer(text)]
+
+    places = {key: at for at, stem in enumerate(stems) for key in numbers(f"{stem}.tif")}
+    found = ((line, [places[key] for key in numbers(line[1]) if key in places]) for line in lines)
+    return [(line, named[0]) for line, named in found if named]

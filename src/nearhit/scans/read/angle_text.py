@@ -8,7 +8,7 @@ import numpy as np
 
 from nearhit.errors import NearhitError
 from nearhit.scans.frames import MOST_FRAMES
-from nearhit.scans.read.angle_column import angle_column, frame_numbers, names_angles
+from nearhit.scans.read.angle_column import angle_column, counter_in, frame_numbers, names_angles
 from nearhit.scans.read.angles import MANY_TURNS, TWO_TURNS_IN_RADIANS, quote, units_named
 from nearhit.scans.read.layout import AngleList
 from nearhit.scans.source import AngleUnits
@@ -74,7 +74,7 @@ def read_angles(path: Path, column: int | None = None) -> AngleList:
             raise NearhitError(f"--angles-column {column}: {path} has {width} columns")
         cells = [(number, cell) for (number, _), cell in zip(rows, columns[chosen], strict=True)]
         own = headings[chosen]
-        numbers = frame_numbers(list(map(_values, columns[:_MOST_COLUMNS])), headings, chosen)
+        numbers = _frame_numbers(columns[:_MOST_COLUMNS], headings, chosen)
         titles = [line for line in above if not _fits(_cells(line, separator), width)]
         if chosen and (signed := _lone_sign(rows, chosen - 1)):
             raise refuse(signed, "a space divides the sign from the angle, or it is no sign")
@@ -99,6 +99,14 @@ def read_angles(path: Path, column: int | None = None) -> AngleList:
         doubt=doubt,
         numbers=numbers,
     )
+
+
+def _frame_numbers(columns: list[list[str]], headings: list[str], angles: int) -> list[int]:
+    """Those in a column of their own, or in the names of files."""
+    counters = list(map(counter_in, columns))
+    values = [_values(c) if n is None else n for c, n in zip(columns, counters, strict=True)]
+    named = [h if n is None else "file" for h, n in zip(headings, counters, strict=False)]
+    return frame_numbers(values, named, angles)
 
 
 def _units(own: str, titles: list[str], span: float) -> tuple[AngleUnits | None, str]:

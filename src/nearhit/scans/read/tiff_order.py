@@ -1,6 +1,7 @@
 """The order in which a series of files was taken, and holes in it, from the numbers in names."""
 
 import re
+from itertools import groupby, pairwise
 from pathlib import Path
 
 import numpy as np
@@ -80,10 +81,10 @@ def check_pairing(files: list[Path], angles: np.ndarray, listed: bool) -> None:
             f"{files[-1].name}, so that the scan began after {after.name}; "
             f"number the files in the order taken, or {way}"
         )
-    if evening := _before_midnight(files):
+    if restart := _clock_restarts(files):
         raise NearhitError(
-            f"the names in {files[0].parent} seem to hold times of day that pass midnight, so that "
-            f"the scan began with {evening.name}; number the files in the order taken, or {way}"
+            f"the names in {files[0].parent} seem to hold {restart[0]}, so that the scan began "
+            f"with {restart[1].name}; number the files in the order taken, or {way}"
         )
     if np.ptp(angles) < 4 * np.pi + 0.1 and listed:
         angles = np.rad2deg(angles)
@@ -92,6 +93,12 @@ def check_pairing(files: list[Path], angles: np.ndarray, listed: bool) -> None:
     fields = _fields(files, _SIGNED) if signs else _spelt(files)
     if any(np.ptp(field - angles) <= _ANGLE_ROUNDING for field in fields):
         return
+    if _counts_both_ways(files) and not (_spells(files, angles) or _spells(files, -angles)):
+        raise NearhitError(
+            f"in the names of {files[0].parent}, one number rises from {files[0].name} to "
+            f"{files[-1].name} while another falls, and either may count the files; "
+            f"number them in the order taken, or {way}"
+        )
     fields = [field for field in fields if not _only_counts(field, files[0], listed)]
     for field in fields:
         misses = np.sort(field) - np.sort(angles)
@@ -102,6 +109,14 @@ def check_pairing(files: list[Path], angles: np.ndarray, listed: bool) -> None:
                 f"{angles[-1]:g}; pass --angles-file FILE with them in the order of the names, "
                 f"or {way}"
             )
+
+
+def _counts_both_ways(files: list[Path]) -> bool:
+    """Whether the names' first number falls all the way, so that only a later one has them rise."""
+    names = [[int(number) for number in re.findall(_WHOLE, file.stem)] for file in files]
+    return all(later < earlier for earlier, later in pairwise(names)) and any(
+        (np.diff(field) == 1).all() for field in _fields(files, _WHOLE)
+    )
 
 
 def _only_counts(field: np.ndarray, first: Path, listed: bool) -> bool:
@@ -124,22 +139,35 @@ def _wraps_after(files: list[Path], angles: np.ndarray) -> Path | None:
     return None
 
 
-def _before_midnight(files: list[Path]) -> Path | None:
-    """The first file of an evening whose times of day were sorted after the next morning's."""
+def _clock_restarts(files: list[Path]) -> tuple[str, Path] | None:
+    """What times the names hold, and the first file of those that were sorted after later ones."""
     found = [
         {
-            time.start(): 3600 * int(time[1]) + 60 * int(time[3]) + int(time[4])
+            time.start(1): 3600 * int(time[1]) + 60 * int(time[3]) + int(time[4])
             for time in _CLOCK.finditer(file.stem)
         }
         for file in files
     ]
     for place in sorted(set(found[0]).intersection(*found)):
         seconds = np.array([times[place] for times in found])
-        steps = np.diff(seconds)
-        overnight = seconds[0] + _DAY - seconds[-1]
-        if steps.min() >= 0 and steps.max() > max(_DAY / 12, 10 * overnight):
-            return files[int(steps.argmax()) + 1]
+        if at := _after_longest_pause(seconds, _DAY):
+            return "times of day that pass midnight", files[at]
+        if seconds.min() < 3600 or seconds.max() >= 13 * 3600:
+            continue
+        dates = [file.stem[:place] for file in files]
+        for _, indices in groupby(range(len(files)), dates.__getitem__):
+            day = list(indices)
+            if at := _after_longest_pause(seconds[day], _DAY // 2):
+                return "times of a 12-hour clock that pass one o'clock", files[day[at]]
     return None
+
+
+def _after_longest_pause(seconds: np.ndarray, period: int) -> int:
+    """Its place, if it is far longer than that from the last time round to the first, or else 0."""
+    steps, around = np.diff(seconds), seconds[0] + period - seconds[-1]
+    if len(steps) and steps.min() >= 0 and steps.max() > max(_DAY / 12, 10 * around):
+        return int(steps.argmax()) + 1
+    return 0
 
 
 def first_missing(files: list[Path], references: list[Path], step: float | None) -> str | None:
