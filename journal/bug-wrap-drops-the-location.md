@@ -6,6 +6,8 @@ The signature was read from `forward` on any object. That is now done only for P
 
 **A first fix failed.** It passed the keywords on trial, and called again without them after a `TypeError`. The independent test of that fix, run by a model, found that PyTorch and SciPy refuse in other words, that a refused attempt may already have written to its input (23% off), and that `scale=` was lost to functions that ignore unknown options. Nothing is called on trial now.
 
-**The second was too coarse.** Another independent test, by a model, found that any constant `"scale"` in a function counted as asking for it, which raised `TypeError` in the library behind it, and that the location was still dropped behind a forwarder at module level or a bound method. `cache/wrap/bytecode.py` follows the calls that get the `**kwargs`, and ignores constants in a function that only passes them on to a known callee. Its first version counted only keys beside that variable; a third test, by a model, found that this lost the location after `{**DEFAULTS, **kwargs}`, followed `f(*shape)` too, and ran properties. A callee that is chosen at run time, as from a list, is still not seen.
+**The second was too coarse.** Another independent test, by a model, found that any constant `"scale"` in a function counted as asking for it, which raised `TypeError` in the library behind it, and that the location was still dropped behind a forwarder at module level or a bound method. `cache/wrap/bytecode.py` follows the calls that get the `**kwargs`, and ignores constants in a function that only passes them on to a known callee. Its first version counted only keys beside that variable; a third test, by a model, found that this lost the location after `{**DEFAULTS, **kwargs}`, followed `f(*shape)` too, and ran properties.
+
+**The third dropped it again.** A fourth test, by a model, found that a callee behind a property, a slot, a class method or a PyTorch submodule was no longer seen, and one in a list, a table or a default never had been. Where the callee has no plain name, all that the function can reach by the names in its code now counts (`cache/wrap/reach.py`), through any number of decorators. Refusing every doubtful function was rejected: programs that follow 0.2.0's manual pass `location=` to the cache alone. A callee that is only put in place after `wrap` can't be seen, so the manual says to name the parameter. See `tests/cache/test_forwarded_keywords.py`.
 
 Tests: `test_a_function_that_does_not_ask_gets_no_keywords`, and `test_a_function_gets_the_keywords_that_it_takes`.

@@ -1,12 +1,15 @@
 """What a Python function or method does with its `**kwargs`, read off its bytecode."""
 
 import dis
-import inspect
 from collections.abc import Iterator
-from contextlib import suppress
+from functools import reduce
 from itertools import pairwise
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, MethodType
 from typing import Any
+
+from nearhit.cache.wrap.reach import bound, codes_in, member_of, variables_of, within_reach
+
+_OWN_METHODS = "LOAD_ATTR", "LOAD_METHOD"
 
 
 class KeywordUse:
@@ -16,17 +19,26 @@ class KeywordUse:
     """
 
     def __init__(self, function: Any, kwargs: str) -> None:
-        code, self._known = function.__code__, _variables(function)
+        code, self._known = function.__code__, variables_of(function)
         self._owner = getattr(function, "__self__", None)
         self._steps = list(dis.get_instructions(code))
         uses = [then for step, then in pairwise(self._steps) if _loads(step, kwargs)]
-        only_passes_on = kwargs not in code.co_cellvars and all(map(_passes_keywords, uses))
+        is_shared = kwargs in code.co_cellvars  # with an inner function or a comprehension
+        only_passes_on = not is_shared and all(map(_passes_keywords, uses))
         calls = filter(_passes_keywords, uses if only_passes_on else self._steps)
         self.callees = [self._callee(call) for call in calls]
-        if any(callee is None for callee in self.callees):  # such as a local, or `dict`
-            only_passes_on = False
-            self.callees += [self._known.get(name) for name in code.co_names]
-        self.keys = set() if only_passes_on else set(_texts(code))
+        self.keys: set[str] = set()
+        is_unknown = is_shared or any(callee is None for callee in self.callees)
+        if only_passes_on and not is_unknown:
+            return
+        near = within_reach(function)
+        self.keys = {*_texts(code), *(each for each in near if type(each) is str)}
+        if is_unknown:  # such as a local, an item of a list, or `dict`
+            self.callees += near
+        if any(not _passes_keywords(use) and use.opname not in _OWN_METHODS for use in uses):
+            helpers = (each.__func__ if type(each) is MethodType else each for each in near)
+            texts = (_texts(each.__code__) for each in helpers if type(each) is FunctionType)
+            self.keys |= {"location"} & {text for each in texts for text in each}
 
     def _callee(self, call: dis.Instruction) -> Any:
         """If it has a name such as `f`, `self.f` or `super().f`. None of the user's code is run."""
@@ -35,39 +47,13 @@ class KeywordUse:
         if first == "super" and (own := self._known.get("__class__")) in type(self._owner).__mro__:
             order = type(self._owner).__mro__
             methods = (vars(base).get(rest[-1]) for base in order[order.index(own) + 1 :])
-            return _bound(next(filter(None, methods), None), self._owner)
-        found = self._known.get(first)
-        for name in rest:
-            get = getattr if inspect.ismodule(found) else inspect.getattr_static  # NumPy is lazy
-            member = get(found, name, None)
-            is_own = name in getattr(found, "__dict__", ()) or isinstance(found, type)
-            found = member if is_own else _bound(member, found)
+            return bound(next(filter(None, methods), None), self._owner)
+        found = reduce(member_of, rest, self._known.get(first))
         return found if callable(found) else None
 
 
-def _variables(function: Any) -> dict[str, Any]:
-    """Its globals that no local hides, its closure and a method's `self`."""
-    code, known = function.__code__, dict(function.__globals__)
-    known |= dict.fromkeys(code.co_varnames)
-    for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
-        with suppress(ValueError):  # it is not set yet
-            known[name] = cell.cell_contents
-    if inspect.ismethod(function) and code.co_argcount:
-        known[code.co_varnames[0]] = function.__self__
-    return known
-
-
-def _bound(member: Any, owner: Any) -> Any:
-    is_method = isinstance(member, FunctionType | staticmethod | classmethod)
-    return member.__get__(owner, type(owner)) if is_method else member
-
-
 def _texts(code: CodeType) -> Iterator[str]:
-    for constant in code.co_consts:
-        if isinstance(constant, CodeType):
-            yield from _texts(constant)
-        elif type(constant) is str:
-            yield constant
+    return (text for each in codes_in(code) for text in each.co_consts if type(text) is str)
 
 
 def _passes_keywords(step: dis.Instruction) -> bool:

@@ -6,12 +6,14 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from inspect import Parameter
+from itertools import islice
+from types import MethodType
 from typing import Any
 
 from nearhit.cache.wrap.bytecode import KeywordUse
 
 OWN = frozenset({"scale", "location"})
-_LAYERS = 4  # of decorators
+_MOST_FUNCTIONS = 1000  # that are looked at for one
 
 
 def parameters_of(function: Callable[..., Any]) -> list[Parameter]:
@@ -21,25 +23,44 @@ def parameters_of(function: Callable[..., Any]) -> list[Parameter]:
         return [Parameter("args", Parameter.VAR_POSITIONAL)]
 
 
-def asked_for(function: Callable[..., Any], layers: int = _LAYERS) -> set[str]:
+def asked_for(function: Callable[..., Any]) -> set[str]:
     """Those that it names, or that it reads from its `**kwargs` or passes on with them.
 
     Many a function passes its `**kwargs` to a library that would refuse ours.
     """
+    names: set[str] = set()
+    found, seen = [function], {_identity(function)}
+    for each in islice(found, _MOST_FUNCTIONS):
+        with suppress(Exception):  # a proxy may raise anything when it is looked at
+            own, inner = _looks_at(each)
+            names |= own
+            for callee in filter(callable, inner):
+                if _identity(callee) not in seen:
+                    seen.add(_identity(callee))
+                    found.append(callee)
+    return names & OWN
+
+
+def _looks_at(function: Callable[..., Any]) -> tuple[set[str], list[Any]]:
+    """The keywords that it may take itself, and what it may pass the others on to."""
     parameters = parameters_of(function)
     names = {parameter.name for parameter in parameters}
-    if layers and parameters and parameters[-1].kind == Parameter.VAR_KEYWORD:
-        body: Any = _receiver(function)
-        if not inspect.isroutine(body):
-            body = body.__call__
-        inner = list(_held_by(function))
-        if inspect.isfunction(getattr(body, "__func__", body)):
-            use = KeywordUse(body, parameters[-1].name)
-            names |= use.keys
-            inner += use.callees
-        for each in filter(callable, inner):
-            names |= asked_for(each, layers - 1)
-    return names & OWN
+    if not parameters or parameters[-1].kind != Parameter.VAR_KEYWORD:
+        return names, []
+    body: Any = _receiver(function)
+    if not inspect.isroutine(body):
+        body = body.__call__
+    body = body.__func__ if isinstance(body, staticmethod) else body
+    if not inspect.isfunction(getattr(body, "__func__", body)):
+        return names, list(_held_by(function))
+    use = KeywordUse(body, parameters[-1].name)
+    return names | use.keys, [*_held_by(function), *use.callees]
+
+
+def _identity(function: Any) -> tuple[int, ...]:
+    """A method is a new object each time that it is bound."""
+    parts = (function.__func__, function.__self__) if type(function) is MethodType else (function,)
+    return tuple(map(id, parts))
 
 
 def _receiver(function: Callable[..., Any]) -> Callable[..., Any]:
@@ -53,7 +74,7 @@ def _receiver(function: Callable[..., Any]) -> Callable[..., Any]:
 def _held_by(function: Callable[..., Any]) -> Iterator[Any]:
     """What a decorator may call: its closure's values, its attributes and PyTorch's submodules."""
     if isinstance(function, partial):
-        yield function.func
+        yield from (function.func, *function.args, *function.keywords.values())
     for cell in getattr(function, "__closure__", None) or ():
         with suppress(ValueError):  # it is not set yet
             yield cell.cell_contents

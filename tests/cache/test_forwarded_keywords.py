@@ -1,0 +1,150 @@
+"""`location=` reaches a function that gets it through another's `**kwargs`, and no other."""
+
+from dataclasses import dataclass
+from functools import cached_property, partial, reduce
+from typing import NamedTuple
+
+import numpy as np
+import pytest
+from scipy import fft, ndimage, signal
+from scipy.sparse.linalg import LinearOperator
+
+from tests.cache.test_true_results import X, chunk, connect, hidden
+
+KEY = "location"
+
+
+@dataclass(slots=True)
+class InSlot:
+    kernel: object
+
+    def __call__(self, x, **options):
+        return self.kernel(x, **options)
+
+
+class InTuple(NamedTuple):
+    kernel: object
+
+    def apply(self, x, **options):
+        return self.kernel(x, **options)
+
+
+class Holder:
+    def __init__(self, kernel):
+        self._kernel, self.kernels, self.unused = kernel, [kernel], [chunk]
+
+    kernel = property(lambda self: self._kernel)
+
+    @cached_property
+    def planned(self):
+        return self.kernel
+
+    @classmethod
+    def plan(cls, x, location=0):
+        return chunk(x, location)
+
+    def by_property(self, x, **options):
+        return self.kernel(x, **options)
+
+    def by_cached_property(self, x, **options):
+        return self.planned(x, **options)
+
+    def by_list(self, x, **options):
+        for kernel in self.kernels:
+            x = kernel(x, **options)
+        return x
+
+    def by_comprehension(self, x, **options):
+        return np.concatenate([self._kernel(part, **options) for part in np.split(x, 2)])
+
+
+def by_table(kernel):
+    table = {"normal": kernel}
+    return partial(lambda x, name, **given: table[name](x, **given), name="normal")
+
+
+HOLDERS = {
+    "slot": InSlot,
+    "named tuple": lambda kernel: InTuple(kernel).apply,
+    "property": lambda kernel: Holder(kernel).by_property,
+    "cached property": lambda kernel: Holder(kernel).by_cached_property,
+    "list": lambda kernel: Holder(kernel).by_list,
+    "comprehension": lambda kernel: Holder(kernel).by_comprehension,
+    "table": by_table,
+    "default": lambda kernel: lambda x, inner=kernel, **given: inner(x, **given),
+    "partial": lambda kernel: partial(lambda f, x, **given: f(x, **given), kernel),
+    "decorators": lambda kernel: reduce(lambda f, _: hidden(f), range(9), kernel),
+}
+
+
+@pytest.mark.parametrize("holder", HOLDERS.values(), ids=HOLDERS)
+def test_a_location_reaches_a_callee_wherever_it_is_kept_and_only_if_that_asks(holder):
+    with connect() as cache:
+        for name, kernel, factor in ("asks", chunk, 4), ("refuses", np.negative, -1):
+            wrapped = cache.operator(name).wrap(holder(kernel))
+            np.testing.assert_array_equal(wrapped(X, location=3, scale=1.0), factor * X)
+
+
+def place_in(options):
+    return options.get("location", 0)
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x, **given: Holder.plan(x, **given),
+        lambda x, **given: chunk(x, place_in(given)),
+        lambda x, **given: chunk(x, given.get(KEY, 0)),
+    ],
+)
+def test_a_location_reaches_a_class_method_a_helper_and_a_named_key(function):
+    with connect() as cache:
+        np.testing.assert_array_equal(cache.operator("f").wrap(function)(X, location=3), 4 * X)
+
+
+def test_a_location_reaches_the_submodules_that_a_method_calls():
+    torch = pytest.importorskip("torch")
+    inner = type("Inner", (torch.nn.Module,), {"forward": lambda _, x, location=0: x * location})
+
+    class Net(torch.nn.Module):
+        def one(self, x, **options):
+            return self.inner(x, **options)
+
+        def each(self, x, **options):
+            return sum(layer(x, **options) for layer in self.layers)
+
+    net, x = Net(), torch.ones(3)
+    net.inner, net.layers = inner(), torch.nn.ModuleList([inner()])
+    with connect() as cache:
+        for method in net.one, net.each:
+            assert torch.equal(cache.operator(method.__name__).wrap(method)(x, location=3), 3 * x)
+
+
+def test_values_that_raise_when_they_are_looked_at_hide_no_callee():
+    class Hostile:
+        def __getattribute__(self, name):
+            raise RuntimeError(name)
+
+        def __call__(self, x, **options):
+            return x
+
+    kernels = [Hostile(), chunk, Hostile(), LinearOperator]
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(lambda x, **given: kernels[1](x, **given))
+        np.testing.assert_array_equal(wrapped(X, location=3), 4 * X)
+
+
+def test_functions_of_libraries_get_none_of_our_keywords():
+    functions = [
+        fft.dct,
+        partial(ndimage.gaussian_filter, sigma=1),
+        partial(np.pad, pad_width=1),
+        partial(np.apply_along_axis, np.cumsum, 0),
+        np.vectorize(np.negative),
+        signal.detrend,
+    ]
+    with connect() as cache:
+        for number, function in enumerate(functions):
+            for way, each in enumerate([function, Holder(function).by_list]):
+                wrapped = cache.operator(f"{number} {way}").wrap(each)
+                np.testing.assert_array_equal(wrapped(X, location=3, scale=1.0), function(X))
