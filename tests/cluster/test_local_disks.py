@@ -36,17 +36,19 @@ def test_no_copy_takes_the_others_folders_for_its_own(twins):
         assert local_disks.own_folders(cluster) == []
 
 
-def test_a_new_folder_gets_another_copys_packs_but_not_its_receipts(twins, tmp_path):
+def test_a_new_folder_gets_another_copys_packs_and_its_receipts_only_as_hints(twins, tmp_path):
     (cluster, _), (_, other) = twins
     for name in ("9-40-ab.pack", "9-40.receipt"):
         (other / "state/job.1" / name).touch()
     local_disks.take_over_saves(cluster, tmp_path / "new", range(1))
-    assert [file.name for file in tmp_path.glob("new/state/job.1/*")] == ["9-40-ab.pack"]
+    brought = {file.name for file in tmp_path.glob("new/state/job.1/*")}
+    assert brought == {"9-40-ab.pack", "9-40.hint"}
 
 
-@pytest.mark.xfail(strict=True, reason="0.2.0 noted nowhere which folder the saves belong to")
 def test_a_copy_does_not_claim_the_saves_that_an_earlier_release_left(twins):
     (_, original), (copy, _) = twins
     (original.parent / "owner").unlink()
     (original / "state/job.1/2-40-ab.pack").touch()
+    assert local_disks.is_a_copys(copy, original)
     assert local_disks.folder_for(copy, 0) != original
+    assert original not in local_disks.own_folders(copy)

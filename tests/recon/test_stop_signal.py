@@ -218,9 +218,13 @@ def test_fewer_ranks_find_the_saves_on_their_machine(job, volume, ranks):
     assert distance(read(job.folder / "v.h5"), volume) < 1e-4
 
 
-def test_a_copy_of_the_work_folder_leaves_the_originals_saves_alone(job, volume):
+@pytest.mark.parametrize("has_owner", [True, False], ids=["this release", "as 0.2.0 left it"])
+def test_a_copy_of_the_work_folder_leaves_the_originals_saves_alone(job, volume, has_owner):
     job.hold("stuck")
     job.kill()
+    for note in () if has_owner else ("owner", "*/state/*/*.receipt"):
+        for file in job.folder.glob(f"local/*/{note}"):
+            file.unlink()
     work, aside = job.folder / "work", job.folder / "aside"
     shutil.copytree(work.rename(aside), work)
     for folder in ("the copy", "the original"):
@@ -232,19 +236,7 @@ def test_a_copy_of_the_work_folder_leaves_the_originals_saves_alone(job, volume)
             aside.rename(work)
 
 
-NO_SAVE = pytest.mark.xfail(strict=True, reason="a copy gets no receipts, which have the geometry")
-
-ONE_COPY = pytest.mark.xfail(strict=True, reason="without a receipt, two manifests must agree")
-
-
-@pytest.mark.parametrize(
-    ("had_saved", "ranks"),
-    [
-        (True, RANKS),
-        pytest.param(False, RANKS, marks=NO_SAVE),
-        pytest.param(True, 1, marks=ONE_COPY),
-    ],
-)
+@pytest.mark.parametrize(("had_saved", "ranks"), [(True, RANKS), (False, RANKS), (True, 1)])
 def test_a_work_folder_from_a_backup_resumes_from_the_local_disks(job, volume, had_saved, ranks):
     job.hold("stuck")
     job.kill()

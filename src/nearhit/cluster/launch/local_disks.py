@@ -5,6 +5,7 @@
 A machine finds them again whichever ranks it gets. If it gets fewer than before, those that remain
 take over the saves of the others. A copy of the work folder has the same secret but a history of
 its own. So it gets `CLUSTER.INODE`, which starts with links to the saves that are there.
+Releases up to 0.2.0 noted no owner, so their saves count as another copy's for every folder.
 """
 
 import errno
@@ -21,6 +22,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.errors import check_recordable
 
 DATA_VARIABLE = "NEARHIT_DATA_DIR"
+_NOBODY = b"unknown"
 _log = logging.getLogger(__name__)
 
 
@@ -46,8 +48,9 @@ def take_over_saves(cluster: Cluster, data_dir: Path, indices: range) -> None:
             continue
         target, is_own = data_dir / file.relative_to(folder), folder.parent == home
         # A folder that comes back to an inode that it once had needs the packs made meanwhile.
-        # Another copy's receipts would pass its history off as this one's.
-        if is_own or (file.suffix == ".pack" and (is_new or target.parent in runs)):
+        if is_own or is_new or target.parent in runs:
+            if file.suffix == ".receipt" and not is_own:  # its history is not this one's
+                target = target.with_suffix(".hint")
             try:
                 if not target.exists():  # either copy may be the only intact one
                     _copy(file, target)
@@ -59,8 +62,8 @@ def take_over_saves(cluster: Cluster, data_dir: Path, indices: range) -> None:
                 _log.warning(f"note: cannot bring the saved {file} to {data_dir}: {error.strerror}")
     for folder in sorted(others):
         _log.warning(
-            f"note: {folder} keeps the saves of another copy of this work folder; "
-            "delete it if that copy is gone, as after a move to another file system"
+            f"note: {folder} may keep the saves of another copy of this work folder; delete it "
+            "if there is none, as after an upgrade from 0.2.0 or a move to another file system"
         )
 
 
@@ -80,8 +83,6 @@ def is_a_copys(cluster: Cluster, data_dir: Path) -> bool:
     if identity != cluster.identity:
         return False
     try:
-        if not inode and "owner" not in os.listdir(data_dir.parent):
-            return False  # releases up to 0.2.0 noted none
         owner = inode or (data_dir.parent / "owner").read_text()
         return owner != str(Path(cluster.spec, MARKER).stat().st_ino)
     except OSError:
@@ -96,7 +97,8 @@ def _home(cluster: Cluster) -> Path | None:
     with suppress(OSError):  # the node will say what is wrong with that disk
         inode = b"%d" % Path(cluster.spec, MARKER).stat().st_ino
         make_folder(home)
-        if create_once(home / "owner", inode) != inode:
+        claim = _NOBODY if any(home.glob("*/state/*/*.pack")) else inode
+        if create_once(home / "owner", claim) != inode:
             return home.with_suffix(f".{inode.decode()}")
     return home
 

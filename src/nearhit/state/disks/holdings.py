@@ -26,6 +26,7 @@ def holdings(data_dir: Path, job: str) -> Holdings:
     return Holdings(
         receipts=receipts,
         manifests={run: _manifests(store) for run, store in stores.items() if not receipts[run]},
+        hints={run: store.hints() for run, store in stores.items()},
         epoch=max((store.last_epoch() for store in stores.values()), default=0),
         parts=[str(folder / name) for name in names_in(folder) if re.fullmatch(_PART, name)],
         part_runs=sorted({".".join(name.split(".")[:2]) for name in notes}),

@@ -118,6 +118,8 @@ class Holdings(msgspec.Struct, frozen=True):
     """The runs that have written such parts."""
     manifests: dict[str, list[Saved]] = {}
     """By run, the saves whose manifests it holds, if it has no receipt of that run."""
+    hints: dict[str, list[bytes]] = {}
+    """By run, the receipts that came with the packs of another copy of the work folder."""
 
 
 class Space(msgspec.Struct, frozen=True):

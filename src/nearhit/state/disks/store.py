@@ -4,6 +4,7 @@
     DATA_DIR/state/RUN/PACK.EPOCH-TOKEN.part          being written, in that epoch
     DATA_DIR/state/RUN/EPOCH.epoch                    this store has heard of that epoch
     DATA_DIR/state/RUN/EPOCH-ITERATION.receipt        that generation was committed
+    DATA_DIR/state/RUN/EPOCH-ITERATION.hint           the same, by another copy of the work folder
 
 A node's agent and its workers use the same folder, so all that a store knows is in its file names.
 """
@@ -28,6 +29,7 @@ RUN_NAME = r"[^/]+\.[0-9a-f]+"
 _PARTIAL_NAME = PACK_NAME + r"\.(\d+)-[0-9a-f]+\.part"
 _EPOCH_NAME = r"(\d+)\.epoch"
 _RECEIPT_NAME = r"(\d+)-(\d+)\.receipt"
+_HINT_NAME = r"\d+-\d+\.hint"
 _STATE = "state"
 LISTING_SECONDS = 5.0
 _stalled: dict[Path, threading.Thread] = {}
@@ -139,8 +141,14 @@ class PackStore:
         return max((int(match[1]) for match in self._matching(_EPOCH_NAME)), default=0)
 
     def receipts(self) -> list[bytes]:
+        return self._contents(_RECEIPT_NAME)
+
+    def hints(self) -> list[bytes]:
+        return self._contents(_HINT_NAME)
+
+    def _contents(self, pattern: str) -> list[bytes]:
         found = []
-        for match in self._matching(_RECEIPT_NAME):
+        for match in self._matching(pattern):
             with suppress(FileNotFoundError):
                 found.append((self.folder / match[0]).read_bytes())
         return found

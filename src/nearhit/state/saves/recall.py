@@ -69,24 +69,40 @@ class Recall:
     def _in_place_of_a_receipt(self, record: JobRecord) -> Receipt | None:
         """If the record's save has gone, the furthest whole one.
 
-        Releases up to 0.2.0 left no receipts, and a work folder from a backup gets none.
-        A manifest is stored only once its tiles are on two disks, so it is a true state even if it
-        was never committed. Its checksum was in the record, so two copies must agree instead.
+        Releases up to 0.2.0 left no receipts, and a work folder from a backup gets only hints.
         """
-        if not (record.needs_state and (last := record.saved)):
-            return None  # nor would it have the geometry that was solved
+        if not record.needs_state:
+            return None
 
-        def is_whole(candidate: JobRecord) -> bool:
+        def is_whole(saved: Saved) -> bool:
+            candidate = replace(record, saved=saved)
             return not available(self._cluster, job_of(record.run), candidate, self._members)
 
+        last = record.saved
+        found = [*self._hinted(record.run), *self._uncommitted(record)]
+        later = [each for each in found if each.is_newer_than(last)]
+        later = [each for each in later if not last or each.saved.iteration > last.iteration]
+        if not later or (last and is_whole(last)):
+            return None
+        later.sort(key=lambda each: (each.saved.iteration, each.saved.epoch), reverse=True)
+        return next((each for each in later if is_whole(each.saved)), None)
+
+    def _hinted(self, run: str) -> list[Receipt]:
+        """Another copy's saves are true states of this run, if it found the same in the scan."""
+        stored = {each for held in self._held for each in held.hints.get(run, ())}
+        known = self._ledger.findings(run).items() if stored else ()
+        hints = filter(None, (newest(self._cluster, run, [each]) for each in stored))
+        return [h for h in hints if all(h.findings.get(name) == value for name, value in known)]
+
+    def _uncommitted(self, record: JobRecord) -> list[Receipt]:
+        """A manifest is stored only once its tiles are on two disks, so it is a true state too.
+
+        Its checksum was in the record, so two copies must agree instead.
+        """
+        if not record.saved:
+            return []  # nor would the registry have the geometry that was solved
         copies = Counter(each for held in self._held for each in held.manifests.get(record.run, ()))
-        later = [s for s, n in copies.items() if n > 1 and s.iteration > last.iteration]
-        later = [saved for saved in later if saved.epoch >= last.epoch]
-        if later and not is_whole(record):
-            for saved in sorted(later, key=lambda each: (each.iteration, each.epoch), reverse=True):
-                if is_whole(replace(record, saved=saved)):
-                    return self._receipt_for(saved, record)
-        return None
+        return [self._receipt_for(saved, record) for saved, count in copies.items() if count > 1]
 
     def _receipt_for(self, saved: Saved, record: JobRecord) -> Receipt:
         nodes = self.by_node.items()
