@@ -170,6 +170,24 @@ def test_a_solve_that_has_left_the_cache_stays_out_of_it_after_a_resume():
         assert not solver.added_to(tally).lookups
 
 
+def test_a_dense_part_that_shows_late_is_recorded_for_a_resume(monkeypatch):
+    monkeypatch.setattr("nearhit.cache.split.planner._SHOWN", 0)
+    _, tally, _ = among_markers(32, 2).in_recon()
+    assert tally.left_cache and not tally.discarded and tally.bypassed
+
+
+@pytest.mark.parametrize("tilt", [0, 20])
+def test_an_earlier_releases_cached_iterations_are_done_again_without_a_tilt(tilt):
+    """There the markers may have shown only at first, so no state can vouch for them."""
+    trial, tally = Trial(Case("tissue", 64, tilt, iterations=40)), Tally()
+    with one_node(trial.problem(), trial.survey, trial.data_term, narrow=False) as solver:
+        for done in range(20):
+            solver.agree(solver.step(done, 40))
+        solver.stop()
+        solver.check_inherited(20, tally)
+    assert tally.discarded == (0 if tilt else 20)
+
+
 def test_an_ordinary_solve_does_not_start_again():
     _, tally, narrow = Trial(Case("tissue", 64, iterations=20)).in_recon()
     assert narrow and not tally.discarded

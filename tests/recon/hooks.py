@@ -9,6 +9,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
+from nearhit.cache.local.codes import Damaged
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.recon.solve.entries import Entries
@@ -64,11 +65,12 @@ def _evict_to_a_bad_spot(name, evict, mapping, start, stop):
         os.posix_fadvise(mapping._file, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def install(folder, way, damage=(), again=False, unseen=False, slow=0.0, on_disk=""):
+def install(folder, way, damage=(), again=False, unseen=False, slow=0.0, on_disk="", fail=()):
     """The leader's entries are damaged after each of the steps in `damage`, once the last save is
     committed, and only once unless `again`. The check before a step misses damage that is `unseen`,
     as if that came just after it. Its planes each take `slow` seconds more. With `on_disk`, the
-    damage is done to the offloaded array of that name."""
+    damage is done to the offloaded array of that name. The epoch ends once before each step in
+    `fail`."""
     saving = []
     if unseen:
         Entries.are_sound = lambda self: True
@@ -86,6 +88,10 @@ def install(folder, way, damage=(), again=False, unseen=False, slow=0.0, on_disk
             with open(Path(folder, "steps"), "a") as file:
                 facts = {"narrow": self.narrow, "convolves": workspace.operator.convolves}
                 print(json.dumps({"done": done, **facts}), file=file)
+            if done in fail and not struck.exists():
+                struck.touch()
+                saving[0].wait()
+                raise Damaged("a test ended the epoch")
             if done in damage and (again or not struck.exists()):
                 struck.touch()
                 saving[0].wait()

@@ -56,6 +56,19 @@ def test_a_job_starts_again_when_markers_show(way, tmp_path, monkeypatch):
     assert measure_drift(read(run.volumes[0]), read(exact.volumes[0])).whole < 1e-7
 
 
+def test_a_job_that_has_left_the_cache_resumes_without_it(tmp_path, monkeypatch):
+    """By then all but the markers has sunk to the level of air, so the state looks even."""
+    options = {"bright": 10_000, "markers": 25, "marker_radius": 0.08, "arc": 180, "seed": 167}
+    case = Case("tissue", 64, 0, contrast=0.33, dose=1e7, **options)
+    write_scan(simulator := simulator_of(case), tmp_path / "scan.h5")
+    job = {"lamino_angle": 0, "rotation_axis": simulator.axis, "iterations": 80, "save_every": 5}
+    exact = solve(tmp_path, "exact.h5", no_cache=True, **job)
+    hooks.use(monkeypatch, tmp_path, "shared", fail=(6, 45))
+    run = solve(tmp_path, "cached.h5", **job)
+    assert run.left_cache and run.resumed_from
+    assert measure_drift(read(run.volumes[0]), read(exact.volumes[0])).whole < 1e-7
+
+
 @every_way
 def test_entries_that_are_damaged_in_every_iteration_are_misses(way, tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=32, slices=8)

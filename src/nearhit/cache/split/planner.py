@@ -192,8 +192,7 @@ class Planner:
         self._bulk = min(self._bulk, bulk_share(levels, self._air))
         is_dim = iteration >= self._clear_at and dim_share(levels, self._air) < _DIM
         if self._is_even and (self._bulk < _EVEN or is_dim):
-            # After a resume, it has shown before, unless only the first step has been taken.
-            self.is_spoilt = iteration <= (_SHOWN if self.hits else 1)
+            self.is_spoilt = iteration <= _SHOWN
             self._is_even = False
         self.contrast = share_of_cap(sums, self._air) if self._is_even else 0.0
         # Rounding follows the norm, so that must be within reach of both the bulk and TV.

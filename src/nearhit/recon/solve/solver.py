@@ -47,7 +47,7 @@ class Solver:
         self.states = [self._new_state(number) for number in range(len(self._weights))]
         self.solves: list[Solve] = []
         self._counted = Tally()  # by solves that have been given up
-        self._judged = self._spoilt = self._bypasses = False
+        self._judged = self._spoilt = self._dense = self._bypasses = False
 
     @property
     def volumes(self) -> list[Volume]:
@@ -91,6 +91,7 @@ class Solver:
         sums = [Sums(*each) for each in total[: mine.size].reshape(-1, _SUMS).tolist()]
         done, iterations = self._at
         self._spoilt = any(planner.is_spoilt for planner in self._planners)
+        self._dense = any(planner.has_dense_part for planner in self._planners)
         if self.narrow and done < iterations and self._must_widen(done):
             with self._workspace.timer.timed("widen"):
                 self._widen()
@@ -99,17 +100,16 @@ class Solver:
     def check_step(self, iteration: int, sums: list[Sums], tally: Tally) -> None:
         """Start again with a measured step, if the angles or the summed `sums` call for it.
 
-        Also start again, without the cache, if a bright part was too blurred to show at first.
+        Leave the cache once a bright part shows, and start again if it was there from the first.
         """
         w = self._workspace
         doubtful = iteration == tally.discarded + 1 and is_doubtful(w.geometry)
-        if self._spoilt and not tally.left_cache:
-            tally.left_cache, tally.discarded = True, iteration
+        if self._spoilt:
+            tally.discarded = iteration
             w.begin_iterating()
             self.reset()
-        if tally.left_cache and not self._bypasses:  # after a resume, one step has missed in full
-            self.stop()
-            self._bypasses = True
+        tally.left_cache |= self._dense
+        self.follow(tally)
         if tally.shortening is not None or not (doubtful or any(map(step_size.turned_back, sums))):
             return
         with w.timer.timed("step size"):
@@ -123,10 +123,17 @@ class Solver:
             tally.discarded = iteration
             self.reset()
 
+    def follow(self, tally: Tally) -> None:
+        """Take no further step through the cache, if the job has left it."""
+        if tally.left_cache and not self._bypasses:
+            self.stop()
+            self._bypasses = True
+
     def check_inherited(self, iteration: int, tally: Tally) -> None:
         """Start again if an earlier release's cache may have harmed the state that is loaded.
 
         Such errors stay to the end. A dense part shows only in the state, so no command can tell.
+        Without a tilt it may have shown only in the first iterations, so none of those jobs passes.
         """
         w, done = self._workspace, iteration - tally.discarded
         if w.spec.problem.tolerance is None or not done:
@@ -137,7 +144,7 @@ class Solver:
         planners = [solve.planner for solve in self.solves if isinstance(solve, CachedSolve)]
         self._sum(np.zeros(0))
         tally.left_cache = any(planner.has_dense_part for planner in planners)
-        is_sound = not tally.left_cache
+        is_sound = not tally.left_cache and bool(error_limits.clear_at(w.geometry))
         is_sound &= all(
             error_limits.cap_share(tv, w.geometry, w.spec.survey) for tv in self._weights
         )

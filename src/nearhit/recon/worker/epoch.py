@@ -232,6 +232,7 @@ class Epoch:
         at_start, solver = msgspec.msgpack.encode(tally), self._solver
         if iteration <= self._spec.inherited:
             solver.check_inherited(iteration, tally)
+        solver.follow(tally)
         idleness = Idleness(workspace.node.cores)
         pace = Pace(workspace, self._team, self._saving, self._is_shared)
         while iteration < (last := self._spec.problem.iterations + tally.discarded):
