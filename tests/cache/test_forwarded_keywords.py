@@ -148,3 +148,49 @@ def test_functions_of_libraries_get_none_of_our_keywords():
             for way, each in enumerate([function, Holder(function).by_list]):
                 wrapped = cache.operator(f"{number} {way}").wrap(each)
                 np.testing.assert_array_equal(wrapped(X, location=3, scale=1.0), function(X))
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit.script")
+def test_a_scripted_function_and_a_modules_call_get_the_location():
+    torch = pytest.importorskip("torch")
+
+    def scaled(x: torch.Tensor, location: int = 0):
+        return x * location
+
+    def by_place(x: torch.Tensor, z: int):
+        return x * z
+
+    inner = type("Inner", (torch.nn.Module,), {"forward": lambda _, x, location=0: x * location})
+    x = torch.ones(3)
+    with connect() as cache:
+        for number, f in enumerate([*map(torch.jit.script, (scaled, by_place)), inner().__call__]):
+            assert torch.equal(cache.operator(str(number)).wrap(f)(x, location=3), 3 * x)
+
+
+@pytest.mark.parametrize(
+    ("line", "factor"),
+    [
+        ("apply(x: numpy.ndarray, location: int = 0) -> numpy.ndarray", 4),
+        ("y = apply(x,[location])", 4),
+        ("apply(x)\n\nThe location (if any, location) is ignored.", 1),
+    ],
+)
+def test_a_compiled_function_gets_the_location_that_its_docstring_names(line, factor):
+    class Compiled:
+        __doc__, __signature__ = line, "none that can be read"
+
+        def __call__(self, x, location=0):
+            return chunk(x, location)
+
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(Compiled())
+        np.testing.assert_array_equal(wrapped(X, location=3), factor * X)
+
+
+def test_a_further_argument_may_be_a_conjugated_or_negated_view():
+    torch = pytest.importorskip("torch")
+    x = torch.arange(4.0) + 2j
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(lambda x, kernel: x * kernel)
+        for kernel in 2 * [x.conj(), x.conj().imag, x, x.imag]:
+            assert torch.equal(wrapped(x, kernel), x * kernel)

@@ -27,6 +27,14 @@ def is_lazy_view(value: Any) -> bool:
     return is_tensor(value) and (value.is_conj() or value.is_neg())
 
 
+def memory_of(value: Any) -> np.ndarray:
+    """An array on the memory of an array or tensor, to tell what else shares that."""
+    if is_lazy_view(value):
+        place = value.untyped_storage(), value.storage_offset(), value.shape, value.stride()
+        value = value.new_empty(0).set_(*place)
+    return np.asarray(value)
+
+
 def as_array(value: Any, what: str) -> np.ndarray:
     """The numbers in `value`, uncopied if possible. Refuses whatever has more to it than those."""
     if type(value) is np.ndarray:

@@ -175,7 +175,7 @@ class Arguments:
 
 def _arrays_in(value: Any) -> Iterator[np.ndarray]:
     if isinstance(value, np.ndarray) or values.is_tensor(value):
-        yield np.asarray(value)
+        yield values.memory_of(value)
     elif isinstance(value, list | tuple | dict):
         for each in value.values() if isinstance(value, dict) else value:
             yield from _arrays_in(each)

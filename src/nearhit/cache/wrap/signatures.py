@@ -1,6 +1,7 @@
 """Which of the wrapper's own keywords a user's function asks for, told without calling it."""
 
 import inspect
+import re
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -13,6 +14,7 @@ from typing import Any
 from nearhit.cache.wrap.bytecode import KeywordUse
 
 OWN = frozenset({"scale", "location"})
+_ANY = Parameter("args", Parameter.VAR_POSITIONAL)
 _MOST_FUNCTIONS = 1000  # that are looked at for one
 
 
@@ -20,7 +22,26 @@ def parameters_of(function: Callable[..., Any]) -> list[Parameter]:
     try:
         return list(inspect.signature(_receiver(function)).parameters.values())
     except (ValueError, TypeError):  # compiled functions need not have a signature
-        return [Parameter("args", Parameter.VAR_POSITIONAL)]
+        return _declared_by(function) or [_ANY, *_documented_by(function)]
+
+
+def _declared_by(function: Any) -> list[Parameter]:
+    """Those of a TorchScript function."""
+    return [
+        Parameter(
+            each.name,
+            Parameter.KEYWORD_ONLY if each.kwarg_only else Parameter.POSITIONAL_OR_KEYWORD,
+            default=each.default_value if each.has_default_value() else Parameter.empty,
+        )
+        for each in getattr(getattr(function, "schema", None), "arguments", ())
+    ]
+
+
+def _documented_by(function: Any) -> list[Parameter]:
+    """Ours among those in its docstring's first line, where pybind11 and f2py give them."""
+    call = re.match(r"\s*[\w, =]+\((.*)", str(getattr(function, "__doc__", "")))
+    named = OWN & set(re.findall(r"(?:^|[,\[]) ?(\w+)", call[1] if call else ""))
+    return [Parameter(name, Parameter.KEYWORD_ONLY, default=None) for name in sorted(named)]
 
 
 def asked_for(function: Callable[..., Any]) -> set[str]:
@@ -66,6 +87,8 @@ def _identity(function: Any) -> tuple[int, ...]:
 def _receiver(function: Callable[..., Any]) -> Callable[..., Any]:
     """What gets a call's arguments. A PyTorch module passes them on to its `forward`."""
     torch = sys.modules.get("torch")
+    if torch and type(function) is MethodType and function.__func__ is torch.nn.Module.__call__:
+        return getattr(function.__self__, "forward")  # noqa: B009
     if torch and type(function).__call__ is torch.nn.Module.__call__:
         return getattr(function, "forward")  # noqa: B009
     return function
