@@ -1,5 +1,7 @@
 """Where the cache can't pay, `recon` solves exactly and says so."""
 
+import shutil
+
 import numpy as np
 import pytest
 
@@ -60,3 +62,19 @@ def test_a_stored_job_goes_on_as_it_began(began_cached, tmp_path):
     run = solve(tmp_path, **job | {"save_every": 1000})
     assert run.resumed_from[0] >= 5
     assert run.cache == began_cached != says_so(run)
+
+
+@pytest.mark.parametrize("began_cached", [True, False])
+def test_so_does_one_whose_registry_was_lost(began_cached, tmp_path):
+    simulate(tmp_path / "scan.h5", size=64, slices=8)
+
+    def interrupt(progress):
+        if progress.saved_iteration:
+            raise KeyboardInterrupt
+
+    first, second = (0.1, None) if began_cached else (None, 0.1)
+    with pytest.raises(KeyboardInterrupt):
+        solve(tmp_path, progress=interrupt, tolerance=first, iterations=1500, save_every=5)
+    shutil.rmtree(tmp_path / "volume.h5.work/registry")
+    run = solve(tmp_path, tolerance=second, iterations=1500)
+    assert run.resumed_from and run.cache == began_cached

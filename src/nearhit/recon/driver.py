@@ -21,7 +21,7 @@ from nearhit.recon.command.same_request import Asked, named
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.watching import StallWatch, Watch
 from nearhit.recon.job.error_limits import check_tv_weights
-from nearhit.recon.job.findings import as_solved
+from nearhit.recon.job.findings import Findings, as_solved
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.run_report import RunReport
@@ -155,7 +155,9 @@ class _Run:
         whole = [each for each in later if not available(self._cluster, self.job, each, nodes)]
         # Rather than begin again in silence, the job waits for the missing nodes and names them.
         if chosen := whole if record and record.needs_state and record.saved else whole or later:
-            self._ledger.store_spec(msgspec.json.encode(self.spec))
+            exact = self._disks.finding(chosen[0].run, "exact")
+            begun = exact_choice.as_begun(self.spec, exact == msgspec.msgpack.encode(True))
+            self._ledger.store_spec(msgspec.json.encode(begun))
             return self._disks.adopt(chosen[0].run, record)
         return record and self._disks.catch_up(record)
 
@@ -253,6 +255,7 @@ class _Run:
         self._run = record.run
         if record.status == "done":
             return
+        Findings(self._cluster.registry, record.run).exact.keep(self.spec.problem.tolerance is None)
         if seen and seen.run != record.run:
             self._job_records.delete_report(seen.run)
         for volume in self.spec.gathered:

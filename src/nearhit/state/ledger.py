@@ -27,7 +27,7 @@ _RECORDS = "ledger/"
 _SPECS = "spec/"
 _RETRY_SECONDS = 0.1
 _ENDED_RUNS = 100
-_FINDINGS = ("settled", "content")
+_FINDINGS = ("settled", "content", "exact")
 """The findings without which a save can't be used."""
 
 

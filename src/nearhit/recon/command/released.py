@@ -72,9 +72,9 @@ def notices(solved: JobSpec) -> list[str]:
 
 
 def repeated(spec: JobSpec, report: RunReport) -> list[str]:
-    if not (report.cache and 0 < spec.inherited <= report.discarded):
+    if not 0 < spec.inherited <= report.discarded:
         return []
-    return [f"the {spec.inherited} iterations that an earlier release had cached were done again"]
+    return [f"the {spec.inherited} iterations that an earlier release had saved were done again"]
 
 
 def relabelled(

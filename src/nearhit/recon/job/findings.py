@@ -1,4 +1,4 @@
-"""What a job's first epoch finds out about the scan, kept in the registry for every later one."""
+"""What is found out about the scan as a job begins, kept in the registry for every later epoch."""
 
 from typing import Generic, TypeVar
 
@@ -42,6 +42,8 @@ class Findings:
         """The pixels for the misfit, so that the end of the job need not read the scan."""
         self.content = _Finding(registry, finding_key(run, "content"), bytes)
         """Of a large scan, the digest of the projections that the nodes read."""
+        self.exact = _Finding(registry, finding_key(run, "exact"), bool)
+        """Whether it is solved without the cache, which may depend on the nodes that it had."""
 
 
 def as_solved(registry: Registry, spec: JobSpec, record: JobRecord) -> JobSpec:

@@ -90,8 +90,8 @@ class JobSpec(msgspec.Struct, frozen=True):
     """Only with `--slices all`, the `family` of the same command without it."""
     home: str = ""
     """The cluster's folder, as the latest command saw it."""
-    inherited: int = 0
-    """The last iteration that an earlier release saved."""
+    inherited: int = -1
+    """The last iteration that an earlier release saved, if it saved any. 0 is the data term."""
     glimpse: str = ""
     """A digest of the projections that the survey read."""
     gaps: float = 0.0

@@ -33,6 +33,7 @@ from nearhit.recon.queue.capacity import share_of, team_for
 from nearhit.recon.solve.idleness import Idleness
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
+from nearhit.recon.start import inherited
 from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
 from nearhit.recon.start.refill import Refill
@@ -185,10 +186,10 @@ class Epoch:
                 self._ledger.set_status(self._record.epoch, "failed", cause, self._record.run)
         self._mesh.end(f"node {node.name}: {error}", node.name, leave_out=leave_out)
 
-    def _tiles(self, order: Order) -> Mapping[str, np.ndarray]:
+    def _tiles(self, order: Order, data: np.ndarray | None = None) -> Mapping[str, np.ndarray]:
         arrays = self._solver.arrays() if Order.STATE in order else {}
         if Order.DATA in order:
-            arrays[CONSTANT] = self._solver.data_term
+            arrays[CONSTANT] = self._solver.data_term if data is None else data
         return {
             f"{name}-{number}": array[rows]
             for name, array in arrays.items()
@@ -206,24 +207,45 @@ class Epoch:
         return bool(self._mesh.share(narrow, bool))
 
     def _start(self) -> Refill | None:
-        workspace, refill = self._workspace, None
-        if self._record.saved:
-            self._progress.state = "loading"
-            load = partial(self._saving.load, self._record, self._tiles, workspace.node.cores)
-            steps: list[Callable[[], Any]] = [workspace.make_kernels, load]
-            with workspace.timer.timed("load"):
-                _, manifest = parallel_map(call, steps, 2 if workspace.budget.roomy else None)
-            if self._leads:
-                self._findings.samples.get()  # it is kept, so that the end needs no registry
-            self._tally = msgspec.msgpack.decode(manifest.meta, type=Tally)
-            self._progress.iteration = manifest.iteration
+        if not (saved := self._record.saved):
+            return self._read()
+        if saved.iteration <= self._spec.inherited:
+            self._load_inherited(saved.iteration)
         else:
-            self._progress.state = "reading"
-            repaired, refill = compute_data_term(
-                workspace, self._files, self._findings, self._solver.data_term
-            )
-            self._tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
+            self._load(self._tiles)
+        return None
+
+    def _read(self) -> Refill | None:
+        self._progress.state = "reading"
+        repaired, refill = compute_data_term(
+            self._workspace, self._files, self._findings, self._solver.data_term
+        )
+        self._tally.repaired_pixels = int(self._mesh.allreduce(np.array([repaired]))[0])
         return refill
+
+    def _load(self, tiles: Callable[[Order], Mapping[str, np.ndarray]]) -> None:
+        workspace, self._progress.state = self._workspace, "loading"
+        load = partial(self._saving.load, self._record, tiles, workspace.node.cores)
+        steps: list[Callable[[], Any]] = [workspace.make_kernels, load]
+        with workspace.timer.timed("load"):
+            _, manifest = parallel_map(call, steps, 2 if workspace.budget.roomy else None)
+        if self._leads:
+            self._findings.samples.get()  # it is kept, so that the end needs no registry
+        self._tally = msgspec.msgpack.decode(manifest.meta, type=Tally)
+        self._progress.iteration = manifest.iteration
+
+    def _load_inherited(self, iteration: int) -> None:
+        """An earlier release's iterations stand only if this one reads the scan as it did."""
+        solver, narrow = self._solver, self._solver.narrow
+        if refill := self._read():
+            refill.sharpen(solver)
+            del refill
+        fits, saved = solver.narrow == narrow, inherited.room_for(self._workspace, solver.data_term)
+        self._load(lambda order: self._tiles(order if fits else Order.DATA, saved))
+        if not (fits and inherited.take_if_close(self._workspace, saved, solver.data_term)):
+            self._tally.discarded = iteration
+            self._saving.forget_data_term()
+            solver.reset()
 
     def _solve(self) -> bool:
         """True after the last iteration, and False if the job was told to stop before it."""

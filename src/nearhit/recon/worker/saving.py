@@ -122,6 +122,10 @@ class Saving:
                 self._in_background(lambda: self._saver.repair(manifest))
         return manifest
 
+    def forget_data_term(self) -> None:
+        """The one that was loaded has been replaced, so the next save holds everything."""
+        self._constant = []
+
     def regroup(
         self, without: str, reason: str, rate: float = math.inf, pace: float = math.inf
     ) -> None:

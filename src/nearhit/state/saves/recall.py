@@ -60,6 +60,11 @@ class Recall:
                 found.append(JobRecord(run, receipt.saved.epoch, saved=receipt.saved))
         return sorted(found, key=lambda each: -each.epoch)
 
+    def finding(self, run: str, name: str) -> bytes | None:
+        """As one of the `later_runs` had stored it."""
+        receipt = self._newest(run)
+        return receipt.findings.get(name) if receipt else None
+
     def adopt(self, run: str, record: JobRecord | None) -> JobRecord:
         """Make one of the `later_runs` the job's, in place of `record`'s."""
         receipt = self._newest(run)

@@ -1,0 +1,29 @@
+"""Holding the data term that an earlier release saved against the one that this release makes.
+
+A job's id covers the raw frames and the options, but not what a release makes of them: its flats,
+its repairs, and its fill of gaps and of a wide sample's margin.
+"""
+
+import numpy as np
+
+from nearhit.recon.solve.workspace import Workspace
+
+_CLOSE = 1e-3
+"""In relative L2. The volumes of data terms that are this close agree to well within 1%."""
+
+
+def room_for(workspace: Workspace, data_term: np.ndarray) -> np.ndarray:
+    """For the saved one. It lies on the disk, since no budget counts it."""
+    return workspace.pager.array("inherited", data_term.shape, data_term.dtype, 0)
+
+
+def take_if_close(workspace: Workspace, saved: np.ndarray, today: np.ndarray) -> bool:
+    """Collective. Overwrite `today` with `saved`, unless that would give another volume."""
+    sums, rows = np.zeros(2), range(len(today))
+    for y in workspace.local.stream(rows, lambda y: [saved[y], today[y]]):
+        sums += [np.square(each, dtype="f8").sum() for each in (saved[y] - today[y], today[y])]
+    difference, size = workspace.mesh.allreduce(sums)
+    if is_close := bool(difference <= _CLOSE**2 * size):
+        for y in workspace.local.stream(rows, lambda y: [saved[y], today[y]]):
+            today[y] = saved[y]
+    return is_close

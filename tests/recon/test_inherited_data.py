@@ -1,0 +1,36 @@
+"""A job goes on from an earlier release's data term only if this release would make the same.
+
+The archive holds two scans of wide samples, and the work folders that 0.2.0 left when it was
+stopped in mid-solve. Never remake it with a later version.
+"""
+
+from pathlib import Path
+
+import pytest
+
+import nearhit
+from tests.recon.jobs import distance, read
+from tests.recon.test_released_job import unpacked
+
+ARCHIVE = Path(__file__).with_name("read-differently-by-0.2.0.tar.xz")
+FOLDER = Path("/tmp/nearhit-reread")
+OPTIONS = {"slices": 8, "rotation_axis": 16, "iterations": 600, "nodes": 2}
+
+
+@pytest.mark.parametrize(("case", "tilt", "stops"), [("level", 0, False), ("tilted", 45, True)])
+def test_a_wide_sample_whose_margin_is_now_filled_differently_is_solved_again(case, tilt, stops):
+    def solve(out, **more):
+        given = OPTIONS | {"lamino_angle": tilt, "no_checks": True, "no_cache": True}
+        return nearhit.reconstruct(FOLDER / f"{case}.h5", out=FOLDER / out, **given, **more)
+
+    def interrupt(progress):
+        if (progress.saved_iteration or 0) >= 200:
+            raise KeyboardInterrupt
+
+    with unpacked(ARCHIVE, FOLDER):
+        if stops:  # the new saves must not carry the old data term over
+            with pytest.raises(KeyboardInterrupt):
+                solve(f"{case}-out.h5", save_every=10, progress=interrupt)
+        run, fresh = solve(f"{case}-out.h5"), solve("fresh.h5")
+        assert distance(read(run.volumes[0]), read(fresh.volumes[0])) < 1e-5
+        assert run.resumed_from and any("done again" in notice for notice in run.notices)
