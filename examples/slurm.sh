@@ -9,6 +9,7 @@
 #SBATCH --job-name=nearhit
 #SBATCH --nodes=4
 #SBATCH --ntasks-per-node=1
+#SBATCH --no-kill
 #SBATCH --exclusive
 #SBATCH --mem=0
 #SBATCH --time=02:00:00
@@ -26,6 +27,6 @@ shift 2
 # Every task runs the same command, so one that does not turn up is an error.
 export NEARHIT_RANKS=all
 
-# --kill-on-bad-exit=0 and --no-kill let the job go on when it loses a task or a machine.
+# --kill-on-bad-exit=0 and --no-kill, here and above, let the job go on when it loses a task or a machine.
 srun --kill-on-bad-exit=0 --no-kill --cpu-bind=none \
     nearhit recon "$scan" --out "$volume" --work-dir "$volume.work" "$@"

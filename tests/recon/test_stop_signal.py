@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -318,3 +319,36 @@ def test_a_refused_command_keeps_the_secret_of_saves_on_other_machines(job):
     (job.folder / "elsewhere").rename(job.folder / "local")
     job.start("none")
     assert f"resumed from iteration {BEFORE}" in job.said()
+
+
+def finish_on_another_machine(job):
+    """What the last command says. The first machine's disk is then `away`."""
+    site = job.folder / "sitecustomize.py"
+    hook = site.read_text()
+    site.write_text(f"{hook}import socket\nsocket.gethostname = lambda: 'm1'\n")
+    job.hold("stuck")
+    job.signal(signal.SIGTERM)
+    job.said()
+    (job.folder / "local").rename(job.folder / "away")
+    site.write_text(f"{hook}import socket\nsocket.gethostname = lambda: 'other'\n")
+    job.start("none")
+    return job.said()
+
+
+def test_the_saves_on_an_earlier_allocations_machines_are_named(job):
+    said = finish_on_another_machine(job)
+    [named] = re.findall(r"saves may remain.* in (.*)", said)
+    pattern = named.removeprefix(f"m1:{job.folder}/local/")
+    left = set(job.folder.glob("away/**/*.pack"))
+    assert left and left == set(job.folder.glob(f"away/{pattern}/*.pack"))
+
+
+@pytest.mark.xfail(strict=True, reason="nothing runs there once the job has finished")
+def test_and_deleted(job):
+    finish_on_another_machine(job)
+    assert not list(job.folder.glob("away/**/*.pack"))
+
+
+def test_the_example_keeps_its_allocation_when_a_machine_fails():
+    script = (Path(__file__).parents[2] / "examples/slurm.sh").read_text()
+    assert "#SBATCH --no-kill" in script.partition("\nset ")[0].splitlines()

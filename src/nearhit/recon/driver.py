@@ -9,6 +9,7 @@ import msgspec
 
 from nearhit import outputs
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local_disks
 from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
@@ -108,7 +109,7 @@ def drive(
             laps.end("team", watch.started_at)
             report.phases = laps.seconds | report.phases
         report.left_out = list(mends.left_out)
-        report.notices += mends.describe()
+        report.notices += mends.describe() + run.saves_out_of_reach()
         report.seconds = time.monotonic() - began
         if options.report:
             _write_report(Path(options.report), report)
@@ -330,6 +331,13 @@ class _Run:
                 # A node that is down needs the record, which the leader mends as soon as it can.
                 if not self._options.cluster or endings.all_are_up(cluster):
                     self._ledger.delete()  # takes no room, and ends the job just as well
+
+    def saves_out_of_reach(self) -> list[str]:
+        """Nothing will run for this work folder again on the machines of earlier allocations."""
+        cluster, run = self._cluster, self._run or (self._seen.run if self._seen else "")
+        up = [node for node in cluster.roster.view.in_order if node.up]
+        left = [] if self._options.cluster else local_disks.left_on_other_machines(cluster, run, up)
+        return [f"saves may remain, for you to delete, in {', '.join(left)}"] if left else []
 
     def clean_up(self) -> None:
         """The job is finished whether or not the registry answers. A later command tidies up.

@@ -18,7 +18,8 @@ from pathlib import Path
 
 from nearhit.cluster.cluster_folder import MARKER
 from nearhit.cluster.disk.files import create_once, draft, make_folder, sync_folder
-from nearhit.cluster.handle import Cluster
+from nearhit.cluster.handle import Cluster, Member
+from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import check_recordable
 
 DATA_VARIABLE = "NEARHIT_DATA_DIR"
@@ -65,6 +66,30 @@ def take_over_saves(cluster: Cluster, data_dir: Path, indices: range) -> None:
             f"note: {folder} may keep the saves of another copy of this work folder; delete it "
             "if there is none, as after an upgrade from 0.2.0 or a move to another file system"
         )
+
+
+def note_machine(cluster: Cluster, data_dir: Path) -> None:
+    """The next allocation's nodes take these nodes' places in the roster."""
+    with suppress(RegistryUnavailable):
+        key = _machines(cluster) + socket.gethostname()
+        cluster.registry.swap(key, 0, os.fsencode(data_dir.parent))
+
+
+def left_on_other_machines(cluster: Cluster, run: str, reached: list[Member]) -> list[str]:
+    """`HOST:PATTERN` of an ended run's saves, on machines that none of those nodes is on."""
+    hosts = {Path(node.data_dir).name.rpartition("-")[0] for node in reached}
+    hosts.update([socket.gethostname()] if own_folders(cluster) else [])
+    left = []
+    with suppress(RegistryUnavailable, OSError):
+        for key in cluster.registry.keys(_machines(cluster)) if cluster.folder else ():
+            if (host := key.rpartition("/")[2]) not in hosts and (at := cluster.registry.get(key)):
+                left.append(f"{host}:{os.fsdecode(at.value)}/{host}-*/state/{run}")
+    return left
+
+
+def _machines(cluster: Cluster) -> str:
+    """A copy of the work folder has the original's keys, which name the original's saves."""
+    return f"machines/{Path(cluster.spec, MARKER).stat().st_ino}/"
 
 
 def own_folders(cluster: Cluster) -> list[Path]:

@@ -318,6 +318,7 @@ def _node(
     data_dir = Path(cluster.spec, "nodes", _name(rank))
     if own := local_disks.folder_for(cluster, index := here.index(me)):
         data_dir = own
+        local_disks.note_machine(cluster, own)
         local_disks.take_over_saves(cluster, own, range(index, sys.maxsize, len(here)))
     return NodeOptions(
         name=_name(rank),

@@ -91,7 +91,7 @@ def delete_saves_of_down_nodes(cluster: Cluster, job: str) -> list[str]:
                 store.discard()
             if not data_folder.holds_disk(store.data_dir, node.disk) or store.packs():
                 left.append(f"{node.name}:{store.folder}")
-    return left
+    return left + local_disks.left_on_other_machines(cluster, record.run, nodes)
 
 
 def all_are_up(cluster: Cluster) -> bool:
