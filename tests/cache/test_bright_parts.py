@@ -162,6 +162,27 @@ def test_markers_that_crowd_a_small_untilted_scan_leave_the_contrast_alone():
     assert trial.in_recon()[0].on_course
 
 
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"size": 96, "tilt": 10, "iterations": 20, "nonnegative": False, "seed": 1482},
+        {"size": 64, "tilt": 20, "iterations": 40, "nonnegative": False, "seed": 1591},
+        {"size": 128, "tilt": 45, "iterations": 20, "markers": 200, "dose": 1e4, "contrast": 1.0},
+    ],
+    ids=["short without a floor", "without a floor", "short"],
+)
+def test_markers_count_although_their_streaks_never_clear(options):
+    usual = {"bright": 10_000, "markers": 25, "marker_radius": 0.08, "dose": 1e7, "arc": 90}
+    case = Case("tissue", **usual | {"contrast": 0.33, "seed": 220} | options)
+    assert (outcome := Trial(case).in_recon()[0]).contrast < 0.07, outcome
+
+
+@pytest.mark.parametrize("phantom", ["chip", "tissue", "particles"])
+def test_an_ordinary_sample_keeps_its_hits_without_the_floor(phantom):
+    outcome, tally, _ = Trial(Case(phantom, nonnegative=False)).in_recon()
+    assert outcome.on_course and outcome.hits > 0.4 and not tally.left_cache, outcome
+
+
 def test_a_solve_that_has_left_the_cache_stays_out_of_it_after_a_resume():
     trial, tally = Trial(Case("tissue", 48, iterations=40)), Tally(left_cache=True)
     with one_node(trial.problem(), trial.survey, trial.data_term, narrow=False) as solver:

@@ -32,7 +32,7 @@ _BLURRED, _FIRST_BITS = 4, 8
 """Until this iteration a bright part may be too blurred to show, so misses get as many bits."""
 _SHOWN = 40
 """By this iteration one has shown, if it is so bright that the errors until then spoil the rest."""
-_EVEN, _DIM = 0.8, 0.3  # of `bulk_share` and `dim_share`
+_EVEN = 0.8  # of `bulk_share`
 _LONGEST_UNDAMPED = 16
 """Iterations between fresh starts of an undamped solve. A sum of differences keeps single
 precision's errors, and momentum amplifies an error that lasts. Beside a bright part they
@@ -78,6 +78,7 @@ class Planner:
         most_damped: float = math.inf,
         air: float = 0.0,
         clear_at: float = math.inf,
+        dimmest: float = 0.0,
     ) -> None:
         self.late_answers = 0
         self.hits: list[np.ndarray] = []
@@ -93,7 +94,7 @@ class Planner:
         self._path = SolverPath(locations)
         self._count, self._tolerance, self._cap = locations, tolerance, cap
         self._most_damped, self._air, self._bulk = most_damped, air, 1.0
-        self._clear_at, self._is_even = clear_at, True
+        self._clear_at, self._dimmest, self._is_even = clear_at, dimmest, True
         self._stored: np.ndarray | None = None  # this node's share of the keys of the entries
         self._keys: np.ndarray | None = None
         self._decision: Decision | None = None  # behind the early plan
@@ -190,7 +191,7 @@ class Planner:
         """
         levels = levels_in(sums)
         self._bulk = min(self._bulk, bulk_share(levels, self._air))
-        is_dim = iteration >= self._clear_at and dim_share(levels, self._air) < _DIM
+        is_dim = iteration >= self._clear_at and dim_share(levels, self._air) < self._dimmest
         if self._is_even and (self._bulk < _EVEN or is_dim):
             self.is_spoilt = iteration <= _SHOWN
             self._is_even = False

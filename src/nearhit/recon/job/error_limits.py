@@ -28,6 +28,8 @@ _NOISY, _USUAL_NOISE, _STEEPNESS = 0.04, 0.025, 1.6
 """Noise over peak: from where the cap falls, as this power of the usual noise over the scan's."""
 _FEW_VIEWS = 16
 _LEVEL, _CLEAR_AT = math.radians(5), 20
+_CLEARED = 40
+_DIM, _DIM_IN_BLUR, _DIM_IN_STREAKS = 0.3, 0.6, 1.0
 _SMALL_GRID = 128
 """On a narrower one noise can't be told from structure, least of all in a plate that fills it."""
 _FINEST_TOLERANCE = 0.01
@@ -74,12 +76,25 @@ def air_level(geometry: Geometry, survey: Survey, lipschitz: float) -> float:
     return _AIR * survey.noise * noise_gain(geometry) / lipschitz
 
 
-def clear_at(geometry: Geometry) -> int:
+def is_level(geometry: Geometry) -> bool:
+    """Then blur clears so soon that a dim part may show only in the first few iterations."""
+    return abs(geometry.tilt) < _LEVEL
+
+
+def clear_at(geometry: Geometry, iterations: int) -> int:
     """From this iteration a dim part shows that there is a bright one, and is not taken for blur.
 
-    Without a tilt, blur clears so soon that a dim part may show only in the first few.
+    A short solve is judged by its last inputs.
     """
-    return 0 if abs(geometry.tilt) < _LEVEL else _CLEAR_AT
+    return 0 if is_level(geometry) else min(_CLEAR_AT, iterations - 1)
+
+
+def dimmest(iterations: int, nonnegative: bool) -> float:
+    """The `dim_share` under which there is such a part.
+
+    The bright part's streaks raise it until they clear, which takes the floor at zero and time.
+    """
+    return _DIM_IN_STREAKS if not nonnegative else _DIM if iterations > _CLEARED else _DIM_IN_BLUR
 
 
 def cap_share(tv_weight: float, geometry: Geometry, survey: Survey) -> float:

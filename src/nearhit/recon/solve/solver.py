@@ -144,7 +144,7 @@ class Solver:
         planners = [solve.planner for solve in self.solves if isinstance(solve, CachedSolve)]
         self._sum(np.zeros(0))
         tally.left_cache = any(planner.has_dense_part for planner in planners)
-        is_sound = not tally.left_cache and bool(error_limits.clear_at(w.geometry))
+        is_sound = not tally.left_cache and not error_limits.is_level(w.geometry)
         is_sound &= all(
             error_limits.cap_share(tv, w.geometry, w.spec.survey) for tv in self._weights
         )

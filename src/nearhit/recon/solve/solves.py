@@ -128,7 +128,8 @@ class CachedSolve(Solve):
             error_limits.cap_share(weight, g, w.spec.survey), damped, owners,
             error_limits.most_damped(self._threshold),
             error_limits.air_level(g, w.spec.survey, w.operator.lipschitz),
-            error_limits.clear_at(g),
+            error_limits.clear_at(g, problem.iterations),
+            error_limits.dimmest(problem.iterations, problem.nonnegative),
         )  # fmt: skip
         self._sketch = Sketch(w.seed)
         self._keys: np.ndarray | None = None  # of the rows of `ahead`, for each z
