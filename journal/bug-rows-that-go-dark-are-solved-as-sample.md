@@ -1,7 +1,19 @@
-# Two rows that go dark in mid-scan, or a block that is dark in every fourth frame, are solved as part of the sample
+# Rows, columns or blocks that were dark, bright or frozen in only some frames were solved as part of the sample
 
-The independent test of screening's fixes, run by a model, saw volumes about 260% and 187% off with exit status 0, in one run each. Screening mends nothing in such scans, which the test below confirms. **It is not fixed, and no fix has been tried yet.**
+The independent test of screening's fixes, run by a model, saw volumes about 260% off for two rows that go dark in mid-scan, and 187% for a block that is dark in every fourth frame.
+Both ended with exit status 0. Columns that died were blamed on the axis.
 
-The search for parts that die in mid-scan looks for blocks that stay dark for a while. Our guess is that the rows are too thin for it, and the blinks too brief.
+**Cause.** Only dark parts, three pixels thick, that stayed dark for three frames were sought, and only in a few frames.
 
-Test, expected to fail: `test_pixels_that_go_dark_in_some_frames_are_not_solved_as_sample`.
+**Fix.** `screening/outages.py`. A job's command now sees every pixel, and sums short pieces of each row and column. Where a sum jumps between neighbouring angles, those two views are searched
+for a rectangle whose sides all appear at once. It is followed through the scan, and counts if it stays, blinks, or goes out briefly while nothing near it changes.
+A rectangle of a noisy scan that repeats its counts, by a chance under e⁻⁴⁵, is frozen. Screening leaves out the frames or makes a gap, whichever loses less, and stops if neither can be borne.
+
+**What failed.** A pair of views alone took 12 of 450 sound scans for faulty: edges that creep in at the rim, plates that turn edge-on, and faces that line up with the beam.
+So a mere change of gain must have two clear states that the next lines don't share, and last three views. Scans made without noise repeat themselves too, and the pixels' gain first passed for noise.
+
+**Limits.** Parts that are not rectangles are found only if they stay dark. Jumps aren't sought between views over 14° apart.
+
+**Cost.** The command reads the whole scan once before a job, also a large or compressed one and on resuming: about 3 ns of one core a pixel, besides decoding. A scan with a suspect part is read twice or thrice.
+
+**Tests.** tests/scans/test_screening_outages.py. Two tests that limited a job's reading to a sample now hold `info` to that limit, and a job to one pass.

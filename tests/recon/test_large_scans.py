@@ -1,4 +1,4 @@
-"""The command doesn't read a large scan through. Here every scan counts as large."""
+"""The command takes no fingerprint of a large scan. Here every scan counts as large."""
 
 import os
 import shutil
@@ -99,5 +99,8 @@ def test_screening_finds_a_lone_bad_frame_from_a_few_rows(tmp_path, monkeypatch,
     source = ScanSource(str(path), angle_step=3.6, normalised="transmission", start_row=7)
     with open_scan(source) as scan:
         assert screening.screen(scan).source.mends.dropped("projection") == [41]
+        assert len(whole_frames) < len(data) + 15  # a job looks at every pixel, once
+        whole_frames.clear()
+        assert screening.screen(scan, fingerprint=False).source.mends.dropped("projection") == [41]
         np.testing.assert_array_equal(scan.projections.read_every(25, 3, 6), data[3:6, 7::25])
     assert len(whole_frames) < 10

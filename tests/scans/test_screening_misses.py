@@ -28,10 +28,6 @@ COMPRESSED = {"chunks": (1, HEIGHT, WIDTH), **hdf5plugin.Bitshuffle()}
 JITTER = np.random.default_rng(4).normal(1, 0.02, COUNT)
 
 
-def still_missed(*case, why):
-    return pytest.param(*case, marks=pytest.mark.xfail(strict=True, reason=why))
-
-
 @pytest.mark.parametrize(
     "fault, seed, small_scan",
     [
@@ -41,7 +37,7 @@ def still_missed(*case, why):
         (planted.half_the_beam, 66, 0),
         (planted.flats_among_projections, 46, 0),
         (planted.flats_among_projections, 88, 1 << 20),
-        still_missed(planted.flats_among_projections, 88, 0, why="they compress like the others"),
+        (planted.flats_among_projections, 88, 0),
     ],
 )
 def test_planted_faults_are_found(monkeypatch, fault, seed, small_scan):
@@ -103,6 +99,14 @@ def test_two_half_turns_of_different_samples_are_no_full_turn(tmp_path, count):
     with pytest.raises(NearhitError, match=f"another scan began with projection {count}"):
         mends_of(path, angle_step=4.0)
     assert mends_of(path, angle_step=4.0, end_proj=count).describe() == []
+
+
+def test_two_half_turns_are_told_in_a_large_compressed_scan(tmp_path, monkeypatch):
+    monkeypatch.setattr(screening, "SMALL_SCAN", 0)
+    made = scan_with()
+    made.frames[45:] = scan_with(np.exp(TRUTH - np.roll(TRUTH, 7, axis=1))).frames[:45]
+    with pytest.raises(NearhitError, match="another scan began with projection 45"):
+        mends_of(write_exchange(tmp_path / "s.h5", made, **COMPRESSED), angle_step=4.0)
 
 
 @pytest.mark.parametrize("seed", range(20, 40))

@@ -277,7 +277,6 @@ def test_a_round_part_that_goes_dark_in_mid_scan_is_a_gap(tmp_path):
     np.testing.assert_array_equal(found, speck)
 
 
-@pytest.mark.xfail(strict=True, reason="only blocks that stay dark for a while are sought")
 @pytest.mark.parametrize(
     "where", [np.s_[45:, 10:12], np.s_[::4, 8:16, 10:18]], ids=["rows", "blinks"]
 )

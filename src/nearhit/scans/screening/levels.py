@@ -66,15 +66,19 @@ class Patches:
 
     def measure(self, frames: Frames) -> np.ndarray:
         """The levels of all these frames. Those that are decoded together are read together."""
-        depth = (frames.stack.decoded_together or (1, 1))[0]
-        batches = frames.batches()
+        batches = together(frames)
         if frames.reads_sparsely(self._rows.step):
             batches = replace(frames, rows=frames.rows[self._rows]).batches()
-        if depth > 1:
-            edges = np.flatnonzero(np.diff(frames.indices // depth, prepend=-1, append=-2)).tolist()
-            batches = list(pairwise(edges))
         read = partial(frames.read_every, self._rows.step)
         return np.concatenate(in_threads(lambda at: self._levels(read(*at)), batches))
+
+
+def together(frames: Frames) -> list[tuple[int, int]]:
+    """Ranges of frames to read at once, so that nothing is decoded twice."""
+    if (depth := (frames.stack.decoded_together or (1, 1))[0]) == 1:
+        return frames.batches()
+    edges = np.flatnonzero(np.diff(frames.indices // depth, prepend=-1, append=-2)).tolist()
+    return list(pairwise(edges))
 
 
 def cheap_band(frames: Frames) -> range | None:

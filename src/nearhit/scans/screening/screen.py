@@ -1,11 +1,12 @@
 """Looking a scan over before it is solved: mend what the data settles, and stop where it can't.
 
-For a job, screening sees some rows of every projection, in the fingerprint's pass if there is one.
-Where many frames are dear to read, it reads a few, and then more around each one that may be bad.
+For a job, screening sees every projection, in the fingerprint's pass if there is one. Otherwise,
+where many frames are dear to read, it reads a few, and then more around each one that may be bad.
 
 The flats belong to the whole scan, so a chosen range without air is also held against the rest.
 """
 
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from copy import copy
@@ -16,16 +17,25 @@ import msgspec
 import numpy as np
 
 from nearhit.errors import NearhitError
-from nearhit.scans.frames import Frames
+from nearhit.scans.frames import Frames, in_threads
 from nearhit.scans.mends import LeftOut, Mends, numbered
 from nearhit.scans.prepare.fixed_pattern import light_in_darks
 from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.prepare.references import darks_for
 from nearhit.scans.scan import Scan
-from nearhit.scans.screening import beam, chosen_range, lost_frames, monitor, seams, undeclared_beam
+from nearhit.scans.screening import (
+    beam,
+    chosen_range,
+    lost_frames,
+    monitor,
+    outages,
+    seams,
+    undeclared_beam,
+)
 from nearhit.scans.screening.blank_darks import never_filled
 from nearhit.scans.screening.flicker import flicker
-from nearhit.scans.screening.levels import Patches, cheap_band
+from nearhit.scans.screening.levels import Patches, cheap_band, together
+from nearhit.scans.screening.line_sums import LineSums
 from nearhit.scans.screening.pixels import (
     check_saturation,
     died_in_mid_scan,
@@ -37,12 +47,12 @@ SMALL_SCAN = 16 << 20
 """Bytes of projections that are cheap enough to read in any case."""
 
 _NO_SAMPLE = "no sample in view, or overexposed"
+_OUTAGE = "the detector, or a part of it, was dark, bright or frozen"
 _BRIGHT_FLAT = "brighter than the flats taken with it"
 _SAY_WHICH = (
     "Pass --beam steady to leave them as they are, or --beam changing to scale them by the "
     "likeliest beam"
 )
-_MIDDLING = 64  # times a small scan: a job decodes every frame of one up to this size
 _PROBES = 24
 _BESIDE = 0.02  # of the scan: a projection this near to the flats had their beam
 _SOME_PIXELS = 0.05  # of a patch
@@ -53,6 +63,7 @@ _OPAQUE = 0.1  # of what the clear patches of the same frame pass
 _NO_BEAM = 0.02  # of the usual transmission
 _MOST_LEFT_OUT = 1 / 3
 _SPARE = 1 / 6  # of the projections: beyond this, a small block is rather lost in all of them
+_MOST_DEAD = 1 / 3  # of the pixels
 _TOO_BRIGHT = 1.2  # transmission
 _BRIGHTER = 0.02  # the negative attenuation that noise may give a patch
 _OFF_THE_LINE = 0.012  # how far the beam may stray from the line between two groups of flats
@@ -64,7 +75,7 @@ def screen(scan: Scan, checks: bool = True, fingerprint: bool = True) -> Scan:
     """The scan with its mends, which `source.mends` lists. It is open for as long as `scan`.
 
     Without `checks`, faults that can't be mended raise no error. With `fingerprint`, every frame
-    that is cheap to read is seen, and unless the scan is large its fingerprint is taken and kept.
+    is seen, and unless the scan is large its fingerprint is taken and kept.
     """
     if scan.layout.format == "recipe":
         return scan
@@ -72,18 +83,21 @@ def screen(scan: Scan, checks: bool = True, fingerprint: bool = True) -> Scan:
         if scan.is_large:  # most scans need no mend, and then their mean flat and dark stand
             beside.submit(scan.references)
         screening = _Screening(scan, checks, fingerprint)
+        failure = None
         try:
             mended = screening.mend()
-        except NearhitError:  # a block that dies may look like any other fault
-            if not (died := screening.died_in(scan)).any():
-                raise
+        except NearhitError as error:  # a block that dies may look like any other fault
+            mended, failure, died = scan, error, screening.died_in(scan)
         else:
             lost = 1 - len(mended.angles) / len(scan.angles)
             if not (lost > _SPARE and 0 < (died := screening.died_in(scan)).mean() < lost / 4):
                 died = screening.died_in(mended)
-            if not died.any():
-                return mended
-        return _Screening(scan, checks, fingerprint, died).mend()
+        died, spoilt = screening.with_outages(mended, died)
+        if died.any() or spoilt:
+            return _Screening(scan, checks, fingerprint, died, spoilt).mend()
+        if failure:
+            raise failure
+        return mended
 
 
 def _whole(scan: Scan) -> Scan:
@@ -104,8 +118,15 @@ class _Screening:
     """
 
     def __init__(
-        self, scan: Scan, checks: bool, for_a_job: bool, died: np.ndarray | bool = False
+        self,
+        scan: Scan,
+        checks: bool,
+        for_a_job: bool,
+        died: np.ndarray | bool = False,
+        spoilt: Sequence[int] = (),
     ) -> None:
+        """`died` marks pixels that fail in some projections. `spoilt` numbers others with such."""
+        self._spoilt = spoilt
         self._part, self._scan, self._checks = scan, _whole(scan), checks
         self._chosen = np.isin(self._scan.numbers, scan.numbers)
         self._left_out: list[LeftOut] = []
@@ -121,6 +142,8 @@ class _Screening:
         self._pixels = look_at_pixels(scan, checks, self._small, died)
         self._notes += self._pixels.notes
         usable, self._dark_light = self._pixels.usable, 0.0
+        first = not (np.any(died) or spoilt)
+        self._sums = LineSums(scan, usable) if first and (for_a_job or self._small) else None
         rows_read = self._band or scan.projections.rows
         self._patches = Patches(
             usable[rows_read.start - scan.projections.rows.start :][: len(rows_read)]
@@ -150,12 +173,25 @@ class _Screening:
     def died_in(self, scan: Scan) -> np.ndarray:
         return died_in_mid_scan(scan, self._small, self._pixels.frames)
 
+    def with_outages(self, scan: Scan, died: np.ndarray) -> tuple[np.ndarray, list[int]]:
+        """The pixels to give up in all projections, and the projections to leave out instead."""
+        if self._sums is None:
+            return died, []
+        found = outages.find(scan, self._sums, died)
+        lost = len(self._part.angles) - len(scan.angles)
+        pixels, views = outages.what_to_give_up(found, died.shape, len(scan.angles), lost)
+        if (died | pixels).mean() > _MOST_DEAD and pixels.any():
+            pixels, views = pixels & False, np.any([outage.views for outage in found], axis=0)
+        return died | pixels, scan.numbers[views].tolist()
+
     def _judge(self) -> Mends:
         scan = self._part
-        if self._for_a_job and scan.is_large:
-            self._see(self._chosen & (not scan.projections.stack.has_stored_digest))
-        elif self._for_a_job:
+        if self._for_a_job and not scan.is_large:
             scan.fingerprint(None if self._band else self._visit)
+        if self._sums and not (self._band or self._seen.any()):
+            batches = together(scan.projections)
+            in_threads(lambda at: self._visit(at[0], scan.projections.read(*at)), batches)
+        self._see(self._chosen & (not scan.projections.stack.has_stored_digest))
         first = np.zeros(len(self._chosen), bool)
         first[self._chosen] = self._first_look()
         self._see(first)
@@ -243,6 +279,8 @@ class _Screening:
         return Mends(left_out, strengths, pixels.gap_values, notes, self._dark_light, pixels.dead)
 
     def _visit(self, start: int, frames: np.ndarray) -> None:
+        if self._sums:
+            self._sums.visit(start, frames)
         start += int(self._chosen.argmax())
         self._levels[start : start + len(frames)] = self._patches.levels(frames)
         self._seen[start : start + len(frames)] = True
@@ -264,12 +302,7 @@ class _Screening:
         """Frames spread over the scan, and those that compress unlike their neighbours."""
         projections = self._part.projections
         count = len(projections)
-        if self._small or self._band or self._seen[self._chosen].all():
-            return np.ones(count, bool)
-        # Interlaced frames differ too much for their sizes to tell, or for a few to be judged.
-        turns = np.diff(self._part.angles)
-        interlaced = np.median(np.abs(turns)) > 1.5 * np.ptp(self._part.angles) / count
-        if self._for_a_job and (interlaced or self._bytes <= _MIDDLING * SMALL_SCAN):
+        if self._for_a_job or self._small or self._band:
             return np.ones(count, bool)
         depth = (projections.stack.decoded_together or (1, 1))[0]
         wanted = np.zeros(count, bool)
@@ -452,16 +485,9 @@ class _Screening:
         if np.abs(attenuation).max() > _MOST_ATTENUATION or scan.source.beam == "steady":
             return None
         places = self._patches.places(self._counted())
-        shown = undeclared_beam.shown(
+        return undeclared_beam.shown(
             attenuation, self._sound(), self._seen, scan.numbers, scan.angles, places
         )
-        if shown and self._for_a_job and not self._seen[self._chosen].all():
-            left = beam.beside_smooth_beam(shown.added[self._seen], scan.numbers[self._seen])
-            if left.std() > beam.LEAST_CHANGE / 2:  # it can't be interpolated between samples
-                self._see(self._chosen)
-                self._doubt_lost()
-                return self._shown_beam(strengths)
-        return shown
 
     def _follow_projections(self, flats_at: list[int]) -> None:
         """Allow for a change of beam that only the projections show.
@@ -574,10 +600,11 @@ class _Screening:
         path = self._scan.source.path
         if len(reasons) > _MOST_LEFT_OUT * len(bad):
             if self._checks:
+                why = f"are spoilt ({_OUTAGE})" if self._spoilt else "had no beam or were blocked"
                 raise NearhitError(
-                    f"{numbered('projection', self._scan.numbers[bad].tolist())} of {path} had no "
-                    f"beam or were blocked, which is {bad.mean():.0%} of the scan. Choose a range "
-                    "that you trust with --start-proj and --end-proj"
+                    f"{numbered('projection', self._scan.numbers[bad].tolist())} of {path} {why}, "
+                    f"which is {bad.mean():.0%} of the scan. Choose a range that you trust with "
+                    "--start-proj and --end-proj"
                 )
             if bad.all():
                 return {}
@@ -609,6 +636,8 @@ class _Screening:
             passed = values.mean(axis=1)
             unlit = passed <= min(_DARKEST, _NO_BEAM * np.quantile(passed, 0.9))
         reasons = dict.fromkeys(seen[unlit].tolist(), "no beam")
+        spoilt = np.flatnonzero(np.isin(self._scan.numbers, self._spoilt))
+        reasons |= dict.fromkeys(spoilt.tolist(), _OUTAGE)
         tests = {"blocked, or the beam dropped": lost_frames.blocked}
         if self._scan.source.normalised != "attenuation":
             columns = self._patches.places(self._counted()).columns

@@ -1,0 +1,58 @@
+"""Rectangles of the detector that repeat their last counts, as photon noise never does."""
+
+import numpy as np
+
+from nearhit.scans.screening.dead_blocks import Box
+from nearhit.scans.screening.jumps import sides
+
+_TILES = ((4, 4), (1, 16), (16, 1))
+_UNLIKELY = 45  # the negative logarithm of a chance
+_MOST_TRIED = 16
+
+
+def _full(marks: np.ndarray, tile: tuple[int, int]) -> np.ndarray:
+    """Which tiles are wholly marked."""
+    rows, columns = (size // side for size, side in zip(marks.shape, tile, strict=True))
+    cut = marks[: rows * tile[0], : columns * tile[1]]
+    return np.asarray(cut.reshape(rows, tile[0], columns, tile[1]).all(axis=(1, 3)))
+
+
+def is_noisy(one: np.ndarray, other: np.ndarray) -> bool:
+    """Whether two frames differ all over, by more than rounding, and unlike in each pixel."""
+    one, other = (frame[:: 1 + len(frame) // 64].astype("f8") for frame in (one, other))
+    counts = not (one % 1 > 0).any()
+    # In a difference of counts, each pixel's gain would look like noise.
+    level = np.maximum(one + other, 1) if counts or np.nanmedian(one) > 20 else np.ones_like(one)
+    bends = np.nan_to_num(np.diff((one - other) / level, 2) * level[:, 1:-1])
+    rounding = 1.4 if counts else 1e-4 * np.nanmedian(np.abs(one))
+    if bends.shape[1] < 2 or not np.median(np.abs(bends)) > rounding:
+        return False
+    return bool(np.mean(bends[:, 1:] * bends[:, :-1] < 0) > 0.4)
+
+
+def frozen(one: np.ndarray, other: np.ndarray, free: np.ndarray) -> list[Box]:
+    """The rectangles that two noisy frames share. `free` marks pixels that must have noise."""
+    same, found = one == other, []
+    left = same & free
+    for tile in _TILES:
+        for _ in range(_MOST_TRIED):
+            if not len(seeds := np.argwhere(_full(left, tile))):
+                break
+            top, start = (seeds[len(seeds) // 2] * tile).tolist()
+            box = _grown(same, (slice(top, top + tile[0]), slice(start, start + tile[1])))
+            left[box] = False
+            values = one[box][free[box]]
+            chance = (np.count_nonzero(values[1:] == values[:-1]) + 1) / len(values)
+            ends = all(same[side.outer].mean() < 3 / 4 for side in sides(box, same.shape))
+            if -len(values) * np.log(chance) > _UNLIKELY and chance < 1 / 2 and ends:
+                found.append(box)
+    return found
+
+
+def _grown(marks: np.ndarray, box: Box) -> Box:
+    for _ in range(2):
+        across, along = box
+        holes = np.r_[-1, np.flatnonzero(~marks[:, along].all(axis=1)), len(marks)]
+        after = int(np.searchsorted(holes, across.start))
+        marks, box = marks.T, (along, slice(int(holes[after - 1]) + 1, int(holes[after])))
+    return box

@@ -1,0 +1,135 @@
+"""Parts of the detector that are wrong in only some frames are filled, or those frames left out."""
+
+import hdf5plugin
+import numpy as np
+import pytest
+
+from benchmarks import bar_scans, varied_scans
+from nearhit.errors import NearhitError
+from nearhit.scans import scan as scans
+from nearhit.scans.mends import Mends
+from nearhit.scans.screening import screen as screening
+from nearhit.scans.screening import sweep
+from tests.scans.making import Made, write_exchange
+from tests.scans.test_screening import COUNT, DARK, HEIGHT, TRUTH, WIDTH, mends_of, scan_with
+from tests.scans.test_screening_arcs import TIME, wide_scan
+from tests.scans.test_screening_patterns import REFERENCES
+from tests.scans.test_screening_pixels import ACROSS, corrected
+
+WHERE = {"rows": np.s_[10:12, :], "column": np.s_[:, 30:31], "block": np.s_[8:16, 10:18]}
+WHEN = {"late": np.s_[45:], "early": np.s_[1:20], "blinks": np.s_[1::4], "brief": np.s_[31:35]}
+FAULTS = {
+    "dark": lambda now, before: DARK,
+    "saturated": lambda now, before: 65535,
+    "bright": lambda now, before: now * 1.4,
+    "dim": lambda now, before: now * 0.7,
+    "frozen": lambda now, before: before,
+}
+
+
+def spoil(frames, when, where, fault):
+    """Returns the marks of the pixels that it changed."""
+    marks = np.zeros(frames.shape, bool)
+    marks[when, *where] = True
+    for at in np.arange(len(frames))[when]:
+        frames[at][where] = FAULTS[fault](frames[at][where], frames[at - 1][where])
+    return marks
+
+
+def assert_only_these_are_given_up(marks, mends):
+    pixels = np.zeros(marks.shape[1:], bool)
+    for top, bottom, left, right in mends.dead:
+        pixels[top:bottom, left:right] = True
+    views = np.isin(np.arange(len(marks)), mends.dropped("projection"))
+    assert not marks[~views][:, ~pixels].any()
+    assert not (pixels & ~marks.any(axis=0)).any()
+    assert not (views & ~marks.any(axis=(1, 2))).any()
+    assert not mends.beam
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("where", WHERE)
+@pytest.mark.parametrize("when", WHEN)
+def test_a_part_that_fails_in_some_frames_is_given_up(tmp_path, fault, where, when):
+    made = scan_with()
+    marks = spoil(made.frames, WHEN[when], WHERE[where], fault)
+    mends = mends_of(write_exchange(tmp_path / "s.h5", made))
+    if not mends.gap_values:
+        assert_only_these_are_given_up(marks, mends)
+    else:
+        assert (fault, mends.gap_values) == ("saturated", (65535,))
+
+
+STORAGES = {
+    "plain": {},
+    "frames": {"chunks": (1, HEIGHT, WIDTH), **hdf5plugin.Bitshuffle()},
+    "tiles": {"chunks": (6, 2, WIDTH), "compression": "gzip"},
+}
+
+
+@pytest.mark.parametrize("storage", STORAGES)
+@pytest.mark.parametrize("fault, when", [("dark", np.s_[33:34]), ("frozen", np.s_[33:40])])
+def test_a_brief_outage_is_found_in_a_large_scan(tmp_path, monkeypatch, storage, fault, when):
+    monkeypatch.setattr(screening, "SMALL_SCAN", 0)
+    monkeypatch.setattr(scans, "LARGE_SCAN", 0)
+    monkeypatch.setattr(sweep, "BATCH_BYTES", 0)
+    monkeypatch.setattr(sweep, "_MOST_BYTES", 0)
+    made = scan_with()
+    marks = spoil(made.frames, when, np.s_[13:21, 36:44], fault)
+    mends = mends_of(write_exchange(tmp_path / "s.h5", made, **STORAGES[storage]))
+    assert_only_these_are_given_up(marks, mends)
+
+
+@pytest.mark.parametrize("holds", ["transmission", "attenuation"])
+@pytest.mark.parametrize("fault", ["dark", "frozen"])
+def test_corrected_frames_have_outages_too(tmp_path, holds, fault):
+    made = wide_scan(360)[0]
+    marks = spoil(made.frames, WHEN["blinks"], WHERE["rows"], fault)
+    made.frames = corrected(Made(made.frames + 1, *[None] * 4), holds)
+    path = write_exchange(tmp_path / "s.h5", made, without=REFERENCES)
+    assert_only_these_are_given_up(marks, mends_of(path, normalised=holds))
+
+
+def test_repeated_frames_are_left_out_or_stop_the_run(tmp_path):
+    made = scan_with()
+    made.frames[21:30] = made.frames[20]
+    mends = mends_of(write_exchange(tmp_path / "s.h5", made))
+    assert mends.dropped("projection") == list(range(21, 30))
+    made.frames[21:] = made.frames[20]
+    with pytest.raises(NearhitError, match=r"projections 21 to 89 .* frozen.*--end-proj"):
+        mends_of(path := write_exchange(tmp_path / "s.h5", made))
+    assert mends_of(path, end_proj=21) == Mends()
+
+
+@pytest.mark.parametrize("seed", [1, 7, 8, 15])
+def test_rows_that_go_dark_are_found_in_any_order_of_angles(tmp_path, seed):
+    scan = varied_scans.make(seed)
+    marks = spoil(scan.data, np.s_[len(scan.data) // 2 :], WHERE["rows"], "dark")
+    scan.write(tmp_path / "s.h5")
+    assert_only_these_are_given_up(marks, mends_of(tmp_path / "s.h5"))
+
+
+@pytest.mark.parametrize("seed", [33, 114, 164, 178, 228, 246, 339, 342, 433])
+def test_a_face_that_lines_up_with_the_beam_is_no_outage(tmp_path, seed):
+    bar_scans.make(seed).write(tmp_path / "s.h5")
+    assert mends_of(tmp_path / "s.h5") == Mends()
+
+
+@pytest.mark.parametrize("reach", [3, 20, 60])
+@pytest.mark.parametrize("half_width", [0.5, 1, 2])
+def test_an_opaque_wire_is_no_outage(tmp_path, reach, half_width):
+    beam = np.ones(TRUTH.shape)
+    across = reach * np.cos(2 * np.pi * TIME + 0.3)[:, None, None]
+    beam[:, 6:16] = np.abs(ACROSS - across) > half_width
+    mends = mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam)), checks=False)
+    assert not (mends.dead or mends.left_out)
+
+
+@pytest.mark.parametrize("photons", [0.3, 3])
+def test_few_counts_that_repeat_by_chance_are_no_outage(tmp_path, photons):
+    rng = np.random.default_rng(0)
+    frames, flats = rng.poisson(photons * np.exp(-TRUTH)), rng.poisson(photons, TRUTH.shape)
+    made = Made(frames.astype("u2"), flats.astype("u2"), 0 * flats[:2], TIME * 356, None)
+    mends = mends_of(write_exchange(tmp_path / "s.h5", made), checks=False)
+    assert len(frames) == COUNT
+    assert not any("frozen" in line or "some views" in line for line in mends.describe())
