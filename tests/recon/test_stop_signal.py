@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,6 +17,7 @@ from msgspec.structs import replace
 
 import nearhit
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch.ranks import _ORPHANED
 from nearhit.state.ledger import list_jobs
 from nearhit.state.saves.saver import available
 from tests.recon.holds import HELD_AT, ITERATIONS, SAVE_EVERY
@@ -352,3 +354,12 @@ def test_and_deleted(job):
 def test_the_example_keeps_its_allocation_when_a_machine_fails():
     script = (Path(__file__).parents[2] / "examples/slurm.sh").read_text()
     assert "#SBATCH --no-kill" in script.partition("\nset ")[0].splitlines()
+
+
+def test_ranks_that_are_suspended_together_all_go_on(job):
+    job.hold("stuck")
+    job.signal(signal.SIGSTOP)
+    time.sleep(_ORPHANED + 2)
+    job.signal(signal.SIGCONT)
+    time.sleep(2)
+    assert [task.poll() for task in job.tasks] == [None] * RANKS

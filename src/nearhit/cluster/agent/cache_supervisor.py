@@ -12,6 +12,7 @@ from contextlib import suppress
 
 import msgspec
 
+from nearhit.clock import awake
 from nearhit.cluster.agent import cache_process, children
 from nearhit.cluster.agent.cache_process import ANSWER_SIZE, METRICS, PING
 
@@ -34,7 +35,7 @@ class CacheSupervisor:
         self._listener = listener
         self._changed = changed
         self._backoff = children.Backoff()
-        self._heard = time.monotonic()
+        self._heard = awake()
         self._scrape = threading.Event()
         self._scraped = threading.Event()
         self._metrics = b""
@@ -59,7 +60,7 @@ class CacheSupervisor:
             if now < self._backoff.due:
                 return self._backoff.due
             self._restart()
-        elif now - self._heard > _HOPELESS:
+        elif awake() - self._heard > _HOPELESS:
             self.child.signal(signal.SIGKILL)
         return float("inf")
 
@@ -71,7 +72,7 @@ class CacheSupervisor:
 
     def _restart(self) -> None:
         self.restarts += 1
-        self._heard = time.monotonic()
+        self._heard = awake()
         ours, theirs = socket.socketpair()
         read_end, write_end = os.pipe()
         with open(read_end, "rb") as stdin:
@@ -99,7 +100,7 @@ class CacheSupervisor:
                 if len(size := answers.read(ANSWER_SIZE.size)) < ANSWER_SIZE.size:
                     break
                 text = answers.read(*ANSWER_SIZE.unpack(size))
-                self._heard = time.monotonic()
+                self._heard = awake()
                 if self.answering_pid != pid:
                     self._report(pid)
                 if scraping:

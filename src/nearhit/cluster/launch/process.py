@@ -14,7 +14,6 @@ import select
 import signal
 import socket
 import sys
-import time
 from contextlib import suppress
 from functools import partial
 
@@ -98,7 +97,7 @@ class _Launcher:
         agent.run(join, (signal.SIGTERM,) if self._plan.parent is None else ())
 
     def _gather(self) -> None:
-        heard = time.monotonic()
+        silence = 0.0  # counted in waits, so that a suspension doesn't count
         while len(self._members) < len(self._plan.nodes):
             if not self._parent_lives(wait=0):
                 raise NearhitError("the start was interrupted")
@@ -109,10 +108,10 @@ class _Launcher:
                 if isinstance(report, str):
                     raise NearhitError(report)
                 self._members.append(report)
-                heard = time.monotonic()
+                silence = 0.0
             elif dead := self._reap_some():
                 raise NearhitError(f"{dead[0]} died while starting")
-            elif time.monotonic() - heard > _PATIENCE:
+            elif (silence := silence + _PARENT_CHECK) > _PATIENCE:
                 waited_for = set(self._agents.values()) - {member.name for member in self._members}
                 raise NearhitError(f"{min(waited_for)} was not ready after {_PATIENCE:g} s")
 

@@ -210,9 +210,9 @@ class _Meeting:
 
         False if this rank has been told to stop, and no lower one is left to stop the job.
         """
-        needed, lower = time.monotonic(), [_name(rank) for rank in range(self._ranks.rank)]
+        needed, lower = awake(), [_name(rank) for rank in range(self._ranks.rank)]
         beat, heard_at = None, awake()
-        while time.monotonic() - needed < _ORPHANED:
+        while awake() - needed < _ORPHANED:
             with suppress(RegistryUnavailable):
                 if self._registry.peek("ranks/end") == call:
                     return True
@@ -226,7 +226,7 @@ class _Meeting:
             if self._stop.received and awake() - heard_at >= _SILENT * ahead:
                 return False
             if self._stop.received or view.jobs or view.members[_name(0)].up:
-                needed = time.monotonic()
+                needed = awake()
             time.sleep(0.1 * self._cluster.poll_interval)
         return True
 
@@ -256,8 +256,8 @@ class _Meeting:
             jobs.deactivate(self._cluster, job)
         self._registry.post("ranks/end", call)
         others = set(map(_name, range(self._ranks.rank + 1, self._ranks.size)))
-        deadline = time.monotonic() + _LEAVING
-        while time.monotonic() < deadline:
+        deadline = awake() + _LEAVING
+        while awake() < deadline:
             if not any(member.up and member.name in others for member in self._cluster.members()):
                 return
             time.sleep(0.02)
@@ -279,9 +279,9 @@ class _Meeting:
         return msgspec.msgpack.decode(self._wait(heard, f"rank {speaker}"))
 
     def _wait(self, attempt: Callable[[], T | None], what: str) -> T:
-        started = time.monotonic()
+        started = awake()
         while (result := attempt()) is None:
-            if (waited := time.monotonic() - started) > self._timeout:
+            if (waited := awake() - started) > self._timeout:
                 raise NearhitError(
                     f"rank {self._ranks.rank} of {self._ranks.size} waited {self._timeout:g} s for "
                     f"{what} in {self._folder}; every rank must run the same command and "

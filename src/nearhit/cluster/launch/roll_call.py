@@ -19,6 +19,7 @@ from pathlib import Path
 
 import msgspec
 
+from nearhit.clock import awake
 from nearhit.cluster.disk import nfs
 from nearhit.cluster.launch import tasks
 from nearhit.cluster.launch.tasks import Ranks
@@ -156,7 +157,7 @@ class _Roll:
         ended = threading.Event()
 
         def beat(registry: FolderRegistry) -> None:
-            late, arrived = 0, time.monotonic()
+            late, arrived = 0, awake()
             while True:
                 with suppress(RegistryUnavailable):
                     registry.post("beat", os.urandom(8))
@@ -164,9 +165,9 @@ class _Roll:
                         return self._remove()
                     version = self._version
                     if late != (late := len(registry.keys(f"waiting/{version}/"))):
-                        arrived = time.monotonic()
+                        arrived = awake()
                     everyone = len(self._group) + late == self._me.size
-                    if late and (everyone or time.monotonic() - arrived > _WAIT_ALONE):
+                    if late and (everyone or awake() - arrived > _WAIT_ALONE):
                         self._outgrown = version
                 if ended.wait(_BEAT):
                     return None
@@ -210,9 +211,9 @@ class _Roll:
         assert registry
         registry.post("again", b"%d" % version)
         expected = len(self._group) - 1 + len(registry.keys(f"waiting/{version}/"))
-        deadline = time.monotonic() + _WAIT_ALONE
+        deadline = awake() + _WAIT_ALONE
         while len(keys := registry.keys(f"present/{version}/")) < expected:
-            if time.monotonic() > deadline:
+            if awake() > deadline:
                 break
             time.sleep(0.1)
         group = [self._me.rank, *sorted(int(key.split("/")[2]) for key in keys)]
@@ -227,21 +228,21 @@ class _Roll:
 
     def _await_group(self, registry: FolderRegistry, version: int) -> list[int]:
         present: list[int] = []
-        began = arrived = time.monotonic()
+        began = arrived = awake()
         while not (group := registry.get("group")) or group.version == version:
             others = (int(key.split("/")[1]) for key in registry.keys("signed/"))
             signed = sorted({self._me.rank, *others})
             if signed != present:
-                present, arrived = signed, time.monotonic()
+                present, arrived = signed, awake()
             expects_more = 1 < len(present) < self._me.size
             patience = _WAIT_IN_COMPANY if expects_more else _WAIT_ALONE
-            if len(present) == self._me.size or time.monotonic() - arrived > patience:
+            if len(present) == self._me.size or awake() - arrived > patience:
                 ranks = self._present_or_all(present)
                 if ranks[0] not in present:  # nobody would remove the record
                     return ranks
                 registry.swap("group", version, msgspec.json.encode(ranks))
             else:
-                time.sleep(min(0.25, 0.01 + (time.monotonic() - began) / 10))
+                time.sleep(min(0.25, 0.01 + (awake() - began) / 10))
         return self._read(group)
 
     def _present_or_all(self, present: list[int]) -> list[int]:
@@ -251,8 +252,8 @@ class _Roll:
         return present
 
     def _beats(self, registry: FolderRegistry) -> bool:
-        last, deadline = None, time.monotonic() + _SILENCE
-        while time.monotonic() < deadline and self._exists():
+        last, deadline = None, awake() + _SILENCE
+        while awake() < deadline and self._exists():
             with suppress(RegistryUnavailable):
                 beat = registry.peek("beat") or b""
                 if last is not None and beat and beat != last:

@@ -14,6 +14,7 @@ from typing import Any
 
 import msgspec
 
+from nearhit.clock import awake
 from nearhit.cluster.registry import etcd_tls, etcd_url
 from nearhit.cluster.registry.base import (
     TAG_SIZE,
@@ -179,7 +180,7 @@ class EtcdRegistry:
         """The answer, and whether an earlier attempt went unanswered and may have taken effect."""
         self.operations += 1
         body = msgspec.json.encode(transaction)
-        deadline = time.monotonic() + self._timeout
+        deadline = awake() + self._timeout
         in_doubt = False
         attempts = 0
         refusing: set[int] = set()
@@ -187,7 +188,7 @@ class EtcdRegistry:
         while True:
             member, connection = self._connection()
             # An overloaded etcd needs more time and fewer requests, not the same ones again.
-            patience = min(_ATTEMPT_TIMEOUT * 2**attempts, max(deadline - time.monotonic(), 0.1))
+            patience = min(_ATTEMPT_TIMEOUT * 2**attempts, max(deadline - awake(), 0.1))
             try:
                 if connection.sock is None:
                     connection.connect()
@@ -214,7 +215,7 @@ class EtcdRegistry:
                     never = list(unusable.values()) == [_NO_GATEWAY] * len(self._members)
                     if never and not self._has_served:
                         raise NearhitError(f"cannot use etcd at {self._url}: {error}") from None
-                if time.monotonic() > deadline:
+                if awake() > deadline:
                     if unusable:
                         raise RegistryUnavailable(
                             f"cannot use etcd at {self._url}: {unusable.popitem()[1]}"

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import Registry
 from nearhit.errors import NearhitError
@@ -58,19 +59,19 @@ def fetch_preview(cluster: Cluster, job: str) -> Preview:
     _check_running(cluster, job)
     request = (records.request.peek() or 0) + 1
     records.request.post(request)
-    began = heard = time.monotonic()
+    began = heard = awake()
     last = progress.progress.peek()
     while not (pieces := _answers(records, request)):
         time.sleep(_LOOK)
         _check_running(cluster, job)
         if (latest := progress.progress.peek()) != last:
-            last, heard = latest, time.monotonic()
-        if time.monotonic() - heard > _SILENCE:
+            last, heard = latest, awake()
+        if awake() - heard > _SILENCE:
             raise NearhitError(
                 f"no node is working on job {job}: it is queued, or was interrupted. "
                 "Run its `recon` command again to resume it"
             )
-        if time.monotonic() - began > PATIENCE:
+        if awake() - began > PATIENCE:
             raise NearhitError(
                 f"job {job} has shown no volume in {PATIENCE:.0f} s: it is "
                 f"{last.state if last else 'starting'}. Ask again once it is solving"
