@@ -214,6 +214,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-angle-tables](bug-angle-tables.md) | Angle files were read as other numbers |
 | [bug-another-work-folder-deleted-a-draft](bug-another-work-folder-deleted-a-draft.md) | The same command with another `--work-dir` deleted a running job's draft |
 | [bug-backprojection-mis-weighed-uneven-angles](bug-backprojection-mis-weighed-uneven-angles.md) | A backprojection took the steps of a coarsely sampled sector for holes |
+| [bug-backprojection-of-part-of-a-turn](bug-backprojection-of-part-of-a-turn.md) | A backprojection off centre assumed that every view has its opposite |
 | [bug-blank-darks](bug-blank-darks.md) | Blank darks displaced the real ones |
 | [bug-blending-an-empty-slice-raises](bug-blending-an-empty-slice-raises.md) | Blending raised `LinAlgError` when a slice of the unknown became zero. |
 | [bug-cache-and-job-together-overran-memory](bug-cache-and-job-together-overran-memory.md) | A standing node's cache and a job could each fill their part of `--memory`, and exceed it together |
@@ -257,6 +258,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-ignored-options](bug-ignored-options.md) | Options that would change the volume were accepted and ignored |
 | [bug-in-place-calls-spoil-blends](bug-in-place-calls-spoil-blends.md) | A call that overwrote its input made later hits up to 263% wrong, while audits reported no error. |
 | [bug-index-forgets-a-running-job](bug-index-forgets-a-running-job.md) | The index dropped a running job's keys after ten quiet minutes |
+| [bug-interlaced-turns-hid-a-wide-sample](bug-interlaced-turns-hid-a-wide-sample.md) | The order in which frames were stored decided whether a sample counted as wide |
 | [bug-kept-result-keeps-the-arena](bug-kept-result-keeps-the-arena.md) | One kept `copy=False` result kept all of its closed client's memory |
 | [bug-killed-clients-results-are-lost](bug-killed-clients-results-are-lost.md) | A killed client's cheap results were lost, however old they were |
 | [bug-large-scan-cancels-a-queued-job](bug-large-scan-cancels-a-queued-job.md) | Submitting a large scan cancelled another scan's queued job |

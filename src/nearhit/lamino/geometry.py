@@ -121,7 +121,7 @@ def suits_offset_scan(angles: ArrayLike, tilt: float, width: int, axis: float) -
 def missing_arc(angles: ArrayLike, tilt_degrees: float, width: int, axis: float) -> float | None:
     """The degrees that a turn lacks, if that spoils what lies beyond the detector's nearer edge."""
     most = _HARMLESS_GAP_TILTED if abs(tilt_degrees) >= _HELPFUL_TILT else _HARMLESS_GAP
-    if _is_near_edge(width, axis) and not _is_full_turn(angles, most):
+    if _is_near_edge(width, axis) and not is_full_turn(angles, most):
         return math.degrees(_widest_gap(angles))
     return None
 
@@ -135,14 +135,14 @@ def _widest_gap(angles: ArrayLike) -> float:
     return float(np.diff(turn, append=turn[0] + 2 * np.pi).max())
 
 
-def _is_full_turn(angles: ArrayLike, widest: float) -> bool:
+def is_full_turn(angles: ArrayLike, widest: float = _WIDEST_GAP) -> bool:
     return _widest_gap(angles) <= max(widest, min(3 * 2 * np.pi / np.size(angles), np.pi / 2))
 
 
 def _turns_off_centre(
     angles: ArrayLike, width: int, axis: float, share: float, widest: float = _WIDEST_GAP
 ) -> bool:
-    full = _is_full_turn(angles, widest)
+    full = is_full_turn(angles, widest)
     return bool(full and abs(axis - (width - 1) / 2) > max(share * width, _OFF_CENTRE_PIXELS))
 
 

@@ -102,7 +102,7 @@ def run_trials(
             values = list(misfits)
             axis = ranking.axis if options.rotation_axis is None else axis
         candidates = _candidates(scan, options, values, axis)
-        projections = _Projections(scan.band(rows), pool, memory)
+        projections = _Projections(scan.band(rows), pool, memory, any(c.tilt for c in candidates))
         radius = _SCORED_FIELD * max(min(axis, scan.width - axis), scan.width / 4)
 
         def keep(slices: TrialSlices, numbered: tuple[int, float]) -> Trial:
@@ -172,8 +172,9 @@ def _passes(candidates: list[Candidate], width: int, memory: int) -> Iterator[sl
 class _Projections:
     """Prepared frames, streamed from the scan, or held if their stripes must be removed."""
 
-    def __init__(self, scan: Scan, pool: Executor, memory: int) -> None:
+    def __init__(self, scan: Scan, pool: Executor, memory: int, is_tilted: bool) -> None:
         self._scan, self._pool = scan, pool
+        self._turn = 2 * np.pi if is_tilted else np.pi
         self._preparer = Preparer(scan.source, scan.references())
         self._held: np.ndarray | None = None
         if (method := scan.source.remove_stripe_method) == "none":
@@ -198,7 +199,7 @@ class _Projections:
     def add_to(self, slices: TrialSlices) -> Iterator[float]:
         """Backproject every frame, yielding the fraction done after each batch."""
         angles = self._scan.angles
-        weights = angle_weights(angles)
+        weights = angle_weights(angles, self._turn)
         threads = len(os.sched_getaffinity(0))
         fitting = max(threads, _BATCH_BYTES // (4 * math.prod(slices.filtered_shape)))
         step = FRAMES_AT_ONCE * math.ceil(min(len(angles), fitting) / FRAMES_AT_ONCE)

@@ -19,6 +19,7 @@ from nearhit.lamino.operators.spectra import column_shares
 
 _HOLE = 4  # times the usual step
 _STEPS = 4  # like steps near one another, which make a sampling
+_ROUNDING = 1e-6  # radians
 _WIDEST_STEP = math.radians(21)  # views that are farther apart than this would only streak
 
 
@@ -34,6 +35,17 @@ def angle_weights(angles: np.ndarray, turn: float = 2 * np.pi) -> np.ndarray:
     weights = np.empty(len(angles))
     weights[order] = gaps + np.roll(gaps, 1)
     return weights * (np.pi / weights.sum())
+
+
+def has_opposite(angles: np.ndarray) -> np.ndarray:
+    """For each view, whether the scan covers the angle half a turn on."""
+    ordered = np.sort(angles % (2 * np.pi))
+    gaps = np.diff(ordered, append=ordered[0] + 2 * np.pi)
+    steps = _without_holes(ordered, gaps, 2 * np.pi)
+    opposite = (angles + np.pi) % (2 * np.pi)
+    before = np.searchsorted(ordered, opposite, "right") - 1
+    beyond = (opposite - ordered[before]) % (2 * np.pi)
+    return np.minimum(beyond, gaps[before] - beyond) <= steps[before] / 2 + _ROUNDING
 
 
 def _without_holes(starts: np.ndarray, gaps: np.ndarray, turn: float) -> np.ndarray:
@@ -70,17 +82,24 @@ class Fbp:
     def __init__(self, geometry: Geometry) -> None:
         self._geometry = g = geometry
         self.backproject = Planes(replace(g, weighting=0.0, offset_scan=False)).backproject
-        turn = 2 * np.pi if g.tilt or g.offset_scan else np.pi
-        weights = angle_weights(np.array(g.angles), turn) * math.cos(g.tilt)
-        self._weights = weights.astype(np.float32)[:, None, None]
+        angles = np.array(g.angles)
+        weights = angle_weights(angles, 2 * np.pi if g.tilt or g.offset_scan else np.pi)
+        self._is_paired = np.full(len(angles), g.offset_scan)
+        if g.offset_scan and g.wide:  # a view without its opposite counts whole, with its margin
+            self._is_paired = has_opposite(angles)
+            weights *= 1 if g.tilt else 2 - self._is_paired
+            weights *= np.pi / weights.sum()
+        self._weights = (weights * math.cos(g.tilt)).astype(np.float32)[:, None, None]
         self._length = scipy.fft.next_fast_len(2 * g.padded_width, real=True)
         self._ramp = ramp(self._length)
         self._shares = column_shares(g).astype(np.float32) if g.offset_scan else np.float32(1)
 
     def filter(self, padded: np.ndarray, views: slice) -> np.ndarray:
         out = np.empty_like(padded)
-        for projection, weight, filtered in zip(padded, self._weights[views], out, strict=True):
-            spectrum = scipy.fft.rfft(projection * self._shares, self._length)
+        each = padded, self._weights[views], self._is_paired[views], out
+        for projection, weight, is_paired, filtered in zip(*each, strict=True):
+            shared = projection * self._shares if is_paired else projection
+            spectrum = scipy.fft.rfft(shared, self._length)
             spectrum *= self._ramp * weight
             filtered[...] = scipy.fft.irfft(spectrum, self._length)[:, : padded.shape[2]]
         return out

@@ -6,7 +6,13 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
-from nearhit.lamino.geometry import Geometry, fast_length, field_width, suits_offset_scan
+from nearhit.lamino.geometry import (
+    Geometry,
+    fast_length,
+    field_width,
+    is_full_turn,
+    suits_offset_scan,
+)
 from nearhit.lamino.operators.spectra import column_shares, misfit_weights
 
 DEFAULT_WEIGHTING = 0.5
@@ -14,6 +20,7 @@ DEFAULT_TV_WEIGHT = 1.0
 SURVEY_FRAMES = 16
 
 _AIR = 0.04  # of the peak: the detector's rim sees only air if it stays below this
+_UNEVEN = 1.5
 _RIM_PARTS = 8
 _LINES = 64  # detector rows of each frame from which the noise and the peak are estimated
 _WIDER = 1.25  # the grid of a wide sample, in detector widths
@@ -54,6 +61,30 @@ class Survey(msgspec.Struct, frozen=True):
         return ("left" if 2 * axis < width else "right") in self.cut_at
 
 
+def views_to_survey(angles: np.ndarray) -> list[int]:
+    """Views that are evenly spread over the scan, in time if that spreads their angles too.
+
+    In interlaced or repeated turns it may not: every sixteenth view can face the same way.
+    """
+    in_time = evenly_in_time(len(angles))
+    turned = np.mod(angles, 2 * np.pi)
+    ordered = np.sort(turned)
+    gaps = np.diff(ordered, append=ordered[0] + 2 * np.pi)
+    start, arc = np.roll(ordered, -1)[gaps.argmax()], 2 * np.pi - gaps.max()
+    turned = np.mod(turned - start, 2 * np.pi)
+    wanted = np.linspace(0, arc, SURVEY_FRAMES + 1)[:-1]
+    in_angle = np.unique(np.abs(turned - wanted[:, None]).argmin(axis=1)).tolist()
+
+    def widest_gap(views: list[int]) -> float:
+        return float(np.diff(np.sort(turned[views]), prepend=0, append=arc).max())
+
+    return in_time if widest_gap(in_time) <= _UNEVEN * widest_gap(in_angle) else in_angle
+
+
+def evenly_in_time(views: int) -> list[int]:
+    return sorted({views * index // SURVEY_FRAMES for index in range(SURVEY_FRAMES)})
+
+
 def survey(projections: np.ndarray, tilt: float) -> Survey:
     """Look at about SURVEY_FRAMES projections spread over the scan. `tilt` is in degrees."""
     _, height, width = projections.shape
@@ -79,12 +110,15 @@ def survey(projections: np.ndarray, tilt: float) -> Survey:
 
 
 def choose_grid(
-    found: Survey, angles: ArrayLike, tilt: float, width: int, axis: float
+    found: Survey, angles: ArrayLike, tilt: float, width: int, axis: float, direct: bool = False
 ) -> tuple[int | None, bool]:
-    """`make_geometry`'s `grid` and `offset_scan`, for a scan with this axis."""
+    """`make_geometry`'s `grid` and `offset_scan`, for a scan with this axis.
+
+    A `direct` backprojection needs a filled margin for the views whose opposite is missing.
+    """
     if not found.is_cut_near(width, axis) or not suits_offset_scan(angles, tilt, width, axis):
         return found.grid, False
-    fits = len(found.cut_at) == 1
+    fits = len(found.cut_at) == 1 and (not direct or is_full_turn(angles))
     return None if fits else wide_grid(field_width(width, axis, True), tilt), True
 
 

@@ -37,24 +37,15 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     solves_all = options.slices == "all" or not (options.no_checks or options.slices)
     window = written if rows != (0, -1) and options.lamino_angle and solves_all else None
     nz, z_offset = (depth, 0) if window else written
-    chosen = _spread_over(len(scan.angles), survey.SURVEY_FRAMES)
     preparer = Preparer(source, scan.references())
-    sample = np.empty((len(chosen), scan.height, scan.width), np.float32)
-
-    def read(place: int) -> np.ndarray:
-        index = chosen[place]
-        part = content_part(raw := scan.read_raw(index, index + 1), index)
-        sample[place] = preparer.prepare(raw, index)[0][0]
-        return part
-
-    glimpse = added(in_threads(read, list(range(len(chosen))))).tobytes().hex()
+    glimpse, sample = _few_views(scan, preparer)
     found = survey.survey(sample, options.lamino_angle)
     weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
     tolerance = DEFAULT_TOLERANCE if options.tolerance is None else options.tolerance
-    grid, offset_scan = survey.choose_grid(
-        found, scan.angles, options.lamino_angle, scan.width, axis
-    )
     roll, direct = options.rotation_axis_roll, options.reconstruction_type == "fbp"
+    grid, offset_scan = survey.choose_grid(
+        found, scan.angles, options.lamino_angle, scan.width, axis, direct
+    )
     geometry = make_geometry(
         *shape, nz, weighting, grid, z_offset, roll or 0.0, offset_scan, direct
     )
@@ -141,5 +132,17 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     return (job := job_id(spec)), named(spec, job)
 
 
-def _spread_over(total: int, count: int) -> list[int]:
-    return sorted({total * index // count for index in range(count)})
+def _few_views(scan: Scan, preparer: Preparer) -> tuple[str, np.ndarray]:
+    """The digest of some frames, which is part of a large job's id, and the views to survey."""
+    glimpsed, chosen = survey.evenly_in_time(len(scan.angles)), survey.views_to_survey(scan.angles)
+    sample = np.empty((len(chosen), scan.height, scan.width), np.float32)
+
+    def read(index: int) -> list[np.ndarray]:
+        raw = scan.read_raw(index, index + 1)
+        parts = [content_part(raw, index)] if index in glimpsed else []
+        if index in chosen:
+            sample[chosen.index(index)] = preparer.prepare(raw, index)[0][0]
+        return parts
+
+    parts = in_threads(read, sorted({*glimpsed, *chosen}))
+    return added([part for each in parts for part in each]).tobytes().hex(), sample

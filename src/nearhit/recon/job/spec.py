@@ -102,7 +102,9 @@ class JobSpec(msgspec.Struct, frozen=True):
         if settled is None or self.request is None:
             return self
         g, tilt, axis = self.problem.geometry, self.request.tilt, settled.axis
-        grid, offset_scan = choose_grid(self.survey, g.angles, tilt, g.width, axis)
+        grid, offset_scan = choose_grid(
+            self.survey, g.angles, tilt, g.width, axis, self.problem.direct
+        )
         nz, z_offset = settled.slab
         geometry = make_geometry(
             g.angles, tilt, g.height, g.width, axis, nz, g.weighting, grid, z_offset,
