@@ -10,6 +10,8 @@ Flats from mid-scan now anchor the beam in mid-scan, not at the start.
 **What failed,** as a retest by a model showed. A chosen range that missed the flats escaped the rule; it is now held against the whole scan. Asking about a course that jumps stopped 11 of 660 scans
 with true air under a top-up beam, and neither answer would have saved a plate, so that was undone.
 
-**Limit.** Under a beam that jumps, a light plate gives the frames of air whose beam changed after the flats.
+A second retest by a model found that any jump at all excused any mismatch, so one refill of 3% erased a plate of 6%. Now the mismatch must be within the largest jump (`test_a_small_refill_makes_no_plate_air`).
+
+**Limit.** Under a beam that jumps by as much as it absorbs, a light plate gives the frames of air whose beam changed after the flats.
 
 **Test.** `test_a_light_plate_under_a_stronger_beam_is_no_air`.

@@ -22,6 +22,10 @@ are searched for dark parts of any shape, or masked rectangles, and bisection fi
 **What failed there,** as a second retest by a model showed. Taking any level above the dark for light missed dead blocks in scans without darks. And a large block that was out in 7% of the frames
 became a gap that stopped the run. Frames that it darkens enough are left out as before, unless they are over a sixth of the scan and four times the block's share of the frame.
 
+**A third retest by a model** found two more. Columns of zeros beside a sample that absorbs under 5% passed for a rod, as nothing else seemed to be in view. What counts as a sample now follows the noise,
+and the mirror test averages rows. And between two passes of an interlaced half turn, an opaque ball seemed to come from nowhere. A part must now stay dead over as wide a turn as that in which it came, up to 60°.
+Beside a sample that noise hides in single frames, dead columns in the middle of a photon counter still pass for a rod.
+
 **Still open.** A block that reads the dark's own level and is centred on an untilted axis, or spans the width, gives the counts of an opaque pin or plate. So may one on the top or bottom edge of a tilted scan.
 They are left alone, unless they are whole lines of one fixed value.
 

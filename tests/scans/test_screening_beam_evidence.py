@@ -73,6 +73,15 @@ def test_a_light_plate_under_a_stronger_beam_is_no_air(tmp_path, dated, flats_be
     np.testing.assert_allclose(mends_of(path).beam, beam, atol=0.004)
 
 
+@pytest.mark.parametrize("refill", [0.02, 0.03])
+def test_a_small_refill_makes_no_plate_air(tmp_path, refill):
+    beam = 1 + 0.09 * (1 - TIME) - refill * (TIME < 0.26)
+    made = scan_with(beam[:, None, None] * IN_AIR * 0.94)
+    np.testing.assert_allclose(
+        mends_of(write_keyed(tmp_path / "s.nx", made, 0)).beam, beam, atol=0.004
+    )
+
+
 @pytest.mark.parametrize("dated", [True, False])
 @pytest.mark.parametrize("other", [0.96, 1.04, 1.12, 2])
 @pytest.mark.parametrize("first", [True, False])

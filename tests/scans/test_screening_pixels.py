@@ -285,3 +285,25 @@ def test_pixels_that_go_dark_in_some_frames_are_not_solved_as_sample(tmp_path, w
     made.frames[where] = DARK
     with suppress(NearhitError):
         assert mends_of(write_exchange(tmp_path / "s.h5", made)) != Mends()
+
+
+@pytest.mark.parametrize("where", [np.s_[:, :, 30:33], np.s_[:, 8:14, 30:36]], ids=str)
+@pytest.mark.parametrize("counter", [False, True])
+@pytest.mark.parametrize("share", [0.03, 0.06])
+def test_dead_pixels_beside_a_faint_sample_are_no_opaque_part(tmp_path, where, counter, share):
+    made = scan_with(np.exp((1 - share) * TRUTH))
+    if counter:
+        made.frames, made.flats, made.darks = made.frames - DARK, made.flats - DARK, 0 * made.darks
+    made.frames[where] = 0
+    path = write_exchange(tmp_path / "s.h5", made, without=() if counter else ("data_dark",))
+    mends = mends_of(path)
+    assert mends.dead or mends.gap_values == (0,)
+
+
+@pytest.mark.parametrize("passes", [2, 3, 5])
+def test_an_opaque_ball_that_jumps_between_interlaced_passes_is_no_gap(tmp_path, passes):
+    taken = np.argsort(np.arange(COUNT) % passes, kind="stable")
+    across = 12 * np.cos(np.pi * taken / COUNT)[:, None, None]
+    made = scan_with(np.exp(TRUTH) * (np.hypot(ACROSS - across, np.ogrid[-12:12][:, None]) > 6))
+    made.degrees = 180 * taken / COUNT
+    assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()

@@ -17,6 +17,7 @@ from nearhit.scans.screening import mirror
 
 Box = tuple[slice, slice]
 
+_FAINT = 0.002  # of the light
 _DARK, _LIT = 0.02, 0.05  # transmissions
 _THICK = 3  # pixels; anything thinner is repaired from its neighbours
 _COARSE = np.s_[..., ::_THICK, ::_THICK]
@@ -27,6 +28,7 @@ _ABRUPT = 0.7  # of the light in the next pixel
 _SURE = 5  # standard errors
 _DRIFT = 0.02  # of the counts
 _LEAST_RUN = 3  # frames
+_WIDE_TURN = np.radians(60)
 _MOST_TRIED = 8  # parts of a frame
 _STEP = 0.2  # of the peak attenuation
 
@@ -95,7 +97,11 @@ def in_counts(
 
 
 def for_a_while(
-    probes: dict[int, np.ndarray], projections: Frames, flat: np.ndarray, darks: np.ndarray
+    probes: dict[int, np.ndarray],
+    projections: Frames,
+    angles: np.ndarray,
+    flat: np.ndarray,
+    darks: np.ndarray,
 ) -> np.ndarray:
     """Marks parts of any shape that go out, or come back, from one frame to the next.
 
@@ -109,7 +115,7 @@ def for_a_while(
             if not found[part.box][part.inside].all() and part.is_dead(frame[None]):
                 found[part.box] |= part.inside & any(
                     part.is_whole(beyond) and all(map(part.is_dead, run))
-                    for run, beyond in _ends_of_run(part.is_out, at, probes, projections)
+                    for run, beyond in _ends_of_run(part.is_out, at, probes, projections, angles)
                 )
     return found
 
@@ -161,7 +167,9 @@ def _dark_parts(
         yield _Part(box, labels[box] == at + 1, dark, beam)
 
 
-def masked_for_a_while(probes: dict[int, np.ndarray], projections: Frames) -> np.ndarray:
+def masked_for_a_while(
+    probes: dict[int, np.ndarray], projections: Frames, angles: np.ndarray
+) -> np.ndarray:
     """The same in attenuation: rectangles of 0 or -1 that cut through the sample for a while."""
     found = np.zeros(projections.frame_shape, bool)
 
@@ -183,7 +191,7 @@ def masked_for_a_while(probes: dict[int, np.ndarray], projections: Frames) -> np
         sample = size > _STEP * np.quantile(size, 0.9)
         for box in ndimage.find_objects(ndimage.label(_thick(held))[0])[:_MOST_TRIED]:
             if held[box].all() and not found[box].all() and _cuts(box, sample):
-                ends = _ends_of_run(partial(holds, box, value), at, probes, projections)
+                ends = _ends_of_run(partial(holds, box, value), at, probes, projections, angles)
                 found[box] |= any(
                     (beyond[0][box] != value).mean() > _FULL
                     and all(holds_only(box, value, frame) for frame in run)
@@ -202,8 +210,13 @@ def _ends_of_run(
     start: int,
     probes: dict[int, np.ndarray],
     projections: Frames,
+    angles: np.ndarray,
 ) -> Iterator[tuple[list[np.ndarray], np.ndarray]]:
-    """For each end in mid-scan of the run around `start`: its last frames, and the next one."""
+    """For each end in mid-scan of the run around `start`: some of its frames, and the next.
+
+    They span as wide a turn as that to the next one, within reason. Between two passes of an
+    interlaced scan, any shadow comes from nowhere.
+    """
 
     def read(at: int) -> np.ndarray:
         return probes[at][None] if at in probes else projections.read(at, at + 1)
@@ -220,8 +233,11 @@ def _ends_of_run(
         while abs(beyond - at) > 1:
             middle = (at + beyond) // 2
             at, beyond = (middle, beyond) if is_out(read(middle)) else (at, middle)
-        if 0 <= at - way * (_LEAST_RUN - 1) < len(projections):
-            yield [read(at - way * back) for back in range(_LEAST_RUN)], read(beyond)
+        back = np.arange(at, -1 if way > 0 else len(angles), -way)
+        turned = np.abs(np.angle(np.exp(1j * (angles[[beyond, *back]] - angles[at]))))
+        far = np.flatnonzero(turned[1:] >= min(turned[0], _WIDE_TURN))
+        if len(far) and (last := max(far[0], _LEAST_RUN - 1)) < len(back):
+            yield [read(int(back[step])) for step in (0, last // 2, last)], read(beyond)
 
 
 def _rim_is_lit(excess: np.ndarray, least: float) -> bool:
@@ -240,7 +256,13 @@ def _shows_a_sample(passed: np.ndarray) -> bool:
 
     known = ndimage.binary_erosion(np.isfinite(passed), iterations=_THICK, border_value=1)
     smooth = ndimage.uniform_filter(np.where(np.isfinite(passed), passed, 1), 2 * _THICK - 1)[known]
-    return bool(smooth.size and np.mean(smooth < max(np.quantile(smooth, 0.9), 1) - _LIT) > 0.01)
+    if not smooth.size:
+        return False
+    noise = np.nanmedian(np.abs(np.diff(passed, axis=1))) / (2 * _THICK - 1)
+    least = np.clip(np.nan_to_num(_SURE * noise, nan=_LIT), _FAINT, _LIT)
+    clear = np.quantile(smooth, 0.9)
+    absorbs = smooth < max(clear - least, 1 - _LIT)
+    return bool(absorbs.mean() > 0.01)
 
 
 def _ends_abruptly(box: Box, passed: np.ndarray) -> bool:

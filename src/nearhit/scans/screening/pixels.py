@@ -87,10 +87,12 @@ def died_in_mid_scan(scan: Scan, small: bool, known: dict[int, np.ndarray]) -> n
     by_number = dict(sorted(by_number.items()))
     blank = np.zeros((1, *projections.frame_shape), "f4")
     if scan.source.normalised == "attenuation":
-        return dead_blocks.masked_for_a_while(by_number, projections)
+        return dead_blocks.masked_for_a_while(by_number, projections, scan.angles)
     flat = few_of(scan.flats, 2).max(axis=0) if scan.flats else blank[0] + 1
     darks = few_of(scan.darks, 2) if scan.darks else blank
-    return dead_blocks.for_a_while(by_number, projections, flat.astype("f4"), darks.astype("f4"))
+    return dead_blocks.for_a_while(
+        by_number, projections, scan.angles, flat.astype("f4"), darks.astype("f4")
+    )
 
 
 def opaque_pixels(scan: Scan, at: int) -> np.ndarray:

@@ -54,9 +54,10 @@ class Shown:
         slack = _LEAST_DECAY + 2 * np.median(np.abs(np.diff(self.added)))
         if not self.absolute or np.abs(there).min() < slack or there.max() < 0:
             return self
-        # A beam that jumps may also have jumped between the flats and the scan.
+        # A beam that jumps may also have jumped as far between the flats and the scan.
         smooth = beside_smooth_beam(self.added, times).std() < slack / 2
-        return replace(self, absolute=not smooth)
+        jump = np.abs(self.added[2:] - self.added[:-2]).max(initial=0)
+        return replace(self, absolute=not smooth and np.abs(there).min() < jump + slack)
 
 
 def shown(
