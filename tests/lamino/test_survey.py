@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from scipy.ndimage import gaussian_filter
 
 from benchmarks import layered_scans
 from nearhit.lamino.geometry import make_geometry
@@ -71,3 +72,29 @@ def test_noise_at_the_edge_of_one_view_makes_no_sample_wide(seed):
     found = survey.survey(frames[np.arange(16) * len(frames) // 16], 20)
     assert found.cut_at
     assert not found.is_wide
+
+
+def behind_a_scintillator(attenuation, spread, photons=3000):
+    counts = np.random.default_rng(0).poisson(photons * np.exp(-attenuation)).astype(np.float32)
+    return -np.log(gaussian_filter(counts, (0, spread, spread)) / photons)
+
+
+def ball(peak, radius=20):
+    y, x = np.mgrid[-32:32, -48:48]
+    shadow = peak * np.sqrt(np.maximum(1 - (x * x + y * y) / radius**2, 0))
+    return np.repeat(shadow[None], survey.SURVEY_FRAMES, axis=0)
+
+
+@pytest.mark.parametrize("tilt", [0, 20])
+@pytest.mark.parametrize("spread", [0.6, 1.0, 1.5])
+def test_noise_that_a_scintillator_has_spread_is_no_shadow(tilt, spread):
+    assert not survey.survey(behind_a_scintillator(ball(0.08), spread), tilt).is_wide
+    assert survey.survey(behind_a_scintillator(ball(0.08, 56), spread), tilt).is_wide
+
+
+@pytest.mark.parametrize("spread", [0, 1.0])
+def test_a_light_plate_beside_dense_grains_is_no_air(spread):
+    grain, bad_column = ball(2.5, 12), np.arange(96) == 0
+    assert survey.survey(behind_a_scintillator(grain + 0.06, spread), 20).is_wide
+    for fits in grain + 0.01, grain + 0.06 * bad_column:
+        assert not survey.survey(behind_a_scintillator(fits, spread), 20).cut_at

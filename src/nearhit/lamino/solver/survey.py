@@ -1,6 +1,7 @@
 """What a few projections tell about a scan: whether the sample fits, and the scale of its noise."""
 
 import math
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -21,7 +22,12 @@ SURVEY_FRAMES = 16
 
 _AIR = 0.04  # of the peak: the detector's rim sees only air if it stays below this
 _UNEVEN = 1.5
-_RIM_PARTS = 8
+_PLATE, _PLATE_CONTRAST = 0.02, 10  # an attenuation that is no air, unless `_AIR` is this far above
+_RIM_PARTS, _SIGMAS = 8, 4.5
+_LOW = 0.03  # a quantile, with room for air that is a little over zero
+_APART = 4  # pixels, whose noise is independent even behind a scintillator
+_LEAST_SPREAD, _MOST_SPREAD = 1.6, 20.0
+"""Times the noise between neighbours. Less is chance, and more is the sample's texture."""
 _LINES = 64  # detector rows of each frame from which the noise and the peak are estimated
 _WIDER = 1.25  # the grid of a wide sample, in detector widths
 _WIDER_UNTILTED = 2.0  # level rays cross far more of the outside, whose detail needs room
@@ -90,23 +96,68 @@ def survey(projections: np.ndarray, tilt: float) -> Survey:
     _, height, width = projections.shape
     lines = projections[:, :: max(height // _LINES, 1)]
     peak = float(np.quantile(np.abs(lines), 0.99))
-    bends = np.abs(np.diff(lines, 2))
-    noise = 1.4826 * float(np.median(bends)) / math.sqrt(6) if bends.size else 0.0
-    rims = {"left": projections[..., 0], "right": projections[..., -1]}
-    if tilt:  # untilted, what is above or below the rows casts no shadow on them
-        rims |= {"top": projections[:, 0], "bottom": projections[:, -1]}
-
-    def views_cut(rim: np.ndarray) -> int:
-        shaded = [
-            np.abs(part.mean(axis=1)) > _AIR * peak + 4.5 * noise / math.sqrt(part.shape[1])
-            for part in np.array_split(rim, min(_RIM_PARTS, rim.shape[1]), axis=1)
-        ]
-        return int(np.any(shaded, axis=0).sum())
-
-    cuts = {edge: views for edge, rim in rims.items() if (views := views_cut(rim))}
+    noise = _noise_of(np.diff(lines, 2))
+    cuts = _views_cut(projections, bool(tilt), peak, noise)
     grid = wide_grid(width, tilt) if cuts else None
     small_peak = 0.0 if peak else float(np.abs(projections).max())
     return Survey(grid, noise, peak, tuple(cuts), sum(cuts.values()) == 1, small_peak)
+
+
+def _views_cut(projections: np.ndarray, tilted: bool, peak: float, noise: float) -> dict[str, int]:
+    """For each edge that cuts the shadow, in how many views it does."""
+    columns = projections.swapaxes(1, 2)
+    inwards = {"left": columns, "right": columns[:, ::-1]}
+    if tilted:  # untilted, what is above or below the rows casts no shadow on them
+        inwards |= {"top": projections, "bottom": projections[:, ::-1]}
+    rims = {edge: _Rim.of(lines) for edge, lines in inwards.items()}
+    # A scintillator spreads each photon, so that neighbours show only a part of the noise.
+    spread = min(max(rim.noise for rim in rims.values()), _MOST_SPREAD * noise)
+    spread = spread if spread > _LEAST_SPREAD * noise else noise
+    cuts = {edge: rim.views_shaded(peak, spread) for edge, rim in rims.items()}
+    if cuts["left"] and cuts["right"]:  # which settles the grid; stored jobs' ids hold these edges
+        cuts = {edge: rim.views_shaded(peak, noise) for edge, rim in rims.items()}
+    else:
+        cuts |= {edge: len(projections) for edge, rim in rims.items() if rim.is_plate(peak, spread)}
+    return {edge: views for edge, views in cuts.items() if views}
+
+
+class _Rim(NamedTuple):
+    """The detector's outermost line and up to two inside it, each in a few parts."""
+
+    levels: np.ndarray  # their means, as [view, line, part]
+    pixels: np.ndarray  # in each part
+
+    @classmethod
+    def of(cls, inwards: np.ndarray) -> "_Rim":
+        lines = inwards[:, : 3 * _APART : _APART]
+        parts = np.array_split(lines, min(_RIM_PARTS, lines.shape[2]), axis=2)
+        levels = np.stack([part.mean(axis=2) for part in parts], axis=2)
+        return cls(levels, np.array([part.shape[2] for part in parts]))
+
+    def views_shaded(self, peak: float, noise: float) -> int:
+        limit = _AIR * peak + _SIGMAS * noise / np.sqrt(self.pixels)
+        return int((np.abs(self.levels[:, 0]) > limit).any(axis=1).sum())
+
+    def is_plate(self, peak: float, noise: float) -> bool:
+        """A light plate is no air, however dense its grains. One bad line or view is no plate."""
+        lasting = np.median(self.levels.min(axis=1), axis=0)
+        limit = max(_PLATE, _AIR * peak / _PLATE_CONTRAST) + _SIGMAS * noise / np.sqrt(self.pixels)
+        return bool((lasting > limit).any())
+
+    @property
+    def noise(self) -> float:
+        """That of independent pixels whose means would vary as much, if this is air.
+
+        A sample's shape makes the lines differ too, but only noise also takes them below zero.
+        """
+        scaled = self.levels * np.sqrt(self.pixels)
+        below = -float(np.quantile(scaled[:, 0], _LOW))
+        return min(below, _noise_of(np.diff(scaled, 2, axis=1)))
+
+
+def _noise_of(bends: np.ndarray) -> float:
+    """From second differences."""
+    return 1.4826 * float(np.median(np.abs(bends))) / math.sqrt(6) if bends.size else 0.0
 
 
 def choose_grid(
