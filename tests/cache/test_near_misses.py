@@ -162,11 +162,12 @@ def test_a_solver_that_is_not_watched_converges_under_the_cautious_gates():
     assert share < 0.9
 
 
-@pytest.mark.parametrize("what", ["held", "owed", "result"])
+@pytest.mark.parametrize("what", ["held", "owned", "result"])
 def test_a_location_with_a_damaged_piece_travels_whole(what):
     def meddle(rank, call, near, out):
         if (rank, call) == (3, 30):
-            stored = {"held": near._held_rows[3], "owed": near._owed[3][0], "result": out[3]}[what]
+            owned = near._owned[3][1][0]
+            stored = {"held": near._held_rows[3], "owned": owned, "result": out[3]}[what]
             stored.view(np.uint32)[0, 0] ^= 1 << 30
 
     x, stats, _ = solve(meddle=meddle)

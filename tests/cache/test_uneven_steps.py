@@ -1,4 +1,4 @@
-"""A fixed step may differ by pixel, as in SIRT. It then multiplies errors in faint results."""
+"""A fixed step may differ by pixel, as in SIRT, or by frequency. It then multiplies some errors."""
 
 import numpy as np
 import pytest
@@ -48,3 +48,50 @@ def test_a_solver_with_longer_steps_at_the_edge_of_a_beam_keeps_its_course(way, 
     exact = solve(normal, lambda: None)
     assert np.std(x - exact) < 0.01 * np.std(exact), stats["near_misses"]
     assert stats["hits_local"] or way == "split"
+
+
+def split_drift(normal, step, truth):
+    """Of FISTA through near misses, with the mean removed."""
+
+    def solve(apply, tick):
+        x = ahead = np.zeros_like(data)
+        for i in range(ITERATIONS):
+            last, x = x, (ahead - step(apply(ahead) - data)).astype("f")
+            ahead = x + i / (i + 3) * (x - last)
+            tick()
+        return x
+
+    data = normal(truth)
+    options = {"tolerance": 0.1, "iterations": ITERATIONS, "cost_rule": False}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        operator = cache.split_operator("normal", None, solver="plain-fista")
+        x = solve(operator.wrap(normal), cache.next_iteration)
+        assert cache.stats()["near_misses"]
+    exact = solve(normal, lambda: None)
+    return np.std(x - exact) / np.std(exact)
+
+
+COLUMNS = np.indices((N, N))[1]
+WEAK = {"beam stop": RADIUS[0] < 0.09, "one column": COLUMNS == 20, "interleaved": COLUMNS % 2 == 1}
+
+
+@pytest.mark.parametrize("weakness", [1e-2, 1e-4, 0])
+@pytest.mark.parametrize("where", WEAK)
+def test_a_few_or_interleaved_weak_pixels_keep_their_course(where, weakness):
+    gain = np.where(WEAK[where], weakness, 1)
+
+    def normal(x, *_):
+        return (gain * gaussian_filter(gain * x, 1, axes=(-2, -1))).astype("f")
+
+    steps = 1 / np.maximum(normal(np.ones_like(TRUTH)), 1e-12)
+    assert split_drift(normal, steps.__mul__, TRUTH) < 0.01
+
+
+@pytest.mark.parametrize("floor", [1e-2, 1e-3])
+def test_a_step_that_differs_by_frequency_keeps_its_course(floor):
+    blur = np.exp(-64 * (np.fft.fftfreq(N)[:, None] ** 2 + np.fft.rfftfreq(N) ** 2))
+
+    def filtered(by):
+        return lambda x, *_: np.fft.irfft2(by * np.fft.rfft2(x)).astype("f")
+
+    assert split_drift(filtered(blur), filtered(1 / (blur + floor)), TRUTH) < 0.01

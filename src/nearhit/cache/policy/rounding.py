@@ -12,10 +12,6 @@ _LOST = 1.8  # rounding to b bits loses about this over 2**b of a difference's n
 _UNDAMPED = 0.1  # of the allowance
 _CLEAR = 0.5  # the `share_of_cap` of a sample that is not faint
 _SHRINKING = 16.0
-_ROWS, _RUN, _GOLDEN = 64, 4, 0.618034  # rows that are sampled, and values that are taken together
-_FAINTEST = 0.01  # a quantile of those runs
-_BORNE = {True: 0.25, False: 5e-4}
-"""The least level of that quantile for the usual rounding, which is far finer unless pooled."""
 # Rounding, checking and adding up a difference takes about as long as this many reads of it.
 _READS = 8.0
 
@@ -45,25 +41,6 @@ def bits_for(
         distance, allowed = np.array([np.linalg.norm(distance), np.linalg.norm(allowed)])
         allowed = allowed * (1 if damped else _UNDAMPED)
     return next((b for b in widths if np.all(_LOST / 2**b * distance <= allowed)), WHOLE)
-
-
-def share_of_rounding(rows: np.ndarray, pooled: bool) -> float:
-    """1 for results `[locations, rows, width]`, or less if they have faint stretches.
-
-    Codes round a row's values alike. A solver such as SIRT takes longer steps where the operator
-    is weak, and so multiplies the errors there by as much as the results are fainter.
-    """
-    count, width = rows.shape[0] * rows.shape[1], rows.shape[2] // _RUN * _RUN
-    if not count * width:
-        return 1.0
-    numbers = (np.arange(min(count, _ROWS)) * _GOLDEN % 1 * count).astype(int)
-    chosen = np.divmod(numbers, rows.shape[1])
-    with np.errstate(all="ignore"):
-        squares = np.square(rows[chosen][:, :width], dtype=float)
-        runs = squares.reshape(len(squares), -1, _RUN).mean(2) / squares.mean(1, keepdims=True)
-    runs = runs[runs > 0]
-    level = float(np.quantile(runs, _FAINTEST)) ** 0.5 if runs.size else 1.0
-    return min(level / _BORNE[pooled], 1.0)
 
 
 def both_ways(bits: int) -> Bits:

@@ -1,4 +1,11 @@
-"""Near misses for a caller that keeps its results in an array. `owed.py` has the method.
+"""Near misses for a caller that keeps its results in an array.
+
+Each node sends `d = round(x - held)` for its rows. It and the owner both add `d` to their `held`,
+and the owner answers `N held` in full.
+
+So only inputs are rounded. The operator weakens their errors wherever it is weak. An error in an
+answer would meet the solver's step, which may be any amount longer for some pixels or frequencies.
+Even single precision's errors would be too much, if they lasted in a sum of answers.
 
 If a stored row fails its checksum, the location travels whole instead.
 """
@@ -9,15 +16,12 @@ import time
 import timeit
 from collections.abc import Callable
 from concurrent.futures import Executor
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.cache.local.codes import WHOLE, Codes, Damaged, Table, code_bytes, pass_rows, slots_of
+from nearhit.cache.local.codes import WHOLE, Codes, Table, code_bytes, pass_rows, slots_of
 from nearhit.cache.local.rows import SealedRows
-from nearhit.cache.policy.rounding import Bits
-from nearhit.cache.split import owed
 from nearhit.cache.split.results import InPlace, SplitLayout
 from nearhit.parallel import in_runs
 
@@ -40,12 +44,11 @@ class Stages(NamedTuple):
     operate: Callable[[int, np.ndarray], None]
     """`operate(location, whole)` replaces a whole input by its result."""
     damped: bool = False
-    """Whether a regulariser removes noise from whatever the operator doesn't see. Otherwise
-    momentum piles the answers' rounding errors up there, so they are rounded more finely."""
+    """Whether a regulariser removes noise from the solve, so that inputs bear coarser rounding."""
 
 
 class NearMisses:
-    """One solve's held inputs and owed remainders, beside the results that it keeps in place."""
+    """One solve's held inputs, beside the results that it keeps in place."""
 
     def __init__(self, layout: SplitLayout, results: InPlace) -> None:
         """Starts with no entries, so the first call must send all."""
@@ -53,7 +56,7 @@ class NearMisses:
         self._held = Table(layout.locations, layout.width, WHOLE)
         shape = layout.locations, layout.rows, self._held.row_bytes
         self._held_rows = np.empty(shape, np.uint8)
-        self._owed: dict[int, tuple[np.ndarray, np.ndarray]] = {}
+        self._owned: dict[int, tuple[Table, np.ndarray]] = {}  # the owner's whole `held`
         self._scratch = threading.local()
         self.largest = np.zeros(layout.locations)
         """The largest norm of each location's input since it last travelled whole."""
@@ -64,7 +67,7 @@ class NearMisses:
     def send(
         self,
         places: np.ndarray,
-        bits: Bits,
+        bits: int,
         out: np.ndarray,
         stages: Stages,
         pool: Executor | None,
@@ -78,55 +81,52 @@ class NearMisses:
         update, squares = self._held.update(places, fresh), np.zeros((2, len(out)))
         codes, answers = (
             np.empty((len(out), layout.rows, code_bytes(layout.width, each)), np.uint8)
-            for each in bits
+            for each in (bits, WHOLE)
         )
         slots = np.where(slots_of(places, len(out)) < 0, -1, np.arange(len(out))).astype(np.int32)
 
         def encode(rows: slice, block: np.ndarray) -> None:
-            sent = Codes(codes[:, rows], layout.width, bits.inputs, slots)
+            sent = Codes(codes[:, rows], layout.width, bits, slots)
             port = update.sender(self._held_rows[:, rows], sent, (0, rows.start or 0))
             pass_rows(block, port, write=False)
 
         def answer(location: int, difference: np.ndarray, reply: np.ndarray) -> None:
-            operate = owed.on_array(partial(stages.operate, location), self._whole())
-            given = Codes(difference[None], layout.width, bits.inputs)
-            made = Codes(reply[None], layout.width, bits.answers)
-            try:
-                kept = self._owed_at(location)
-                squares[0, location], _ = owed.answer(
-                    operate, given, made, *kept, is_empty[location]
-                )
-            except Damaged:
+            whole, (table, kept) = self._whole(), self._owned_at(location)
+            held = table.update(fresh=is_empty[location])
+            given = Codes(difference[None], layout.width, bits).reader()
+            pass_rows(whole[None], given, held.adder(kept), write=True)
+            if held.damaged.any():
                 update.damaged[location] = True
+            else:
+                stages.operate(location, whole)
+            pass_rows(whole[None], Codes(reply[None], layout.width, WHOLE).writer(), write=False)
 
-        def add(part: slice) -> None:
-            change = self._whole()[None, : layout.rows]
+        def take(part: slice) -> None:
+            new = self._whole()[None, : layout.rows]
             for place in places[part, None]:
-                port = Codes(answers[place], layout.width, bits.answers).reader()
-                pass_rows(change, port, write=True)
+                pass_rows(new, Codes(answers[place], layout.width, WHOLE).reader(), write=True)
                 result = out[place[0]]
                 if is_empty[place]:
                     result[...] = 0
                 elif self._results.sums.check(out, place).damaged.any():
                     update.damaged[place] = True
-                result += change.reshape(result.shape)
+                result -= new.reshape(result.shape)
+                squares[:, place[0]] = np.vdot(result, result), np.vdot(new, new)
+                result[...] = new.reshape(result.shape)
                 self._results.sums.seal(out, place)
-                squares[1, place] = np.vdot(result, result)
 
         stages.make(places, encode)
         stages.exchange(places.tolist(), codes, answer, answers)
         with np.errstate(all="ignore"):
-            in_runs(add, len(places), pool)
+            in_runs(take, len(places), pool)
         return update.damaged, squares[[0, 0, 1]][:, places]
 
-    def _owed_at(self, location: int) -> tuple[np.ndarray, np.ndarray]:
-        if location not in self._owed:
-            rows, size = self._layout.shape[0], owed.owed_bytes(self._layout.width)
-            self._owed[location] = (
-                np.empty((rows, size), np.uint8),
-                np.zeros(owed.notes_shape(rows)),
-            )
-        return self._owed[location]
+    def _owned_at(self, location: int) -> tuple[Table, np.ndarray]:
+        if location not in self._owned:
+            table = Table(1, self._layout.width, WHOLE)
+            kept = np.empty((1, self._layout.shape[0], table.row_bytes), np.uint8)
+            self._owned[location] = table, kept
+        return self._owned[location]
 
     def _whole(self) -> np.ndarray:
         """This thread's working memory for one input."""

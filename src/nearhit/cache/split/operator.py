@@ -343,8 +343,8 @@ class SplitOperator:
         """Count one call's seconds, which are means over the nodes."""
         missed, payoff = 1 - last.hit_share, self._payoff
         if missed >= 0.5:
-            # What differences have saved of the journey is added back.
-            saved = 1 - last.bits / rounding.WHOLE if last.bits else 0.0
+            # What differences have saved of the journey there is added back.
+            saved = (1 - last.bits / rounding.WHOLE) / 2 if last.bits else 0.0
             whole = computing / missed + saved * (self._travelling or 0) * self._layout.locations
             payoff.recompute = min(payoff.recompute or math.inf, whole)
         gain = payoff.recompute - computing if last.bits else payoff.recompute * (1 - missed)

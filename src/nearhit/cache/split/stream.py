@@ -13,7 +13,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.cache.local.codes import flat_rows
 from nearhit.cache.policy import rounding
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
 from nearhit.cache.policy.solver_path import SolverPath
@@ -87,19 +86,17 @@ class Stream:
         fit, reuse = decision.fit, decision.reuse
         # Without an entry, the difference is from zero.
         distance = np.where(np.isfinite(fit.distance), fit.distance, fit.norm) * ~reuse
-        share = rounding.share_of_rounding(flat_rows(out), decision.pooled)
-        allowed = decision.allowed_rounding * share
-        ordinary = rounding.is_ordinary(1.0, self.contrast)
+        allowed, ordinary = decision.allowed_rounding, rounding.is_ordinary(1.0, self.contrast)
         width = rounding.bits_for(distance, allowed, decision.pooled, stages.damped, ordinary)
         shrunk = rounding.has_shrunk(fit.norm, near.largest, decision.pooled)
         shrunk |= near.too_extreme | (fit.norm < _SMALLEST)
         missing, shrunk, widths = any_node(
             self.group, ~reuse, shrunk, np.equal(rounding.WIDTHS, width)
         )
-        bits = rounding.both_ways(rounding.WIDTHS[np.flatnonzero(widths)[-1]])
+        bits = rounding.WIDTHS[np.flatnonzero(widths)[-1]]
         if self.watch:
             shrunk |= self.watch.due_whole(missing, decision)
-        whole = missing & (shrunk | (bits.answers == rounding.WHOLE))
+        whole = missing & (shrunk | (bits == rounding.WHOLE))
         unverified, late = ~missing, self.results.late
 
         def verify() -> None:
@@ -125,14 +122,14 @@ class Stream:
         sent, squares = sent[~whole[sent]], squares[:, ~whole[sent]]
         began = time.perf_counter()
         if whole.any():
-            places, bits_whole = np.flatnonzero(whole), rounding.both_ways(rounding.WHOLE)
-            _, sizes = near.send(places, bits_whole, out, stages, pool, fresh=True)
+            places = np.flatnonzero(whole)
+            _, sizes = near.send(places, rounding.WHOLE, out, stages, pool, fresh=True)
             if near.too_extreme[places].any():  # it may be back in range
                 self._unsound(near, places, sizes, damaged)
         computing += time.perf_counter() - began
         near.largest = np.where(whole, fit.norm, np.maximum(near.largest, fit.norm))
         self.results.keys[missing, 0] = keys[missing]
-        self.bits.append(bits.inputs)
+        self.bits.append(bits)
         if self.watch and decision.pooled and len(sent):
             self.path.has_reused = True  # coarse rounding can upset a solver as a hit can
         return Outcome(~missing, sent, squares, computing)
