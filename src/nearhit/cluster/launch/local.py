@@ -18,6 +18,7 @@ import msgspec
 from nearhit.cluster import cluster_folder, data_folder, resources
 from nearhit.cluster.agent import children
 from nearhit.cluster.data_folder import ClusterBusy
+from nearhit.cluster.disk import nfs
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.launch.local_disks import take_over_saves
 from nearhit.cluster.membership import control, roster
@@ -152,24 +153,28 @@ def starting(
     not stop the nodes, so the caller can save first. Data folders stay.
     """
     wanted = _local_nodes(folder, nodes, cache_nodes, memory, cache_memory, programs)
-    cluster, path = open_folder(folder)
 
     def ready() -> Cluster:
         launcher.wait_until_ready()
         return cluster
 
-    with take_over(cluster, path) as lock:
+    with take_over(folder) as (cluster, lock):
         for index, node in enumerate(wanted[:nodes]):  # an earlier run may have had several ranks
             take_over_saves(cluster, Path(node.data_dir), range(index, sys.maxsize, nodes))
         with tied_nodes(cluster, wanted, lock) as launcher:
             yield ready
 
 
-def remove(folder: Place) -> None:
-    """Delete a stopped private cluster with its saved state. Other files in the folder stay."""
+def remove(folder: Place, unless: Callable[[], bool] = bool) -> None:
+    """Delete a stopped private cluster with its saved state. Other files in the folder stay.
+
+    `unless` is asked once the folder is locked, since another command may have used it until then.
+    """
     path = Path(folder).expanduser().resolve()
     if cluster_folder.holds_cluster(path) and not is_standing(path):
         with exclusive(path):
+            if not cluster_folder.holds_cluster(path) or unless():
+                return
             if any(data_folder.in_use(node, _POLITE) for node in path.glob("nodes/*/")):
                 raise ClusterBusy(f"a node is still running in {path}")
             made_here = cluster_folder.clear(path)
@@ -241,9 +246,10 @@ def open_folder(folder: Place) -> tuple[Cluster, Path]:
 
 
 @contextmanager
-def take_over(cluster: Cluster, path: Path) -> Iterator[BinaryIO]:
+def take_over(folder: Place) -> Iterator[tuple[Cluster, BinaryIO]]:
     """Lock a folder for one command, and strike out the nodes and jobs that the last one left."""
-    with exclusive(path) as lock:
+    with _locked(folder) as lock:
+        cluster, _ = open_folder(folder)
         view = cluster.roster.refresh()
         rows = roster.stopped(m for m in view.members.values() if m.life not in view.stopped)
         for job in view.jobs:
@@ -251,10 +257,21 @@ def take_over(cluster: Cluster, path: Path) -> Iterator[BinaryIO]:
         if rows:
             cluster.registry.publish(rows)
         try:
-            yield lock
+            yield cluster, lock
         finally:
             with suppress(OSError):
                 fcntl.flock(lock, fcntl.LOCK_UN)  # closing is not enough if the program has forked
+
+
+def _locked(folder: Place) -> BinaryIO:
+    """The command that is waited for may remove the folder, and its lock with it."""
+    while True:
+        lock = exclusive(path := open_folder(folder)[1])
+        with suppress(OSError):
+            nfs.refresh(path)
+            if os.path.samestat(os.fstat(lock.fileno()), (path / "lock").stat()):
+                return lock
+        lock.close()
 
 
 @contextmanager

@@ -75,8 +75,7 @@ def cluster_of_ranks(
         stop = stop or stack.enter_context(StopSignal().caught())
         meeting, lock = _Meeting(folder, ranks, group, timeout, stop), None
         if ranks.rank == 0:
-            cluster, home = local.open_folder(folder)
-            lock = stack.enter_context(local.take_over(cluster, home))
+            cluster, lock = stack.enter_context(local.take_over(folder))
             answers = meeting.convene(cluster)
         else:
             cluster, answers = meeting.attend()

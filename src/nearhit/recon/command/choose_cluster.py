@@ -101,7 +101,7 @@ def _tidy(folder: Path, succeeded: bool, is_new: bool) -> None:
     )
     if not is_needed and (succeeded or all(each.peek() for each in collected)):
         with suppress(ClusterBusy):  # no reason to fail a finished job
-            local.remove(folder)
+            local.remove(folder, unless=lambda: list_jobs(registry) != records)
             return
     if succeeded:
         with suppress(RegistryUnavailable):
