@@ -318,6 +318,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-tests-had-been-weakened](bug-tests-had-been-weakened.md) | Some tests had been weakened until the product passed them |
 | [bug-the-floor-empties-a-layer-beside-fringes](bug-the-floor-empties-a-layer-beside-fringes.md) | With the true slices, the floor at zero empties a plain layer beside strong phase fringes |
 | [bug-the-matching-flats-were-left-out](bug-the-matching-flats-were-left-out.md) | The flats that matched the scan were left out, and brighter ones kept |
+| [bug-the-next-command-got-a-removed-work-folder](bug-the-next-command-got-a-removed-work-folder.md) | A command that waited for a work folder got it just after it had been removed |
 | [bug-the-rim-was-judged-by-the-wrong-noise-and-peak](bug-the-rim-was-judged-by-the-wrong-noise-and-peak.md) | Air passed for a wide sample behind a scintillator, and a light plate passed for air beside dense grains |
 | [bug-the-slurm-example-ended-with-a-machine](bug-the-slurm-example-ended-with-a-machine.md) | With `examples/slurm.sh`, Slurm cancelled the whole job when one machine crashed |
 | [bug-the-step-depended-on-the-cache](bug-the-step-depended-on-the-cache.md) | With angles in sectors, only the cached solve shortened its step |

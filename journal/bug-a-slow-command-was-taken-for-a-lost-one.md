@@ -22,3 +22,9 @@ a look at the orders. One command serves `Begin` and `Finish` one at a time, and
 **Cost.** A thread for each connection to the command. A paused command is left for its successor after 10 s, not 5 to 10.
 
 **Tests.** `tests/recon/test_slow_commands.py`.
+
+**Mended later,** after leads of a retest by a model.
+
+- A silent link to the command cost its node after 25 s, since neighbours were asked only once the user had been told. They are now asked after 2 s, and if they get through at once, the silence counts from its start.
+- A command whose disk had stalled went on beating, so a second one with a sound disk was never asked, and after 10 minutes the first stopped the job. Its beats now say when it has waited 30 s for its disk.
+  Workers then turn to a command that doesn't say so, and the job is stopped only if there is none. Leaving every slow command would have passed a long request to and fro for ever.

@@ -9,15 +9,20 @@ from unittest.mock import MagicMock
 import numpy as np
 import pytest
 
+from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
 from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.command import serving
+from nearhit.recon.command.watching import Watch
 from nearhit.recon.job import commands
 from nearhit.recon.job import relay_messages as asked
 from nearhit.recon.job.commands import WAITING, Commands
+from nearhit.recon.job.records import Orders, Settings
+from nearhit.recon.worker import outside
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.staging import Draft
+from nearhit.state.ledger import Ledger
 from nearhit.wire.server import Server
 from tests.recon.jobs import read, wait_for
 
@@ -159,3 +164,64 @@ def test_two_commands_may_begin_and_finish_a_draft_at_once(draft, monkeypatch, t
     writer.commit([0, 4])
     overtaken(monkeypatch, staging, "publish", lambda: writing.finish(draft))
     assert read(draft.spec.path).all() and [path.name for path in tmp_path.iterdir()] == ["v.h5"]
+
+
+@pytest.mark.parametrize("both_stalled", [False, True])
+def test_a_command_whose_disk_has_stalled_is_left_for_one_whose_disk_answers(calls, both_stalled):
+    stamps = MagicMock(), MagicMock()
+    first, second = (serving.Relay("job", MagicMock(), MagicMock(), stamp) for stamp in stamps)
+    first.is_stalled, second.is_stalled = True, both_stalled
+    stamps[0].check.side_effect = lambda _: calls._mesh.ended.wait(3 if both_stalled else 60)
+    calls.addresses = [calls.serve(relay.answer).address for relay in (first, second)]
+    notices_during(calls, asked.CheckScan(""))
+    assert [stamp.check.call_count for stamp in stamps] == [1, not both_stalled]
+
+
+def test_it_is_asked_again_if_the_other_cannot_serve_the_request(calls):
+    stamps, wakes_at = (MagicMock(), MagicMock()), time.monotonic() + 4 * SILENT
+    first, second = (serving.Relay("job", MagicMock(), MagicMock(), stamp) for stamp in stamps)
+    first.is_stalled = True
+    stamps[0].check.side_effect = lambda _: time.sleep(max(wakes_at - time.monotonic(), 0))
+    stamps[1].check.side_effect = NearhitError("this machine has no such draft")
+    calls.addresses = [calls.serve(relay.answer).address for relay in (first, second)]
+    calls._job_records.orders.peek().relays = calls.addresses
+    notices_during(calls, asked.CheckScan(""))
+
+
+@pytest.mark.parametrize("other_is_stalled", [False, True])
+def test_a_stalled_command_stops_the_job_only_if_no_other_can_serve_it(
+    calls, tmp_path, other_is_stalled
+):
+    cluster = Cluster.open(tmp_path, create=True)
+    (ledger := Ledger(cluster.registry, "job")).create(b"")
+    other = serving.Relay("job", MagicMock(), MagicMock(), MagicMock())
+    other.is_stalled = other_is_stalled
+    with Server("127.0.0.1", cluster.secret, other.answer) as server:
+        for address in (server.address, ("127.0.0.1", 0)):
+            watch = Watch(cluster, "job", None, Orders(Settings(), (address,)), other, print)
+            watch.give_orders()
+        watch.fail_unless_relieved("stalled")
+    assert ledger.read().status == ("failed" if other_is_stalled else "running")
+
+
+@pytest.mark.parametrize(("neighbours_from", "dropped_at"), [(0, 15), (30, 45)])
+def test_a_silent_link_to_the_command_costs_its_node_after_15_s(
+    monkeypatch, neighbours_from, dropped_at
+):
+    """From when the command can be shown to have been there for others."""
+    now = 0.0
+    for module in (commands, outside):
+        monkeypatch.setattr(module, "awake", lambda: now)
+    mesh = MagicMock(rank=1, size=2, names=["node0", "node1"])
+    calls = Commands(MagicMock(), SECRET, mesh)
+    calls._askers = 1
+    party = outside.Party("it", lambda: bool(calls.notice), bool, lambda: calls.unheard_for)
+    watch = outside.Outside(mesh, [party], must_stay=False)
+    while not mesh.end.called and now < 60:
+        now += outside.LOOK
+        mesh.control.post.reset_mock()
+        watch.look()
+        asks = [call.args[1] for call in mesh.control.post.call_args_list]
+        if now >= neighbours_from and (outside._TRY, 0, 0) in asks:
+            watch._note_reached(0, (outside._REACHED, 0, 0), None)
+    assert dropped_at <= now <= dropped_at + outside.LOOK

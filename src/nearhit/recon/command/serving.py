@@ -1,7 +1,7 @@
 """The command's side of the relay: it reads and writes for the nodes that can't see its files."""
 
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 import msgspec
@@ -38,17 +38,18 @@ class Relay:
         self.progress: Progress | None = None
         self.report: RunReport | None = None
         self.report_epoch = 0
+        self.is_stalled = False
 
     def answer(self, link: Connection) -> None:
         if link.receive(str)[0] != self._job:
             return
-        with _beating(link) as busy:
+        with _beating(link, lambda: self.is_stalled) as busy:
             while True:
                 request, _ = link.receive(asked.Request)
                 busy.set()
                 error, content = self._outcome(request, link.receive_bytes())
                 busy.clear()
-                link.send(asked.Answer(error), content)
+                link.send(asked.Answer(error, stalled=self.is_stalled), content)
 
     def _outcome(self, request: asked.Request, payload: bytearray) -> tuple[str, bytes]:
         try:
@@ -100,7 +101,7 @@ class Relay:
 
 
 @contextmanager
-def _beating(link: Connection) -> Iterator[threading.Event]:
+def _beating(link: Connection, is_stalled: Callable[[], bool]) -> Iterator[threading.Event]:
     """While the event is set, the node hears that it is a disk that it waits for, not the link."""
     busy, ended = threading.Event(), threading.Event()
 
@@ -108,7 +109,7 @@ def _beating(link: Connection) -> Iterator[threading.Event]:
         with suppress(WireError):
             while not ended.wait(_BEAT_SECONDS):
                 if busy.is_set():
-                    link.send(asked.Answer(busy=True))
+                    link.send(asked.Answer(busy=True, stalled=is_stalled()))
 
     threading.Thread(target=beat, name="beat", daemon=True).start()
     try:

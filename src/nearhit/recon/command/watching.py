@@ -19,7 +19,7 @@ from nearhit.recon.command.errand import Watcher
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.stopping import order_stop, stop_job
 from nearhit.recon.job import file_waits
-from nearhit.recon.job.commands import WAITING
+from nearhit.recon.job.commands import WAITING, ping
 from nearhit.recon.job.file_waits import Stalled
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import STUCK, JobRecords, Orders, Progress
@@ -98,9 +98,18 @@ class Watch:
         tickets = self._queue.advance(self._ticket)
         self._queued = any(t.job == self._job and t.reservation is None for t in tickets)
 
-    def fail(self, cause: str) -> None:
+    def note_stall(self, is_stalled: bool) -> None:
+        """Of this command's disk, so that the workers can turn to another command."""
+        self._relay.is_stalled = is_stalled
+
+    def fail_unless_relieved(self, cause: str) -> None:
+        """The job goes on if it has another command, whose disk answers."""
         with suppress(RegistryUnavailable, Fenced):
-            self._ledger.set_status(None, "failed", cause)
+            listed = self._job_records.orders.peek()
+            others = set(listed.relays if listed else ()) - set(self._orders.relays)
+            answers = (ping(address, self._cluster.secret, self._job) for address in others)
+            if not any(answer and not answer.stalled for answer in answers):
+                self._ledger.set_status(None, "failed", cause)
 
     def until_done(self, stop: StopSignal, has_latecomers: Callable[[], bool]) -> RunReport | None:
         """None once the job has stopped for latecomers, which it does only in its first half."""
@@ -270,6 +279,8 @@ class StallWatch:
         self._watch = watch
 
     def _tell(self, which: Stalled) -> None:
+        if self._watch:
+            self._watch.note_stall(bool(which))
         if which:
             notice = file_waits.notice(self._paths[which], "this command")
             job = self._watch.job if self._watch else ""
@@ -279,4 +290,4 @@ class StallWatch:
         cause = file_waits.failure(self._paths[which], "the command")
         self._watcher(Progress("", self._iterations, STUCK, notice=cause))
         if self._watch:
-            self._watch.fail(cause)
+            self._watch.fail_unless_relieved(cause)

@@ -22,6 +22,8 @@ from nearhit.wire.connection import Connection
 WAITING = "waiting for the recon command: the nodes cannot see its files as they were submitted"
 _CONNECT_SECONDS = 5.0
 _SILENT_SECONDS = 10.0
+_QUIET_SECONDS = 2.0
+"""A command that is at work beats more often than this."""
 _RETRY_SECONDS = 0.5
 _FIRST_BYTES = 1024
 """So many bytes of a request prove nothing: a link that loses only large packets passes them."""
@@ -32,12 +34,26 @@ class Reply(NamedTuple):
     command: Address
 
 
+def ping(address: Address, secret: bytes, job: str) -> Answer | None:
+    """None unless a command of that job answers there."""
+    with suppress(WireError), Connection.open(address, secret, _CONNECT_SECONDS) as link:
+        link.send(job)
+        link.send(Ping())
+        return link.receive(Answer)[0]
+    return None
+
+
+class _LeftStalled(WireError):
+    """The command is there, and may yet be the only one that can serve the request."""
+
+
 class _Call:
     """A request that is under way."""
 
     def __init__(self, link: Connection, address: Address) -> None:
         self.link, self.address = link, address
         self.heard_at, self.moved = awake(), link.bytes_moved() + _FIRST_BYTES
+        self.began, self.is_stalled = awake(), False
 
 
 class Commands:
@@ -67,6 +83,12 @@ class Commands:
         silent = self._silence() > _SILENT_SECONDS
         return WAITING if self._askers and (silent or self._refused) else ""
 
+    @property
+    def unheard_for(self) -> float:
+        """Seconds for which a request has waited with no sign of a command, unless that's usual."""
+        seconds = self._silence() if self._askers else 0.0
+        return seconds if seconds > _QUIET_SECONDS else 0.0
+
     def ask(self, request: Request, payload: bytes = b"") -> Reply:
         """Waits for the command to be run again if all have gone."""
         with self._asking():
@@ -81,17 +103,18 @@ class Commands:
 
     def try_asking(self, request: Request, payload: bytes, timeout: float | None) -> Reply | None:
         """None if no command answers. Raises if those that do all fail."""
-        errors = []
+        errors, is_awaited = [], False
         for address in self._candidates(self._last):
             try:
                 reply = self._exchange(address, request, payload, timeout)
                 self._last = address
                 return reply
-            except WireError:
+            except WireError as error:
+                is_awaited |= isinstance(error, _LeftStalled)
                 self._mesh.check()
             except NearhitError as error:
                 errors.append(str(error))
-        if errors:
+        if errors and not is_awaited:
             raise NearhitError(errors[0])
         return None
 
@@ -106,15 +129,10 @@ class Commands:
                 heard = bool(self._exchange(address, request, payload, _CONNECT_SECONDS))
         return heard
 
-    def _one_that_answers(self) -> Address | None:
+    def _one_that_answers(self, and_reaches_its_disk: bool = False) -> Address | None:
         for address in self._candidates(self._last_pinged):
-            with (
-                suppress(WireError),
-                Connection.open(address, self._secret, _CONNECT_SECONDS) as link,
-            ):
-                link.send(self._job_records.job)
-                link.send(Ping())
-                link.receive(Answer)
+            answer = ping(address, self._secret, self._job_records.job)
+            if answer and not (and_reaches_its_disk and answer.stalled):
                 self._last_pinged = address
                 return address
         return None
@@ -136,7 +154,7 @@ class Commands:
     ) -> Reply:
         """Without a `timeout`, it lasts until the answer comes or `_watch` ends it."""
         link = self._link_to(address, min(timeout or _CONNECT_SECONDS, _CONNECT_SECONDS))
-        call, began = _Call(link, address), awake()
+        call = _Call(link, address)
         with self._lock:
             self._calls.add(call)
         try:
@@ -144,11 +162,14 @@ class Commands:
             link.send(request, payload)
             while (answer := link.receive(Answer)[0]).busy:
                 self._hear(call)
-                if timeout and awake() - began > timeout:
+                call.is_stalled = answer.stalled
+                if timeout and awake() - call.began > timeout:
                     raise WireTimeout(f"the command at {address[0]} is busy")
             content = link.receive_bytes()
         except WireError:
             self._drop(link)
+            if call.is_stalled:
+                raise _LeftStalled(f"the disk of the command at {address[0]} has stalled") from None
             raise
         finally:
             with self._lock:
@@ -196,12 +217,23 @@ class Commands:
 
     def _watch(self) -> None:
         while not self._mesh.ended.wait(_RETRY_SECONDS):
+            self._leave_stalled_commands()
             if not self._silent_commands():
                 continue
             if (other := self._one_that_answers()) or self._silence() > PATIENCE:
                 for address in self._silent_commands():
                     self._last = other
                     self._hang_up(address)
+
+    def _leave_stalled_commands(self) -> None:
+        """Only for one whose disk answers. The wait spaces the tries if that one can't help."""
+        with self._lock:
+            due = [call for call in self._calls if awake() - call.began > _SILENT_SECONDS]
+        stalled = {call.address for call in due if call.is_stalled}
+        if stalled and (other := self._one_that_answers(and_reaches_its_disk=True)):
+            for address in stalled - {other}:
+                self._last = other
+                self._hang_up(address)
 
     def _hang_up(self, address: Address) -> None:
         with self._lock:

@@ -94,6 +94,9 @@ class Files:
     def notice(self) -> str:
         return self._commands.notice
 
+    def command_unheard_for(self) -> float:
+        return self._commands.unheard_for
+
     def reaches_a_command(self) -> bool:
         return self._commands.any_answers()
 

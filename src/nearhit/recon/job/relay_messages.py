@@ -64,6 +64,8 @@ class Answer(msgspec.Struct):
     error: str = ""
     busy: bool = False
     """A beat, which says that the command is still at work on a request. The answer follows."""
+    stalled: bool = False
+    """Whether the command has been waiting for its disk for long."""
 
 
 Request = (

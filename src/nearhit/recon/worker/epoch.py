@@ -92,7 +92,10 @@ class Epoch:
         self._stalls = FileStalls(spec, team.members, mesh, self._fail)
         files = self._files
         self._command = Party(
-            "the recon command", lambda: bool(files.notice), files.reaches_a_command
+            "the recon command",
+            lambda: bool(files.notice),
+            files.reaches_a_command,
+            files.command_unheard_for,
         )
         registry = Party("the registry", lambda: files.registry_is_down, files.reaches_the_registry)
         self._outside = Outside(mesh, [self._command, registry], self._node.life in team.left_out)

@@ -13,6 +13,8 @@ from nearhit.recon.comm import silence, tree
 from nearhit.recon.comm.mesh import Mesh, Tag
 
 LOOK = 1.0
+_PROMPT = 5.0
+"""If a neighbour gets through so early in a silence, the party was there all along."""
 _FRESH = 12
 """For this many looks, a neighbour's word holds."""
 _TRY, _REACHED, _LACKING = "try outside", "reached outside", "lacking outside"
@@ -24,6 +26,8 @@ class Party(NamedTuple):
     """Whether this worker is waiting for it in vain."""
     answers: Callable[[], bool]
     """Calls it, which may take seconds."""
+    unheard_for: Callable[[], float] = float
+    """The seconds of a silence, which may be too short yet to tell the user of."""
 
 
 class Outside:
@@ -52,7 +56,7 @@ class Outside:
         for number, party in enumerate(self._parties):
             if mesh.rank and self.is_lacked(party):
                 mesh.control.post(tree.parent(mesh.rank), (_LACKING, number, 0))
-            if self._must_stay or not party.is_lacking():
+            if self._must_stay or not (party.is_lacking() or party.unheard_for()):
                 self._reached.pop(number, None)
                 continue
             for peer in tree.neighbours(mesh.rank, mesh.size):
@@ -78,8 +82,8 @@ class Outside:
             threading.Thread(target=call, name="outside", daemon=True).start()
 
     def _note_reached(self, _: int, tag: Tag, __: object) -> None:
-        now = awake()
-        first, last = self._reached.get(tag[1], (now, now))
+        now, unheard = awake(), self._parties[tag[1]].unheard_for()
+        first, last = self._reached.get(tag[1], (now - unheard * (unheard < _PROMPT), now))
         self._reached[tag[1]] = first if now - last < _FRESH * LOOK else now, now
 
     def _note_lacking(self, _: int, tag: Tag, __: object) -> None:
