@@ -11,14 +11,14 @@ from tests.lamino.test_examine import TURN, balls
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
 
-@pytest.mark.parametrize("seed", [22011, 22000], ids=["slab", "tilt"])
+@pytest.mark.parametrize("seed", [22011, 22033], ids=["slab", "tilt"])
 def test_a_sound_plain_shape_goes_on(seed):
     scan = plain_scans.make(seed)
     assert verdict(scan.attenuation(), scan.degrees, right_geometry(scan)).finding is None
 
 
-def test_no_tilt_stops_a_faint_tilted_half_turn():
-    scan = make(91056)
+def test_no_tilt_stops_a_very_faint_tilted_half_turn():
+    scan = make(77048)
     assert verdict(scan.attenuation(), scan.degrees, Given(0, scan.axis)).finding
 
 
@@ -34,8 +34,8 @@ def test_a_reversed_rotation_with_the_tilt_negated_stops():
     assert verdict(scan.attenuation(), -scan.degrees, Given(-scan.tilt, scan.axis)).finding
 
 
-def test_a_tilt_three_degrees_off_stops_a_fainter_scan():
-    scan = make(77053)
+def test_a_tilt_three_degrees_off_stops_a_scan_that_is_nearly_all_noise():
+    scan = make(77035)
     given = right_geometry(scan)._replace(tilt=scan.tilt + 3)
     assert verdict(scan.attenuation(), scan.degrees, given).finding
 

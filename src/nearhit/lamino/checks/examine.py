@@ -14,13 +14,14 @@ from msgspec.structs import replace
 from nearhit.lamino.checks.agreement import Fit
 from nearhit.lamino.checks.attempt import Attempt, is_central
 from nearhit.lamino.checks.depth import Energy
-from nearhit.lamino.checks.examiner import Compare, Depths, Look, Outline, Sideways, Sign
+from nearhit.lamino.checks.examiner import Ask, Compare, Depths, Look, Outline, Sideways, Sign
 from nearhit.lamino.checks.faint_tilt import rounder_tilt, sharper_tilt
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.order import spans_radians
 from nearhit.lamino.checks.outline import Estimate
 from nearhit.lamino.checks.sampling import Sampling, around_the_arc, is_arc, usual_step
-from nearhit.lamino.checks.search import Ask, Search
+from nearhit.lamino.checks.search import Search
+from nearhit.lamino.checks.second_look import SecondLook, Where
 from nearhit.lamino.checks.shadow import Plate
 
 _SAME = 0.1  # pixels by which a found axis or roll may move things and still be the default one
@@ -33,11 +34,9 @@ _SEAM = (
     0.04  # of the way that the detector's width turns in a step: the error of a half turn's ends
 )
 _CAUTION, _SIDEWAYS = 3.0, 1.5
+_SETTLED = 25.0  # strength, above which the views show a tilt to a fraction of a degree
 _DEPTH_PARTS = 8
 _DISORDERS: tuple[Sign, ...] = "order", "turns", "repeats"
-
-_Where = tuple[float, float, float]
-"""A tilt and a roll in degrees, and an axis in columns of the copy."""
 
 
 class Given(NamedTuple):
@@ -70,7 +69,9 @@ def examine(sampling: Sampling, given: Given, ask: Ask) -> Verdict:
 class _Examination:
     def __init__(self, sampling: Sampling, given: Given, ask: Ask) -> None:
         self._sampling, self._given, self._ask = sampling, given, ask
-        self._search = Search(sampling, ask)
+        rows = self._slab_rows(given.tilt) if given.slab and given.tilt else None
+        self._second = SecondLook(sampling, ask, given.tilt, rows)
+        self._search = Search(sampling, ask, self._second)
         self._seen: dict[Sign, list[float]] = {}
         self._is_short = around_the_arc(sampling.angles)[1][-1] < _SHORT
         self._is_cut = self._is_clipped = False
@@ -106,11 +107,11 @@ class _Examination:
         ]
         finding = next(filter(None, findings), None)
         if not finding and axis is not None and sampling.is_tall:
-            where = given.tilt, roll, sampling.binned(axis)
+            where = Where(given.tilt, roll, sampling.binned(axis))
             if not views.is_plausible:
                 self._look("end", "broad")
                 finding = self._faint_tilt(where)
-            finding = finding or self._thicker(where, views)
+            finding = finding or self._thicker(where, views) or self._doubted(where, stated)
         return Verdict(axis, roll, finding)
 
     def _best(self, stated: Compare) -> tuple[Attempt, Finding | None]:
@@ -129,6 +130,22 @@ class _Examination:
             return best, rival
         overwhelms = own.is_measured and best.outdoes(own, _CAUTION)
         return (best, rival) if overwhelms and abs(best.task.tilt) > _SLIGHT else (own, None)
+
+    def _doubted(self, where: Where, stated: Compare) -> Finding | None:
+        """What the views hint at without showing it, if a small solve confirms that."""
+        [own] = self._search.tried([replace(stated, roll=where.roll)])
+        (near, far), second, sampling = self._search.peaks(stated), self._second, self._sampling
+        found = own.fit.axis
+        moved = abs(found - where.axis) * sampling.factor
+        is_hinted = self._given.axis is not None and moved > 2 * sampling.close
+        if is_hinted and own.is_above_noise and second.prefers(where._replace(axis=found), where):
+            return Finding("axis", sampling.unbinned(found))
+        is_hinted = far.task.rival is None and far.is_above_noise and far.strength > near.strength
+        if is_hinted and (finding := second.distant_tilt(where, far.task.tilt)):
+            return finding
+        if not where.tilt or self._is_clipped:
+            return None
+        return second.nearby_tilt(where, near.task.tilt if own.strength > _SETTLED else None)
 
     def _lies_on_its_side(self, stated: Compare) -> bool:
         """Whether the views agree far better about a horizontal axis."""
@@ -161,7 +178,10 @@ class _Examination:
         fit = mean_view.fit
         is_clearer = fit.axis_error < views.fit.axis_error or not views.fit.shows_axis
         # A single wall is its own mirror image too, but not about the centre of mass.
-        return mean_view if fit.shows_axis and _near(fit.axis, balance[0]) and is_clearer else views
+        axis, error, _ = balance
+        allowed = min(self._sampling.close / self._sampling.factor + 2 * error, _NEAR)
+        is_near = abs(fit.axis - axis) < allowed
+        return mean_view if fit.shows_axis and is_near and is_clearer else views
 
     def _roll(self, best: Attempt) -> tuple[float, Finding | None]:
         given, found, sampling = self._given.roll, best.task.roll, self._sampling
@@ -225,7 +245,7 @@ class _Examination:
         is_confirmed = abs(agreed.axis - balance.axis) < 2 * balance.error
         return agreed if is_confirmed and agreed.error < balance.error else balance
 
-    def _faint_tilt(self, where: _Where) -> Finding | None:
+    def _faint_tilt(self, where: Where) -> Finding | None:
         if self._is_short or self._is_clipped:
             return None
         tilt, roll, axis = where
@@ -242,7 +262,7 @@ class _Examination:
             better = sharper_tilt(*where, self._ask)
         return None if better is None else Finding("tilt", round(better, 1))
 
-    def _thicker(self, where: _Where, views: Attempt) -> Finding | None:
+    def _thicker(self, where: Where, views: Attempt) -> Finding | None:
         """Whether the sample's structure or its outline passes the given slab.
 
         No other slab is suggested: one that holds what was seen may still cut a fainter layer.
@@ -274,10 +294,6 @@ class _Examination:
         rows_a_slice = math.cos(math.radians(tilt)) / self._sampling.factor
         low = z_offset - nz // 2 - 0.5
         return low * rows_a_slice, (low + nz) * rows_a_slice
-
-
-def _near(axis: float, other: float) -> bool:
-    return abs(axis - other) < _NEAR
 
 
 def _no_axis(sampling: Sampling, given: Given) -> Finding | None:

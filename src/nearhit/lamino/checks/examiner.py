@@ -5,6 +5,7 @@ rolls are in degrees, and axes in columns of the copy.
 """
 
 import math
+from collections.abc import Callable
 from concurrent.futures import Executor
 from functools import cached_property
 from typing import Literal
@@ -28,6 +29,7 @@ from nearhit.lamino.checks.levels import (
     shows_only_edges,
     shows_only_rods,
 )
+from nearhit.lamino.checks.refit import Refit
 from nearhit.lamino.checks.sampling import Sampling, choose_views, is_arc, usual_step
 from nearhit.lamino.checks.shadow import Shadow
 from nearhit.lamino.checks.spectra import Spectra
@@ -98,6 +100,16 @@ class Sharpness(msgspec.Struct, frozen=True, tag=True):
     axis: float
 
 
+class Foretell(msgspec.Struct, frozen=True, tag=True):
+    """Gives `Refit.misfits`, if the copy is large enough. `rows` are those of `Depths`."""
+
+    tilt: float
+    roll: float
+    axis: float
+    given_tilt: float
+    rows: tuple[float, float] | None
+
+
 class Sideways(msgspec.Struct, frozen=True, tag=True):
     """Like `Compare`, for a few views with their rows and columns swapped, if they are enough."""
 
@@ -110,7 +122,9 @@ class Look(msgspec.Struct, frozen=True, tag=True):
     at: Sign
 
 
-Task = Compare | Depths | Outline | Sharpness | Sideways | Look
+Task = Compare | Depths | Outline | Sharpness | Foretell | Sideways | Look
+Ask = Callable[[list[Task]], list[list[float]]]
+"""Has the tasks done, in any order and anywhere, and gives their results in order."""
 
 
 class Examiner:
@@ -125,12 +139,20 @@ class Examiner:
         self._pairs = min(pairs, self._views.size // 4)
         # What stands still on the detector, such as rings, would agree with itself anywhere.
         self._mean = self._views.mean(axis=0)
-        self._moving = Spectra(self._views, self._mean, pool)
-        self._agreement = Agreement(self._moving, self._row, self._pairs)
         self._rivals = order.rival_angles(sampling)
         self._facing: dict[int | None, tuple[Agreement, Pairs]] = {}
+        self._has_spectra = False
+        self._transform()
 
     def do(self, tasks: list[Task]) -> list[list[float]]:
+        """Small solves come in rounds of their own. Each needs the memory of the spectra."""
+        if tasks and all(isinstance(task, Foretell) for task in tasks):
+            if self._has_spectra:
+                del self._moving, self._agreement
+                self._facing, self._has_spectra = {}, False
+            return [self._do(task) for task in tasks]
+        if not self._has_spectra:
+            self._transform()
         return parallel_map(self._do, tasks, self._pool)
 
     def pairs(
@@ -156,11 +178,18 @@ class Examiner:
         still = self._subtracted if whole else None
         return agreement.compare(pairs, math.radians(tilt), math.radians(roll), still)
 
+    def _transform(self) -> None:
+        self._moving = Spectra(self._views, self._mean, self._pool)
+        self._agreement = Agreement(self._moving, self._row, self._pairs)
+        self._has_spectra = True
+
     def _do(self, task: Task) -> list[float]:
         if isinstance(task, Look):
             return self._look(task.at)
         if isinstance(task, Sideways):
             return self._sideways(task.tilt)
+        if isinstance(task, Foretell):
+            return self._foretell(task)
         if isinstance(task, Compare):
             how = task.pairs, task.rival, task.mean_view, task.whole
             curve = self.curve(task.tilt, task.roll, *how)
@@ -177,6 +206,16 @@ class Examiner:
         still = None if self._cut_at or is_arc(self._sampling.angles) else self._still
         focus = Focus(self._moving, still, self._sampling.angles, *where)
         return list(np.ravel(focus.energy(*task.rows, task.part, task.parts)).tolist())
+
+    def _foretell(self, task: Foretell) -> list[float]:
+        last = self._sampling.shape[0] - 1
+        low, high = np.add(self._row, task.rows) if task.rows else (0, last)
+        tilt, is_cut = math.radians(task.given_tilt), bool(self._cut_at)
+        refit = Refit(self._views, self._sampling.angles, (low, high), is_cut, tilt)
+        if not refit.is_enough:
+            return []
+        found = refit.misfits(math.radians(task.tilt), math.radians(task.roll), task.axis)
+        return list(found.tolist())
 
     def _sideways(self, tilt: float) -> list[float]:
         some = choose_views(self._sampling.angles, _SIDEWAYS_VIEWS)

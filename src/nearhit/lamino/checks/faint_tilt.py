@@ -9,8 +9,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from nearhit.lamino.checks.examiner import Outline, Sharpness
-from nearhit.lamino.checks.search import Ask
+from nearhit.lamino.checks.examiner import Ask, Outline, Sharpness
 from nearhit.lamino.checks.shadow import Plate
 
 _STEP = 1.2  # the ratio of the sines of the tilts that are tried

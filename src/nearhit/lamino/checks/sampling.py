@@ -36,10 +36,7 @@ class Sampling:
 
     def shrink(self, frame: np.ndarray) -> np.ndarray:
         """One `[row, col]` frame as a row of the copy. Thread-safe."""
-        if self.factor > 1:
-            weights = _low_pass(self.factor)
-            frame = _fewer_rows(_fewer_rows(frame, weights).T, weights).T
-        return frame.astype(np.float32).reshape(-1)
+        return binned_by(frame, self.factor).astype(np.float32).reshape(-1)
 
     def binned(self, position: float) -> float:
         """Where a row or a column of the detector lies in the copy."""
@@ -47,6 +44,14 @@ class Sampling:
 
     def unbinned(self, position: float) -> float:
         return (position + 0.5) * self.factor - 0.5
+
+
+def binned_by(frame: np.ndarray, factor: int) -> np.ndarray:
+    """A `[row, col]` frame with so many times fewer of each."""
+    if factor == 1:
+        return frame
+    weights = _low_pass(factor)
+    return _fewer_rows(_fewer_rows(frame, weights).T, weights).T
 
 
 @cache

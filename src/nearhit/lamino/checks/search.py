@@ -1,20 +1,18 @@
 """The tilt, roll and angles under which the views agree best, near the given ones and far off."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
 import numpy as np
 from msgspec.structs import replace
 
 from nearhit.lamino.checks.agreement import Fit, lowest
 from nearhit.lamino.checks.attempt import Attempt
-from nearhit.lamino.checks.examiner import Compare, Task
+from nearhit.lamino.checks.examiner import Ask, Compare
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.order import rival_angles
 from nearhit.lamino.checks.sampling import Sampling, is_arc
-
-Ask = Callable[[list[Task]], list[list[float]]]
-"""Has the tasks done, in any order and anywhere, and gives their results in order."""
+from nearhit.lamino.checks.second_look import SecondLook, Where
 
 _LEAST_TILT, _MOST_TILT, _MOST_ROLL = 4.0, 80.0, 12.0  # degrees, of those that are tried far off
 _STRIDE = 2.5  # steps between the candidates that are tried far off
@@ -28,8 +26,8 @@ _REFUTED = 0.85  # of a geometry's misfit, in whole views
 class Search:
     """Chooses the geometries to try. They are tried through `ask`, many at once."""
 
-    def __init__(self, sampling: Sampling, ask: Ask) -> None:
-        self._sampling, self._ask = sampling, ask
+    def __init__(self, sampling: Sampling, ask: Ask, second: SecondLook) -> None:
+        self._sampling, self._ask, self._second = sampling, ask, second
         self._rivals = rival_angles(sampling)
         self._known: dict[Compare, Attempt] = {}
 
@@ -58,17 +56,46 @@ class Search:
             if far.task.rival is None and far.task.tilt * stated.tilt > 0:
                 is_better = far.improves_on(near, width) and not self._is_lure(far, own)
                 near = far if is_better else near
-            elif self._replaces(far, _highest([own, near])) and not self.refutes(own, far):
+            elif self._replaces(far, _highest([own, near])) and not self._upholds(own, far):
                 return far, self._finding(far, own)
         [rolled] = self.tried([replace(near.task, tilt=stated.tilt)])
         kept = _highest([own, rolled])
-        moved = np.ptp(np.sin(np.radians([near.task.tilt, stated.tilt]))) * self._sampling.width / 2
-        is_clear = near.is_real and near.fit.shows_axis
-        is_better = near.overrules(kept, width) if is_clear else near.outdoes(kept)
-        stops = moved > self._sampling.close and is_better
-        if stops and not (self.refutes(own, near) or self.refutes(kept, near)):
+        if not self._overrules(near, kept):
+            return own if self.refutes(own, rolled) else rolled, None
+        if not (self._upholds(own, near) or self._upholds(kept, near)):
             return near, self._finding(near, own)
-        return own if self.refutes(own, rolled) else rolled, None
+        # A round outline fits any tilt, so it may have spoken against a false roll alone.
+        [upright] = self.tried([replace(near.task, roll=stated.roll)])
+        stops = upright.is_distinct and self._overrules(upright, own)
+        if stops and not self._upholds(own, upright):
+            return upright, self._finding(upright, own)
+        is_rolled = not self.refutes(own, rolled) and self._foretells_better(rolled, own)
+        return rolled if is_rolled else own, None
+
+    def peaks(self, stated: Compare) -> tuple[Attempt, Attempt]:
+        """The best near the stated geometry and far from it, however little they gain."""
+        [own] = self.tried([stated])
+        start, other = (own, own) if own.is_unbeatable else self._far_off(own)
+        return self._climb(start), self._climb(other)
+
+    def _overrules(self, near: Attempt, given: Attempt) -> bool:
+        """Whether a tilt of the same sign is far enough off, and good enough, to stop a job."""
+        sampling, sines = self._sampling, np.sin(np.radians([near.task.tilt, given.task.tilt]))
+        is_clear = near.is_real and near.fit.shows_axis
+        is_better = near.overrules(given, sampling.shape[1]) if is_clear else near.outdoes(given)
+        return bool(np.ptp(sines) * sampling.width / 2 > sampling.close and is_better)
+
+    def _upholds(self, given: Attempt, better: Attempt) -> bool:
+        """Whether the `given` tilt is right after all. A plain outline misleads the views."""
+        if better.task.rival is not None or better.task.mean_view or not given.task.tilt:
+            return False
+        return self.refutes(given, better) or (
+            given.is_above_noise and self._foretells_better(given, better)
+        )
+
+    def _foretells_better(self, *attempts: Attempt) -> bool:
+        one, other = (Where(each.task.tilt, each.task.roll, each.fit.axis) for each in attempts)
+        return self._second.prefers(one, other, gain=0)
 
     def refutes(self, plain: Attempt, better: Attempt) -> bool:
         """Whether `better` owes its lead to the mean view of an arc, which is no sample's shadow.

@@ -37,6 +37,8 @@ _BEFORE_THE_SOLVE = 125 << 20
 """The same three processes while the scan is examined, before there is an exchange or a solver."""
 _EXAMINING = 5.5
 """The leader's peak while it examines the small copy of the scan, in such copies."""
+_REFITTING, _MOST_REFITTING = 20, 40 << 20
+"""What a small solve takes beside that copy: so many more of them, up to so many bytes."""
 
 # A thread's scratch, in planes.
 _CONVOLVING, _ROUGHLY, _GRIDDING = 2.2, 1.2, 5.5
@@ -410,4 +412,5 @@ def examining_threads(geometry: Geometry, cores: int, limit: int | None) -> int:
 
 def _examining(geometry: Geometry) -> int:
     sampling = Sampling(np.array(geometry.angles), geometry.height, geometry.width)
-    return int(_EXAMINING * 4 * len(sampling.views) * sampling.size)
+    copy = 4 * len(sampling.views) * sampling.size
+    return max(int(_EXAMINING * copy), copy + min(_REFITTING * copy, _MOST_REFITTING))

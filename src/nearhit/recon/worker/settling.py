@@ -5,9 +5,9 @@ from msgspec.structs import replace
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.errors import NearhitError
 from nearhit.lamino.checks.examine import Given, examine
+from nearhit.lamino.checks.examiner import Ask
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.sampling import Sampling
-from nearhit.lamino.checks.search import Ask
 from nearhit.lamino.geometry import default_slices, missing_arc
 from nearhit.recon.job.spec import JobSpec, Settled
 from nearhit.recon.queue.admission import Queue

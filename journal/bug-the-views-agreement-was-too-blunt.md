@@ -1,0 +1,27 @@
+# Wrong tilts and axes passed, and sound plain shapes stopped, where a small solve can tell
+
+**Found by** the project's benchmarks, and by an independent test run by a model: over a half turn, a disc with faint grains passed tilts 5° to 12° off, which 0.2.0 stops.
+
+**Cause.** The views' agreement has a bias from the detector's edges and from an arc's mean view, so small gains had to be ignored. Its veto by whole views
+let a round outline overrule the grains: the best tilt came with a false roll, which the outline refuted. That tilt is now tried again under the given roll.
+
+**Could the data tell?** Yes, nearly always. The tilt trial's half volumes found the tilt to 0.5° on 24 of the 25 tilted scans among 77000 to 77059 in which some mistake passed.
+The other, 77025, shows only noise.
+
+**Fix.** `Refit` fits a small volume to three quarters of up to 96 views, and measures what it leaves of the others. It models the detector's edges, the mean view and the slab.
+It is asked only in doubt:
+
+| Doubt | The run stops if |
+|---|---|
+| The views are faint, or agree best at a tilt nearby | The misfit has a dip there, 4 standard errors and 3% deep on both sides, or 1% if the views point there too |
+| They agree best at a distant tilt, or about another axis, but not decisively | That gains 20%, and a tilt also beats its other sign |
+| They decisively prefer another tilt | Neither the solves nor whole views surely prefer the given one |
+
+**Wrong guesses.** A dip on one side alone stopped eight plain shapes of 200, whose misfit only slopes with the tilt. With both sides, a wide lens (22313) still stopped,
+so strong views must point the same way. Dropping the veto by whole views altogether stopped two more lenses, and letting the solves overrule it was a toss-up for coarse grains.
+Holding out runs of 3 or 6 views gained a little on tissue, but lost a lattice, which shows in few views. Other filters changed nothing.
+
+**Cost.** A solve takes about 0.3 s, and at most 2 s. One in five sound textured scans gets three or more, and over half of the plain ones do.
+They run one at a time, in the memory of the spectra, which are then made again. A small job's least `--memory` rises by up to 15 MiB.
+
+**Tests.** `tests/lamino/test_second_look.py`. [The figures](../docs/performance/geometry.md#mistakes), and [what is still missed](bug-wrong-geometries-pass-the-checks.md).

@@ -1,0 +1,66 @@
+"""Small solves settle what the views' agreement leaves in doubt, for or against the user."""
+
+import math
+
+import numpy as np
+import pytest
+
+from benchmarks import plain_scans
+from benchmarks.geometry_checks import make, right_geometry, verdict
+from nearhit.lamino.checks.examine import Given
+from nearhit.lamino.checks.refit import Refit
+from nearhit.lamino.simulation.projector import Kind, project, shapes
+from tests.lamino.open_cases import still
+from tests.lamino.test_examine import TURN, balls, seen
+
+
+@pytest.mark.parametrize(("tilt", "half"), [(25, 90), (-25, 30), (0, 30)])
+def test_only_the_true_geometry_foretells_views(tilt, half):
+    views = seen(balls(half, -4, 4, half**2 // 12), TURN, tilt, 48, 80, 41.3).astype("f4")
+    refit = Refit(views, np.radians(TURN), (17, 31), half > 40, math.radians(tilt))
+    true, other_tilt, other_axis = (
+        refit.misfits(math.radians(tilt + more), 0, 41.3 + aside).mean()
+        for more, aside in ((0, 0), (3, 0), (0, 1))
+    )
+    assert true < 0.8 * min(other_tilt, other_axis, 0.25)
+
+
+@pytest.mark.parametrize(("seed", "off"), [(77053, 3), (77047, -1.5), (77055, -1.5)])
+def test_a_tilt_that_gains_the_views_too_little_stops(seed, off):
+    scan = make(seed)
+    frames, right = scan.attenuation(), right_geometry(scan)
+    found = verdict(frames, scan.degrees, right._replace(tilt=scan.tilt + off)).finding
+    assert (found.cause, found.value) == ("tilt", pytest.approx(scan.tilt, abs=0.3))
+    assert verdict(frames, scan.degrees, right).finding is None
+
+
+@pytest.mark.parametrize("seed", [91056, 120111])
+def test_no_tilt_stops_a_faint_tilted_half_turn(seed):
+    scan = make(seed)
+    assert verdict(scan.attenuation(), scan.degrees, Given(0, scan.axis)).finding.cause == "tilt"
+
+
+def test_a_wrong_axis_stops_a_wide_lattice():
+    scan = make(77049)
+    given = right_geometry(scan)._replace(axis=scan.axis - 6)
+    found = verdict(scan.attenuation(), scan.degrees, given).finding
+    assert (found.cause, found.value) == ("axis", pytest.approx(scan.axis, abs=0.3))
+
+
+@pytest.mark.parametrize("wrong", [12, 32, *still("coarse grains gain too little", 25)])
+def test_a_round_outline_does_not_excuse_a_wrong_tilt_over_a_half_turn(wrong):
+    disc = shapes(Kind.CYLINDER, [0, 0, 0], [24, 24, 6], 0.03)
+    rng = np.random.default_rng(0)
+    centres, radii = rng.uniform(-1, 1, (36, 3)) * [16, 16, 3], rng.uniform(1.5, 4, (36, 1))
+    sample = np.r_[disc, shapes(Kind.ELLIPSOID, centres, radii, 0.0025)]
+    frames = project(sample, np.radians(TURN / 2), math.radians(20), 64, 96, 51.5)
+    frames += rng.normal(0, 0.014, frames.shape)
+    found = verdict(frames, TURN / 2, Given(wrong, slab=(16, 0))).finding
+    assert (found.cause, found.value) == ("tilt", pytest.approx(20, abs=1.5))
+    assert verdict(frames, TURN / 2, Given(20, slab=(16, 0))).finding is None
+
+
+@pytest.mark.parametrize("seed", [22000, 22001, 22289, 22313, 22320, 22354])
+def test_a_sound_plain_shape_goes_on(seed):
+    scan = plain_scans.make(seed)
+    assert verdict(scan.attenuation(), scan.degrees, right_geometry(scan)).finding is None
