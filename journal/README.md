@@ -195,6 +195,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-resumed-job-kept-an-earlier-caches-errors](bug-a-resumed-job-kept-an-earlier-caches-errors.md) | A resumed 0.2.0 job kept the errors that its cache had made beside a dense bead |
 | [bug-a-resumed-job-kept-an-earlier-releases-data-term](bug-a-resumed-job-kept-an-earlier-releases-data-term.md) | A resumed 0.2.0 job kept a data term that this release would make differently |
 | [bug-a-resumed-job-went-back-into-the-cache](bug-a-resumed-job-went-back-into-the-cache.md) | A job that had left the cache took one rounded step through it after each resume |
+| [bug-a-roll-invented-the-corners](bug-a-roll-invented-the-corners.md) | Under a roll, pixels that were never measured were invented and fitted as data |
 | [bug-a-second-launch-took-the-first-ones-ranks](bug-a-second-launch-took-the-first-ones-ranks.md) | A second launch with the same work folder gave its ranks to the first, and both failed |
 | [bug-a-series-of-scans-under-mpirun-stalled](bug-a-series-of-scans-under-mpirun-stalled.md) | A series of scans under mpirun, with one work folder, stalled for 120 s and failed |
 | [bug-a-silent-link-to-the-command-or-etcd-hung-the-job](bug-a-silent-link-to-the-command-or-etcd-hung-the-job.md) | One silent link to the command or to etcd hung a job, and a wait that the leader didn't share blocked the queue |

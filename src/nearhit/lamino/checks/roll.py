@@ -7,8 +7,13 @@ an upright detector would show at
 """
 
 import math
+from functools import lru_cache
 
 import numpy as np
+
+from nearhit.lamino.geometry import Geometry, is_full_turn
+
+_LEAST_SHARE = 0.01  # of the pixels; repeating the nearest does for less
 
 
 def upright(frames: np.ndarray, axis: float, roll: float) -> np.ndarray:
@@ -24,3 +29,22 @@ def upright(frames: np.ndarray, axis: float, roll: float) -> np.ndarray:
     for frame, out in zip(frames, turned, strict=True):
         ndimage.affine_transform(frame, turn, pivot - turn @ pivot, output=out, mode="nearest")
     return turned
+
+
+def corners_to_fill(geometry: Geometry) -> np.ndarray | None:
+    """What a roll leaves unmeasured, if it is much, may show the sample, and other views saw it."""
+    g = geometry
+    if not g.roll or not (g.wide or g.offset_scan if g.tilt else is_full_turn(g.angles)):
+        return None
+    corners = _unmeasured(g.height, g.width, g.axis, g.roll)
+    return corners if corners.mean() > _LEAST_SHARE else None
+
+
+@lru_cache(1)
+def _unmeasured(height: int, width: int, axis: float, roll: float) -> np.ndarray:
+    """The corners of an upright frame that lie over half a pixel outside the detector."""
+    sin, cos = math.sin(roll), math.cos(roll)
+    v = np.arange(height, dtype=np.float32)[:, None] - height // 2
+    u = np.arange(width, dtype=np.float32) - np.float32(axis)
+    outside = np.abs(v * cos + u * sin + (height // 2 - (height - 1) / 2)) > height / 2
+    return outside | (np.abs(u * cos - v * sin + (axis - (width - 1) / 2)) > width / 2)

@@ -12,6 +12,7 @@ import msgspec
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.resources import machine_identity, machine_memory
 from nearhit.errors import NearhitError
+from nearhit.lamino.checks.roll import corners_to_fill
 from nearhit.lamino.geometry import Geometry
 from nearhit.recon.job.error_limits import starts_narrow
 from nearhit.recon.job.memory import Budget, MemoryNeeds, size_text
@@ -110,6 +111,7 @@ def _with_room(nodes: list[Member], least: int) -> list[Member]:
 
 
 def _needs(spec: JobSpec, nodes: int, cores: int) -> MemoryNeeds:
+    corners = corners_to_fill(spec.problem.geometry)
     return MemoryNeeds.of(
         spec.problem.geometry,
         nodes,
@@ -118,7 +120,7 @@ def _needs(spec: JobSpec, nodes: int, cores: int) -> MemoryNeeds:
         spec.problem.tolerance is not None,
         spec.source.remove_stripe_method != "none",
         starts_narrow(spec.problem.tolerance, spec.problem.tv_weights),
-        spec.gaps,
+        spec.gaps + (0.0 if corners is None else float(corners.mean())),
     )
 
 

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from nearhit.lamino.checks.roll import upright
+from nearhit.lamino.checks.roll import corners_to_fill, upright
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.solver import margin
 from nearhit.lamino.solver.misfit import Probe
@@ -50,10 +50,11 @@ class _Projections:
         w, g = self._workspace, self._workspace.geometry
         if w.spec.request is None:
             return  # a job that 0.1.0 began
-        gaps = Gaps(self._missing([0]))
+        corners = corners_to_fill(g)
+        gaps = Gaps(self._missing([0]), corners)
         if gaps.has_blocks:  # the shadow of something opaque may be one, until it moves
-            gaps = Gaps(self._missing(spread_views(g)) | gaps.lines)
-        if gaps.wide:
+            gaps = Gaps(self._missing(spread_views(g)) | gaps.lines, corners)
+        if gaps.wide or corners is not None:
             with w.timer.timed("margin"):
                 self._gaps = gaps, gaps.solve(g, self, self.angles, w.mesh, w.pool)
         if gaps.thick and w.spec.request.checks:
@@ -85,6 +86,14 @@ class _Projections:
     def __getitem__(self, index: int) -> np.ndarray:
         g = self._workspace.geometry
         return upright(self._prepare(slice(index, index + 1))[0], g.axis, g.roll)[0]
+
+    def upright(self, frames: np.ndarray, span: slice) -> np.ndarray:
+        """These frames, of this `span` of all the angles, without their roll."""
+        g = self._workspace.geometry
+        frames = upright(frames, g.axis, g.roll)
+        if self._gaps:
+            self._gaps[0].fill_corners(g, self._gaps[1], frames, span)
+        return frames
 
     def read(self, batch: slice) -> np.ndarray:
         prepared, self.repaired[batch.start] = self._prepare(
@@ -168,7 +177,7 @@ def _spectra(
     def transform(batch: slice, *parts: np.ndarray) -> None:
         span = shifted(batch, mine.start)
         frames = parts[0].swapaxes(0, 1) if cleaned else projections.read(batch)
-        frames = upright(frames, g.axis, g.roll)
+        frames = projections.upright(frames, span)
         padded = spectra.pad(g, frames) if coarse is None else margin.fill(g, coarse, frames, span)
         with detector.filling(batch, parts[-1]) as out:
             spectra.to_spectra(g, fbp.filter(padded, span) if fbp else padded, out)

@@ -6,6 +6,7 @@ volume's shadow, plus its misfit on both sides interpolated across the gap.
 
 import math
 from concurrent.futures import Executor
+from functools import cached_property
 
 import numpy as np
 
@@ -33,7 +34,9 @@ _SMALL_DISC, _SMALL_SHARE = 16, 0.16  # pixels, and widths: this much does no ha
 class Gaps:
     """The rows, columns and blocks of the prepared frames that measured (almost) nothing."""
 
-    def __init__(self, missing: np.ndarray) -> None:
+    def __init__(self, missing: np.ndarray, corners: np.ndarray | None = None) -> None:
+        """`corners` are those of `corners_to_fill`, in the upright frame."""
+        self.corners = corners
         self.rows, self.columns = (missing.mean(axis=axis) > _WHOLE_LINE for axis in (1, 0))
         self.lines = self.rows[:, None] | self.columns
         self._blocks = _thick(missing & ~self.lines)
@@ -42,7 +45,7 @@ class Gaps:
         self._filled = self._blocks & (_between(~missing) | _between(~missing.T).T)
         self.mask = self.lines | self._filled
 
-    @property
+    @cached_property
     def wide(self) -> bool:
         """Whether interpolation would lose too much."""
         return self.thick and _LEAST_SHARE < self.mask.mean() < 1
@@ -68,13 +71,33 @@ class Gaps:
     ) -> margin.Coarse:
         """Collective, like `margin.solve_coarse`."""
         effort = _WIDE_EFFORT if geometry.wide else _EFFORT._replace(reach=0)
-        missing = upright(self.mask[None].astype(np.float32), geometry.axis, geometry.roll)[0]
+        missing = self.upright_mask(geometry)
         return margin.solve_coarse(geometry, projections, angles, group, pool, effort, missing)
+
+    def upright_mask(self, geometry: Geometry) -> np.ndarray:
+        """The share of each pixel of an upright frame that is filled."""
+        filled = self.mask[None].astype(np.float32) * self.wide
+        missing = upright(filled, geometry.axis, geometry.roll)[0]
+        return missing if self.corners is None else np.where(self.corners, np.float32(1), missing)
+
+    def fill_corners(
+        self, geometry: Geometry, coarse: margin.Coarse, frames: np.ndarray, angles: slice
+    ) -> None:
+        """In upright frames, whose corners repeat the nearest pixel. Thread-safe."""
+        if self.corners is None:
+            return
+        axis, roll = geometry.axis, geometry.roll
+        for frame, angle in zip(frames, geometry.angles[angles], strict=True):
+            shadow = margin.shadow(coarse, angle)[None]
+            repeated = upright(upright(shadow, axis, -roll), axis, roll)
+            frame[self.corners] += (shadow - repeated)[0, self.corners]
 
     def fill(
         self, geometry: Geometry, coarse: margin.Coarse, frames: np.ndarray, angles: slice
     ) -> None:
         """Replace the gaps in these `[angle, row, col]` frames. Thread-safe."""
+        if not self.wide:
+            return
         for frame, angle in zip(frames, geometry.angles[angles], strict=True):
             shadow = upright(margin.shadow(coarse, angle)[None], geometry.axis, -geometry.roll)[0]
             misfit = frame - shadow

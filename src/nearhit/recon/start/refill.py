@@ -8,7 +8,6 @@ from collections.abc import Callable
 
 import numpy as np
 
-from nearhit.lamino.checks.roll import upright
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.solver import step_size
 from nearhit.lamino.solver.state import Volume
@@ -107,8 +106,7 @@ class _InGaps:
 
     def __init__(self, workspace: Workspace, detector: Stack, gaps: Gaps) -> None:
         self._workspace, self._detector, g = workspace, detector, workspace.geometry
-        missing = upright(gaps.mask[None].astype(np.float32), g.axis, g.roll)
-        self._mask = spectra.pad(g, missing)[0] > 0.5
+        self._mask = spectra.pad(g, gaps.upright_mask(g)[None])[0] > 0.5
         w = workspace
         shape = length(w.partition.angles[w.mesh.rank]), int(self._mask.sum())
         self._filled = w.pager.array("gaps", shape, np.float32, 0 if w.budget.window else None)

@@ -1,0 +1,65 @@
+"""What a roll turns out of the frame's corners is filled from the views that saw it."""
+
+import math
+
+import h5py
+import numpy as np
+import pytest
+from scipy.ndimage import affine_transform, gaussian_filter
+
+from nearhit.lamino.simulation import projector
+from nearhit.recon.job.memory import MemoryNeeds
+from tests.recon.jobs import distance, read
+from tests.recon.test_geometry import TURN, solve
+
+
+def rolled_scan(path, sample, tilt, height, width, roll):
+    """Cut from a larger detector, so that every pixel is measured."""
+    frames = projector.project(
+        sample, np.radians(TURN), math.radians(tilt), height + 64, width + 32, width // 2 + 16
+    )
+    sin, cos = math.sin(math.radians(roll)), math.cos(math.radians(roll))
+    turn, pivot = np.array([[cos, -sin], [sin, cos]]), np.array([height // 2, width // 2])
+    offset = pivot + np.array([32, 16]) - turn @ pivot
+    frames = np.array([affine_transform(each, turn, offset, (height, width)) for each in frames])
+    with h5py.File(path, "w") as file:
+        file["exchange/data"] = frames + np.random.default_rng(0).normal(0, 0.005, frames.shape)
+        file["exchange/theta"] = TURN
+    return path
+
+
+def grains(radius, half_thickness, count, density):
+    centres = np.random.default_rng(0).uniform(-1, 1, (count, 3)) * [radius, radius, half_thickness]
+    return projector.shapes(projector.Kind.ELLIPSOID, centres, 3, density)
+
+
+def volumes(folder, sample, tilt, height, width, roll, **options):
+    options |= {"rotation_axis": width // 2, "no_checks": True}
+    for each in roll, 0:
+        scan = rolled_scan(folder / f"{each}.h5", sample, tilt, height, width, each)
+        report = solve(scan, tilt, f"v{each}.h5", rotation_axis_roll=each, **options)
+        yield gaussian_filter(read(report.volumes[0]), (0, 1, 1))
+
+
+@pytest.mark.parametrize(("width", "roll"), [(96, 6), (160, -3)])
+def test_the_end_slices_of_a_tall_sample(tmp_path, width, roll):
+    rod = projector.shapes(projector.Kind.CYLINDER, [0] * 3, [0.44 * width] * 2 + [99], 0.004)
+    sample = np.concatenate([rod, grains(0.3 * width, 14, 2 * width, 0.01)])
+    rolled, level = volumes(tmp_path, sample, 0, 16, width, roll)
+    assert max(distance(rolled[z], level[z]) for z in (0, 1, -2, -1)) < 0.06
+
+
+def test_a_wide_plate(tmp_path):
+    plate = projector.shapes(projector.Kind.CYLINDER, [0] * 3, [300, 300, 6], 0.02)
+    sample = np.concatenate([plate, grains(60, 3, 120, 0.04)])
+    rolled, level = volumes(tmp_path, sample, 20, 36, 96, 20, slices=12)
+    middle = np.hypot(*np.mgrid[-48:48, -48:48]) < 43
+    assert distance(rolled[:, middle], level[:, middle]) < 0.07
+
+
+def test_the_memory_for_filling_them_is_counted(tmp_path, monkeypatch):
+    shares, of = [], MemoryNeeds.of
+    monkeypatch.setattr(MemoryNeeds, "of", lambda *a: shares.append(a[7]) or of(*a))
+    scan = rolled_scan(tmp_path / "scan.h5", grains(20, 9, 30, 0.01), 0, 16, 64, 6)
+    solve(scan, 0, rotation_axis=32, rotation_axis_roll=6, no_checks=True, iterations=2)
+    assert min(shares) > 0.05
