@@ -14,3 +14,7 @@ kernel swaps during its use, but any forgotten `using` would then read zeros in 
 **Cost.** One pass of XXH3 over each byte moved. A page that is wanted again just after its release now waits for the write and the read. With all fixes of this release, `one_machine.py FOLDER 512:128:2:300M` takes 55.5 s instead of 38.7 (medians of three, in turn with 0.2.0); this fix was not timed alone.
 
 **Test.** `tests/state/test_offload_damage.py`.
+
+**A gap, mended later,** after a lead of a review by a model. A page had no sum until its first eviction, so a disk that gave back something other than zeros spoilt the start of the solve.
+Pages now begin with the sum of zeros. The same review suspected that a failed last write could go unseen. It could only harm a read outside a `using`, so we forbade
+all access to pages that were out, for one run of the tests under `--memory` and of six jobs at their least memory. Only the tests' own hooks touched any.

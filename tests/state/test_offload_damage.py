@@ -55,6 +55,14 @@ def test_a_flipped_bit_in_a_paged_array_is_found_before_its_use(pager, tmp_path,
     assert all(seen)
 
 
+@pytest.mark.parametrize("at", [0, 4 * ROWS * ROW - 401])
+def test_so_is_one_in_a_page_that_has_never_been_used(pager, tmp_path, at):
+    array = pager.array("x", (ROWS * ROW - 100,), "f4")
+    flip_a_bit(tmp_path, at)
+    with pytest.raises(DiskFailed, match="other bytes"), pager.using([array]):
+        pytest.fail("the array should hold zeros")
+
+
 def test_a_change_outside_any_use_is_no_damage(pager):
     array = filled(pager)
     array[2, 7] = -1

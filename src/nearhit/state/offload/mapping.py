@@ -7,6 +7,7 @@ import os
 import weakref
 from collections.abc import Callable
 from concurrent.futures import Future
+from functools import lru_cache
 
 import numpy as np
 import xxhash
@@ -42,6 +43,11 @@ def _check(result: int) -> None:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
 
 
+@lru_cache(2)
+def _checksum_of_zeros(size: int) -> int:
+    return xxhash.xxh3_64_intdigest(bytes(size))
+
+
 class Mapping:
     """`size` zeroed bytes, of which those after the first `resident` are in a nameless file.
 
@@ -58,7 +64,10 @@ class Mapping:
         self.pins = [0] * -(-self.size // HUGE_PAGE)
         self.wanted = set[int]()
         self.moves: dict[int, Future[None]] = {}
-        self._checksums: dict[int, int] = {}  # of the pages that are out
+        self._checksums = {  # of the pages that are out, as all are at first
+            at: _checksum_of_zeros(min(HUGE_PAGE, self.size - at))
+            for at in range(0, self.size, HUGE_PAGE)
+        }
         self._memory = mmap.mmap(-1, size + HUGE_PAGE, mmap.MAP_PRIVATE | _MAP_NORESERVE)
         base = np.frombuffer(self._memory, np.uint8).ctypes.data
         self._lead = -base % HUGE_PAGE
