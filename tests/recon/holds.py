@@ -38,6 +38,8 @@ def install(folder):
         self.wait_until_idle()
         if iteration == HELD_AT and phase in ("solving", "slow save", "stuck"):
             hold(lambda: phase != "stuck" and told())
+        if iteration == HELD_AT and phase == "stuck once" and not Path(folder, "held").exists():
+            hold()
         if iteration == ITERATIONS - 1 and phase == "last iteration":
             hold(told)
         return decide(self, iteration, urgent)

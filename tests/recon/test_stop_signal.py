@@ -363,3 +363,17 @@ def test_ranks_that_are_suspended_together_all_go_on(job):
     job.signal(signal.SIGCONT)
     time.sleep(2)
     assert [task.poll() for task in job.tasks] == [None] * RANKS
+
+
+@pytest.mark.parametrize(
+    ("phase", "error"),
+    [("opening", "rank 0 was lost before"), ("stuck once", "never replaced"), ("stuck once", None)],
+)
+def test_one_rank_says_why_there_is_no_volume_once_rank_0_is_lost(job, phase, error):
+    job.hold(phase)
+    if error == "never replaced":
+        (job.folder / "v.h5").write_text("mine")
+    job.signal(signal.SIGKILL, job.tasks[:1])
+    said = job.said()
+    assert sorted(task.returncode for task in job.tasks[1:]) == [0, bool(error)], said
+    assert said.count(error) == 1 if error else read(job.folder / "v.h5").any()

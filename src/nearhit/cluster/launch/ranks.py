@@ -63,13 +63,15 @@ def cluster_of_ranks(
     group: str = "",
     stop: StopSignal | None = None,
     deputise: Callable[[Cluster], None] = lambda _: None,
+    conclude: Callable[[Cluster, set[str]], None] = lambda *_: None,
 ) -> Iterator[tuple[Cluster, int]]:
     """Make this rank a node, and yield the cluster and the rank once every node is up.
 
     Rank 0 drives the job inside the block. The others leave it at once, and then keep their nodes
     up, through a `stop` signal too, until rank 0 has left it. If rank 0 is lost or paused, the
-    lowest rank that runs calls `deputise` after the signal, and then ends the cluster. `interface`
-    names the network to use in place of the fastest. Call it from the main thread.
+    lowest rank that runs calls `deputise` after the signal, and then ends the cluster. If it
+    ends without rank 0, one rank calls `conclude` with the jobs that have run. `interface` names
+    the network to use in place of the fastest. Call it from the main thread.
     """
     with ExitStack() as stack:
         stop = stop or stack.enter_context(StopSignal().caught())
@@ -98,6 +100,9 @@ def cluster_of_ranks(
         if ranks.rank and not meeting.await_end(call):
             stack.enter_context(meeting.in_charge(call))
             deputise(cluster)
+            conclude(cluster, meeting.jobs)
+        elif meeting.is_first_orphan(call):
+            conclude(cluster, meeting.jobs)
 
 
 def _to_listen_on(address: str) -> str:
@@ -120,6 +125,9 @@ class _Meeting:
         self._ranks, self._timeout, self._stop = ranks, timeout, stop
         self._group = group.encode()
         self._nonce = self._group + os.urandom(16)
+        self.jobs: set[str] = set()
+        """Those that this rank has seen running."""
+        self._is_orphan = False
 
     @property
     def _registry(self) -> Registry:
@@ -221,12 +229,20 @@ class _Meeting:
                 if not self._stop.received or beat != (beat := self._registry.peek("ranks/beat")):
                     heard_at = awake()
             view = self._cluster.roster.view
+            self.jobs |= view.jobs
             ahead = sum(view.members[name].up for name in lower)
             if self._stop.received and awake() - heard_at >= _SILENT * ahead:
                 return False
             if self._stop.received or view.jobs or view.members[_name(0)].up:
                 needed = awake()
             time.sleep(0.1 * self._cluster.poll_interval)
+        self._is_orphan = True
+        return True
+
+    def is_first_orphan(self, call: bytes) -> bool:
+        """Of the ranks that have given up on rank 0. Without a registry, each may be."""
+        with suppress(RegistryUnavailable):
+            return self._is_orphan and self._registry.swap(f"ranks/orphan/{call.hex()}", 0, b"")
         return True
 
     @contextmanager

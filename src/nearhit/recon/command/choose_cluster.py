@@ -58,7 +58,7 @@ def cluster_for(
         stop=stop,
     )
     if place.rank:
-        with joining(deputise=_stop_jobs):
+        with joining(deputise=_stop_jobs, conclude=_check_finished):
             yield None
         return
     nodes = options.nodes or default_nodes()
@@ -120,3 +120,12 @@ def _stop_jobs(cluster: Cluster) -> None:
 
     if stopped := stop_all(cluster):
         raise stopped from None
+
+
+def _check_finished(cluster: Cluster, jobs: set[str]) -> None:
+    """For the rank that speaks in place of a lost rank 0."""
+    if not jobs:
+        raise NearhitError("rank 0 was lost before the job began; run the command again")
+    for job, record in list_jobs(cluster.registry).items():
+        if job in jobs and record.status != "done":
+            raise NearhitError(record.message or f"job {job} has stopped; run the command again")
