@@ -191,10 +191,20 @@ def rebuilt(stored: np.ndarray, form: Form) -> Any:
     return tuple(values) if form.is_tuple else values[0]
 
 
-def private(holder: list[Any]) -> Any:
+def owns_memory(value: Any) -> bool:
+    """Whether it is a tensor with memory of PyTorch's own. Ask before `as_array` pins that."""
+    if not is_tensor(value) or value._base is not None:
+        return False
+    try:
+        return bool(value.untyped_storage().resizable())
+    except (RuntimeError, NotImplementedError):  # such as a sparse one, which is refused later
+        return False
+
+
+def private(holder: list[Any], owner: bool = False) -> Any:
     """The one value in `holder`, copied if the function that made it might write to it again.
 
-    The list must be the caller's only reference to the value.
+    The list must be the caller's only reference to the value. An `owner` is one that `owns_memory`.
     """
     if type(holder[0]) in _PLAIN:
         # Copying every result would cost more than finding out that nothing else can reach it.
@@ -206,7 +216,8 @@ def private(holder: list[Any]) -> Any:
     if type(holder[0]) is tuple:
         parts = [[each] for each in holder.pop()]
         return tuple(private(part) for part in parts)
-    return holder[0].clone() if is_tensor(holder[0]) else holder[0]
+    is_private = not is_tensor(holder[0]) or (owner and _is_unshared(holder))
+    return holder[0] if is_private else holder[0].clone()
 
 
 def read_only(array: np.ndarray) -> np.ndarray:
@@ -227,6 +238,19 @@ def _owner_is_unshared(holder: list[np.ndarray]) -> bool:
     if _references(holder)[1] > _ONE_REFERENCE[1]:
         return False
     return type(base := holder[0].base) is np.ndarray and base.flags.owndata
+
+
+def _is_unshared(holder: list[Any]) -> bool:
+    """Whether a tensor has no more users than a new one."""
+    torch = sys.modules["torch"]
+    return hasattr(torch._C, "_storage_Use_Count") and _users(holder) == _users([torch.empty(1)])
+
+
+def _users(holder: list[Any]) -> tuple[int, ...]:
+    """Of a tensor and of its memory, in Python and in C++."""
+    storage = holder[0].untyped_storage()
+    sharing = sys.modules["torch"]._C._storage_Use_Count(storage._cdata)
+    return sys.getrefcount(holder[0]), holder[0]._use_count(), sys.getrefcount(storage), sharing
 
 
 def _kind(value: Any) -> Literal["array", "tensor", "scalar", "number"]:

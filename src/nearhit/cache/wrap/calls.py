@@ -47,7 +47,7 @@ class Arguments:
         self.out: Any = None
         self._others: dict[Any, Any] = {}
         self._args: tuple[Any, ...] = ()
-        self._kwargs = kwargs
+        self._kwargs, self._owns_memory = kwargs, False
         # Most calls give an array and a location alone.
         plain = len(args) == 1 and type(args[0]) is np.ndarray and function.takes_input_alone
         if plain and len(kwargs) == ("location" in kwargs):
@@ -106,11 +106,13 @@ class Arguments:
 
     def compute(self) -> list[Any]:
         """The function's result, in a list that is the only reference to it."""
-        return [self.function.run(self._x, *self._args, **self._kwargs)]
+        returned = [self.function.run(self._x, *self._args, **self._kwargs)]
+        self._owns_memory = values.owns_memory(returned[0])
+        return returned
 
     def private(self, returned: list[Any]) -> Any:
         """What `compute` gave, as the caller may have it."""
-        return values.private(returned) if self.out is None else returned[0]
+        return values.private(returned, self._owns_memory) if self.out is None else returned[0]
 
     def result(self, returned: Any) -> tuple[list[np.ndarray], Form] | None:
         """The arrays that the function made. None if a hit could not repeat all that it did."""
