@@ -8,4 +8,4 @@ The command and `plan SCAN` now look at the first view, and `MemoryNeeds` counts
 
 **Cost.** `plan SCAN` screens the scan. A scan with wide gaps needs at least 320 MiB a node. An opaque part that looks like a gap in the first view is planned for as one.
 
-Tests: `test_filling_gaps_keeps_within_the_memory_that_plan_gives`, on real processes, and `test_gaps_are_filled_alike_in_memory_and_on_disk`.
+Tests: `test_filling_gaps_keeps_within_the_memory_that_plan_gives`, on real processes and also for a wide sample's grid (a case that the fix had dropped, and that passes), and `test_gaps_are_filled_alike_in_memory_and_on_disk`.

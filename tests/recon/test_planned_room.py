@@ -45,18 +45,23 @@ def test_the_first_saves_state_does_not_stay_on_disk_with_the_data_term(tmp_path
     assert first == 5 and 2 * needs.volume <= kept < 2 * needs.volume + needs.solver / 4  # padding
 
 
-@pytest.mark.parametrize("figure", ["least_memory", "iterating_memory"])
-def test_filling_gaps_keeps_within_the_memory_that_plan_gives(figure, tmp_path):
-    simulate(scan := tmp_path / "scan.h5", size=256, slices=32, angles=512)
+@pytest.mark.parametrize(
+    "figure, wide", [("least_memory", False), ("iterating_memory", False), ("least_memory", True)]
+)
+def test_filling_gaps_keeps_within_the_memory_that_plan_gives(figure, wide, tmp_path):
+    sample = {"slices": 64, "angles": 96, "height": 200, "sample_width": 2.0}
+    sample = sample if wide else {"slices": 32, "angles": 512}
+    simulate(scan := tmp_path / "scan.h5", size=256, **sample)
     with h5py.File(scan, "a") as file:
         frames = file["exchange/data"][...].astype(np.float32)
         frames[:, :, 40:60] = np.nan
         del file["exchange/data"]
         file["exchange/data"] = frames
-    words = "--lamino-angle", TILT, "--slices", 32, "--rotation-axis", 128, "--sample-fits"
+    words = "--lamino-angle", TILT, "--slices", sample["slices"], "--rotation-axis", 128
+    words += () if wide else ("--sample-fits",)
     planning = command("plan", scan, *words, "--nodes", 2, "--cores", 1, "--json")
     limit = json.loads(subprocess.check_output(planning))[figure]
-    assert peak_of_a_node(scan, limit, tmp_path, slices=32, axis=128) <= limit
+    assert peak_of_a_node(scan, limit, tmp_path, slices=sample["slices"], axis=128) <= limit
 
 
 def test_gaps_are_filled_alike_in_memory_and_on_disk(tmp_path, monkeypatch):

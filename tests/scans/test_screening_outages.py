@@ -133,3 +133,14 @@ def test_few_counts_that_repeat_by_chance_are_no_outage(tmp_path, photons):
     mends = mends_of(write_exchange(tmp_path / "s.h5", made), checks=False)
     assert len(frames) == COUNT
     assert not any("frozen" in line or "some views" in line for line in mends.describe())
+
+
+@pytest.mark.parametrize("when", [np.s_[30:37], np.s_[:9], np.s_[80:]], ids=str)
+@pytest.mark.parametrize("depth", [1, 5])
+@pytest.mark.parametrize("sample", ["in air", "wide"])
+def test_a_small_soft_obstruction_is_left_out(tmp_path, when, depth, sample):
+    beam = np.ones(TRUTH.shape)
+    beam[when] = np.exp(-depth * np.exp(-((np.hypot(*np.ogrid[-7:17, -36:12]) / 4) ** 4)))
+    truth = TRUTH if sample == "in air" else wide_scan(360)[1]
+    mends = mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam * np.exp(TRUTH - truth))))
+    assert (mends.dropped("projection"), mends.beam) == (list(range(COUNT)[when]), ())

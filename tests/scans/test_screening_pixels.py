@@ -253,10 +253,7 @@ def test_a_large_block_that_is_out_for_a_while_costs_only_those_frames(tmp_path)
     assert (mends.dropped("projection"), mends.dead) == (list(range(40, 50)), ())
 
 
-LEAPS = pytest.mark.xfail(strict=True, reason="one column is much of so narrow a frame's light")
-
-
-@pytest.mark.parametrize("reach", [0, 0.6, *(pytest.param(r, marks=LEAPS) for r in (1.6, 3))])
+@pytest.mark.parametrize("reach", [0, 0.6, 1.6, 3])
 def test_a_tall_opaque_rod_on_a_photon_counter_is_left_alone(tmp_path, reach):
     rod = np.abs(ACROSS - reach * np.cos(2 * np.pi * TIME)[:, None, None]) > 8.2
     made = scan_with()

@@ -15,6 +15,7 @@ OFFSETS = (0, 1, -1)
 _LEAST_RUN = 3  # views
 _BLINKS = 12  # changes, more than a lattice has in lining up
 _SURE = 6  # times the usual change from view to view
+_NO_FRINGE = 1.0  # the logarithm of a transmission that no sample gives
 _THIN, _LONG = 2, 32  # pixels
 
 
@@ -65,7 +66,8 @@ class Course:
             return bool(stays) or stands_alone(sound, first)
         pairs = [(before, before + 1), (beyond, beyond - 1)]
         within = [pair for pair in pairs if 0 <= pair[0] < len(faulty)]
-        if not (self._closed and len(within) == 2) and faulty.sum() < _LEAST_RUN:
+        may_pass = not (self._closed and len(within) == 2) and self._jump.level < _NO_FRINGE
+        if may_pass and faulty.sum() < _LEAST_RUN:
             return False
         # A plate or a lattice that lines up with the beam is as brief and as sharp.
         large = self._thickness > _THIN or self._length >= min(_LONG, *self._shape)

@@ -21,7 +21,7 @@ _LEAST_STEP, _LARGE_STEP = 0.04, 0.6
 _OUT = -3.2
 _LEAST_LENGTH = 4  # pixels
 _SURE = 7  # times the usual change of the lines beside it
-_CLEAR = 3  # times anything that a moving shadow would also cause
+_CLEAR = 4.5  # times anything that a moving shadow would also cause
 _PATCH = 8  # pixels a side
 
 
@@ -83,7 +83,7 @@ def boxes_at(hint: Hint, change: np.ndarray) -> Iterator[Box]:
     own = _extent(sign * along, anchor, np.abs(smooth).max() / _LEAST_LENGTH)
     for columns in [slice(0, len(along)), own][own == slice(0, len(along)) :]:
         steps = sign * np.diff(change[:, columns].mean(axis=1))
-        if steps[hint.line] < sign * along[own].mean() / 2:
+        if not steps[hint.line] > max(sign * along[own].mean() / 2, 0):
             continue
         back = np.r_[-1, np.flatnonzero(steps < -steps[hint.line] / 2), len(steps)] + 1
         after = int(np.searchsorted(back, hint.line + 1))
@@ -135,7 +135,7 @@ def jump_of(box: Box, sound: np.ndarray, faulty: np.ndarray) -> Jump | None:
         for view in (sound, faulty)
     )
     step = float((np.concatenate(after) - np.concatenate(before)).mean())
-    if not abs(step) > _LEAST_STEP or (faulty[box] - sound[box]).mean() / step < 1 / 2:
+    if not abs(step) > _LEAST_STEP or (faulty[box] - sound[box]).mean() / step < 2 / 3:
         return None
     for (inner, *_), old, new in zip(borders, before, after, strict=True):
         long = len(new) >= lengths.max() / 2  # noise may hide the short sides

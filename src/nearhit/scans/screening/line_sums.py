@@ -105,6 +105,14 @@ class LineSums:
             if len(edges) > 2:
                 yield sums.sum(axis=1)[order], slice(0, edges[-1]), turned
 
+    def pictures(self, numbers: np.ndarray) -> np.ndarray:
+        """`[projection, row, column]`: the mean logarithms of a coarse grid of spots."""
+        self.finish()
+        return self._parts(self._figures)[2][np.searchsorted(self._numbers, numbers)] / _SPOT**2
+
+    def at_spots(self, frame: np.ndarray) -> np.ndarray:
+        return frame[np.ix_(*(starts + _SPOT // 2 for starts in self._spots))]
+
     def repeats(self, numbers: np.ndarray) -> np.ndarray:
         """From each of these projections to the next, how many sums of lit pixels are the same."""
         self.finish()

@@ -4,6 +4,8 @@ Dark is not enough: a plate darkens as it turns edge-on. But a sample changes sm
 angle, whereas a shutter or a rig comes in abruptly, after frames that hardly changed.
 """
 
+from collections.abc import Callable
+
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
@@ -13,6 +15,7 @@ _RAMP_ANGLE = np.radians(5)
 _ABRUPT = 8  # times the largest of the `_HISTORY` steps before
 _HISTORY = 4
 _AROUND = 3  # views on each side
+_ONE_LINE = 0.3  # the most that a line of pixels adds to the mean attenuation of a narrow frame
 _OVEREXPOSED = 0.5
 _APART = 4  # times the whole range of the other frames
 _LEAST_PATCHES, _LEAST_VIEWS = 3, 48
@@ -35,6 +38,27 @@ def blocked(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray:
         if (bad == before).all():
             break
     return bad | _dark_together(attenuation, angles, bad)
+
+
+def not_by_an_edge(
+    bad: np.ndarray, patches: np.ndarray, angles: np.ndarray, opaque: Callable[[int], np.ndarray]
+) -> np.ndarray:
+    """The `bad` frames, but for runs in which an opaque part only covered its next line of pixels.
+
+    `patches` is attenuation `[frame, patch]`. `opaque` marks a frame's that hold such a part.
+    """
+    order, bad = np.argsort(angles, kind="stable"), bad.copy()
+    for start, stop in np.flatnonzero(np.diff(bad[order], prepend=False, append=False)).reshape(
+        -1, 2
+    ):
+        run = order[start:stop]
+        own, beside = (run[0], order[start - 1]) if start else (run[-1], order[stop % len(order)])
+        if bad[beside] or patches[run].mean(axis=1).max() - patches[beside].mean() > _ONE_LINE:
+            continue
+        edges, added = opaque(beside), patches[own] - patches[beside]
+        if edges.any() and not edges.all() and added[~edges].mean() < _LEAST_JUMP / 4:
+            bad[run] = False
+    return bad
 
 
 def _dark_together(attenuation: np.ndarray, angles: np.ndarray, bad: np.ndarray) -> np.ndarray:

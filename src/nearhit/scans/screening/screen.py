@@ -6,7 +6,6 @@ where many frames are dear to read, it reads a few, and then more around each on
 The flats belong to the whole scan, so a chosen range without air is also held against the rest.
 """
 
-from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from copy import copy
@@ -26,6 +25,7 @@ from nearhit.scans.scan import Scan
 from nearhit.scans.screening import (
     beam,
     chosen_range,
+    intruders,
     lost_frames,
     monitor,
     outages,
@@ -48,6 +48,7 @@ SMALL_SCAN = 16 << 20
 
 _NO_SAMPLE = "no sample in view, or overexposed"
 _OUTAGE = "the detector, or a part of it, was dark, bright or frozen"
+_COVERED = "something came into a part of the view"
 _BRIGHT_FLAT = "brighter than the flats taken with it"
 _SAY_WHICH = (
     "Pass --beam steady to leave them as they are, or --beam changing to scale them by the "
@@ -123,10 +124,10 @@ class _Screening:
         checks: bool,
         for_a_job: bool,
         died: np.ndarray | bool = False,
-        spoilt: Sequence[int] = (),
+        spoilt: dict[int, str] | None = None,
     ) -> None:
-        """`died` marks pixels that fail in some projections. `spoilt` numbers others with such."""
-        self._spoilt = spoilt
+        """`died` marks pixels that fail for a while. `spoilt` says why to leave projections out."""
+        self._spoilt = spoilt or {}
         self._part, self._scan, self._checks = scan, _whole(scan), checks
         self._chosen = np.isin(self._scan.numbers, scan.numbers)
         self._left_out: list[LeftOut] = []
@@ -173,16 +174,23 @@ class _Screening:
     def died_in(self, scan: Scan) -> np.ndarray:
         return died_in_mid_scan(scan, self._small, self._pixels.frames)
 
-    def with_outages(self, scan: Scan, died: np.ndarray) -> tuple[np.ndarray, list[int]]:
+    def with_outages(self, scan: Scan, died: np.ndarray) -> tuple[np.ndarray, dict[int, str]]:
         """The pixels to give up in all projections, and the projections to leave out instead."""
         if self._sums is None:
-            return died, []
+            return died, {}
         found = outages.find(scan, self._sums, died)
         lost = len(self._part.angles) - len(scan.angles)
         pixels, views = outages.what_to_give_up(found, died.shape, len(scan.angles), lost)
         if (died | pixels).mean() > _MOST_DEAD and pixels.any():
             pixels, views = pixels & False, np.any([outage.views for outage in found], axis=0)
-        return died | pixels, scan.numbers[views].tolist()
+        if found or died.any():
+            return died | pixels, dict.fromkeys(scan.numbers[views].tolist(), _OUTAGE)
+        order = np.argsort(scan.angles, kind="stable")
+        pictures, at_spots = self._sums.pictures(scan.numbers), self._sums.at_spots
+        interlaced = (np.abs(np.diff(order)) > 1).any()
+        for way in [np.arange(len(order)), order][: 1 + int(interlaced)]:
+            views |= intruders.covered(pictures, way, lambda at: at_spots(opaque_pixels(scan, at)))
+        return died, dict.fromkeys(scan.numbers[views].tolist(), _COVERED)
 
     def _judge(self) -> Mends:
         scan = self._part
@@ -600,7 +608,9 @@ class _Screening:
         path = self._scan.source.path
         if len(reasons) > _MOST_LEFT_OUT * len(bad):
             if self._checks:
-                why = f"are spoilt ({_OUTAGE})" if self._spoilt else "had no beam or were blocked"
+                why = "had no beam or were blocked"
+                if _OUTAGE in self._spoilt.values():
+                    why = f"are spoilt ({_OUTAGE})"
                 raise NearhitError(
                     f"{numbered('projection', self._scan.numbers[bad].tolist())} of {path} {why}, "
                     f"which is {bad.mean():.0%} of the scan. Choose a range that you trust with "
@@ -627,17 +637,17 @@ class _Screening:
         values = self._transmission(self._beam)
         if self._scan.source.normalised == "attenuation":
             values = self._attenuation(self._beam)
-            attenuation, unlit = values.mean(axis=1), np.isnan(self._levels[seen]).all(axis=1)
-            attenuation /= max(1, np.quantile(np.abs(values), 0.9))  # phase has any scale
+            unlit = np.isnan(self._levels[seen]).all(axis=1)
+            patches = values / max(1, np.quantile(np.abs(values), 0.9))  # phase has any scale
         else:
             # The logarithm of a nearly opaque patch leaps as an edge uncovers its first pixels.
             floor = np.maximum(_DARKEST, _OPAQUE * np.quantile(values, 0.85, axis=1, keepdims=True))
-            attenuation = -np.log(np.maximum(values, floor).clip(max=2)).mean(axis=1)
+            patches = -np.log(np.maximum(values, floor).clip(max=2))
             passed = values.mean(axis=1)
             unlit = passed <= min(_DARKEST, _NO_BEAM * np.quantile(passed, 0.9))
         reasons = dict.fromkeys(seen[unlit].tolist(), "no beam")
-        spoilt = np.flatnonzero(np.isin(self._scan.numbers, self._spoilt))
-        reasons |= dict.fromkeys(spoilt.tolist(), _OUTAGE)
+        numbers = enumerate(self._scan.numbers.tolist() if self._spoilt else ())
+        reasons |= {at: self._spoilt[number] for at, number in numbers if number in self._spoilt}
         tests = {"blocked, or the beam dropped": lost_frames.blocked}
         if self._scan.source.normalised != "attenuation":
             columns = self._patches.places(self._counted()).columns
@@ -646,9 +656,18 @@ class _Screening:
             tests = {_NO_SAMPLE: lost_frames.too_bright} | tests
         for reason, test in tests.items():
             if (rest := ~np.isin(seen, list(reasons))).any():
-                bad = test(attenuation[rest], self._scan.angles[seen[rest]])
+                bad = test(patches[rest].mean(axis=1), self._scan.angles[seen[rest]])
+                if test is lost_frames.blocked and bad.any():
+                    bad = self._beside_opaque_edges(bad, seen[rest], patches[rest])
                 reasons |= dict.fromkeys(seen[rest][bad].tolist(), reason)
         return reasons
+
+    def _beside_opaque_edges(
+        self, bad: np.ndarray, at: np.ndarray, patches: np.ndarray
+    ) -> np.ndarray:
+        return lost_frames.not_by_an_edge(
+            bad, patches, self._scan.angles[at], lambda view: self._opaque(int(at[view]))
+        )
 
 
 def _widened(marks: np.ndarray, reach: int) -> np.ndarray:
