@@ -1,25 +1,36 @@
 """No wait for the command or the registry goes on for ever, or without a word."""
 
 import json
+import os
+import signal
 import subprocess
 import sys
 import threading
 import time
+from contextlib import suppress
+from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import MagicMock
 
 import pytest
 
-from nearhit.cluster.handle import SECRET_VARIABLE
+from nearhit.cluster.handle import SECRET_VARIABLE, Cluster
 from nearhit.cluster.launch import local
+from nearhit.cluster.membership import control
+from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.recon.comm.mesh import Mesh
 from nearhit.recon.job import commands, relay_messages
 from nearhit.recon.job.commands import WAITING, Commands
-from nearhit.state.ledger import list_jobs
+from nearhit.recon.job.parts import Parts
+from nearhit.recon.job.records import JobRecords
+from nearhit.recon.worker import unrecorded
+from nearhit.recon.worker.team import Team
+from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.wire.server import Server
 from tests.cluster.etcd import running_etcd
 from tests.recon.jobs import TILT, read, start_recon, wait_for
 from tests.recon.test_file_waits import stalling  # noqa: F401
-from tests.recon.test_last_steps import BLIND, at_start, finish, nodes_on
+from tests.recon.test_last_steps import BLIND, at_start, finish, nodes_on, restart
 from tests.state.rig import Rig
 
 QUICK = """
@@ -137,39 +148,65 @@ def test_with_one_disk_the_solver_does_not_wait_for_a_silent_registry(tmp_path):
         rig.close()
 
 
-@pytest.fixture(scope="module")
-def without_etcd(scan, tmp_path_factory):
-    """The status and the words of an `--out-on-nodes` command whose etcd stops in mid-solve."""
-    tmp_path, code = (
-        tmp_path_factory.mktemp("no etcd"),
-        "from nearhit.cluster.registry import etcd\n",
-    )
-    code += "etcd.EtcdRegistry.__init__.__defaults__ = (2.0,)\n"
-    code += "from nearhit.recon.command import watching\nwatching.UNRECORDED = 3\n"
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setenv(SECRET_VARIABLE, "s" * 32)
-        at_start(tmp_path, patch, code)
-        with running_etcd(tmp_path, 1) as etcd, nodes_on(etcd.url, tmp_path) as cluster:
-            words = "--iterations", 1500, "--cluster", etcd.url, "--out-on-nodes"
-            with start_recon(scan, tmp_path / "v.h5", *words) as recon:
-                try:
-                    wait_for(
-                        lambda: any(r.saved for r in list_jobs(cluster.registry).values()), "a save"
-                    )
-                    etcd.processes[0].kill()
-                    said = recon.communicate(timeout=200)[0]
-                finally:
-                    recon.kill()
-    return recon.returncode, said
+@pytest.mark.parametrize("team", ["stays", "is replaced"])
+def test_a_job_that_keeps_its_parts_on_the_nodes_finishes_while_etcd_is_down(
+    scan, tmp_path, monkeypatch, team
+):
+    """The parts that the user is told of stay as they are, whoever records the job's end."""
+    monkeypatch.setenv(SECRET_VARIABLE, "s" * 32)
+    code = QUICK + "from nearhit.cluster.registry import etcd\n"
+    at_start(tmp_path, monkeypatch, code + "etcd.EtcdRegistry.__init__.__defaults__ = (2.0,)\n")
+    told = {}
+
+    def parts():
+        return {part: part.stat().st_ino for part in tmp_path.glob("*/volumes/*/*.h5")}
+
+    def without_etcd():
+        finish(recon)
+        told.update(parts())
+        if team == "is replaced":
+            for node in nodes:
+                os.kill(control.probe(node, cluster.secret).workers[job].pid, signal.SIGKILL)
+
+    with running_etcd(tmp_path, 1) as etcd, nodes_on(etcd.url, tmp_path) as cluster:
+        words = "--iterations", 1500, "--cluster", etcd.url, "--out-on-nodes"
+        recon = start_recon(scan, tmp_path / "v.h5", *words, "--report", tmp_path / "run.json")
+        wait_for(lambda: any(r.saved for r in list_jobs(cluster.registry).values()), "a save")
+        [job], nodes = list_jobs(cluster.registry), cluster.members()
+        restart(etcd, without_etcd)
+        ledger = Ledger(cluster.registry, job)
+        record = wait_for(lambda: _once_done(ledger), "its end")
+        assert (record.epoch > 1) == (team == "is replaced")
+        for node in nodes:
+            Parts(node.data_dir).sweep(cluster.registry, again=True)
+        named = json.loads((tmp_path / "run.json").read_text())["volumes"]
+        assert JobRecords(cluster.registry, job).report(record).peek().volumes == named
+        assert {Path(part.partition(":")[2]) for part in named} == set(told)
+        assert parts() == told and all(read(part).any() for part in told)
 
 
-def test_a_command_whose_parts_cannot_be_recorded_ends_and_says_so(without_etcd):
-    assert "the nodes have written the parts" in without_etcd[1]
+def _once_done(ledger):
+    with suppress(RegistryUnavailable):
+        return (record := ledger.read()).status == "done" and record
 
 
-@pytest.mark.xfail(strict=True, reason="parts count only once their epoch is recorded as the last")
-def test_a_job_that_keeps_its_parts_on_the_nodes_finishes_while_etcd_is_down(without_etcd):
-    assert without_etcd[0] == 0
+@pytest.mark.parametrize(("later_team", "counts"), [(["c", "d"], True), (["b", "c"], False)])
+def test_a_kept_report_counts_unless_a_later_team_had_its_nodes(tmp_path, later_team, counts):
+    cluster = Cluster.open(tmp_path / "cluster", create=True)
+    record = (ledger := Ledger(cluster.registry, "job")).create(b"")
+
+    def begin(names):
+        members = [SimpleNamespace(name=name, data_dir=tmp_path / name) for name in names]
+        raised = ledger.raise_epoch(ledger.read(), b"")
+        return unrecorded.has_finished(cluster, Mesh(0, names[:1]), raised, Team(members, [], []))
+
+    assert not begin(["a", "b"])
+    (parts := Parts(tmp_path / "a")).declare(record.run, 1)
+    with parts.naming(record.run, 1, []):
+        pass
+    parts.keep(record.run, 1, b'{"volumes": ["a:v_y00000.h5", "b:v_y00032.h5"]}')
+    assert not begin(later_team)
+    assert begin(["a", "c"]) == counts == (ledger.read().status == "done")
 
 
 def test_reconstruct_gives_up_on_a_stalled_scan(scan, tmp_path, stalling):  # noqa: F811

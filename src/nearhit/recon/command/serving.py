@@ -28,7 +28,6 @@ class Relay:
 
     def __init__(self, job: str, spec: JobSpec, scan: Scan, stamp: ScanStamp) -> None:
         self._job, self._scan, self._stamp = job, scan, stamp
-        self.gathers = bool(spec.gathered)
         self._outputs = {volume.path for volume in spec.volumes}
         # Every thread of every node may ask at once, and each request has its own working memory.
         self._working = threading.BoundedSemaphore(2 * machine_cores())

@@ -39,8 +39,6 @@ _CRASHES = 5
 _MOST_COMMANDS = 8
 SILENCE = 120.0
 """How long a job may show no sign of life, not counting time in which the command is paused."""
-UNRECORDED = SILENCE
-"""How long finished parts may wait for the registry."""
 
 
 class Watch:
@@ -68,7 +66,6 @@ class Watch:
         self.started_at: float | None = None
         """When a leader was first heard from, on the monotonic clock."""
         self._queued = False
-        self._unrecorded_since: float | None = None
         self._trouble = ""
         """Why the registry takes no writes."""
 
@@ -159,7 +156,6 @@ class Watch:
     def _look(self) -> RunReport | None:
         if (relayed := self._relay.progress) and relayed is not self._relayed:
             self._relayed, self._heard_at = relayed, awake()
-            self._check_recording(relayed)
             self._tell(notice=self._trouble or relayed.notice)
         record, progress = self._ledger.read(), self._job_records.progress.peek()
         if progress and progress != self._posted:
@@ -186,18 +182,6 @@ class Watch:
         if record.status == "interrupted":  # by a rank that took this one for lost
             raise stop_job(self._cluster, self._job) or NearhitError("the job was stopped")
         return None
-
-    def _check_recording(self, relayed: Progress) -> None:
-        """Parts on the nodes count only once the registry names their epoch as the last."""
-        if self._relay.gathers or relayed.state != "finishing":
-            self._unrecorded_since = None
-        elif self._unrecorded_since is None:
-            self._unrecorded_since = awake()
-        elif awake() - self._unrecorded_since > UNRECORDED:
-            raise NearhitError(
-                f"the nodes have written the parts of job {self._job}, but the registry has taken "
-                f"no record of that for {UNRECORDED:.0f} s. Run the command again once it answers"
-            )
 
     def _check(self) -> None:
         """Nothing new has reached the registry for a while. Find out why."""

@@ -14,12 +14,13 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from nearhit.clock import awake
-from nearhit.cluster.disk.files import create_once, make_folder
+from nearhit.cluster.disk.files import create_once, draft, make_folder, sync_folder
 from nearhit.cluster.registry.base import Registry
 from nearhit.state.disks.holdings import PART_NOTES, VOLUMES
-from nearhit.state.errors import DiskFailed
+from nearhit.state.errors import DiskFailed, Fenced
 from nearhit.state.ledger import Ledger, job_of, may_delete_drafts, may_delete_parts
 
 LOCK_SECONDS = 60.0
@@ -31,6 +32,10 @@ class _Note(msgspec.Struct, frozen=True):
     names: list[str]
     whole: bool = True
     """Up to 0.2.0 notes didn't say, so their parts may be a finished volume's."""
+    kept: bool = False
+    """Whether the user may have been told of them without the registry."""
+    report: bytes = b""
+    """Their epoch's, once all of its nodes keep their parts."""
 
 
 class Parts:
@@ -62,6 +67,21 @@ class Parts:
             yield
             self._delete(self._draft_note(run, epoch))
 
+    def keep(self, run: str, epoch: int, report: bytes) -> None:
+        """From now on, only a run that the user asks to overwrite them deletes these parts."""
+        with self._locked():
+            if not (note := self._read().get(path := self._notes / f"{run}.{epoch}.json")):
+                raise Fenced(f"The parts of epoch {epoch} have been replaced")
+            content = msgspec.json.encode(replace(note, kept=True, report=report))
+            with draft(self._notes, content, durable=True) as source:
+                source.replace(path)
+            sync_folder(self._notes)
+
+    def reports(self, run: str) -> dict[int, bytes]:
+        """By epoch."""
+        notes = self._read().values()
+        return {note.epoch: note.report for note in notes if note.run == run and note.report}
+
     def sweep(self, registry: Registry, again: bool) -> None:
         """Delete the drafts of ended epochs, and parts that a finished volume has replaced.
 
@@ -73,9 +93,11 @@ class Parts:
                 continue
             record = Ledger(registry, job := job_of(note.run)).read()
             may_delete = may_delete_parts if note.whole else may_delete_drafts
-            if may_delete(note.run, note.epoch, record):
+            is_kept = note.kept and record and record.run == note.run
+            if may_delete(note.run, note.epoch, record) and not is_kept:
                 with self._locked():
-                    self._delete(path)
+                    if self._read().get(path) == note:  # or it is kept by now
+                        self._delete(path)
             elif not record and not any(self.folder(job).glob("*")):
                 path.unlink(missing_ok=True)  # the user has taken the parts away
             elif not record or record.status != "running":

@@ -37,7 +37,7 @@ from nearhit.recon.start import inherited
 from nearhit.recon.start.data_term import compute_data_term
 from nearhit.recon.start.fresh_memory import touch_snapshot, touch_state
 from nearhit.recon.start.refill import Refill
-from nearhit.recon.worker import outside
+from nearhit.recon.worker import outside, unrecorded
 from nearhit.recon.worker.cache_claim import claiming
 from nearhit.recon.worker.examination import Examination
 from nearhit.recon.worker.file_stalls import FileStalls
@@ -111,6 +111,10 @@ class Epoch:
             threading.Thread(target=task, name=task.__name__.lstrip("_"), daemon=True).start()
         with ExitStack() as stack:
             stack.push(self._end_on_failure)
+            if self._spec.out_on_nodes and unrecorded.has_finished(
+                self._cluster, self._mesh, self._record, self._team
+            ):
+                return self._mesh.barrier()
             self._spec = self._examination.run(self._files)
             self._work(time.perf_counter() - began)
 

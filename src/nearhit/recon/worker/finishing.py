@@ -7,8 +7,10 @@ from dataclasses import dataclass
 
 import msgspec
 
+from nearhit.clock import awake
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.registry.base import RegistryUnavailable
+from nearhit.recon.comm import silence
 from nearhit.recon.job.findings import Findings
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.relay import Files
@@ -18,6 +20,7 @@ from nearhit.recon.solve.misfit import Measured
 from nearhit.recon.solve.output import write_and_measure
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
+from nearhit.recon.worker import unrecorded
 from nearhit.recon.worker.saving import Saving
 from nearhit.recon.worker.team import Team
 from nearhit.scans.volumes.staging import Draft
@@ -25,6 +28,8 @@ from nearhit.state.ledger import Ledger
 from nearhit.state.records import JobRecord
 
 _RETRY_SECONDS = 0.5
+_VERDICT_SECONDS = 5.0
+"""On top of the time after which a leader that alone lacks the registry is replaced."""
 _Usage = tuple[int, int, list[str]]
 """A worker's peak memory, the bytes that it sent, and the files that it keeps."""
 
@@ -43,6 +48,7 @@ class Finishing:
     files: Files
     post: Callable[[str], None]
     """Announces the job's new state at once."""
+    _kept: bool = False
 
     def run(self, spec: JobSpec, solver: Solver, tally: Tally) -> None:
         """Only the last step needs the registry, and the command need not wait for that."""
@@ -66,25 +72,31 @@ class Finishing:
                 for draft in drafts if spec.gathered else ():
                     files.finish(draft)
             report = self._report(spec, tally, usage, measured)
+        patience = awake() + silence.LONGEST_WITNESSED + _VERDICT_SECONDS
         while not mesh.share(report and self._record_done(spec, report), bool | None):
+            is_lost = files.registry_is_down and awake() > patience
+            if spec.out_on_nodes and mesh.share(is_lost and not self._kept, bool):
+                unrecorded.keep(mesh, self.record, self.team, report)
+                self._kept = True
             mesh.ended.wait(_RETRY_SECONDS)
         mesh.barrier()
 
     def _record_done(self, spec: JobSpec, report: RunReport) -> bool:
         """False if the registry takes no writes. The commands then get the report from here.
 
-        Parts on the nodes count only once their epoch is recorded as the last, so with those a
-        command is told only if it can make room in a registry that answers.
+        Of parts on the nodes a command is told only once they are kept, or if it can make room in
+        a registry that answers.
         """
         ledger = Ledger(self.cluster.registry, self.job, patience=0)
-        if spec.gathered and self.files.registry_is_down:
+        is_final = bool(spec.gathered) or self._kept
+        if is_final and self.files.registry_is_down:
             self.files.tell(report, self.record.epoch)
         try:
             JobRecords(self.cluster.registry, self.job).report(self.record).post(report)
             self.post("done")
             ledger.set_status(self.record.epoch, "done", run=self.record.run)
         except RegistryUnavailable:
-            if spec.gathered or self.files.follow():
+            if is_final or self.files.follow():
                 self.files.tell(report, self.record.epoch)
             return False
         return True
