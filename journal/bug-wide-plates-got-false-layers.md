@@ -34,3 +34,19 @@ the command starts afresh, says why, and keeps the old state.
 **Cost.** The coarse solve, whose size doesn't depend on the scan, takes twice the iterations, on more cells at slight tilts.
 
 **Test.** `tests/lamino/test_plate_density.py`.
+
+## Air in the slab
+
+An independent test, run by a model, found that this fix broke plates with spare slices. At 1° to 3°, a square of 1.4 widths read 0.44 of its density, where 0.2.0 has 0.92,
+and an oblong was stopped for phase fringes. The starting disc filled every layer, so it took the air above and below for the fading rim of a far wider plate.
+Each radius now gets its own layers too, and such a disc is taken if it leaves under a quarter of the squared misfit.
+
+| Density over the truth, 12 slices solved in 24 | Without wider cells | With them | Now |
+|---|---|---|---|
+| Square of 1.4 widths, at 1°, 3° and 6° | 0.74, 0.94, 0.70 | 0.50, 0.60, 0.51 | 1.02, 1.01, 1.03 |
+| Strip of 10 by 1.2 widths | 0.85, 0.89, 0.69 | 0.38, 0.38, 0.46 | 0.94, 0.97, 1.00 |
+| Square of 4 widths | 1.55, 1.31, 0.82 | 0.44, 0.31, 0.58 | 1.57, 1.03, 0.58 |
+
+With the true slices nothing changed. Taking the better disc always spoilt a strip (0.55 for 0.84). The last row has grains about the axis, which make the shadow
+look like a narrower disc's; untilted it reads 1.47. Where no air is in view, spare slices still share the mass.
+Test: `test_air_in_the_slab_is_not_taken_for_a_far_wider_plate`.

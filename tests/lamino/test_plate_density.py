@@ -17,10 +17,11 @@ ENDLESS, SQUARE, STRIP = (1e4, 1e4), (128, 128), (320, 38)
 pytestmark = pytest.mark.usefixtures("one_blas_thread")
 
 
-def densities(tilt, slices, offset, half_widths, fringes=0):
+def densities(tilt, slices, offset, half_widths, fringes=0, spare=0):
     """Each slice's mean over the true one, in the middle half of the field.
 
-    With `fringes`, the top slices get that many dense and as many negative spots.
+    With `fringes`, the top slices get that many dense and as many negative spots. `spare` slices
+    of air are solved on each side, and not counted.
     """
     half = [*half_widths, slices / 2]
     plate = projector.shapes(projector.Kind.BOX, [0, 0, offset - 0.5], half, DENSITY)
@@ -30,10 +31,14 @@ def densities(tilt, slices, offset, half_widths, fringes=0):
     scan = projector.project(plate, ANGLES, math.radians(tilt), HEIGHT, WIDTH)
     scan += np.random.default_rng(0).normal(0, 0.004, scan.shape)
     found = survey.survey(scan[::5], tilt)
-    g = make_geometry(ANGLES, tilt, HEIGHT, WIDTH, None, slices, 0.5, found.grid, offset)
+    g = make_geometry(
+        ANGLES, tilt, HEIGHT, WIDTH, None, slices + 2 * spare, 0.5, found.grid, offset
+    )
     padded = margin.fill(g, margin.solve_coarse(g, scan), scan)
     volume = serial.solve(g, padded, survey.tv_threshold(g, found, lipschitz(g), 1))
-    return volume[g.crop, :, g.crop][16:48, :, 16:48].mean(axis=(0, 2)) / DENSITY
+    return (
+        volume[g.crop, spare : spare + slices, g.crop][16:48, :, 16:48].mean(axis=(0, 2)) / DENSITY
+    )
 
 
 @pytest.mark.parametrize(
@@ -51,6 +56,13 @@ def densities(tilt, slices, offset, half_widths, fringes=0):
 )
 def test_a_plate_has_no_false_layers(tilt, slices, offset, half_widths):
     np.testing.assert_allclose(densities(tilt, slices, offset, half_widths), 1, atol=0.05)
+
+
+@pytest.mark.parametrize("tilt", [1, 3])
+@pytest.mark.parametrize("half_widths", [(45, 45), (45, 22)])
+def test_air_in_the_slab_is_not_taken_for_a_far_wider_plate(tilt, half_widths):
+    inner = densities(tilt, 24, 0, half_widths, spare=16)[4:-4]
+    np.testing.assert_allclose(inner, 1, atol=0.1)
 
 
 @pytest.mark.xfail(strict=True, reason="nearly level rays hardly show how far a strip reaches")

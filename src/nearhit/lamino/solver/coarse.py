@@ -26,7 +26,8 @@ if TYPE_CHECKING:
 _VIEWS_PER_TASK = 12
 _RADII = 64
 _WIDENING = 1.2  # of each outer cell over the one before
-_LAYER_STEPS = 3
+_LAYER_STEPS, _FREE_LAYER_STEPS = 3, 15
+_FAR_BETTER = 0.25  # of the mean view's squared misfit
 _SHORTEST_RAY = 0.1  # of the longest: grazing rays are not trusted more than this
 _LEAST_SEEN = 0.02  # of the best-seen voxel: bounds the step of those that few rays cross
 _NEGATIVE = 0.1  # of the peak: views below this are signed data, such as phase
@@ -120,6 +121,11 @@ class Projector:
         views = (turn @ volume).reshape(-1, len(self._rays)) @ self._rays
         return views.reshape(-1, self.cols.count, self.rows.count)
 
+    def by_layer(self, turn: sparse.csr_array, image: np.ndarray) -> np.ndarray:
+        """`[layer, pixel]`: the views of `image[y * x]` in each layer alone."""
+        rays = self._rays.reshape(len(self.centres), self.depth.count, -1).swapaxes(0, 1)
+        return ((turn @ image).reshape(-1, len(self.centres)) @ rays).reshape(len(rays), -1)
+
     def adjoint(self, turn: sparse.csr_array, views: np.ndarray) -> np.ndarray:
         spread = views.reshape(-1, self.rows.count) @ self._rays.T
         return turn.T @ spread.reshape(-1, self.depth.count)
@@ -170,7 +176,7 @@ def fit(
             ahead = volume + momentum(iteration) * (volume - previous)
         return volume
 
-    volume = _best_disc(projector, views.mean(axis=0))
+    volume = _best_disc(projector, views.mean(axis=0), outline_first)
     profile = np.abs(volume).max(axis=0, keepdims=True)
     if outline_first and profile.any():
         volume = descend(volume, profile / profile.max())
@@ -179,37 +185,55 @@ def fit(
 
 def best_radius(projector: Projector, mean_view: np.ndarray) -> float:
     """That of the uniform disc whose shadow is most like the mean view."""
-    centres, widths, turn = projector.centres, projector.widths, projector.turn(np.zeros(1))
+    turn = projector.turn(np.zeros(1))
 
     def likeness(radius: float) -> float:
-        shadow = projector.forward(turn, _disc(projector, radius))[0]
+        shadow = projector.by_layer(turn, _disc(projector, radius)).sum(axis=0)
         return abs(float(np.vdot(shadow, mean_view))) / (float(np.linalg.norm(shadow)) or 1)
 
-    radii = np.geomspace(4 * widths.min(), math.sqrt(2) * (centres[-1] + widths[-1] / 2), _RADII)
-    return float(max(radii.tolist(), key=likeness))
+    return max(_radii(projector), key=likeness)
+
+
+def _radii(projector: Projector) -> list[float]:
+    corner = math.sqrt(2) * (projector.centres[-1] + projector.widths[-1] / 2)
+    return list(np.geomspace(4 * projector.widths.min(), corner, _RADII).tolist())
 
 
 def _disc(projector: Projector, radius: float) -> np.ndarray:
+    """One layer, as `[y * x]`."""
     centres, widths = projector.centres, projector.widths
-    distance = np.hypot.outer(centres, centres).reshape(-1, 1).astype(np.float32)
-    width = np.maximum.outer(widths, widths).reshape(-1, 1).astype(np.float32)
-    return np.clip((radius - distance) / width + 0.5, 0, 1).repeat(projector.depth.count, axis=1)
+    distance = np.hypot.outer(centres, centres).ravel().astype(np.float32)
+    width = np.maximum.outer(widths, widths).ravel().astype(np.float32)
+    return np.clip((radius - distance) / width + 0.5, 0, 1)
 
 
-def _best_disc(projector: Projector, mean_view: np.ndarray) -> np.ndarray:
+def _best_disc(projector: Projector, mean_view: np.ndarray, may_have_air: bool) -> np.ndarray:
     """The disc of uniform layers whose shadow is most like the mean view.
 
     Cut projections leave the density of the centre and the amount of material around it open to
     trade, untilted ones above all. Starting at about the sample's real width settles that.
+
+    Under a slight tilt, air above and below a plate also looks like the fading rim of a far wider
+    one. If the slab `may_have_air`, a disc with its own layers is taken where it fits far better.
     """
-    turn, layers = projector.turn(np.zeros(1)), np.ones(projector.depth.count, np.float32)
-    shape = _disc(projector, best_radius(projector, mean_view))
+    turn, view = projector.turn(np.zeros(1)), mean_view.ravel()
 
-    def by_layer(view: np.ndarray) -> np.ndarray:
-        return (shape * projector.adjoint(turn, view)).sum(axis=0)
+    def layered(radius: float, freely: bool) -> tuple[float, float, np.ndarray]:
+        shadows = projector.by_layer(turn, _disc(projector, radius))
+        normal, target = shadows @ shadows.T, shadows @ view
+        seen = normal.sum(axis=1)
+        step = 1 / np.maximum(seen, _LEAST_SEEN * seen.max() or 1)
+        density = ahead = np.zeros_like(target)
+        for iteration in range(_FREE_LAYER_STEPS if freely else _LAYER_STEPS):
+            previous, density = density, ahead + step * (target - normal @ ahead)
+            density = ahead = np.maximum(density, 0) if freely else density
+            if freely:
+                ahead = density + momentum(iteration) * (density - previous)
+        return float(np.sum((view - density @ shadows) ** 2)), radius, density
 
-    seen, density = by_layer(projector.forward(turn, shape)), 0 * layers
-    for _ in range(_LAYER_STEPS):
-        misfit = mean_view - projector.forward(turn, shape * density)
-        density += by_layer(misfit) / np.maximum(seen, _LEAST_SEEN * seen.max())
-    return shape * density
+    misfit, radius, density = layered(best_radius(projector, mean_view), False)
+    if may_have_air:
+        best = min((layered(each, True) for each in _radii(projector)), key=lambda fit: fit[0])
+        if best[0] < _FAR_BETTER * misfit:
+            _, radius, density = best
+    return np.outer(_disc(projector, radius), density)
