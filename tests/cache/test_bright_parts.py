@@ -126,12 +126,18 @@ def test_a_dim_part_that_a_large_bright_one_pushes_against_the_bound_keeps_its_c
     assert Solve(setting).through("wrap").on_course
 
 
-@pytest.mark.xfail(strict=False, reason="early errors grow for longer than the cap assumes")
-def test_a_long_solve_that_does_not_announce_its_length_keeps_its_course(monkeypatch):
-    """It is near the limit, and rounding differs between processors, so not strict."""
+@pytest.mark.parametrize(
+    ("way", "setting"),
+    [
+        ("wrap", Setting("half", 8, 96, 45, iterations=600, seed=104)),
+        ("wrap", Setting("plate", 4, 96, 24, 90, bound="box", iterations=400, seed=29)),
+        ("split", Setting("half", 3, 96, 12, 180, True, "box", 2500, 1, 56)),
+    ],
+)
+def test_a_long_solve_that_does_not_announce_its_length_keeps_its_course(monkeypatch, way, setting):
     connect = nearhit.connect
     monkeypatch.setattr(nearhit, "connect", lambda *a, **k: connect(*a, **k | {"iterations": None}))
-    assert Solve(Setting("half", 8, 96, 45, iterations=600, seed=104)).through("wrap").on_course
+    assert Solve(setting).through(way).on_course
 
 
 def test_without_a_bright_part_it_still_hits():

@@ -201,9 +201,11 @@ def test_plain_fista_may_evaluate_its_answer_after_the_last_iteration(iterations
 HIDDEN = pytest.mark.xfail(strict=True, reason="until the hidden restart, the calls are FISTA's")
 
 
-@pytest.mark.parametrize("told", [True, pytest.param(False, marks=HIDDEN)])
-def test_fista_with_restarts_that_is_declared_plain_ends_on_course_or_in_an_error(told):
-    setting = Setting("FISTA with restarts", "ramp-weighted", 302, 0.1, told, told)
+@pytest.mark.parametrize(
+    ("seed", "told"), [(302, True), (302, False), pytest.param(20, False, marks=HIDDEN)]
+)
+def test_fista_with_restarts_that_is_declared_plain_ends_on_course_or_in_an_error(seed, told):
+    setting = Setting("FISTA with restarts", "ramp-weighted", seed, 0.1, told, told)
     outcome = measure(setting, "plain-fista")
     assert outcome.on_course or outcome.refused, outcome
 

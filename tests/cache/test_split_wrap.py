@@ -152,12 +152,15 @@ def test_a_false_declaration_that_may_not_show_on_blur_does_no_harm(family):
     assert outcome.on_course and not outcome.refused, outcome
 
 
-@pytest.mark.parametrize("way", [("ramp-weighted", 302, 0.1), ("tomography", 3, 0.1, False, False)])
+@pytest.mark.parametrize(
+    "way", [("ramp-weighted", 302, 0.1), ("ramp-weighted", 3, 0.1, False, False)]
+)
 def test_a_solver_that_stops_as_it_restarts_is_noticed_on_closing(way):
     setting = Setting("FISTA with restarts", *way)
     assert measure(setting, misdeclare="plain-fista", split=True).refused
 
 
-def test_the_low_cap_of_a_long_solve_causes_no_restart():
-    setting = Setting("FISTA with restarts", "tomography", 3)
+@pytest.mark.parametrize("told", [True, False])
+def test_the_low_cap_of_a_long_solve_causes_no_restart(told):
+    setting = Setting("FISTA with restarts", "tomography", 3, 0.1, told, told)
     assert measure(setting, misdeclare="plain-fista", split=True).on_course

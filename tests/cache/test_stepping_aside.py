@@ -313,6 +313,7 @@ def test_seconds_saved_is_what_the_caller_gained(monkeypatch, way):
 def test_clients_in_lockstep_renew_their_results_in_the_same_iterations(monkeypatch):
     """Each result serves for one more step, and the clients' first hits come a step apart."""
     clock, computed = [0.0], np.zeros((2, 40))
+    monkeypatch.setattr("nearhit.cache.policy.reuse._SHORT_SOLVE", 1)
     monkeypatch.setattr(time, "perf_counter", lambda: clock[0])
     monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
     start, heading = np.random.default_rng(0).standard_normal((2, 2048))

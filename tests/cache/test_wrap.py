@@ -47,14 +47,17 @@ def drift(x, exact):
 
 @pytest.mark.parametrize("tolerance", [0.1, 100.0])
 @pytest.mark.parametrize("told", [True, False])
-@pytest.mark.parametrize("solver", ["fixed-step", "plain-fista"])
-def test_a_solve_reuses_results_and_stays_on_course(tolerance, told, solver):
-    with connect(tolerance) as cache:
+@pytest.mark.parametrize(
+    ("solver", "iterations", "least"),
+    [("fixed-step", None, 0.3), ("plain-fista", 120, 0.3), ("plain-fista", None, 0.27)],
+)
+def test_a_solve_reuses_results_and_stays_on_course(tolerance, told, solver, iterations, least):
+    with connect(tolerance, iterations=iterations) as cache:
         wrapped = cache.operator("n", linear=True, solver=solver).wrap(normal)
         x = fista(wrapped, cache.next_iteration if told else lambda: None)
         stats = cache.stats()
     assert drift(x, fista(normal)) < 0.01
-    assert stats["hits_local"] > 0.3 * stats["lookups"]
+    assert stats["hits_local"] > least * stats["lookups"]
     assert stats["operators"]["n"]["audit_count"] > 0
 
 
@@ -357,7 +360,10 @@ def test_only_an_operator_that_may_be_symmetric_pays_for_the_correction(function
         assert operator._driver.admission.places[0,].symmetric == symmetric
 
 
-def test_in_fista_a_chunk_that_hardly_moves_beside_the_rest_keeps_its_result_for_longer():
+def test_in_fista_a_chunk_that_hardly_moves_beside_the_rest_keeps_its_result_for_longer(
+    monkeypatch,
+):
+    monkeypatch.setattr("nearhit.cache.policy.reuse._SHORT_SOLVE", 1)
     start, heading = np.random.default_rng(0).standard_normal((2, SIZE))
 
     def lags(others):

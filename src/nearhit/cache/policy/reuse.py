@@ -52,6 +52,8 @@ _BEFORE_A_RESTART = 0.1  # of the allowance: about what a solver of unknown kind
 _BESIDE, _SLOW = 0.3, 1e-3
 _FULL_CAP_AT = 20  # the iteration, where errors don't fade
 _USUAL_SOLVE = 150  # iterations; in a longer solve those errors grow for longer
+_SHORT_SOLVE = 60  # a shorter one ends with long steps, before it has made up for its last errors
+_UNTOLD = 3  # times as long as it has run, that a solve of unknown length is taken to last at most
 _DOUBTFUL = 0.1  # of full trust
 
 
@@ -184,10 +186,14 @@ class ReusePolicy:
     def fading(self, done: int) -> float:
         """How many times the cap on errors is allowed after `done` iterations, as they fade."""
         iteration = self._iterations.start + done + 1
-        if not self.gates.forgets:  # momentum carries an error on for about as long as it has run
-            length = max(self._iterations.stop / _USUAL_SOLVE, 1.0)
-            return _FULL_CAP_AT / iteration / length
-        return max(self._iterations.stop / iteration, 1.0)
+        shortest = longest = self._iterations.stop
+        if self.gates.forgets:
+            return max(longest / iteration, 1.0)
+        if iteration > longest:  # it may end now, or go on for long
+            shortest, longest = iteration, _UNTOLD * iteration
+        share = min(shortest / _SHORT_SOLVE, 1.0) ** 2 * min(_USUAL_SOLVE / longest, 1.0)
+        # Momentum carries an error on for about as long as it has run.
+        return share * _FULL_CAP_AT / iteration
 
     def share_of_cap(self, sums: np.ndarray) -> float:
         """For an input with these sums of `contrast`.

@@ -1,0 +1,47 @@
+"""A short FISTA ends before it has made up for its last errors, and a faint sample shows them."""
+
+import numpy as np
+import pytest
+from scipy.ndimage import gaussian_filter
+
+import nearhit
+
+N = 128
+FREQUENCY = np.hypot(np.fft.fftfreq(N)[:, None], np.fft.rfftfreq(N))
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    for module in ("operator_entries", "reader", "split.results"):
+        monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
+
+
+@pytest.mark.parametrize("told", [True, False])
+@pytest.mark.parametrize("way", ["wrap", "split"])
+@pytest.mark.parametrize(
+    ("width", "contrast", "iterations"), [(64, 0.02, 20), (64, 0.1, 16), (128, 0.1, 20)]
+)
+def test_a_short_fista_keeps_its_course_over_a_faint_sample(width, contrast, iterations, way, told):
+    def normal(x, *_):
+        return np.fft.irfft2(np.fft.rfft2(x) / (1 + width * FREQUENCY)).astype("f")
+
+    def solve(apply, tick):
+        x = ahead = np.zeros_like(data)
+        for i in range(iterations):
+            last, x = x, ahead - apply(ahead) + data
+            ahead = x + i / (i + 3) * (x - last)
+            tick()
+        return x
+
+    options = {"tolerance": 0.1, "iterations": iterations if told else None, "cost_rule": False}
+    for random in map(np.random.default_rng, (1, 2, 3)):
+        grains = gaussian_filter(random.standard_normal((1, N, N)), 2) > 0
+        data = normal(1 + contrast * grains + 0.07 * random.standard_normal(grains.shape))
+        with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+            if way == "wrap":
+                operator = cache.operator("normal", linear=True, solver="plain-fista")
+            else:
+                operator = cache.split_operator("normal", None, solver="plain-fista")
+            x = solve(operator.wrap(normal), cache.next_iteration)
+        exact = solve(normal, lambda: None)
+        assert np.linalg.norm(x - exact) < 0.02 * np.linalg.norm(exact - exact.mean())
