@@ -21,3 +21,9 @@ dropped after 41 s, and before not at all. A threshold on its lateness was rejec
 **One second was too short.** With the machine's load at over twice its cores, seed 348 of the fault campaign again left a healthy node behind, for 0.1 s an iteration over about a second. Slowness must now last 3 s, and a quick job remembers as many iterations as that takes. A truly slow node costs at most 2 s more. Test: `test_a_quick_job_drops_a_node_only_for_seconds_of_slowness`.
 
 **The leader's neighbour took its blame.** In the next campaign seed 352 failed in the same way, and again it was node 1, with a save in every iteration. While it saves the leader is excused, but node 1, which waits for its halos, was not. It is now excused as much as the leader. The logs don't hold the lateness, so that this caused both failures is an inference. Test: `test_waiting_for_a_saving_leader_is_not_held_against_its_neighbour`.
+
+**Equal links that were full** cost one node after another, as an independent test by a model found on four imitation machines at 300 Mbit/s. Every node is then late by most of an iteration,
+and which is latest changes every few iterations. The rule took that node's whole lateness for its own, so dropping it seemed to remove nearly all of the iteration.
+A node must now be 8 times as late as the median of the others over 5 iterations, or 3 times over 15. In eight traces of equal links on 3 to 6 nodes the old rule dropped a node in seven, and the new one in none.
+Of six traces in which one link had a half to a tenth of the others' rate, it finds five, up to 8 iterations later than before. The sixth had three nodes and ended after 20 iterations; two longer such jobs dropped the right node.
+The factors were chosen on those traces. Test: `test_where_links_set_the_pace_only_a_slower_one_costs_its_node`.

@@ -1,5 +1,7 @@
 """When a slow node is left behind."""
 
+import json
+from pathlib import Path
 from unittest.mock import MagicMock
 
 import numpy as np
@@ -148,3 +150,19 @@ def test_a_leader_is_judged_in_quiet_iterations_if_saves_never_pause(is_slow):
         saving.saved.append(iteration)
     assert saving.regroup.called == is_slow
     assert is_slow or sum(quiet) < len(quiet) / 2
+
+
+FULL_LINKS = json.loads(Path(__file__).with_name("full-links.json").read_text())
+"""Real jobs on shaped links: each iteration's seconds, lateness, steps, and whether a save ran."""
+
+
+@pytest.mark.parametrize("links", FULL_LINKS)
+def test_where_links_set_the_pace_only_a_slower_one_costs_its_node(links):
+    workspace, saving = MagicMock(), MagicMock(saved=[])
+    workspace.mesh.rank, workspace.mesh.names = 0, [f"node{n}" for n in range(NODES)]
+    pace = Pace(workspace, Team([], [], []), saving, bool)
+    for iteration, (seconds, lateness, stepping, is_saving) in enumerate(FULL_LINKS[links]):
+        saving.was_busy_within.return_value = is_saving
+        pace.judge(np.r_[lateness, stepping, np.ones(len(stepping))], seconds, 2000 - iteration)
+    dropped = {call.args[0] for call in saving.regroup.mock_calls}
+    assert dropped == (set() if links.startswith("equal") else {links.split()[0]})

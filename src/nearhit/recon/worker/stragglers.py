@@ -25,6 +25,11 @@ _LASTING = 3.0
 _MARGIN = 1.2
 _SLOW_CORES = 1.5
 """A node whose step takes this many times the median's is short of cores, not of a link."""
+_STANDS_OUT = ((_RECENT, 8.0), (15, 3.0))
+"""A slow node is, over so many iterations, so many times as late as the median of the others.
+
+Where equal links are full, every node is late, and which is latest changes every few iterations.
+"""
 _STEPS = 2.0
 """An iteration takes at least this many times as long as the median node's step."""
 
@@ -64,6 +69,8 @@ class Stragglers:
         times, late, steps = map(np.array, zip(*self._history, strict=True))
         recent = slice(-min(self._warm, _RECENT), None)
         last = int(np.median(late[recent], 0).argmax())
+        if not _stands_out(late[-self._warm :], last):
+            return None
         # Its two neighbours wait for its halos, so they are no measure of the others.
         others = late[:, abs(np.arange(nodes) - last) > 1]
         delays = late[:, last] - (others.max(1) if others.size else late.min(1))
@@ -82,3 +89,13 @@ class Stragglers:
         if left * (lasting - usual / (nodes - 1)) < _MARGIN * cost:
             return None
         return Straggler(last, lasting, has_slow_link, float(usual))
+
+
+def _stands_out(late: np.ndarray, node: int) -> bool:
+    """`late` is by iteration and node. Only the shortest stretch may be judged in part."""
+    for iterations, factor in _STANDS_OUT:
+        if iterations == _RECENT or len(late) >= iterations:
+            medians = np.median(late[-iterations:], 0)
+            if medians[node] >= factor * np.median(np.delete(medians, node)):
+                return True
+    return False
