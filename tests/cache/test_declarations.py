@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from scipy.ndimage import gaussian_filter
 
 import nearhit
 from benchmarks.reuse.families import Setting, measure
@@ -136,22 +137,26 @@ def test_an_operator_that_is_first_used_in_mid_solve_knows_the_iteration(way, de
         assert cache.stats()["hits_local"] > 10
 
 
-def closes_quietly(way, gains, data, high=np.inf):
+def as_plain_fista(cache, way, normal):
+    if way == "split":
+        return cache.split_operator("n", None, solver="plain-fista").wrap(normal)
+    return cache.operator("n", linear=True, solver="plain-fista").wrap(normal)
+
+
+def closes_quietly(way, gains, data, high=np.inf, told=True):
     """Plain FISTA with a diagonal operator, or one of low rank. Closing raises on a false alarm."""
     x = ahead = np.zeros((1, 1, len(data)), np.float32)
 
     def normal(x, _=None):
         return (x @ gains if gains.ndim == 2 else x * gains).astype(np.float32)
 
-    with connect(iterations=80) as cache:
-        if way == "split":
-            apply = cache.split_operator("n", None, solver="plain-fista").wrap(normal)
-        else:
-            apply = cache.operator("n", linear=True, solver="plain-fista").wrap(normal)
+    with connect(iterations=80 if told else None) as cache:
+        apply = as_plain_fista(cache, way, normal)
         for i in range(80):
             new = np.minimum(ahead - apply(ahead) + normal(data), high).astype(np.float32)
             x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
-            cache.next_iteration()
+            if told:
+                cache.next_iteration()
         return cache.stats()["hits_local"] + cache.stats()["near_misses"]
 
 
@@ -168,19 +173,79 @@ def test_the_end_of_a_swing_of_plain_fista_is_not_taken_for_a_restart(way):
     assert sum(closes_quietly(way, basis * [1, w] @ basis.T, basis.sum(1)) for w in weakest)
 
 
-def test_plain_fista_whose_values_all_meet_their_bound_at_once_gets_no_closing_error():
+@pytest.mark.parametrize("told", [True, False])
+def test_plain_fista_whose_values_all_meet_their_bound_at_once_gets_no_closing_error(told):
     data = np.r_[np.random.default_rng(0).random(128) / 3, np.ones(128)]
     for way, weak in [("wrap", 1e-3), ("split", 1e-3), ("split", 3e-3)]:
-        closes_quietly(way, np.repeat([1, weak], 128), data, 0.4)
+        closes_quietly(way, np.repeat([1, weak], 128), data, 0.4, told)
 
 
-@pytest.mark.xfail(strict=True, raises=nearhit.NearhitError, reason="it looks like a restart")
 def test_plain_fista_of_low_rank_whose_values_stop_together_gets_no_closing_error():
     for seed in 0, 82, 215, 276:
         rng = np.random.default_rng(seed)
         basis = np.linalg.qr(rng.standard_normal((512, 3)))[0]
         gains = basis * np.r_[1, 10 ** rng.uniform(-3, 0, 2)] @ basis.T
         closes_quietly("split", gains, 10 * basis @ rng.standard_normal(3), 0.4)
+
+
+def grains(rng, side):
+    return gaussian_filter(rng.standard_normal((1, side, side)), 2) > 0
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+def test_plain_fista_whose_steps_fall_fast_behind_stale_results_gets_no_closing_error(seed):
+    blur = 1 / (1 + 24 * np.hypot(np.fft.fftfreq(128)[:, None], np.fft.rfftfreq(128)))
+
+    def normal(x):
+        return np.fft.irfft2(blur * np.fft.rfft2(x)).astype(np.float32)
+
+    rng = np.random.default_rng(seed)
+    data = normal(1 + 0.05 * grains(rng, 128) + 0.1 * rng.standard_normal((128, 128)))
+    x = ahead = np.zeros_like(data)
+    with connect(iterations=80) as cache:
+        apply = as_plain_fista(cache, "wrap", normal)
+        for i in range(80):
+            new = ahead - apply(ahead) + data
+            x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
+            cache.next_iteration()
+        assert cache.stats()["hits_local"]
+
+
+@pytest.mark.parametrize("way", ["wrap", "split"])
+@pytest.mark.parametrize("remedy", ["steps back", "steps back once", "restarts"])
+@pytest.mark.parametrize("seed", [0, 1, 5, 8, 12, 19])
+def test_fista_that_guards_its_objective_ends_on_course_or_in_an_error(way, remedy, seed):
+    """It makes one call in each iteration, and solved exactly it hardly needs its remedy."""
+
+    def normal(x, _=None):
+        return gaussian_filter(x, 1 + seed % 3)
+
+    data = normal(np.float32(0.1 + grains(np.random.default_rng(seed), 64)))
+
+    def solve(apply, tick=lambda: None):
+        x = ahead = good = np.zeros_like(data)
+        step, best, k = 1.0, np.inf, 0
+        for _ in range(80):
+            y = apply(ahead)
+            tick()
+            if (value := np.vdot(ahead.astype(float), y / 2 - data)) > best:
+                if remedy != "restarts":
+                    step, ahead = step / 2, (ahead + good) / 2
+                    best = best if remedy == "steps back" else np.inf
+                    continue
+                k = 0
+            best, good, last, x = value, ahead, x, np.maximum(ahead - step * (y - data), 0)
+            ahead, k = x + k / (k + 3) * (x - last), k + 1
+        return x
+
+    with connect(iterations=80) as cache:
+        x = solve(as_plain_fista(cache, way, normal), cache.next_iteration)
+        try:
+            cache.close()
+        except nearhit.NearhitError as error:
+            assert ("restarted" if remedy == "restarts" else "line search") in str(error)
+        else:
+            assert drift(x, solve(normal)) < 0.01
 
 
 UNTOLD = pytest.mark.xfail(strict=True, raises=nearhit.NearhitError, reason="a restart's calls")

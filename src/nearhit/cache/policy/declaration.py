@@ -12,8 +12,10 @@ from collections import deque
 from collections.abc import Callable
 from itertools import pairwise
 
+from nearhit.cache.keys.key import ROUNDING
 from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import CAUTIOUS, CHECKED, Gates
+from nearhit.cache.policy.motion import Motion, drops_its_momentum, has_met_bounds, outruns_its_step
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.errors import NearhitError
 
@@ -39,6 +41,7 @@ _BEFORE, _AFTER = 5, 3  # steps that are compared, on each side of a fall
 _SUDDEN = 0.5  # of the last step
 _LASTING = 0.35  # of the shortest step before
 _ABRUPT, _UNEVEN = 0.4, 3.0  # a fall in one step: of that step, and times the mean fall before
+_SHEER = 0.7  # of that step: enough by itself, once the momentum is known to have been dropped
 _NARROW = 0.4  # of the recent steps
 _LATER, _DEEP = 8, 0.2  # a fall that takes this many steps must go this far
 _FINAL = 0.6  # the same, for a solver that stops before its step has finished falling
@@ -48,6 +51,7 @@ _BRAKING = 2.5  # a power of the iteration; at 3, the gradient no longer drives 
 _CONVERGED = 1e-3  # of the step at a restart: the solve has made up for it
 _WITNESSES, _QUORUM = 9, 3  # the paths last followed; one in so many must show a restart
 _LITTLE_MOMENTUM = 12  # iterations in which that of FISTA is at most 0.8
+_MOTIONS = 3  # that are kept
 _SLOWING = 0.6  # of the last step; FISTA slows down before it turns back, and a search does not
 
 
@@ -86,17 +90,17 @@ def _has_restarted(recent: list[tuple[float, bool]], within: int, after: int, sh
     return at_once or any(c < _LASTING * a for a, c in zip(falling, falling[2:], strict=False))
 
 
-def _is_beyond_doubt(path: SolverPath, within: int) -> bool:
-    """Whether a fall in the last `within` steps is one that plain FISTA can't make.
+def _is_abrupt(path: SolverPath, within: int, sheer: float = math.inf) -> bool:
+    """Whether a fall in the last `within` steps is abrupt, and uneven or over this `sheer` share.
 
-    It can come to rest at the end of a swing, but does so evenly. And it can stop dead where values
-    meet their bounds, but only a few do that at once.
+    Plain FISTA can come to rest at the end of a swing, but does so evenly. And it can stop dead
+    where values meet their bounds, but seldom do many at once.
     """
     steps = [step for step, _ in path.recent[-_BEFORE - within :]]
     floor = min(steps[:_BEFORE])  # a longer step may only have made up for stale results
     fall = max(min(a, floor) - b for a, b in pairwise(steps[_BEFORE - 1 :]))
     slowing = (steps[0] - steps[_BEFORE - 1]) / (_BEFORE - 1)
-    return _is_spread(path) and fall > max(_ABRUPT * floor, _UNEVEN * slowing)
+    return _is_spread(path) and fall > max(_ABRUPT * floor, min(_UNEVEN * slowing, sheer * floor))
 
 
 def _is_spread(path: SolverPath) -> bool:
@@ -120,18 +124,34 @@ def nears_a_restart(path: SolverPath, iteration: int) -> bool:
     return bool(path.speeds[-1] < path.speeds[0] * (1 - _SPAN / iteration) ** _BRAKING)
 
 
-def _against_momentum(path: SolverPath, travel: Each) -> bool:
+def _against_momentum(motion: Motion) -> bool:
     """Whether a step meets the usual criterion for a restart.
 
     The first step without momentum is the very gradient step that was found to oppose it. It need
     not be short, since it holds the error of the result that caused the restart.
     """
-    step, _, _, momentum, apart = map(path.each.total, travel)
-    return bool(step + momentum - apart < 2 * _AGAINST * (step * momentum) ** 0.5)
+    return motion.along < _AGAINST * math.sqrt(motion.step * motion.momentum)
+
+
+def _has_just_dropped(path: SolverPath) -> bool:
+    """Whether the latest step shows that the solver has dropped its momentum."""
+    if len(path.motions) < _MOTIONS:
+        return False
+    stale = any(hit for _, hit in path.recent[-2:])
+    return drops_its_momentum(path.motions) or (not stale and outruns_its_step(*path.motions[-2:]))
+
+
+def _is_a_restart(path: SolverPath, within: int, size: float) -> bool:
+    """Whether the fall that `_has_restarted` found was neither FISTA's own nor a dead stop."""
+    steps = [step for step, _ in path.recent]
+    moves_on = steps[-1] > max(_CONVERGED * max(steps), ROUNDING * size)
+    return path.since_drop < within and moves_on and _is_abrupt(path, within, _SHEER)
 
 
 def _stopped_in_a_restart(path: SolverPath) -> bool:
     if not _is_spread(path):
+        return False
+    if _MOTIONS <= path.since_reversal <= _LATER < path.since_drop:  # it would have shown by now
         return False
     if path.since_reversal <= _LATER:
         steps, after = [step for step, _ in path.recent], int(path.since_reversal) + 1
@@ -141,7 +161,7 @@ def _stopped_in_a_restart(path: SolverPath) -> bool:
             return True
     within = _AFTER + 1
     has_fallen = _after_hit(path, within, 1) and _has_restarted(path.recent, within, 1, _FINAL)
-    return has_fallen and _is_beyond_doubt(path, within)
+    return has_fallen and _is_abrupt(path, within)
 
 
 def _step(path: SolverPath) -> float:
@@ -167,14 +187,19 @@ class DeclarationCheck:
         self.insensitive = False
         """Whether the solver moved smoothly along the operator's strongest direction. It must then
         scale the results far down, and their errors with them."""
+        self.rounded = False
+        """Whether a miss may have travelled with the coarse rounding that FISTA bears."""
         self._iterations = iterations
         self._reused = self._searched = self._called_again = False
+        self._retreats: dict[SolverPath, int] = {}  # steps seen of each that is still in doubt
         self._witnesses: deque[SolverPath] = deque(maxlen=_WITNESSES)
 
     def follow(
-        self, path: SolverPath, travel: Each, norm: float, searching: bool, again: bool
+        self, path: SolverPath, travel: Each, size: float, norm: float, searching: bool, again: bool
     ) -> bool:
         """Take in a call at the locations of one unknown. True if the solver has restarted.
+
+        `size` is the norm of the inputs, and `norm` that of the operator.
 
         FISTA soon moves smoothly, along directions that its gradient hardly feels. A denoiser's
         result follows its input, and quasi-Newton steps are each unlike the last.
@@ -185,27 +210,41 @@ class DeclarationCheck:
             self.insensitive |= bool(slope > max(_STRONGEST * norm, _EXPANDING))
         self._reused |= path.has_reused
         self._called_again |= again
-        if searching and not path.searching and path.has_reused and _is_spread(path):
-            steps = [step for step, _ in path.recent[-2:]]
-            self._searched |= len(steps) == 2 and steps[1] > _SLOWING * steps[0]
+        motion = Motion(*(float(path.each.total(row)) for row in travel))
+        path.motions = [*path.motions[1 - _MOTIONS :], motion] if path.seen_steps else []
+        inexact = path.has_reused or self.rounded
+        self._follow_retreat(path, searching and not path.searching and inexact)
         path.searching |= searching
         # Across calls that weren't seen, a step is only a mean, and may fall by any amount.
         step, hit = _step(path), path.has_reused and bool(path.each.any(path.reused))
         path.recent = [*path.recent[-_BEFORE - _LATER :], (step, hit)] if path.seen_steps else []
-        speed = math.sqrt(path.each.total(travel[3]))
+        speed = math.sqrt(motion.momentum)
         path.speeds = [*path.speeds[-_SPAN:], speed] if path.seen_steps else []
         after_hit = any(hit for _, hit in path.recent[-_BEFORE:])
-        reversal = after_hit and _against_momentum(path, travel)
+        reversal = after_hit and _against_momentum(motion)
         path.since_reversal = 0 if reversal else path.since_reversal + 1
-        if path.has_reused and path not in self._witnesses:
+        path.since_drop = 0 if _has_just_dropped(path) else path.since_drop + 1
+        if inexact and path not in self._witnesses:
             self._witnesses.append(path)
         for within, share in ((_AFTER + 1, _LASTING), (_LATER + 1, _DEEP)):
             if _has_restarted(path.recent, within, _AFTER, share):
-                harmed = _after_hit(path, within, _AFTER) and _is_beyond_doubt(path, within)
-                if harmed and not path.step_at_restart:
+                caused = self.rounded or _after_hit(path, within, _AFTER)
+                if caused and not path.step_at_restart and _is_a_restart(path, within, size):
                     path.step_at_restart = step
                 return True
         return False
+
+    def _follow_retreat(self, path: SolverPath, begins: bool) -> None:
+        """FISTA too takes a step straight back, where values meet a bound. Two more steps tell."""
+        if begins and _is_spread(path) and len(path.recent) > 1 and len(path.motions) > 1:
+            (before, _), (trial, _) = path.recent[-2:]
+            if trial > _SLOWING * before and path.motions[-2].carried > 0:  # or it is ringing
+                self._retreats[path] = 1
+        elif path in self._retreats:
+            self._retreats[path] += 1
+            if self._retreats[path] == len(path.motions) == _MOTIONS:
+                del self._retreats[path]
+                self._searched |= not has_met_bounds(path.motions)
 
     def finish(self, name: str, done: int | None, marked: bool) -> None:
         """Raise if a false declaration may have sent the solve off course."""
@@ -222,9 +261,9 @@ class DeclarationCheck:
 
         Unless they were `marked`, each call has counted as one.
         """
-        # FISTA too takes back a step, where values stop at a bound, but needs no further call.
+        # Where the steps leave a retreat in doubt, further calls show a search.
         once_each = not self._called_again if marked else done == self._iterations
-        if self._searched and not once_each:
+        if self._searched or (self._retreats and not once_each):
             return "shortened its step in a line search"
         if self._shown(lambda path: 0 < _CONVERGED * path.step_at_restart < _step(path)):
             return "restarted"

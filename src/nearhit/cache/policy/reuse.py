@@ -127,7 +127,7 @@ class ReusePolicy:
         """
         iteration = self._iterations.start + done
         path.count_smooth_steps(travel)
-        self._check_declaration(path, done, travel, again, searching)
+        self._check_declaration(path, done, travel, fit, again, searching)
         each, gates = path.each, self._gates_of(path)
         single, blend, cap, rounding = self._allowances(path, iteration, travel, size, pace)
         unit = self._norm if gates.lag else path.slope
@@ -234,11 +234,12 @@ class ReusePolicy:
         return CAUTIOUS if path.cautious or unproven else self.gates
 
     def _check_declaration(
-        self, path: SolverPath, done: int, travel: Each, again: bool, searching: bool
+        self, path: SolverPath, done: int, travel: Each, fit: Fit, again: bool, searching: bool
     ) -> None:
         last, path.step = path.step, self._pooled(path, travel[0])
         if self._check:
-            restarted = self._check.follow(path, travel, self._norm, searching, again)
+            size = float(path.each.mean(fit.norm))
+            restarted = self._check.follow(path, travel, size, self._norm, searching, again)
             if self._check.insensitive and self.gates.gain < Gates.gain:
                 self.gates = replace(self.gates, gain=Gates.gain)
             path.cautious |= searching

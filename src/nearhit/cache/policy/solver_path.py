@@ -10,6 +10,7 @@ import numpy as np
 
 from nearhit.cache.policy.each import MANY, ONE, Each
 from nearhit.cache.policy.gates import CAUTIOUS
+from nearhit.cache.policy.motion import Motion
 
 _MEMORY = 0.75  # of the heading, from one call to the next
 _SMOOTH_STEPS = 6  # in a row; inner loops and quasi-Newton methods take a few by chance
@@ -33,10 +34,11 @@ class PathState(msgspec.Struct, array_like=True):
 
     vectors: tuple[bytes, bytes, bytes, bytes]  # of float32; empty where none is known
     counts: tuple[int, int]
-    numbers: tuple[float, float, float, float, float, float, float, float]
+    numbers: tuple[float, float, float, float, float, float, float, float, float]
     flags: tuple[bool, bool, bool, bool]
     recent: list[tuple[float, bool]]
     speeds: list[float]
+    motions: list[Motion]
 
     def fits(self, key: np.ndarray) -> bool:
         return all(len(each) in (0, key.nbytes) for each in self.vectors)
@@ -47,6 +49,7 @@ _COUNTS = "seen_steps", "_smooth_steps"
 _NUMBERS = (
     "step",
     "since_reversal",
+    "since_drop",
     "narrowness",
     "step_at_restart",
     "bend",
@@ -75,6 +78,8 @@ class SolverPath:
         self.recent: list[tuple[float, bool]] = []  # steps, and whether each followed a hit
         self._smooth_steps = 0  # in a row
         self.since_reversal = math.inf  # calls since a step against the momentum followed a hit
+        self.since_drop = math.inf  # calls since it lost its momentum as plain FISTA can't
+        self.motions: list[Motion] = []  # the latest
         self.narrowness = 0.0  # the fading share of its steps that a few values alone have made
         self.speeds: list[float] = []  # the latest sizes of the momentum
         self.step_at_restart = 0.0  # of the first that came after a hit
@@ -163,6 +168,7 @@ class SolverPath:
             each(bool, _FLAGS),
             self.recent,
             self.speeds,
+            self.motions,
         )
 
     def restore(self, state: PathState) -> None:
@@ -170,7 +176,7 @@ class SolverPath:
         values = *vectors, *state.counts, *state.numbers, *state.flags
         vars(self).update(zip(_VECTORS + _COUNTS + _NUMBERS + _FLAGS, values, strict=True))
         self._momentum = 0.0 if vectors[-1] is None else vectors[-1]
-        self.recent, self.speeds = state.recent, state.speeds
+        self.recent, self.speeds, self.motions = state.recent, state.speeds, state.motions
 
 
 class LineSearchWatch:

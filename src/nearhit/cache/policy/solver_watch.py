@@ -46,6 +46,8 @@ class SolverWatch:
             due |= decision.iteration < _BLURRED or self.contrast < _FAINT
         if not decision.pooled:
             due |= (decision.path.bend > CAUTIOUS.bend) | (not decision.path.is_smooth)
+        if self.check and decision.pooled:
+            self.check.rounded |= bool((missing & ~due).any())
         self._differences[due] = 0
         return due
 

@@ -1,0 +1,11 @@
+# A FISTA that guards its objective, falsely declared plain, ended 11 to 14% off without the closing error.
+
+The independent test of reuse, run by a model, found it. The solver halves its step and goes half way back when the objective rises, with one call in each iteration. Solved exactly it never does, and a stale result made it. An earlier fix had excused every step back that came without a further call, since plain FISTA takes one where values meet a bound.
+
+The next two steps tell them apart. Values that met a bound are back on it by then, and rest. A search stays on its line, forwards or backwards, or moves on at speed (`has_met_bounds` in `cache/policy/motion.py`). Further calls now decide only where those two steps were not seen.
+
+Our own runs then showed a second cause. Through a split operator, the rounding of near misses can make the objective rise before any hit, and only hits were blamed. That rounding now counts too.
+
+It costs no hits. See [the closing error](bug-plain-fista-gets-the-closing-error.md) for the counts.
+
+Test: `test_fista_that_guards_its_objective_ends_on_course_or_in_an_error`.
