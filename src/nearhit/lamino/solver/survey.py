@@ -51,6 +51,13 @@ class Survey(msgspec.Struct, frozen=True):
     """Whether only one edge of one view cuts it, as noise alone may seem to."""
     small_peak: float = 0.0
     """The brightest pixel, if a small sample in air of exactly zero leaves `peak` at zero."""
+    spread: float = 1.0
+    """The flats' `noise_spread`. TV follows `noise`, and so is weaker by this much."""
+
+    @property
+    def whole_noise(self) -> float:
+        """With the part that neighbours share."""
+        return self.noise * self.spread
 
     @property
     def is_wide(self) -> bool:

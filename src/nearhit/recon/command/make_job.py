@@ -16,6 +16,7 @@ from nearhit.recon.partition import tile_count
 from nearhit.recon.start.gaps import wide_share
 from nearhit.scans.content import added, content_part
 from nearhit.scans.frames import in_threads
+from nearhit.scans.prepare.noise_spread import noise_spread
 from nearhit.scans.prepare.preparer import Preparer
 from nearhit.scans.scan import Scan
 from nearhit.scans.slab import choose_slab
@@ -40,6 +41,8 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     preparer = Preparer(source, scan.references())
     glimpse, sample = _few_views(scan, preparer)
     found = survey.survey(sample, options.lamino_angle)
+    if source.normalised is None:
+        found = msgspec.structs.replace(found, spread=noise_spread(scan.flats, source.bin_factor))
     weighting = survey.DEFAULT_WEIGHTING if options.weighting is None else options.weighting
     tolerance = DEFAULT_TOLERANCE if options.tolerance is None else options.tolerance
     roll, direct = options.rotation_axis_roll, options.reconstruction_type == "fbp"

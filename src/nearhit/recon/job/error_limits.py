@@ -26,6 +26,8 @@ _MOST_REUSED, _MOST_HELD = 0.25, 3.0
 enough for the solve not to follow their rounding."""
 _NOISY, _USUAL_NOISE, _STEEPNESS = 0.04, 0.025, 1.6
 """Noise over peak: from where the cap falls, as this power of the usual noise over the scan's."""
+_SPREAD_NOISE = 0.6
+"""The share where the detector spreads its noise, against which TV is then weak."""
 _FEW_VIEWS = 16
 _LEVEL, _CLEAR_AT = math.radians(5), 20
 _CLEARED = 40
@@ -108,13 +110,14 @@ def cap_share(tv_weight: float, geometry: Geometry, survey: Survey) -> float:
     weighted = geometry.weighting >= DEFAULT_WEIGHTING
     usual = weighted and tv_weight >= DEFAULT_TV_WEIGHT and len(geometry.angles) >= _FEW_VIEWS
     share = 1.0 if usual else 0.6 if tv_weight >= DAMPING_TV_WEIGHT else 0.3 if weighted else 0.2
-    noisy = survey.noise > _NOISY * survey.peak > 0
+    share = min(share, _SPREAD_NOISE) if survey.spread > 1 else share
+    noisy = survey.whole_noise > _NOISY * survey.peak > 0
     if geometry.n < _SMALL_GRID:
         if noisy or (geometry.wide and not usual):
             return 0.0
         share *= (geometry.n / _SMALL_GRID) ** 2 if geometry.wide else 1.0
     if noisy:
-        return min(share, (_USUAL_NOISE * survey.peak / survey.noise) ** _STEEPNESS)
+        return min(share, (_USUAL_NOISE * survey.peak / survey.whole_noise) ** _STEEPNESS)
     return share
 
 
