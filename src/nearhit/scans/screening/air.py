@@ -19,6 +19,7 @@ _BRIGHT_AIR = 0.03  # negative attenuation that only a stronger beam than the fl
 _SURE = 8  # standard errors
 _SHARED = 0.5  # how much the rest of the frame may stray from the air's course, over its change
 _IN_STEP = 0.15  # and how much other air, or a fitted course
+_SLIGHT, _STRAIGHT = 0.04, 0.1  # in attenuation, and the share of its variance off a line
 _SMOOTHER = 1.7  # a ratio of variances
 _LEAST_COLUMNS, _LEAST_SPREAD = 3, 0.004  # of patches, and in attenuation, for an edge to show
 
@@ -77,7 +78,13 @@ def from_air(
     once = unexplained(both, angles)
     if np.ptp(angles) > REPEATS and _is_shared(once[:, 0], once[:, 1], error):
         return Air(air, False)
-    return None
+    # A slight decay hardly stands out of the noise, but no edge is as straight across the frame.
+    line = np.polynomial.Polynomial.fit(times, air, 1)(times)
+    across = len(np.unique(places.columns[order[alike]])) >= _LEAST_COLUMNS
+    straight = _slow(air - line) < _STRAIGHT * line.var()
+    return (
+        Air(line) if across and straight and _LEAST_CHANGE < line[-1] - line[0] < _SLIGHT else None
+    )
 
 
 def contradicts(attenuation: np.ndarray, added: np.ndarray) -> bool:

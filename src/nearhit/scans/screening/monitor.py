@@ -11,6 +11,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 _PATCHES, _FRAMES = 3, 3  # how many of the clearest patches, and of the flats and views compared
 _SAME = 0.005  # in attenuation
 _TOO_BRIGHT = 0.02  # in negative attenuation
+_STEADY = 1.3  # times the noise of the quietest patches
 _FRINGED = 0.15  # of the patches
 _LEAST_VIEWS, _FARTHEST = 12, 20
 _SURE = 8  # standard errors
@@ -80,7 +81,28 @@ def judge(attenuation: np.ndarray, added: np.ndarray, apart: np.ndarray) -> tupl
     light = levels[: max(_PATCHES, round(_FRINGED * len(levels)))]
     air, air_if_followed = (np.sort(np.abs(light + by))[:_PATCHES].mean() for by in (0, step))
     like_the_flats = air < _SAME + 2 * noise and air_if_followed > air + _SAME
+    like_the_flats |= _steady_patches_match(attenuation[np.argsort(apart, kind="stable")], step)
     if step > 0:  # a sheet that absorbs just what the beam gained looks like air
         return "doubtful step" if like_the_flats else "sound", float(np.exp(step))
     too_bright = light[-1] + step < -_TOO_BRIGHT - 3 * noise
     return "false step" if like_the_flats or too_bright else "sound", float(np.exp(step))
+
+
+def _steady_patches_match(attenuation: np.ndarray, step: float) -> bool:
+    """Whether the clear patches that nothing crosses match the flats, and surely lack that step.
+
+    The views nearest to the flats come first. Noise makes the clearest patches seem clearer than
+    air, so these are chosen by how little they change.
+    """
+    if len(attenuation) < _LEAST_VIEWS:
+        return False
+    levels = attenuation.mean(axis=0)
+    changes = attenuation - np.median(attenuation[:, levels <= np.median(levels)], axis=1)[:, None]
+    spread = changes.std(axis=0)
+    noise = np.median(np.sort(spread)[: 2 * _PATCHES])
+    steady = (spread < _STEADY * noise) & (levels < np.sort(levels)[:_PATCHES].mean() + 3 * noise)
+    if steady.sum() < _PATCHES:
+        return False
+    level = abs(attenuation[:_LEAST_VIEWS, steady].mean())
+    error = noise * np.sqrt((1.5 / _FRAMES + 1 / _LEAST_VIEWS) / steady.sum())
+    return bool(level < min(_SAME + 2 * error, abs(step) / 3) and abs(step) > 5 * error)
