@@ -36,6 +36,9 @@ instead of 219, and asked about in 7. Two looser tests won back 5 and 13, but al
 leaving 164 missed or off, and altered none of them when they were sound. It needs 48 evenly spaced views, since uneven steps make a plate's smooth course look like noise.
 Its slow part remains, so the benchmark, which counts a flicker that is left alone as right, fell from 183 to 141 of 200. Those 162 are left with under 1% of error instead of 1.5%.
 
-**Still open.** That slight fall, and a sag where no air is in view, which a plate can cause. Both have failing tests.
+**That slight fall** is now followed where it is under 4%, straight to a tenth of its variance, and alike in three columns of patches. That won back 26 of 1,200 scans with a fall of 2%, and the rule altered none of 7,200 sound ones.
+An edge that is as straight darkens by more, or in fewer columns.
+
+**Still open.** A sag where no air is in view, which a plate can cause. It has a failing test.
 
 **Tests.** tests/scans/test_screening_beam_evidence.py.

@@ -12,6 +12,9 @@ A rectangle of a noisy scan that repeats its counts, by a chance under e⁻⁴�
 **What failed.** A pair of views alone took 12 of 450 sound scans for faulty: edges that creep in at the rim, plates that turn edge-on, and faces that line up with the beam.
 So a mere change of gain must have two clear states that the next lines don't share, and last three views. Scans made without noise repeat themselves too, and the pixels' gain first passed for noise.
 
+**A regression,** found by a review by a model: a rod with grains, made without noise, lost 37 of 120 frames as frozen, since sharp moving grains passed for noise. So did 82 of 800 scans that were noise-free, quantised or denoised.
+Now a frozen part must be as unlike its last counts as noise makes it in all other views, whereas a still part is at times half covered. None of the 800 is altered.
+
 **Limits.** Parts that are not rectangles are found only if they stay dark. Jumps aren't sought between views over 14° apart.
 
 **Cost.** The command reads the whole scan once before a job, also a large or compressed one and on resuming: about 3 ns of one core a pixel, besides decoding. A scan with a suspect part is read twice or thrice.

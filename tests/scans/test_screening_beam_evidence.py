@@ -153,7 +153,6 @@ def test_bad_frames_that_the_user_cut_off_change_nothing(tmp_path, passed, bad, 
     assert mends_of(path, start_proj=chosen[0], end_proj=chosen[1]) == Mends()
 
 
-@pytest.mark.xfail(strict=True, reason="in that noise, an edge could have the same course")
 def test_a_slight_fall_is_followed_in_a_little_noisy_air(tmp_path):
     scan = bar_scans.make(1099)
     assert mends_of(write_lit(tmp_path / "s.h5", scan, np.linspace(1, 0.98, len(scan.data)))).beam

@@ -77,7 +77,6 @@ def test_a_noisy_monitor_still_gives_the_slow_change(tmp_path):
     assert (monitored(tmp_path / "s.nx", beam, beam * JITTER).beam / beam).std() < 0.01
 
 
-@pytest.mark.xfail(strict=True, reason="in 25 photons, air looks like a sheet that absorbs 5%")
 def test_a_false_step_of_the_monitor_is_asked_about_in_noisy_air(tmp_path):
     scan, path = varied_scans.make(156), tmp_path / "s.nx"
     with h5py.File(path, "w") as file:

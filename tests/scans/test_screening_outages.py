@@ -6,6 +6,7 @@ import pytest
 
 from benchmarks import bar_scans, varied_scans
 from nearhit.errors import NearhitError
+from nearhit.lamino.simulation import projector
 from nearhit.scans import scan as scans
 from nearhit.scans.mends import Mends
 from nearhit.scans.screening import screen as screening
@@ -144,3 +145,19 @@ def test_a_small_soft_obstruction_is_left_out(tmp_path, when, depth, sample):
     truth = TRUTH if sample == "in air" else wide_scan(360)[1]
     mends = mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam * np.exp(TRUTH - truth))))
     assert (mends.dropped("projection"), mends.beam) == (list(range(COUNT)[when]), ())
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("pattern", [0, 0.01])
+def test_the_still_parts_of_a_scan_without_noise_are_not_frozen(tmp_path, seed, pattern):
+    rng = np.random.default_rng(seed)
+    rod = projector.shapes(projector.Kind.CYLINDER, [0] * 3, [42, 42, 99], 0.004)
+    centres = rng.uniform(-1, 1, (320, 3)) * [29, 29, 14]
+    sample = np.concatenate([rod, projector.shapes(projector.Kind.ELLIPSOID, centres, 2.5, 0.01)])
+    degrees = np.arange(120) * 3.0
+    frames = projector.project(sample, np.radians(degrees), 0, 16, 96, 48)
+    frames += pattern * rng.random(frames.shape[1:], "f4")
+    path = write_exchange(
+        tmp_path / "s.h5", Made(frames, None, None, degrees, None), without=REFERENCES
+    )
+    assert mends_of(path, normalised="attenuation") == Mends()

@@ -140,17 +140,22 @@ class _Search:
             found = repeats.frozen(one, other, self._sums.usable & ~self._died & lit)
             boxes += [box for box in found if box not in boxes]
 
-        def changes(frames: np.ndarray, band: slice) -> np.ndarray:
-            changed = np.ones((len(frames), len(boxes)), "f4")
-            for number, box in enumerate(boxes):
-                part = frames[:, *_within(box, band)[1]]
-                changed[1:, number] = (part[1:] != part[:-1]).any(axis=(1, 2))
-            return changed
+        live = self._sums.usable & ~self._died
 
-        if boxes:
-            for box, changed in zip(boxes, sweep(self._frames, changes, 1).T, strict=True):
-                if changed[1:].any():  # or else it was made without noise
-                    yield Outage(box, changed == 0)
+        def same(frames: np.ndarray, band: slice) -> np.ndarray:
+            counts = np.zeros((len(frames), len(boxes)))
+            for number, box in enumerate(boxes):
+                own, in_band = _within(box, band)
+                part = frames[:, *in_band]
+                counts[1:, number] = ((part[1:] == part[:-1]) & live[own]).sum(axis=(1, 2))
+            return counts
+
+        for box, repeated in zip(
+            boxes, sweep(self._frames, same, 1).T if boxes else (), strict=True
+        ):
+            shares = repeated / live[box].sum()
+            if repeats.is_all_or_nothing(shares[1:]):
+                yield Outage(box, shares == 1)
 
 
 def _within(box: Box, band: slice) -> tuple[Box, Box]:

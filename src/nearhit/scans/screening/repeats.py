@@ -7,6 +7,7 @@ from nearhit.scans.screening.jumps import sides
 
 _TILES = ((4, 4), (1, 16), (16, 1))
 _UNLIKELY = 45  # the negative logarithm of a chance
+_LEAST_LIVE = 3  # views
 _MOST_TRIED = 16
 
 
@@ -41,12 +42,22 @@ def frozen(one: np.ndarray, other: np.ndarray, free: np.ndarray) -> list[Box]:
             top, start = (seeds[len(seeds) // 2] * tile).tolist()
             box = _grown(same, (slice(top, top + tile[0]), slice(start, start + tile[1])))
             left[box] = False
-            values = one[box][free[box]]
-            chance = (np.count_nonzero(values[1:] == values[:-1]) + 1) / len(values)
+            values, count = np.where(free[box], one[box], np.nan), np.count_nonzero(free[box])
+            alike = max(np.count_nonzero(np.diff(values, axis=axis) == 0) for axis in (0, 1))
+            chance = (alike + 1) / count
             ends = all(same[side.outer].mean() < 3 / 4 for side in sides(box, same.shape))
-            if -len(values) * np.log(chance) > _UNLIKELY and chance < 1 / 2 and ends:
+            if -count * np.log(chance) > _UNLIKELY and chance < 1 / 2 and ends:
                 found.append(box)
     return found
+
+
+def is_all_or_nothing(same: np.ndarray) -> bool:
+    """Whether a box has noise whenever it isn't frozen. `same` is the share that each view repeats.
+
+    In frames without noise, a still part repeats too, until a moving one covers some of it.
+    """
+    live = same[same < 1]
+    return bool(len(live) >= _LEAST_LIVE and live.max() < 2 / 3 and live.std() < 0.12)
 
 
 def _grown(marks: np.ndarray, box: Box) -> Box:
