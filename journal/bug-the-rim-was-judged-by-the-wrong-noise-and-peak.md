@@ -9,5 +9,6 @@
 - **What failed:** Differences between the lines alone took a sample's curvature for noise, and missed cut edges in 111 of 1,500 simulated scans. The estimate is now also held
   to how far the rim goes below zero, which only noise does, and counts only from 1.6 times the plain one. That leaves 16 verdicts changed, all at 24 or 48 pixels.
 - **Limits:** A plate that absorbs under 2%, and under 4% of the peak, still passes for air: a drifting beam gives the same frames. TV's scale still follows the noise between neighbours.
-- **Cost:** A scan whose air is over 2% darker than its flats is solved as a wide one.
+- **Cost:** A scan whose air is over 2% darker than its flats is solved on the wide grid. At first it also lost its floor under `--slices all`, and 7% of its
+  density, as an independent retest found; it now counts as barely cut.
 - **Test:** `tests/lamino/test_survey.py`.

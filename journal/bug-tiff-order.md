@@ -13,6 +13,7 @@
 - **And again,** from that test's leads:
   - A table's file names were only recognised letter for letter, so spaces, another suffix or other padding hid a wrong
     order. They are now matched by the series' pattern, and the counter of any one series of names is read as a counter.
+  - That first took a folder or a sample of a like name for the file, as an independent retest found. The match that names the most files now counts.
   - A row index that a data frame adds outranked a column headed `frame`. It is now the other way round.
   - A 12-hour clock that passes one o'clock rolled the scan, and a number that counts down beside a time mirrored it.
     Both stop the run, unless the names spell the angles.

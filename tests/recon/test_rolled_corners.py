@@ -1,12 +1,16 @@
 """What a roll turns out of the frame's corners is filled from the views that saw it."""
 
 import math
+import re
 
 import h5py
 import numpy as np
 import pytest
 from scipy.ndimage import affine_transform, gaussian_filter
 
+from nearhit.errors import NearhitError
+from nearhit.lamino.checks.roll import corners_to_fill
+from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.recon.job.memory import MemoryNeeds
 from tests.recon.jobs import distance, read
@@ -63,3 +67,18 @@ def test_the_memory_for_filling_them_is_counted(tmp_path, monkeypatch):
     scan = rolled_scan(tmp_path / "scan.h5", grains(20, 9, 30, 0.01), 0, 16, 64, 6)
     solve(scan, 0, rotation_axis=32, rotation_axis_roll=6, no_checks=True, iterations=2)
     assert min(shares) > 0.05
+
+
+def test_rays_that_no_opposite_view_saw_are_not_filled():
+    geometry = make_geometry(np.radians(TURN), 0, 16, 96, 16, roll_degrees=6, offset_scan=True)
+    corners = corners_to_fill(geometry)
+    assert corners is None or not corners[:, 33:].any()
+
+
+@pytest.mark.xfail(strict=True, raises=NearhitError, reason="before the examination it is 0")
+def test_the_least_memory_suffices_for_a_roll_that_is_found(tmp_path):
+    scan = rolled_scan(tmp_path / "scan.h5", grains(30, 20, 150, 0.02), 0, 32, 96, 3)
+    with pytest.raises(NearhitError, match="at least") as refusal:
+        solve(scan, 0, memory="1M", iterations=2)
+    least = re.search(r"at least (\d+) MiB", str(refusal.value))[1]
+    solve(scan, 0, memory=f"{least}M", iterations=2)

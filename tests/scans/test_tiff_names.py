@@ -264,6 +264,8 @@ def test_a_table_in_another_order_than_its_frames_stops_the_run(tmp_path, headin
         ("{2}", "{2}.tiff,{1}"),
         ("2026_{2}", "2026_{2},{1}"),
         ("p_{0}", "raw{0:03d}.edf,{1}"),
+        ("rock_{2:04d}", "/data/rock_07/rock_{2:04d}.tif,{1}"),
+        ("rock_{0:04d}", "rock_2,rock_{0:04d},{1}"),
     ],
 )
 def test_a_table_names_its_files_in_any_spelling(tmp_path, name, line):

@@ -37,6 +37,10 @@ def corners_to_fill(geometry: Geometry) -> np.ndarray | None:
     if not g.roll or not (g.wide or g.offset_scan if g.tilt else is_full_turn(g.angles)):
         return None
     corners = _unmeasured(g.height, g.width, g.axis, g.roll)
+    if not g.tilt:  # only the opposite view sees a ray again
+        mirror = np.rint(2 * g.axis - np.arange(g.width)).astype(int)
+        is_seen = (mirror >= 0) & (mirror < g.width) & ~corners[:, mirror.clip(0, g.width - 1)]
+        corners = corners & is_seen
     return corners if corners.mean() > _LEAST_SHARE else None
 
 

@@ -38,5 +38,10 @@ def _lines_that_name(lines: Sequence[Line], stems: list[str]) -> list[tuple[Line
         return [tuple(map(int, match.groups())) for match in series.finditer(text)]
 
     places = {key: at for at, stem in enumerate(stems) for key in numbers(f"{stem}.tif")}
-    found = ((line, [places[key] for key in numbers(line[1]) if key in places]) for line in lines)
-    return [(line, named[0]) for line, named in found if named]
+    columns: dict[int, list[tuple[Line, int]]] = {}
+    for line in lines:
+        for column, key in enumerate(numbers(line[1])):
+            if key in places:
+                columns.setdefault(column, []).append((line, places[key]))
+    # A folder, a sample or a flat may be named alike, but names fewer of the files.
+    return max(columns.values(), key=lambda named: len({at for _, at in named}), default=[])
