@@ -8,10 +8,27 @@ The restarts were real falls of the step. Where a few values make the step, it p
 
 Excusing a fall if *any* recent step was narrow let five more false declarations end off course in silence, since the step after a restart often is. Most steps must be narrow.
 
-Values that all stop at a bound take a step back, as a line search does. But a search needs a further call. So it is blamed only after a second call in an iteration or, where iterations aren't marked, more or fewer calls than were announced. A search that puts off each new trial until the next iteration now gets no error.
+Values that all stop at a bound take a step back, as a line search does. We first blamed that only after a further call, which [let a search pass in silence](bug-a-guarded-fista-ended-off-course-in-silence.md).
 
-Still open: 11 of 1,200 true solves that were built to provoke it, all with 512 or fewer unknowns, get the error. Nine have an operator of rank 2 to 20, under which many values stop at a bound together: the step then falls at once, in one call, as after a restart. The other two neither mark nor announce their iterations. Dropping the error would let false declarations end off course in silence. And a false declaration whose steps are made by a few values gets only the warning.
+## Step lengths were not enough
 
-A later test of clients, run by a model, found another: without `iterations=`, a FISTA that evaluates its answer after the loop gets the error. That last input is `x` without momentum, exactly as in a solver that restarts and then stops, and such a solver can be 30% off. The calls are the same, so the error stays, and names the remedy: announce the iterations.
+Values of an operator of low rank can stop together, and the step then falls in one call. And a later test of clients, run by a model, got the error with no bound at all: on a well-conditioned problem stale results hold the steps up, which then drop back to the exact ones.
+
+A fall is now blamed only if the path also did what no plain FISTA can (`cache/policy/motion.py`). A proximal gradient step is an averaged map, which limits the next momentum by the last step, under any bound or convex regulariser. So FISTA loses its momentum only by stepping back, and a restart loses it without. The limit is tested between exact results. It missed 12 of 278 harmful restarts, whose first step lay across the path, so a path that coasts, stops and does not go back counts too. A fall to the keys' rounding, or to a thousandth, is no restart.
+
+| Random solves, through `wrap` and split operators | Before | After | After, on fresh seeds |
+|---|---|---|---|
+| True, with the error | 48 of 3,060 | about 4 | 3 of 2,040 |
+| With restarts or a search, over 1% off in silence | 195 of 1,149 | about 20 | 7 of 764 |
+
+Most of the true ones were built to provoke it. The middle column is from before the last small changes.
+
+What failed: the limit by itself blamed 60 of 4,000 true solves, since it takes `β` as one and keys are noisy. Two steps in a row that carry no momentum blamed hundreds. With the limit but no test for an even fall, true errors tripled. The recurrence in inputs and results holds only without a prox, so we did not try it.
+
+Still open: a true solve without `iterations=` that ends within a few calls of such a fall or a step back, before the steps can clear it, and rarely a well-conditioned one. The gates still narrow at any fall, with a warning that speaks of restarts. A false declaration whose steps are made by a few values gets only that warning.
+
+## A call after the loop
+
+A test of clients, run by a model, found this too: without `iterations=`, a FISTA that evaluates its answer after the loop gets the error. That last input is `x` without momentum, exactly as in a solver that restarts and then stops, and such a solver can be 30% off. The calls are the same, so the error stays, and names the remedy: announce the iterations. `test_a_restart_that_ends_a_solve_makes_the_calls_of_a_last_evaluation` shows two such solvers whose calls are equal bit for bit, one true and one off course.
 
 Tests: `test_plain_fista_on_a_few_unknowns_gets_no_closing_error` and those around it.

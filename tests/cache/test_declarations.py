@@ -1,11 +1,15 @@
 """Near hits need a declared solver, through `wrap`, `lookup` and split operators alike."""
 
+from contextlib import suppress
+
 import numpy as np
 import pytest
 from scipy.ndimage import gaussian_filter
 
 import nearhit
 from benchmarks.reuse.families import Setting, measure
+from benchmarks.reuse.problems import problem
+from benchmarks.reuse.solvers import Run, restarted_fista
 
 SHAPE = 2, 8, 256
 GAINS = (1 / (1 + np.arange(2048) / 4)).reshape(SHAPE[1:]).astype(np.float32)
@@ -263,6 +267,33 @@ def test_plain_fista_may_evaluate_its_answer_after_the_last_iteration(iterations
         assert drift(apply(x), exact(x)) < 0.01 and cache.stats()["hits_local"] > 10
 
 
+def test_a_restart_that_ends_a_solve_makes_the_calls_of_a_last_evaluation():
+    """Why the case above can't pass without `iterations`: a twin of it needs the error."""
+
+    def cached(p, iterations, evaluates=False, **how):
+        calls, cache = [], connect()
+        wrapped = as_plain_fista(cache, "wrap", p.normal)
+
+        def apply(x):
+            calls.append(x)
+            return wrapped(x)
+
+        x = restarted_fista(p, Run(lambda *_: apply, lambda: None, iterations), **how)
+        if evaluates:
+            apply(x)
+        with suppress(nearhit.NearhitError):
+            cache.close()
+        return x, calls
+
+    def has_a_harmed_twin(p):
+        x, calls = cached(p, 600)
+        _, plain = cached(p, len(calls) - 1, evaluates=True, restarts=False, limit=0)
+        uncached = restarted_fista(p, Run(lambda _, normal: normal, lambda: None, 600))
+        return np.array_equal(plain, calls) and drift(x, uncached) > 0.01
+
+    assert any(has_a_harmed_twin(problem("blur", seed)) for seed in range(10))
+
+
 HIDDEN = pytest.mark.xfail(strict=True, reason="until the hidden restart, the calls are FISTA's")
 
 
@@ -279,10 +310,10 @@ def test_momentum_with_short_steps_gets_no_hit_before_its_first_swing():
     assert measure(Setting("Heavy ball, short steps", "blur", 3), "fixed-step").hits == 0
 
 
-@pytest.mark.xfail(strict=True, reason="bounds keep this solver from swinging back")
-def test_momentum_that_makes_no_swing_is_noticed(caplog):
-    measure(Setting("Heavy ball, short steps", "tomography", 3), "fixed-step")
-    assert "momentum" in caplog.text
+@pytest.mark.parametrize("split", [False, True])
+def test_momentum_that_makes_no_swing_is_noticed(split, caplog):
+    outcome = measure(Setting("Heavy ball, short steps", "tomography", 3), "fixed-step", split)
+    assert "momentum" in caplog.text and outcome.hits == 0
 
 
 @pytest.mark.parametrize("blend", [False, True])

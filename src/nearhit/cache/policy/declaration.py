@@ -30,6 +30,7 @@ PASSED_UP = (
     f"is declared. If one of them is true, give {_CHOICES}. The first two need a linear operator"
 )
 HAS_MOMENTUM = "its solver has momentum that was not declared, so only identical inputs hit"
+RUNS_UP = "where its solver gathers speed as under momentum, only identical inputs hit"
 _IF_EVALUATED = (
     ". A call after the last iteration, as for the misfit, looks the same: if that is all it did, "
     "give `connect` the number of `iterations`"

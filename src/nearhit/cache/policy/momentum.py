@@ -6,7 +6,8 @@ comes back nearly as fast. The steps of ISTA never lengthen. Those of ADMM lengt
 back, and the swings of a primal-dual method die out quickly, as errors then do too.
 
 With short steps the first swing is slow, and hits before its end would already do harm. So a solver
-that gathers speed gets none until a swing has had time to show.
+that gathers speed gets none until a swing has had time to show. Bounds can keep it from ever
+swinging, so one that goes on gathering speed from its start gets none at all.
 """
 
 import math
@@ -19,6 +20,7 @@ OPENING = 24
 _DECAY = 0.95  # of a swing in one step, under a momentum of 0.9
 _BACK = 0.6  # of the speed that such a swing would have left
 _GATHERED, _WAIT = 2.0, 4  # times its first speed; then wait so many times as long as that took
+_RUN_UP = 8  # steps in a row; primal-dual methods and ADMM gather speed for at most five at first
 _LASTING = 6  # steps; a primal-dual method may start with one quick swing
 _REBOUND = 1.2  # times the shortest step since, which the errors of keys don't reach
 
@@ -27,6 +29,9 @@ class MomentumWatch:
     """Compares each step with the fastest of late."""
 
     def __init__(self) -> None:
+        self.has_run_up = False
+        """Whether it gathered speed for as long as momentum does. So can a chunk that its
+        neighbours set in motion, so this says nothing of other locations."""
         self._swinging = 0  # the steps that its swings have lasted
         self._last: np.ndarray | None = None
         self._step: np.ndarray | None = None
@@ -37,7 +42,7 @@ class MomentumWatch:
 
     @property
     def is_wary(self) -> bool:
-        return self._round < self._wary_until
+        return self.has_run_up or self._round < self._wary_until
 
     @property
     def seen(self) -> bool:
@@ -86,3 +91,4 @@ class MomentumWatch:
         count, first, _ = self._rise = (count + 1, first, square) if rises else (1, square, square)
         if count > 2 and square > _GATHERED**2 * first:
             self._wary_until = max(self._wary_until, self._round + _WAIT * count)
+            self.has_run_up |= count >= _RUN_UP and self._round <= OPENING

@@ -8,7 +8,13 @@ import numpy as np
 
 from nearhit.cache.keys.contrast import contrast_of_array
 from nearhit.cache.operator_entries import Declaration
-from nearhit.cache.policy.declaration import FIXED_STEP, HAS_MOMENTUM, PASSED_UP, rules_out_swings
+from nearhit.cache.policy.declaration import (
+    FIXED_STEP,
+    HAS_MOMENTUM,
+    PASSED_UP,
+    RUNS_UP,
+    rules_out_swings,
+)
 from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import CAUTIOUS
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
@@ -94,6 +100,8 @@ class Judge:
             miss.promising = offer.identical or (step <= radius and (short or straight))
         plain = len(x.request.arrays) == 1 and not (exact or place.unplaced or admission.moving)
         waits = place.search.seen or (self._declared.solver == FIXED_STEP and place.swings.is_wary)
+        if self._declared.solver == FIXED_STEP and place.swings.has_run_up:
+            self._warn(RUNS_UP)
         may_drift = straight and plain and not waits
         size = 0.0  # its norm, less where most of that is background
         if may_drift or (offer.entries and not (offer.identical or exact)):

@@ -25,6 +25,7 @@ from nearhit.cache.policy.declaration import (
     FIXED_STEP,
     HAS_MOMENTUM,
     PASSED_UP,
+    RUNS_UP,
     is_gated,
     rules_out_swings,
 )
@@ -319,6 +320,8 @@ class SplitOperator:
         decision = decide(again=watch.again, searching=waits)
         if watch.swings.seen:
             self._warn(HAS_MOMENTUM)
+        elif is_wary and watch.swings.has_run_up:
+            self._warn(RUNS_UP)
         elif solve.policy.doubt:
             self._warn("less is reused, since %s", solve.policy.doubt)
         return decision
