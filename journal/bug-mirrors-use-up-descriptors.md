@@ -13,3 +13,11 @@ subscriptions beyond a quarter of that.
 **Cost.** Scopes beyond that are looked up by round trips.
 
 **Test.** `tests/cache/test_homes.py`: `test_mirrors_take_few_descriptors_and_the_cache_process_may_take_all`.
+
+## Departed clients
+
+Under a hard limit of 64 descriptors, a cache process stopped serving after some 50 clients had come and gone. It keeps one for
+each arena that was left behind, up to 128, for ten minutes. Those now take at most a quarter of its limit, and the oldest go first.
+Clients that are running at once still need a few each.
+
+**Test.** `test_departed_clients_leave_a_cache_process_descriptors_to_serve_with`.

@@ -125,3 +125,48 @@ def test_the_answers_of_a_long_iteration_count_in_the_clients_memory():
         finally:
             tracemalloc.stop()
     assert held < memory
+
+
+@pytest.mark.parametrize(("operators", "locations"), [(256, 1), (16, 64)])
+def test_many_operators_keep_within_the_clients_memory_together(operators, locations):
+    memory, x = 4 * MB, np.random.default_rng(0).random(1024, np.float32)
+    options = {"tolerance": 0.1, "memory": memory, "cost_rule": False}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        cache.operator("first").wrap(np.negative)(x)  # it makes what all of them share
+        tracemalloc.start()
+        try:
+            each = [
+                cache.operator(str(i), linear=True, solver="fixed-step").wrap(lambda x: 2 * x)
+                for i in range(operators)
+            ]
+            for i in range(5):
+                for double in each:
+                    for p in range(locations):
+                        double(x * (1 + i / 100), location=p)
+                cache.next_iteration()
+            held = tracemalloc.get_traced_memory()[0]
+        finally:
+            tracemalloc.stop()
+    assert held < 1.5 * memory  # the first 64 locations and operators are not charged
+
+
+def test_the_locations_of_an_operator_that_is_no_longer_called_give_way(monkeypatch):
+    monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", 10.0)
+    options = {"job": "j", "geometry": {}, "tolerance": 0.01, "cost_rule": False}
+    with nearhit.connect(None, memory=4 * MB, **options) as cache:
+        for name in "ab":
+            double = cache.operator(name).wrap(lambda x: 2 * x)
+            for _ in range(12):
+                before = cache.stats()["hits_local"]
+                for p in range(128):
+                    double(np.full(8, p + 1.0), location=p)
+                cache.next_iteration()
+            assert cache.stats()["hits_local"] - before > 120
+
+
+@pytest.mark.xfail(strict=True, reason="an operator that the caller asks for can't be refused")
+def test_any_number_of_operators_keep_within_the_clients_memory():
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1, memory=MB) as cache:
+        for i in range(256):
+            cache.operator(str(i))
+        assert cache.stats()["store"]["bytes"] <= MB

@@ -4,6 +4,7 @@ import resource
 import threading
 import time
 import tracemalloc
+from contextlib import closing
 
 import numpy as np
 import psutil
@@ -165,6 +166,7 @@ def test_a_client_whose_node_had_just_died_gets_its_own_limit_back(pair):
 
 def test_a_shard_counts_the_tables_of_partitioned_scopes():
     shard = Shard(MB, lambda *_: None)
+    scope(0), floats(0, 64)  # or the modules that these import at first would be counted
     tracemalloc.start()
     try:
         for i in range(1000):
@@ -197,9 +199,43 @@ def test_mirrors_take_few_descriptors_and_the_cache_process_may_take_all(tmp_pat
         resource.setrlimit(resource.RLIMIT_NOFILE, (soft, hard))
 
 
-@pytest.mark.xfail(strict=True, reason="each takes a sixteenth, as nobody counts them")
 def test_any_number_of_clients_of_a_paused_cache_process_keep_its_limit(pair, monkeypatch):
     cluster, join = pair
     monkeypatch.setattr("nearhit.cache.remote.cluster_side._FIRST_QUOTA", 0.01)
     with paused(cluster.members()[0].pids.cache):
         assert sum(join(0).capacity for _ in range(20)) <= 64 * MB
+
+
+def test_clients_that_end_or_are_counted_leave_their_provisional_quotas_to_others(
+    pair, monkeypatch
+):
+    cluster, join = pair
+    monkeypatch.setattr("nearhit.cache.remote.cluster_side._FIRST_QUOTA", 0.01)
+    cache = cluster.members()[0].pids.cache
+    with paused(cache):
+        stores = [join(0) for _ in range(17)]
+        stores.pop(0).close()
+        assert join(0).capacity == 4 * MB
+    eventually(lambda: all(store._remote.tenancy.is_served and store.capacity for store in stores))
+    with paused(cache):
+        assert join(0).capacity == 4 * MB
+
+
+def test_departed_clients_leave_a_cache_process_descriptors_to_serve_with(tmp_path):
+    with local.private(tmp_path, 1, cache_memory=512 * MB) as cluster:
+        psutil.Process(cluster.members()[0].pids.cache).rlimit(resource.RLIMIT_NOFILE, (64, 64))
+        for i in range(70):
+            with closing(EntryStore(cluster, "job", "node0")) as store:
+                fill(store, [i], 2048)
+        with closing(EntryStore(cluster, "job", "node0")) as store:
+            eventually(lambda: hits(store, [69], 2048) == 1)
+
+
+@pytest.mark.xfail(strict=True, reason="only the paused process knows what the first client holds")
+def test_new_clients_of_a_paused_cache_process_leave_room_for_earlier_ones(pair, monkeypatch):
+    cluster, join = pair
+    first = join(0)
+    eventually(lambda: first.capacity == 64 * MB)
+    monkeypatch.setattr("nearhit.cache.remote.cluster_side._FIRST_QUOTA", 0.01)
+    with paused(cluster.members()[0].pids.cache):
+        assert join(0).capacity + first.capacity <= 64 * MB

@@ -3,7 +3,8 @@
 PyLops and PyProximal need it passed through `pylops.aslinearoperator`.
 """
 
-from collections.abc import Hashable
+import functools
+from collections.abc import Callable, Hashable
 from typing import Any
 
 from scipy.sparse.linalg import LinearOperator, aslinearoperator
@@ -21,11 +22,16 @@ def cached_linear_operator(
     """
     exact = aslinearoperator(operator)
     forward = cache.operator(name, linear=True, solver=solver).wrap(exact.matvec)
-    adjoint = cache.operator(f"{name}.H", linear=True, solver=solver).wrap(exact.rmatvec)
+
+    @functools.cache
+    def adjoint() -> Callable[..., Any]:
+        """Declared at its first use, since an operator takes memory and many are never used."""
+        return cache.operator(f"{name}.H", linear=True, solver=solver).wrap(exact.rmatvec)
+
     return LinearOperator(
         exact.shape,
         matvec=lambda x: forward(x, location=location),
-        rmatvec=lambda y: adjoint(y, location=location),
+        rmatvec=lambda y: adjoint()(y, location=location),
         # The columns of a block are unrelated inputs, and would read as enormous steps.
         matmat=exact.matmat,
         rmatmat=exact.rmatmat,

@@ -10,7 +10,7 @@ from typing import Any, Self, overload
 
 import numpy as np
 
-from nearhit.cache.context import Context
+from nearhit.cache.context import UNCHARGED, Context
 from nearhit.cache.keys.key import FOLDS, Sketch
 from nearhit.cache.keys.scope import digest
 from nearhit.cache.mpi import MpiGroup, is_communicator
@@ -26,6 +26,8 @@ from nearhit.cache.split.results import SplitLayout
 from nearhit.cache.store import EntryStore
 from nearhit.cluster.handle import Cluster
 from nearhit.errors import NearhitError
+
+_OPERATOR = 12 << 10  # bytes that one takes, without its locations
 
 
 def connect(
@@ -109,6 +111,8 @@ class Cache:
         with self._lock:
             if (operator := self._operators.get(name)) is None:
                 operator = self._operators[name] = Operator(self._context, declared)
+                if len(self._operators) > UNCHARGED:
+                    self._context.store.charge(_OPERATOR)
                 self._catch_up(operator)
         if not isinstance(operator, Operator) or operator.declared != declared:
             raise NearhitError(f"the operator {name!r} has already been declared differently")

@@ -1,10 +1,14 @@
 """What the operators of one client share."""
 
-from dataclasses import dataclass
+import threading
+from dataclasses import dataclass, field
 
 from nearhit.cache.keys.key import Sketch
 from nearhit.cache.policy.gates import Gates
 from nearhit.cache.store import EntryStore
+
+UNCHARGED = 64
+"""Operators, and locations, that even a client with no memory for results may have."""
 
 
 @dataclass(frozen=True)
@@ -19,3 +23,6 @@ class Context:
     gates: Gates | None  # of the operators that are declared to be FISTA's
     iterations: range | None
     cost_rule: bool
+    uncharged_locations: threading.Semaphore = field(
+        default_factory=lambda: threading.Semaphore(UNCHARGED)
+    )

@@ -199,6 +199,7 @@ class Remote:
             for part in (self.publisher, self.deferred, self._mirrors, self.fetcher):
                 part.close()
             self.placement.close()
+            self.tenancy.seat.leave()
 
     def _worth(self, recompute: float) -> float:
         """The seconds that a result counts for in the budgets.
@@ -245,7 +246,7 @@ class Remote:
     def _settle(self) -> None:
         """Take a node, if there is one. All entries share the holder, so it is renamed in place."""
         if (home := self._membership.home()) is not None:
-            self.tenancy.settle(home.cache_memory)
+            self.tenancy.settle(home)
             msgspec.structs.force_setattr(self._holder, "node", home.name)
             self.placement.home = home.name
 

@@ -15,10 +15,12 @@ from collections.abc import Callable, Sequence
 from nearhit.cache.local.entry import Entry, Holder
 from nearhit.cache.local.index import Index
 from nearhit.cache.local.own_entries import OwnEntries
+from nearhit.cache.remote.seats import Seat
 from nearhit.cache.remote.shard_ring import ShardRing
 from nearhit.cache.remote.transport import protocol
 from nearhit.cache.remote.transport.peers import Call, Peer, exchange
 from nearhit.cache.remote.transport.protocol import end_of
+from nearhit.cluster.handle import Member
 
 log = logging.getLogger("nearhit.cache")
 
@@ -49,6 +51,7 @@ class Tenancy:
         self._own_entries = own_entries
         self._holder = own_entries.arena.holder
         self._home: Peer | None = None
+        self.seat = Seat()  # held until the node counts this client
         self._reported = 0  # bytes in use
         self._unlisted: deque[Entry] = deque()
         self._listed: deque[Entry] = deque()
@@ -75,14 +78,16 @@ class Tenancy:
     def may_be_served(self) -> bool:
         return self._served and self._holder.node in self._placement.peers
 
-    def settle(self, memory: int) -> None:
-        """Take a node that has `memory` bytes for all its clients, and has yet to count this."""
-        self.quota = min(self._wanted, protocol.provisional_quota(memory))
+    def settle(self, home: Member) -> None:
+        """Take a node, which has yet to count this client."""
+        provisional = protocol.provisional_quota(home.cache_memory) if self.seat.take(home) else 0
+        self.quota = min(self._wanted, provisional)
 
     def unsettle(self) -> None:
         """The node is down. If it never counted this client, that has its own limit again."""
         if self._home is None:
             self.quota = self._wanted
+            self.seat.leave()
 
     def add(self, entries: Sequence[Entry]) -> None:
         self._unlisted.extend(entries)
@@ -134,6 +139,7 @@ class Tenancy:
                 )
             if self._home is None:
                 deadline = min(deadline, time.monotonic() + _INHERITING)
+            self.seat.leave()
             self.quota, self.assured = max(quota.size, 0), quota.assured
             self._served, self._home, self._reported = quota.served, home, used
             self._inherit(home, {} if leaving else dict(quota.estates), deadline)

@@ -3,6 +3,7 @@
 import fcntl
 import mmap
 import os
+import resource
 import time
 from bisect import bisect_right
 from collections import Counter, defaultdict
@@ -24,6 +25,7 @@ from nearhit.cache.remote.transport.protocol import (
 from nearhit.libc import HUGE_PAGE
 
 _MOST_LEFT = 128  # arenas of departed clients; each takes a mapping and a huge page at least
+_LEFT_SHARE = 4  # each also takes a descriptor, and they may have one in so many
 _STEP = 64  # a client that holds nothing is taken to need one part in so many of the memory
 
 
@@ -192,7 +194,7 @@ class Tenants:
                 budget -= min(2 * tenant.report.used, tenant.report.wanted)
             else:
                 left.append((tenant.left_at, arena))
-        places = _MOST_LEFT
+        places = min(_MOST_LEFT, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // _LEFT_SHARE)
         for left_at, arena in sorted(left, reverse=True):
             tenant = self._arenas[arena]
             recent = places and time.monotonic() - left_at < LINGER

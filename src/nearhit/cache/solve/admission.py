@@ -25,7 +25,6 @@ from nearhit.cache.solve.locations import Location
 
 MAX_LOCATIONS = 1 << 15
 _LOCATION = 32 << 10  # bytes of keys and records that following one takes
-_UNCHARGED = 64  # locations, which even a client with no memory for results may follow
 _STALE = 3  # iterations without a call, after which a location gives way to a new one
 _GRACE = 0.02  # seconds: a loss too small to step aside for
 _COSTS_KEPT = 9  # their median is not moved by a call that lost its core
@@ -72,7 +71,8 @@ class Admission:
         self._cost_rule, self._announced = context.cost_rule, len(context.iterations or ())
         self.budget = LossBudget(self._announced or SHORT_SOLVE, _GRACE)
         self.places: OrderedDict[Site, Location] = OrderedDict()
-        self._store = context.store
+        self._store, self._uncharged = context.store, context.uncharged_locations
+        self._charged = 0  # of the places
         self.told = False  # whether the caller marks its iterations
         self.moving = False  # whether a location may arrive in a trial that another client began
         self.iteration = 0
@@ -159,8 +159,6 @@ class Admission:
             if not self._make_room():
                 return None
             place = self.places[site] = Location(unplaced, since=self.iteration)
-            if len(self.places) > _UNCHARGED:
-                self._store.charge(_LOCATION)
             if site in self._last_unknown:
                 place.iteration = self.iteration - 1
             if (self._declared or self._opening) and len(self.places) == 1:
@@ -221,6 +219,9 @@ class Admission:
             self._next_round()
         else:
             self.iteration += 1
+        if self._store.room_for_records < _LOCATION:  # another operator may be waiting for it
+            for site in [site for site, place in self.places.items() if self._is_stale(place)]:
+                self._forget(site)
 
     def report(self) -> dict[str, Any]:
         """`seconds_saved` is net of `seconds_spent`, so it is negative where the cache has lost."""
@@ -231,26 +232,39 @@ class Admission:
         }
 
     def _make_room(self) -> bool:
-        """In a cycle that is too long, a stable part of the locations stays."""
-        count = len(self.places)
-        if count < _UNCHARGED or (
-            count < MAX_LOCATIONS and self._store.room_for_records >= _LOCATION
-        ):
+        """Pay for one more location. In a cycle that is too long, a stable part of them stays."""
+        if len(self.places) < MAX_LOCATIONS and self._pay():
             return True
+        if not self.places:
+            return False
         site, oldest = next(iter(self.places.items()))
-        stale = self.iteration - max(oldest.iteration, oldest.since) > _STALE
         # Unless iterations are marked, none ends while only new locations are called.
-        if stale or (not self.told and self._turned_away > MAX_LOCATIONS):
-            self._forget(site)
+        if self._is_stale(oldest) or (not self.told and self._turned_away > MAX_LOCATIONS):
+            self._forget(site, refund=False)
             return True
         self.places.move_to_end(site)
         self._turned_away += 1
         return False
 
-    def _forget(self, site: Site) -> None:
-        if len(self.places) > _UNCHARGED:
+    def _pay(self) -> bool:
+        if self._uncharged.acquire(blocking=False):
+            return True
+        if has_room := self._store.room_for_records >= _LOCATION:
+            self._charged += 1
+            self._store.charge(_LOCATION)
+        return has_room
+
+    def _is_stale(self, place: Location) -> bool:
+        return self.iteration - max(place.iteration, place.since) > _STALE
+
+    def _forget(self, site: Site, refund: bool = True) -> None:
+        if refund and self._charged:
+            self._charged -= 1
             self._store.charge(-_LOCATION)
-        if self.places.pop(site) is self._scout:
+        elif refund:
+            self._uncharged.release()
+        self._release(place := self.places.pop(site))
+        if place is self._scout:
             self._scout = None
 
     def _all_were_called(self) -> bool:
@@ -274,7 +288,7 @@ class Admission:
         self._last_calls, self.calls, self.squared_steps = self.calls, 0, 0.0
         self._last_unknown, self._unknown, self._turned_away = self._unknown, set(), 0
         excess = -self._store.room_for_records // _LOCATION  # as the client's quota has shrunk
-        for _ in range(min(excess, len(self.places) - _UNCHARGED)):
+        for _ in range(min(excess, self._charged)):
             self._forget(next(reversed(self.places)))
         self._last_lookups = self.counts.lookups - self._lookups_before
         self._lookups_before = self.counts.lookups

@@ -21,12 +21,13 @@ INLINE = 4096
 """Payloads up to this size travel with their keys, so that a hit needs no fetch."""
 
 _Batch = msgspec.Meta(max_length=MOST_KEYS)
+PROVISIONAL_CLIENTS = 16
 _Size = Annotated[int, msgspec.Meta(ge=0)]
 
 
 def provisional_quota(memory: int) -> int:
     """What a client may fill of its node's `memory` while the node is not counting it."""
-    return memory // 16
+    return memory // PROVISIONAL_CLIENTS
 
 
 def end_of(entry: Entry) -> int:
