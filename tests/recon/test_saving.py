@@ -50,13 +50,13 @@ def test_gathering_a_volume_from_several_machines_has_a_save_beside_it(machines,
     assert Schedule(0, machines, gathers, -15.0).is_due_at_the_end(gap) == due
 
 
-def test_saves_that_are_too_slow_for_that_still_leave_the_links_some_rest():
-    assert len(saves(12, 0.55)) == 2
+def test_saves_that_are_too_slow_for_that_follow_one_another():
+    assert saves(12, 0.55) == [20, 42, 64]
 
 
-@pytest.mark.parametrize(("pace", "machines"), [(0.5, 1), (0.02, 16)])
-def test_a_job_on_one_machine_or_of_a_few_seconds_saves_half_way(pace, machines):
-    assert saves(5 * pace, pace, set_up=10 * pace, machines=machines) == [40]
+@pytest.mark.parametrize("pace", [0.5, 0.02])
+def test_a_job_on_one_machine_saves_half_way(pace):
+    assert saves(5 * pace, pace, set_up=10 * pace, machines=1) == [40]
 
 
 def test_no_save_starts_that_the_iterations_would_outrun():

@@ -70,7 +70,6 @@ def test_with_save_every_a_failed_or_missed_save_does_not_wait_for_the_next_mult
     assert job(failing=(), every=30, one_disk=range(55, 65))[1] == [30, 65, 90]
 
 
-@pytest.mark.xfail(strict=True, reason="saves are spared in short jobs, and where they are slow")
 @pytest.mark.parametrize(("cost", "pace", "set_up"), [(0.5, 0.11, 1), (12, 0.55, 15)])
 def test_a_crash_repeats_two_fifths_even_of_a_short_or_slowly_saving_job(cost, pace, set_up):
     started = [0, *saves(cost, pace, set_up=set_up), 80]

@@ -16,7 +16,7 @@ SHARE = 0.05
 """A long job saves more often than that, until a save is running for this part of its time."""
 LONGEST_GAP = 600.0
 LEAST_REDONE = 5.0
-"""Seconds of work that aren't worth a further save."""
+"""Seconds of work that aren't worth a further save, on one machine or beside the writing."""
 _LEAST_COST = 0.1
 _LIKELY_RATE = 100e6
 """Bytes a second, until a save has been timed."""
@@ -34,6 +34,8 @@ class Schedule:
         """The seconds that the next save is expected to take."""
         self._writes_over_the_network = gathers_volume and machines > 1
         self._redone = MOST_REDONE if machines > 1 else MOST_REDONE_ON_ONE_MACHINE
+        self._least_redone, self._shortest = (0.0, 1.0) if machines > 1 else (LEAST_REDONE, 1.5)
+        """The second is the shortest gap, in saves' lengths. At 1 they follow without a rest."""
         self._last, self._set_up = now, 0.0
         self._seconds: deque[float] = deque(maxlen=9)
         self.best_pace = math.inf
@@ -61,12 +63,13 @@ class Schedule:
             return False
         pace = median(self._seconds)
         left = (iterations - iteration) * pace
-        redone = max(self._redone * (self._set_up + iterations * pace), LEAST_REDONE)
+        redone = max(self._redone * (self._set_up + iterations * pace), self._least_redone)
         longest = min(
-            max(redone - self.cost, 1.5 * self.cost),
+            max(redone - self.cost, self._shortest * self.cost),
             max(self.cost, _LEAST_COST) / SHARE,
             LONGEST_GAP,
         )
         gaps = max(math.ceil((gap + left) / longest), 1 + at_least_one)
-        in_time = at_least_one or left > self.cost  # or the iterations would end first
+        # Otherwise the job would end first. Beside a long write, it stands in for the last one.
+        in_time = at_least_one or left > self.cost or self._writes_over_the_network
         return gaps > 1 and in_time and gap + pace / 2 >= (gap + left) / gaps
