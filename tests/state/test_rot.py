@@ -1,5 +1,6 @@
 """A copy that rots is mended while the other is sound, so that one crash then loses nothing."""
 
+import shutil
 from pathlib import Path
 
 import pytest
@@ -66,6 +67,22 @@ def test_between_saves_every_copy_is_read_and_mended(saved, scrub, part, holder)
     other = rot(rig, tile.pack, holder)
     scrub(rig, savers, manifest)
     rig.wipe(other)
+    rig.resume(repair=False)
+
+
+@pytest.mark.parametrize("scrub", [leader, idle_scrubbers])
+@pytest.mark.parametrize("holder", [0, 1, 2])
+def test_a_damaged_third_copy_is_mended_too(saved, scrub, holder):
+    """A holder that was away for a while makes three. If one is lost, the other two must do."""
+    rig, savers, data, manifest = saved
+    pack = data[0].pack
+    [third] = set(rig.nodes) - set(holders := rig.holders(pack))
+    shutil.copy(rig.store(holders[0]).folder / pack, rig.store(third).folder / pack)
+    copies = [rig.store(node).folder / pack for node in sorted(rig.nodes)]
+    flip(copies[holder], PAGE + 9)
+    scrub(rig, savers, manifest)
+    for other in {*copies} - {copies[holder]}:
+        other.unlink()
     rig.resume(repair=False)
 
 

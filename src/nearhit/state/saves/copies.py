@@ -99,17 +99,25 @@ class Copies:
     def ensure_two(self, packs: list[PackContents], *, verify: bool) -> None:
         """Give each pack two independent copies, or raise `SaveDelayed` after doing what can be.
 
-        With `verify`, a copy counts only once its holder has read it through. The error is
-        `StateLost` if some pack has no copy left at all.
+        With `verify`, a copy counts only once its holder has read it through, and damaged
+        copies beyond the two are mended as well. The error is `StateLost` if some pack has no copy
+        left at all.
         """
         if not self._listing()[0]:
             self._peers.silent.clear()
             raise SaveDelayed("no node's agent answers")
 
-        good = self._list({c.pack: c.extents() for c in packs})[1] if verify else self._listing()[1]
-        lacking = [c for c in packs if not self._placement.enough(good.get(c.pack, ()))]
+        to_read = {c.pack: c.extents() for c in packs} if verify else {}
+        asked, good = self._list(to_read) if verify else self._listing()
+
+        def rotten(pack: str) -> list[Disk]:
+            return [d for d in self.holders(pack) if d.id in asked and d not in good.get(pack, ())]
+
+        lacking = [
+            c for c in packs if rotten(c.pack) or not self._placement.enough(good.get(c.pack, ()))
+        ]
         problems = parallel_map(
-            lambda c: self._ensure_two(c, good.get(c.pack, [])), lacking, FAN_OUT
+            lambda c: self._ensure_two(c, good.get(c.pack, []), rotten(c.pack)), lacking, FAN_OUT
         )
         for kind in (StateLost, SaveDelayed):
             if error := next((p for p in problems if isinstance(p, kind)), None):
@@ -164,7 +172,9 @@ class Copies:
                 holders.setdefault(pack, []).append(disk)
         return set(held), holders
 
-    def _ensure_two(self, contents: PackContents, good: list[Disk]) -> NearhitError | None:
+    def _ensure_two(
+        self, contents: PackContents, good: list[Disk], rotten: list[Disk]
+    ) -> NearhitError | None:
         placement, good = self._placement, list(good)
         listed = self.holders(contents.pack)
         spread = placement.disks[hash(contents.pack) % len(placement.disks)]
@@ -186,6 +196,10 @@ class Copies:
             good.append(disk)
             reached("repair.copied", run=self._peers.run, pack=contents.pack, node=disk.node)
         if placement.enough(good):
+            for disk in rotten:  # or a count that doesn't read them would take them for copies
+                if disk not in good and disk.node not in problems:
+                    with suppress(OSError):
+                        self._restore(contents, disk, good)
             return None
         kind, holders = (SaveDelayed, "only one disk") if good else (StateLost, "no disk")
         if len(good) > 1:
