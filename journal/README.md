@@ -212,6 +212,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-tilted-vector-where-z-is-up](bug-a-tilted-vector-where-z-is-up.md) | A tilted rotation `vector` could reverse the angles of a file whose z is up |
 | [bug-a-very-wide-untilted-sample-read-too-dense](bug-a-very-wide-untilted-sample-read-too-dense.md) | An untilted sample of over three detector widths read up to three times too dense, and no run called its density an estimate |
 | [bug-an-edge-or-a-fringe-taken-for-the-beam](bug-an-edge-or-a-fringe-taken-for-the-beam.md) | Screening took a strip's edge for a falling beam, and missed a beam that sagged and recovered |
+| [bug-an-exact-volume-was-labelled-with-a-tolerance](bug-an-exact-volume-was-labelled-with-a-tolerance.md) | A job that was solved exactly by default labelled its volume with a tolerance of 0.1 |
 | [bug-an-interlaced-sample-taken-for-the-beam](bug-an-interlaced-sample-taken-for-the-beam.md) | In interlaced or coarse scans, a sample that crossed the air was taken for the beam |
 | [bug-an-opaque-edge-taken-for-a-seam](bug-an-opaque-edge-taken-for-a-seam.md) | A sound scan with an opaque stub or pin was stopped for the order of its frames |
 | [bug-an-opaque-rods-edge-taken-for-a-blocked-beam](bug-an-opaque-rods-edge-taken-for-a-blocked-beam.md) | On a few dozen columns, views in which an opaque rod covered one more column were left out as blocked |

@@ -7,6 +7,7 @@ import pytest
 
 import nearhit
 from nearhit.recon.command.exact_choice import ALWAYS_CACHE_VARIABLE
+from nearhit.scans.volumes.reading import open_volume
 from tests.recon.jobs import TILT, read, simulate
 
 
@@ -32,6 +33,14 @@ def test_a_job_that_cannot_gain_is_solved_exactly_unless_it_has_a_tolerance(size
     assert np.array_equal(read(run.volumes[0]), read(exact.volumes[0]))
     asked = solve(tmp_path, "asked.h5", tolerance=0.1)
     assert asked.cache and asked.lookups and not says_so(asked)
+
+
+@pytest.mark.parametrize("name", ["volume.h5", "volume.zarr", "volume.tiff"])
+def test_such_a_volume_is_labelled_as_exact(name, tmp_path):
+    simulate(tmp_path / "scan.h5", size=32, slices=8)
+    run = solve(tmp_path, name)
+    with open_volume(run.volumes[0]) as volume:
+        assert volume.parameters["tolerance"] is run.parameters["tolerance"] is None
 
 
 @pytest.mark.parametrize(("dose", "memory"), [(1e4, None), (100, "1G")], ids=["usual", "sockets"])

@@ -160,7 +160,7 @@ class JobSpec(msgspec.Struct, frozen=True):
 
     @property
     def solved_volumes(self) -> tuple[VolumeSpec, ...]:
-        """`volumes`, with the width that was solved and labelled with the geometry used."""
+        """`volumes`, with the width that was solved and labelled with the settings used."""
         if self.settled is None or self.request is None:
             return self.volumes
         g, depth = self.problem.geometry, self.volumes[0].shape[0]
@@ -171,6 +171,7 @@ class JobSpec(msgspec.Struct, frozen=True):
             "rotation_axis_roll": self.settled.roll,
             "solved_slices": [first, first + g.nz],
             "grid": g.n,
+            "tolerance": self.problem.tolerance,
         }
         if self.settled.axis_assumed:
             used["rotation_axis_assumed"] = True
