@@ -23,8 +23,8 @@ is now noticed on the undersampled problem, since on blur it gets no hit to warn
 `bug-markers-showed-too-late.md`. And a FISTA of 600 iterations ended 2.2 to 2.9% off beside a half 8 to 10
 times as dense, since early errors grow for longer. In a solve of `T` over 150 iterations the cap is now
 `150/T` times as high: 0.25% at worst, for 4 points of hits at 8 times, and 34 at worst. That needs `iterations=`.
-Without it such a solve is as before: a lower cap for all of those took ordinary solves under the tests' floors
-of hits. A falsely declared solve that two tests expected to be refused now ends on course, so they use another.
+For solves without it, see `bug-short-and-unannounced-fistas-drifted.md`.
+A falsely declared solve that two tests expected to be refused now ends on course, so they use another.
 
 **What is left.** Under a bound at zero, the streaks of a large part over 100 times as dense hold the
 light part at zero, where it looks like air. A declared FISTA then ends under 0.4% off, but 2 to 30% over the

@@ -29,6 +29,7 @@ sample.
 **Wrong guess.** The gates measure errors in plain L2, which looked like the cause. They are unchanged.
 
 **Cost.** A user's near miss with 8-bit inputs moves 63% of a whole miss's bytes, not 25%. Its owner
-keeps 32 bits a value, not 16. `recon` knows its own step, and still rounds both ways.
+keeps 32 bits a value, not 16. So near misses start only on a link twice as slow as before.
+`recon` knows its own step, and still rounds both ways.
 
 **Test.** `tests/cache/test_uneven_steps.py`.

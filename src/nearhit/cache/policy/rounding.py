@@ -12,8 +12,9 @@ _LOST = 1.8  # rounding to b bits loses about this over 2**b of a difference's n
 _UNDAMPED = 0.1  # of the allowance
 _CLEAR = 0.5  # the `share_of_cap` of a sample that is not faint
 _SHRINKING = 16.0
-# Rounding, checking and adding up a difference takes about as long as this many reads of it.
-_READS = 8.0
+# Rounding, checking and adding up a difference takes about half as long as this many reads of it,
+# and saves at most half of the journey.
+_READS = 16.0
 
 
 class Bits(NamedTuple):
@@ -50,7 +51,7 @@ def both_ways(bits: int) -> Bits:
 def has_shrunk(norm: np.ndarray, largest: np.ndarray, pooled: bool) -> np.ndarray:
     """Where inputs are so much smaller than earlier ones that single precision's errors show.
 
-    A result that is a sum of differences keeps the rounding errors of its largest terms.
+    A sum of differences has the rounding errors of its largest terms.
     """
     if pooled:
         return np.full(len(norm), _SHRINKING * np.linalg.norm(norm) < np.linalg.norm(largest))

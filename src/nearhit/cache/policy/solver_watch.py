@@ -35,9 +35,9 @@ class SolverWatch:
     def due_whole(self, missing: np.ndarray, decision: Decision) -> np.ndarray:
         """Count these misses, and say which must travel whole.
 
-        A sum of differences keeps single precision's errors, and momentum amplifies an error that
-        lasts. On a bright background they are large beside the sample. And a solver whose steps
-        are each unlike the last may take another course after any rounding.
+        Momentum amplifies errors, so each is exact now and then, and more often on a bright
+        background, where they are large beside the sample. And a solver whose steps are each unlike
+        the last may take another course after any rounding.
         """
         self._differences += missing
         due = self._differences > _MOST_DIFFERENCES * self.contrast
