@@ -15,7 +15,17 @@ So a mere change of gain must have two clear states that the next lines don't sh
 **A regression,** found by a review by a model: a rod with grains, made without noise, lost 37 of 120 frames as frozen, since sharp moving grains passed for noise. So did 82 of 800 scans that were noise-free, quantised or denoised.
 Now a frozen part must be as unlike its last counts as noise makes it in all other views, whereas a still part is at times half covered. None of the 800 is altered.
 
-**Limits.** Parts that are not rectangles are found only if they stay dark. Jumps aren't sought between views over 14° apart.
+**A retest by a model** found four holes, with volumes 35 to 310% off.
+
+| Missed | Fix |
+|---|---|
+| An outage that touched another, or a gap | What is left is searched again, with each gap's pixels standing for the nearest live ones |
+| One in the first or last frames, or at a side | A brief outage needs no neighbour on both sides. A mistake there costs only those frames |
+| An obstruction, if there was any outage | It is sought last, in what is left |
+| One or two rows or columns that were dead in every projection, but not in the flats | They are judged like thicker blocks, if they see no light at all |
+
+**Limits.** Parts that are not rectangles are found only if they stay dark. Between views over 14° apart, only a part that then stays out for 130° is found. A change of gain by 20 to 50% is found in about two scans of five: it hides in few photons, in a lattice, or in one or two views.
+Of simulated opaque bars with no blur at all, about 1 in 100 loses a line or a few views.
 
 **Cost.** The command reads the whole scan once before a job, also a large or compressed one and on resuming: about 3 ns of one core a pixel, besides decoding. A scan with a suspect part is read twice or thrice.
 

@@ -161,3 +161,56 @@ def test_the_still_parts_of_a_scan_without_noise_are_not_frozen(tmp_path, seed, 
         tmp_path / "s.h5", Made(frames, None, None, degrees, None), without=REFERENCES
     )
     assert mends_of(path, normalised="attenuation") == Mends()
+
+
+SEVERAL = {
+    "a line that spreads": [np.s_[40:, 10], np.s_[70:, 11:13]],
+    "a line that doubles": [np.s_[30:, 10], np.s_[84:, 11]],
+    "two heights": [np.s_[20:23, 10:12], np.s_[60:62, 10:15]],
+    "one that darkens the frame": [np.s_[20:60, 10:13], np.s_[70:72, 10:14]],
+    "lost packets": [np.s_[5 + 7 * at, 3 + 5 * at % 17 : 5 + 5 * at % 17] for at in range(12)],
+    "the first frame": [np.s_[0, 10:12]],
+    "the last frames": [np.s_[-2:, 8:12, 10:18]],
+    "half rows": [np.s_[40:42, 10:13, :24]],
+    "a row all along": [np.s_[:, 10]],
+    "two rows all along": [np.s_[:, 10:12]],
+    "part of a row all along": [np.s_[:, 10, 5:30]],
+    "part of a column all along": [np.s_[:, 4:20, 33]],
+}
+
+
+@pytest.mark.parametrize("case", SEVERAL)
+@pytest.mark.parametrize("noisy", [False, True])
+def test_dark_lines_are_found_wherever_and_whenever_they_are(tmp_path, case, noisy):
+    made, marks = scan_with(), np.zeros(TRUTH.shape, bool)
+    for part in SEVERAL[case]:
+        marks[part] = True
+    made.frames[marks] = scan_with(0.0).frames[marks] if noisy else DARK
+    mends = mends_of(write_exchange(tmp_path / "s.h5", made))
+    if not mends.gap_values:
+        assert_only_these_are_given_up(marks, mends)
+    else:
+        assert mends.gap_values == (DARK,) and marks.all(axis=(0, 2)).any()
+
+
+def test_an_outage_beside_a_gap_is_found(tmp_path):
+    made = scan_with()
+    made.frames[:, :, 28:30] = made.flats[:, :, 28:30] = 0
+    marks = spoil(made.frames, WHEN["blinks"], np.s_[8:16, 30:36], "dark")
+    assert_only_these_are_given_up(marks, mends_of(write_exchange(tmp_path / "s.h5", made)))
+
+
+def test_an_obstruction_is_found_beside_an_outage(tmp_path):
+    beam = np.ones(TRUTH.shape)
+    beam[30:37] = np.exp(-3 * np.exp(-((np.hypot(*np.ogrid[-7:17, -36:12]) / 4) ** 4)))
+    made = scan_with(beam)
+    made.frames[60:, :, 5] = DARK
+    mends = mends_of(write_exchange(tmp_path / "s.h5", made))
+    assert (mends.dropped("projection"), mends.dead) == (list(range(30, 37)), ((0, 24, 5, 6),))
+
+
+@pytest.mark.parametrize("shadow", [np.s_[:, 10:12], np.s_[:, 4:20, 24]], ids=["foil", "wire"])
+def test_a_thin_dense_part_that_keeps_its_place_is_no_gap(tmp_path, shadow):
+    beam = np.ones(TRUTH.shape)
+    beam[shadow] = 0.012 if len(shadow) == 2 else 0
+    assert mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Mends()

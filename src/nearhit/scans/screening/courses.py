@@ -15,7 +15,6 @@ OFFSETS = (0, 1, -1)
 _LEAST_RUN = 3  # views
 _BLINKS = 12  # changes, more than a lattice has in lining up
 _SURE = 6  # times the usual change from view to view
-_NO_FRINGE = 1.0  # the logarithm of a transmission that no sample gives
 _THIN, _LONG = 2, 32  # pixels
 
 
@@ -66,12 +65,16 @@ class Course:
             return bool(stays) or stands_alone(sound, first)
         pairs = [(before, before + 1), (beyond, beyond - 1)]
         within = [pair for pair in pairs if 0 <= pair[0] < len(faulty)]
-        may_pass = not (self._closed and len(within) == 2) and self._jump.level < _NO_FRINGE
-        if may_pass and faulty.sum() < _LEAST_RUN:
-            return False
         # A plate or a lattice that lines up with the beam is as brief and as sharp.
         large = self._thickness > _THIN or self._length >= min(_LONG, *self._shape)
         return self._jump.is_extreme and large and all(stands_alone(*pair) for pair in within)
+
+    def with_spreading(self) -> np.ndarray:
+        """The `faulty` views, and those after or before them in which it has spread past a side."""
+        partly = self.faulty | (self._jump.is_extreme & (self._steps.max(axis=1) > 2 / 3))
+        runs = np.cumsum(~partly)
+        spread = partly & np.isin(runs, runs[self.faulty])
+        return self.faulty if spread.all() else spread
 
     def _has_two_states(self) -> bool:
         """Whether the sides are there in full or not at all, and the next lines don't care."""
@@ -86,8 +89,11 @@ class Course:
 
     def _may_creep(self) -> bool:
         """Whether it may be a slow wire or edge, which covers a whole line at a time."""
-        jump = self._jump
-        beside = np.abs(self._outside - np.median(self._outside, axis=0))[~self.faulty]
+        jump, gone = self._jump, ~self.with_spreading()
+        beside = np.abs(self._outside - np.median(self._outside[gone], axis=0))[gone]
+        if jump.is_extreme:  # other outages may hit the next lines at other times
+            count = min(_LEAST_RUN * int(self.faulty.sum()), len(gone) // 2 - 1)
+            beside *= (np.convolve(self.faulty, np.ones(2 * count + 1), "same") > 0)[gone, None]
         visits = bool((beside > np.maximum(1 / 2, _SURE * np.median(beside, axis=0))).any())
         if self._thickness <= _THIN:
             whole = len(sides(jump.box, self._shape)) == 1 and jump.is_extreme

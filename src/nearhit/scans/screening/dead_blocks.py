@@ -19,7 +19,7 @@ Box = tuple[slice, slice]
 
 _FAINT = 0.002  # of the light
 _DARK, _LIT = 0.02, 0.05  # transmissions
-_THICK = 3  # pixels; anything thinner is repaired from its neighbours
+_THICK, _LONG = 3, 5  # pixels; specks are repaired from their neighbours
 _COARSE = np.s_[..., ::_THICK, ::_THICK]
 _FULL = 0.95  # of a rectangle
 _LEAST_OFFSET = 10  # counts in a dark
@@ -41,11 +41,11 @@ def in_counts(
     `opposite` reads two views that face each other.
     """
     dark = darks.min(axis=0)
-    if not _unlit(frames[_COARSE], flat[_COARSE], dark[_COARSE]).any():
+    unlit = _unlit(frames, flat, dark)
+    if not ((unlit[1:] & unlit[:-1]).any() or (unlit[:, 1:] & unlit[:, :-1]).any()):
         return np.zeros(flat.shape, bool)
     from scipy import ndimage  # slow to import, and seldom needed
 
-    unlit = _unlit(frames, flat, dark)
     usual = np.median(frames, axis=0)
     fixed = _mostly(frames == usual)
     impossible = fixed & (usual < np.where(dark > _LEAST_OFFSET, dark / 2, np.minimum(dark, 0)))
@@ -65,6 +65,8 @@ def in_counts(
         if unlit[rows, columns].mean() > _FULL and columns != slice(0, flat.shape[1]):
             boxes.append((rows, columns))
 
+    boxes += _thin_lines(unlit & ~found & ~lines, passed - _without_light(darks, flat))
+
     @cache
     def pair() -> np.ndarray:
         return np.where(unlit | np.isnan(passed), np.nan, (opposite() - dark) / (flat - dark))
@@ -75,7 +77,7 @@ def in_counts(
         stuck = np.mean(usual[box] == np.median(usual[box])) > _FULL
         if box in whole_lines and not stuck and np.median(excess) > 0:
             return True  # made without noise
-        if not stuck and _rim_is_lit(excess, _DRIFT * abs(usual[box].mean())):
+        if not stuck and len(excess) > 1 and _rim_is_lit(excess, _DRIFT * abs(usual[box].mean())):
             return True
         if columns.start == 0 or columns.stop == flat.shape[1]:
             return False
@@ -94,6 +96,26 @@ def in_counts(
         for box in boxes:
             found[box] |= _ends_abruptly(box, beside) and not may_be_sample(box)
     return found & (found.mean() < _MOST)
+
+
+def _without_light(darks: np.ndarray, flat: np.ndarray) -> np.ndarray:
+    """The most transmission that a drift of the darks gives, or an offset if there are none."""
+    return np.maximum(_DRIFT * 10 * darks[0] / flat, _FAINT if darks.any() else _DARK / 2)
+
+
+def _thin_lines(unlit: np.ndarray, light: np.ndarray) -> list[Box]:
+    """Pieces of one or two rows or columns that see no `light`, as a foil or a wire still would."""
+    from scipy import ndimage
+
+    thin, found = unlit & ~_thick(unlit), []
+    for shape in ((1, _LONG), (_LONG, 1)):
+        runs = ndimage.binary_opening(thin, np.ones(shape, bool))
+        # The line goes on where noise lifts a pixel.
+        joined = runs | ndimage.binary_closing(runs, np.ones(np.minimum(shape, _THICK), bool))
+        for box in ndimage.find_objects(ndimage.label(joined)[0]):
+            if min(unlit[box].shape) < _THICK and np.nanmedian(light[box]) < 0:
+                found.append(box)
+    return found
 
 
 def for_a_while(

@@ -45,7 +45,9 @@ class LineSums:
         self._figures = np.zeros((len(scan.angles), sum(a * b for a, b in self._shapes)), "f4")
         self._seen = np.zeros(len(scan.angles), bool)
 
-    def logs(self, values: np.ndarray, box: Box = EVERYWHERE) -> np.ndarray:
+    def logs(
+        self, values: np.ndarray, box: Box | tuple[np.ndarray, ...] = EVERYWHERE
+    ) -> np.ndarray:
         """The logarithm of transmission. Where that is unknown, it is the same in all views."""
         logs = values.astype("f4")
         if self._is_log:
@@ -105,10 +107,13 @@ class LineSums:
             if len(edges) > 2:
                 yield sums.sum(axis=1)[order], slice(0, edges[-1]), turned
 
-    def pictures(self, numbers: np.ndarray) -> np.ndarray:
-        """`[projection, row, column]`: the mean logarithms of a coarse grid of spots."""
+    def pictures(self, numbers: np.ndarray, died: np.ndarray) -> np.ndarray:
+        """`[projection, row, column]`: the mean logarithms of coarse spots, or 0 if they died."""
         self.finish()
-        return self._parts(self._figures)[2][np.searchsorted(self._numbers, numbers)] / _SPOT**2
+        spots = self._parts(self._figures)[2][np.searchsorted(self._numbers, numbers)] / _SPOT**2
+        for row, column in product(range(_SPOT), repeat=2):
+            spots[:, died[np.ix_(self._spots[0] + row, self._spots[1] + column)]] = 0
+        return spots
 
     def at_spots(self, frame: np.ndarray) -> np.ndarray:
         return frame[np.ix_(*(starts + _SPOT // 2 for starts in self._spots))]

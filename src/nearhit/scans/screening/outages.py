@@ -5,7 +5,7 @@ the projections.
 """
 
 from collections.abc import Iterator
-from functools import lru_cache, partial
+from functools import cached_property, lru_cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -19,7 +19,7 @@ from nearhit.scans.screening.sweep import sweep
 
 _LEAST_VIEWS = 8
 _MOST_MISSES = 32  # hints that come to nothing
-_WIDEST_TURN = np.radians(14)
+_WIDEST_TURN, _LONG_TURN = np.radians([14, 130])
 _MAY_HIDE = 0.07  # of the columns
 _FARTHEST = 2  # detector widths from the axis, for a part of the sample
 
@@ -72,7 +72,22 @@ class _Search:
 
     def _read_view(self, view: int) -> np.ndarray:
         at = int(self._order[view])
-        return self._sums.logs(self._frames.read(at, at + 1)[0])
+        logs = self._sums.logs(self._frames.read(at, at + 1)[0])
+        return logs if self._nearest is None else logs[*self._nearest]
+
+    @cached_property
+    def _nearest(self) -> np.ndarray | None:
+        """The row and column of the live pixel that stands for each, as a gap would hide a side."""
+        if not (gaps := self._died | ~self._sums.usable).any() or gaps.all():
+            return None
+        from scipy.ndimage import distance_transform_edt  # slow to import, and seldom needed
+
+        return np.asarray(distance_transform_edt(gaps, return_distances=False, return_indices=True))
+
+    def _pixels(self, line: Box) -> np.ndarray:
+        """`[row or column, pixel]`."""
+        places = np.mgrid[line] if self._nearest is None else self._nearest[:, *line]
+        return np.asarray(places.reshape(2, -1))
 
     def _hints(self) -> list[jumps.Hint]:
         strips = self._sums.strips(self._scan.numbers[self._order])
@@ -87,10 +102,10 @@ class _Search:
 
     def _suspects(self) -> Iterator[tuple[jumps.Jump, int, int]]:
         """Each with a view in which it is sound, and the one beside it in which it is not."""
-        taken, misses = self._died.copy(), 0
+        taken, misses = self._died.copy(), 0.0
         for hint in self._hints():
             known = (taken.T if hint.turned else taken)[hint.line : hint.line + 2, hint.span]
-            if known.any() or self._turns[hint.at] > _WIDEST_TURN:
+            if known.any(axis=0).mean() > 1 / 5:
                 continue
             pair = hint.at, hint.at + 1
             tried = (
@@ -99,9 +114,12 @@ class _Search:
                 for sound, faulty in (pair, pair[::-1])
             )
             if found := next(((jump, a, b) for jump, a, b in tried if jump), None):
-                taken[found[0].box] = True
-                yield found
-            elif (misses := misses + 1) == self._misses:
+                if not taken[found[0].box].all():
+                    taken[found[0].box] = True
+                    yield found
+                elif (misses := misses + 1 / 4) >= self._misses:
+                    return
+            elif (misses := misses + 1) >= self._misses:
                 return
 
     def jumping(self) -> Iterator[Outage]:
@@ -109,21 +127,30 @@ class _Search:
             return
         borders = [jumps.sides(j.box, self._shape, out) for j, *_ in suspects for out in OFFSETS]
 
+        lines = [
+            (number, at, sign, self._pixels(line))
+            for number, sides in enumerate(borders)
+            for at, side in enumerate(sides)
+            for sign, line in ((1, side.inner), (-1, side.outer))
+        ]
+
         def measure(frames: np.ndarray, band: slice) -> np.ndarray:
             steps = np.zeros((len(frames), len(borders), 4), "f4")
-            for number, sides in enumerate(borders):
-                for side, lines in enumerate(sides):
-                    for sign, line in ((1, lines.inner), (-1, lines.outer)):
-                        own, in_band = _within(line, band)
-                        logs = self._sums.logs(frames[:, *in_band], own)
-                        steps[:, number, side] += sign * logs.sum(axis=(1, 2))
+            for number, side, sign, pixels in lines:
+                rows, columns = pixels[:, (band.start <= pixels[0]) & (pixels[0] < band.stop)]
+                logs = self._sums.logs(frames[:, rows - band.start, columns], (rows, columns))
+                steps[:, number, side] += sign * logs.sum(axis=1)
             return steps.reshape(len(frames), -1)
 
         sums = sweep(self._frames, measure).reshape(-1, len(suspects), len(OFFSETS), 4)
         for number, (jump, sound, first) in enumerate(suspects):
             course = Course(jump, self._shape, sums[self._order, number])
+            # Over a wide turn, any shadow comes from nowhere.
+            stays = jump.is_extreme and course.faulty.sum() * np.median(self._turns) > _LONG_TURN
+            if self._turns[min(sound, first)] > _WIDEST_TURN and not stays:
+                continue
             if course.is_outage(sound, first, partial(self._stands_alone, jump.box)):
-                yield Outage(jump.box, course.faulty[np.argsort(self._order)])
+                yield Outage(jump.box, course.with_spreading()[np.argsort(self._order)])
 
     def frozen(self) -> Iterator[Outage]:
         counts = self._sums.repeats(self._scan.numbers)

@@ -94,11 +94,28 @@ def screen(scan: Scan, checks: bool = True, fingerprint: bool = True) -> Scan:
             if not (lost > _SPARE and 0 < (died := screening.died_in(scan)).mean() < lost / 4):
                 died = screening.died_in(mended)
         died, spoilt = screening.with_outages(mended, died)
-        if died.any() or spoilt:
-            return _Screening(scan, checks, fingerprint, died, spoilt).mend()
-        if failure:
+        if failure and not (died.any() or spoilt):
             raise failure
+        while died.any() or spoilt:
+            seen, mended = (
+                mended.numbers,
+                _Screening(scan, checks, fingerprint, died, spoilt).mend(),
+            )
+            if np.isin(mended.numbers, seen).all():
+                break
+            # Frames that seemed blocked are back, and have not been searched.
+            more, others = screening.with_outages(mended, died)
+            if (more == died).all() and others.keys() <= spoilt.keys():
+                break
+            died, spoilt = more, spoilt | others
         return mended
+
+
+def _without(scan: Scan, numbers: np.ndarray) -> Scan:
+    """Only to look at, since its beam is no longer known."""
+    left_out = (scan.source.mends or Mends()).left_out
+    more = (LeftOut("projection", number, _OUTAGE) for number in numbers.tolist())
+    return scan.mended(Mends((*left_out, *more)))
 
 
 def _whole(scan: Scan) -> Scan:
@@ -176,21 +193,28 @@ class _Screening:
 
     def with_outages(self, scan: Scan, died: np.ndarray) -> tuple[np.ndarray, dict[int, str]]:
         """The pixels to give up in all projections, and the projections to leave out instead."""
+        spoilt: dict[int, str] = {}
         if self._sums is None:
-            return died, {}
-        found = outages.find(scan, self._sums, died)
-        lost = len(self._part.angles) - len(scan.angles)
-        pixels, views = outages.what_to_give_up(found, died.shape, len(scan.angles), lost)
-        if (died | pixels).mean() > _MOST_DEAD and pixels.any():
-            pixels, views = pixels & False, np.any([outage.views for outage in found], axis=0)
-        if found or died.any():
-            return died | pixels, dict.fromkeys(scan.numbers[views].tolist(), _OUTAGE)
-        order = np.argsort(scan.angles, kind="stable")
-        pictures, at_spots = self._sums.pictures(scan.numbers), self._sums.at_spots
+            return died, spoilt
+        # One outage may hide another, so what is left is searched again.
+        while found := outages.find(scan, self._sums, died):
+            lost = len(self._part.angles) - len(scan.angles)
+            pixels, views = outages.what_to_give_up(found, died.shape, len(scan.angles), lost)
+            if (died | pixels).mean() > _MOST_DEAD and pixels.any():
+                pixels, views = pixels & False, np.any([outage.views for outage in found], axis=0)
+            spoilt |= dict.fromkeys(scan.numbers[views].tolist(), _OUTAGE)
+            if views.all() or not (views.any() or (pixels & ~died).any()):
+                return died, spoilt
+            died, scan = died | pixels, _without(scan, scan.numbers[views])
+        order, at_spots = np.argsort(scan.angles, kind="stable"), self._sums.at_spots
+        pictures = self._sums.pictures(scan.numbers, died)
         interlaced = (np.abs(np.diff(order)) > 1).any()
         for way in [np.arange(len(order)), order][: 1 + int(interlaced)]:
-            views |= intruders.covered(pictures, way, lambda at: at_spots(opaque_pixels(scan, at)))
-        return died, dict.fromkeys(scan.numbers[views].tolist(), _COVERED)
+            views = intruders.covered(
+                pictures, way, lambda at: at_spots(opaque_pixels(scan, at) & ~died)
+            )
+            spoilt |= dict.fromkeys(scan.numbers[views].tolist(), _COVERED)
+        return died, spoilt
 
     def _judge(self) -> Mends:
         scan = self._part
