@@ -193,7 +193,7 @@ during a cut of 35 s, possibly because neither half held the whole save. Neither
 A model later repeated that cut for 20 s, four times. Each node spreads its second copies over all the others, so in the two runs
 that listed them, each half lacked both copies of some packs. The job waited, named those tiles, and went on about 2 s after the cut healed.
 The other two runs watched the membership, which didn't flap: one half was marked down after about 13 s, and all were up within 2 s of the healing.
-Pausing two of the four nodes went the same way. The first flapping remains unexplained.
+Pausing two of the four nodes went the same way. The flapping was later [reproduced and mended](bug-membership-flapped-in-an-even-split.md).
 
 **The second** followed rounded halos, detours, 16-bit planes and uneven rows. It ran on the shared
 32-core machine, at a load of up to 255. Each seed ran once on each commit listed.

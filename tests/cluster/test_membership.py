@@ -70,6 +70,14 @@ def test_returns(its_side, others, returns, against, gone):
     assert watch.may_return(votes) == returns
 
 
+def test_after_crossed_verdicts_the_last_nodes_own_half_returns_first():
+    """Two against two, with one node still up. The other half then no longer outnumbers it."""
+    own_half, other_half = [Vote.REACHED], [Vote.SILENT, Vote.REACHED]
+    assert watch.may_return(own_half, dead_for=0) and not watch.may_return(other_half, dead_for=3)
+    assert not watch.may_return([Vote.SILENT, *other_half], dead_for=60)
+    assert watch.may_return(other_half, dead_for=60)  # if that node was cut off alone
+
+
 def test_sizes():
     texts = ["0", "512", "4k", "1.5G", "2 GiB", "3MB", "1T"]
     assert list(map(resources.parse_size, texts)) == [

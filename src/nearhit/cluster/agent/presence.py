@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from nearhit.clock import awake
 from nearhit.cluster import cluster_folder
 from nearhit.cluster.agent import watch
 from nearhit.cluster.handle import Cluster
@@ -43,6 +44,8 @@ class Presence:
         self._lives = [os.urandom(8).hex()]
         self._due = threading.Event()
         self._restores = 0
+        self._found_dead = "", 0.0
+        """The last life that was, and when this node learnt of it."""
         self._view: roster.View | None = None
 
     @property
@@ -108,7 +111,10 @@ class Presence:
             self.watch.follow(view)
             self._changed()
         if listed and not listed.up and listed.life == me.life:
-            if watch.may_return(self.watch.poll_witnesses(me)):
+            if self._found_dead[0] != me.life:
+                self._found_dead = me.life, awake()
+            dead_for = awake() - self._found_dead[1]
+            if watch.may_return(self.watch.poll_witnesses(me), dead_for):
                 _log.warning("this node was found dead, and returns")
                 self._lives.append(os.urandom(8).hex())
                 self._cluster.registry.publish(roster.joined([self.member]))

@@ -7,6 +7,7 @@ itself cut off, or was itself paused, does not take healthy ones down with it.
 
 import hashlib
 import logging
+import math
 import random
 import select
 import threading
@@ -28,6 +29,7 @@ _SILENCE = 2.0
 _CHECK_TIMEOUT = 1.0
 _WITNESSES = 3
 _LONE_ROUNDS = 3  # failures in a row that convict a silent node when no witness answers either
+_SETTLING = 6.0  # seconds: longer than a verdict that is under way, and the return after it
 _log = logging.getLogger(__name__)
 
 
@@ -50,10 +52,14 @@ def is_dead(votes: list[Vote], *, gone: bool, rounds: int, accuser_up: bool) -> 
     return accuser_up and (agreed or rounds >= _LONE_ROUNDS)
 
 
-def may_return(votes: list[Vote]) -> bool:
-    """A node that was found dead returns once it and those that reach it outnumber the rest."""
-    living = len(votes) - votes.count(Vote.GONE)
-    return 2 * votes.count(Vote.REACHED) >= living
+def may_return(votes: list[Vote], dead_for: float = math.inf) -> bool:
+    """A node that was found dead returns once it and those that reach it outnumber the rest.
+
+    Unless all reach it, it first lets the verdicts settle. The halves of a cut cluster convict each
+    other at the same moment, and each would otherwise keep coming back to convict the other again.
+    """
+    living, reached = len(votes) - votes.count(Vote.GONE), votes.count(Vote.REACHED)
+    return reached == living or (2 * reached >= living and dead_for >= _SETTLING)
 
 
 def neighbours(view: roster.View, name: str, direction: int) -> list[Member]:
