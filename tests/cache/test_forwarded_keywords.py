@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from functools import cached_property, partial, reduce
+from types import MappingProxyType
 from typing import NamedTuple
 
 import numpy as np
@@ -194,3 +195,87 @@ def test_a_further_argument_may_be_a_conjugated_or_negated_view():
         wrapped = cache.operator("f").wrap(lambda x, kernel: x * kernel)
         for kernel in 2 * [x.conj(), x.conj().imag, x, x.imag]:
             assert torch.equal(wrapped(x, kernel), x * kernel)
+
+
+def timed(function, *args, **given):
+    return function(*args, **given)
+
+
+def chunk_for(_):
+    return chunk
+
+
+def with_options(x, options):
+    return chunk(x, **options)
+
+
+def normalised(y, scale=4.0):
+    return y / scale
+
+
+class Model:
+    mode, settings = "fast", MappingProxyType({"scale": 4.0})
+
+    def fast(self, x, location=0):
+        return chunk(x, location)
+
+    def plan(self):
+        return self.fast
+
+    def by_name(self, x, **given):
+        return getattr(self, self.mode)(x, **given)
+
+    def by_plan(self, x, **given):
+        return self.plan()(x, **given)
+
+    def weighted(self, x, **given):
+        return self.fast(np.array([np.negative(each, **given) for each in x]), 1)
+
+    def padded(self, x, **given):
+        return self.fast(np.pad(x, 1, **given), 1)
+
+    def scaled(self, x, **given):
+        return ndimage.gaussian_filter(x, 1, **{"mode": "wrap", **given}) * self.settings["scale"]
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x, **given: timed(chunk, x, **given),
+        lambda x, **given: partial(chunk, **given)(x),
+        lambda x, **given: np.apply_along_axis(chunk, 0, x, **given),
+        lambda x, **given: chunk_for(x.dtype)(x, **given),
+        lambda x, **given: with_options(x, given),
+        Model().by_name,
+        Model().by_plan,
+    ],
+)
+def test_a_location_reaches_a_callee_that_is_handed_over_or_picked_by_a_call(function):
+    with connect() as cache:
+        np.testing.assert_array_equal(cache.operator("f").wrap(function)(X, location=3), 4 * X)
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        lambda x, **given: normalised(np.array([np.negative(each, **given) for each in x])),
+        lambda x, **given: normalised(ndimage.gaussian_filter(x, 1, **dict(mode="wrap", **given))),
+        lambda x, **given: chunk(timed(np.negative, x, **given), 1),
+        Model().weighted,
+        Model().padded,
+        Model().scaled,
+    ],
+)
+def test_a_helper_that_never_gets_the_keywords_asks_for_none(function):
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(function)
+        np.testing.assert_array_equal(wrapped(X, location=3, scale=7.0), function(X))
+
+
+@pytest.mark.xfail(strict=True, reason="the function is read once, when it is wrapped")
+def test_a_location_reaches_a_callee_that_is_put_in_place_later():
+    holder = Holder(None)
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(holder.by_property)
+        holder._kernel = chunk
+        np.testing.assert_array_equal(wrapped(X, location=3), 4 * X)

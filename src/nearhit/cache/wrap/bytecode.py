@@ -1,6 +1,7 @@
 """What a Python function or method does with its `**kwargs`, read off its bytecode."""
 
 import dis
+import inspect
 from collections.abc import Iterator
 from functools import reduce
 from itertools import pairwise
@@ -10,46 +11,99 @@ from typing import Any
 from nearhit.cache.wrap.reach import bound, codes_in, member_of, variables_of, within_reach
 
 _OWN_METHODS = "LOAD_ATTR", "LOAD_METHOD"
+_PART_OF_A_NAME = "LOAD", "PUSH_NULL", "EXTENDED_ARG"
 
 
 class KeywordUse:
     """The `keys` that a function may read from its `kwargs`, and the `callees` that may get those.
 
-    In doubt both are generous: a keyword too many raises, but one too few is a wrong result.
+    A callee is None if it has no plain name, such as a local or an item of a list.
     """
 
     def __init__(self, function: Any, kwargs: str) -> None:
-        code, self._known = function.__code__, variables_of(function)
-        self._owner = getattr(function, "__self__", None)
-        self._steps = list(dis.get_instructions(code))
-        uses = [then for step, then in pairwise(self._steps) if _loads(step, kwargs)]
-        is_shared = kwargs in code.co_cellvars  # with an inner function or a comprehension
-        only_passes_on = not is_shared and all(map(_passes_keywords, uses))
-        calls = filter(_passes_keywords, uses if only_passes_on else self._steps)
-        self.callees = [self._callee(call) for call in calls]
+        self._function, self._bodies = function, _bodies_of(function)
+        uses = [(body, use) for body in self._bodies for use in body.uses_of(kwargs)]
+        others = [use for _, use in uses if not _passes_keywords(use)]
+        self.escapes = any(use.opname not in _OWN_METHODS for use in others)
+        """Whether the dictionary itself goes elsewhere, as to a helper."""
+        self.callees = [body.callee(use) for body, use in uses if _passes_keywords(use)]
         self.keys: set[str] = set()
-        is_unknown = is_shared or any(callee is None for callee in self.callees)
-        if only_passes_on and not is_unknown:
-            return
-        near = within_reach(function)
-        self.keys = {*_texts(code), *(each for each in near if type(each) is str)}
-        if is_unknown:  # such as a local, an item of a list, or `dict`
-            self.callees += near
-        if any(not _passes_keywords(use) and use.opname not in _OWN_METHODS for use in uses):
-            helpers = (each.__func__ if type(each) is MethodType else each for each in near)
-            texts = (_texts(each.__code__) for each in helpers if type(each) is FunctionType)
-            self.keys |= {"location"} & {text for each in texts for text in each}
+        if others or any(callee is None or callee is dict for callee in self.callees):
+            self.callees = _given_keywords(self._bodies)
+            texts = (each for each in within_reach(function) if type(each) is str)
+            self.keys = {*_texts(function.__code__), *texts}
+        if self.escapes:
+            self.keys |= {"location"} & {t for f in self._helpers() for t in _texts(f.__code__)}
 
-    def _callee(self, call: dis.Instruction) -> Any:
+    def guesses(self) -> list[Any]:
+        """What may get the keywords in the end. A function that it only calls by name doesn't."""
+        called = {identity(each) for each in self._called()}
+        found = [each for each in within_reach(self._function) if identity(each) not in called]
+        for helper in self._helpers():
+            if self.escapes:
+                found += _given_keywords(_bodies_of(helper))
+            if any(callee is None for callee in self.callees):  # it may have returned that one
+                named = {identity(each) for body in _bodies_of(helper) for each in body.called()}
+                found += [each for each in within_reach(helper) if identity(each) not in named]
+        return found
+
+    def _called(self) -> list[Any]:
+        return [each for body in self._bodies for each in body.called()]
+
+    def _helpers(self) -> list[Any]:
+        return [each for each in self._called() if is_python(each)]
+
+
+class _Body:
+    """A function's own code, or that of a comprehension or function within it."""
+
+    def __init__(self, code: CodeType, known: dict[str, Any], owner: Any) -> None:
+        self.steps, self._known, self._owner = list(dis.get_instructions(code)), known, owner
+        self._starting: dict[tuple[int, int], list[dis.Instruction]] = {}
+        for step in self.steps:
+            self._starting.setdefault(_span(step)[0], []).append(step)
+
+    def uses_of(self, variable: str) -> list[dis.Instruction]:
+        return [then for step, then in pairwise(self.steps) if _loads(step, variable)]
+
+    def called(self) -> list[Any]:
+        return [self.callee(step) for step in self.steps if step.opname.startswith("CALL")]
+
+    def callee(self, call: dis.Instruction) -> Any:
         """If it has a name such as `f`, `self.f` or `super().f`. None of the user's code is run."""
-        loads = [s for s in self._steps if "LOAD" in s.opname and _start(s) == _start(call)]
-        first, *rest = [str(step.argval) for step in loads] or [""]
+        start, end = _span(call)
+        parts = [step for step in self._starting[start] if _span(step)[1] < end]
+        first, *rest = [str(step.argval) for step in parts if "LOAD" in step.opname] or [""]
         if first == "super" and (own := self._known.get("__class__")) in type(self._owner).__mro__:
             order = type(self._owner).__mro__
-            methods = (vars(base).get(rest[-1]) for base in order[order.index(own) + 1 :])
+            methods = (vars(base).get("".join(rest[-1:])) for base in order[order.index(own) + 1 :])
             return bound(next(filter(None, methods), None), self._owner)
+        if not all(step.opname.startswith(_PART_OF_A_NAME) for step in parts):
+            return None
         found = reduce(member_of, rest, self._known.get(first))
         return found if callable(found) else None
+
+
+def is_python(function: Any) -> bool:
+    return type(function.__func__ if type(function) is MethodType else function) is FunctionType
+
+
+def identity(function: Any) -> tuple[int, ...]:
+    """A method is a new object each time that it is bound."""
+    parts = (function.__func__, function.__self__) if type(function) is MethodType else (function,)
+    return tuple(map(id, parts))
+
+
+def _bodies_of(function: Any) -> list[_Body]:
+    known = {"dict": dict} | variables_of(function)
+    owner = function.__self__ if inspect.ismethod(function) else None
+    own, *inner = codes_in(function.__code__)
+    bodies = [_Body(code, known | dict.fromkeys(code.co_varnames), owner) for code in inner]
+    return [_Body(own, known, owner), *bodies]
+
+
+def _given_keywords(bodies: list[_Body]) -> list[Any]:
+    return [body.callee(step) for body in bodies for step in body.steps if _passes_keywords(step)]
 
 
 def _texts(code: CodeType) -> Iterator[str]:
@@ -63,9 +117,10 @@ def _passes_keywords(step: dis.Instruction) -> bool:
 def _loads(step: dis.Instruction, variable: str) -> bool:
     """Since Python 3.13 one step may load two."""
     loaded = step.argval if type(step.argval) is tuple else (step.argval,)
-    return "LOAD_FAST" in step.opname and variable in loaded
+    return step.opname.startswith(("LOAD_FAST", "LOAD_DEREF")) and variable in loaded
 
 
-def _start(step: dis.Instruction) -> object:
-    """Where its expression begins. A call begins with its callee."""
-    return step.positions and (step.positions.lineno, step.positions.col_offset)
+def _span(step: dis.Instruction) -> tuple[tuple[int, int], tuple[int, int]]:
+    """Where its expression begins and ends. A call begins with its callee."""
+    at = step.positions or dis.Positions()
+    return (at.lineno or 0, at.col_offset or 0), (at.end_lineno or 0, at.end_col_offset or 0)

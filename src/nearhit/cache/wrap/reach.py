@@ -16,7 +16,7 @@ _CONTAINERS = list, tuple, set, frozenset, dict, deque
 def variables_of(function: Any) -> dict[str, Any]:
     """Its globals that no local hides, its closure and a method's `self`."""
     code, known = function.__code__, dict(function.__globals__)
-    known |= dict.fromkeys(code.co_varnames)
+    known |= dict.fromkeys(code.co_varnames + code.co_cellvars)
     for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
         with suppress(ValueError):  # it is not set yet
             known[name] = cell.cell_contents
@@ -56,9 +56,17 @@ def codes_in(code: CodeType) -> Iterator[CodeType]:
 
 def within_reach(function: Any) -> list[Any]:
     """Its variables and defaults, their attributes that it names, and what containers hold."""
+    found = _reached(function, set())
+    if "getattr" in function.__code__.co_names:  # any text in reach may name an attribute
+        texts = (*found, *function.__code__.co_consts)
+        return _reached(function, {each for each in texts if type(each) is str})
+    return found
+
+
+def _reached(function: Any, more_names: set[str]) -> list[Any]:
     found: dict[int, Any] = {}
     entered: set[CodeType] = set()
-    waiting = deque(_named_by(function))
+    waiting = deque((value, names | more_names) for value, names in _named_by(function))
     while waiting and len(found) < _MOST_VALUES:
         value, names = waiting.popleft()
         found[id(value)] = value

@@ -11,11 +11,12 @@ from itertools import islice
 from types import MethodType
 from typing import Any
 
-from nearhit.cache.wrap.bytecode import KeywordUse
+from nearhit.cache.wrap.bytecode import KeywordUse, identity, is_python
 
 OWN = frozenset({"scale", "location"})
+_GUESSED = frozenset({"location"})  # `scale` is too common a name
 _ANY = Parameter("args", Parameter.VAR_POSITIONAL)
-_MOST_FUNCTIONS = 1000  # that are looked at for one
+_MOST_FUNCTIONS, _MOST_GUESSES = 1000, 2  # that are looked at for one, and in a row
 
 
 def parameters_of(function: Callable[..., Any]) -> list[Parameter]:
@@ -50,38 +51,46 @@ def asked_for(function: Callable[..., Any]) -> set[str]:
     Many a function passes its `**kwargs` to a library that would refuse ours.
     """
     names: set[str] = set()
-    found, seen = [function], {_identity(function)}
-    for each in islice(found, _MOST_FUNCTIONS):
+    found, seen = [(function, 0)], {(identity(function), False)}
+    for each, guesses in islice(found, _MOST_FUNCTIONS):
         with suppress(Exception):  # a proxy may raise anything when it is looked at
-            own, inner = _looks_at(each)
-            names |= own
-            for callee in filter(callable, inner):
-                if _identity(callee) not in seen:
-                    seen.add(_identity(callee))
-                    found.append(callee)
-    return names & OWN
+            own, sure, guessed = _looks_at(each, guesses < _MOST_GUESSES)
+            names |= own & (_GUESSED if guesses else OWN)
+            for callees, count in (sure, guesses), (guessed, guesses + 1):
+                for callee in filter(callable, callees):
+                    if (key := (identity(callee), bool(count))) not in seen:
+                        seen.add(key)
+                        found.append((callee, count))
+    return names
 
 
-def _looks_at(function: Callable[..., Any]) -> tuple[set[str], list[Any]]:
-    """The keywords that it may take itself, and what it may pass the others on to."""
+def _looks_at(function: Any, guessing: bool) -> tuple[set[str], list[Any], list[Any]]:
+    """The keywords that it may take itself, what it passes the others on to, and what it may."""
     parameters = parameters_of(function)
     names = {parameter.name for parameter in parameters}
-    if not parameters or parameters[-1].kind != Parameter.VAR_KEYWORD:
-        return names, []
+    if not _takes_any(parameters):
+        return names, [], []
     body: Any = _receiver(function)
     if not inspect.isroutine(body):
         body = body.__call__
     body = body.__func__ if isinstance(body, staticmethod) else body
-    if not inspect.isfunction(getattr(body, "__func__", body)):
-        return names, list(_held_by(function))
+    if not is_python(body):
+        return names, list(_held_by(function)), []
     use = KeywordUse(body, parameters[-1].name)
-    return names | use.keys, [*_held_by(function), *use.callees]
+    ends = [_is_an_end(callee) for callee in use.callees if callee is not dict]
+    keys = use.keys & _GUESSED if any(ends) else use.keys
+    if not guessing or (all(ends) and (ends or not use.escapes)):
+        return names | keys, use.callees, []
+    return names | keys, use.callees, use.guesses()
 
 
-def _identity(function: Any) -> tuple[int, ...]:
-    """A method is a new object each time that it is bound."""
-    parts = (function.__func__, function.__self__) if type(function) is MethodType else (function,)
-    return tuple(map(id, parts))
+def _takes_any(parameters: list[Parameter]) -> bool:
+    return bool(parameters) and parameters[-1].kind == Parameter.VAR_KEYWORD
+
+
+def _is_an_end(callee: Any) -> bool:
+    """Whether it refuses the keywords that it doesn't name."""
+    return callee is not None and callee is not partial and not _takes_any(parameters_of(callee))
 
 
 def _receiver(function: Callable[..., Any]) -> Callable[..., Any]:
