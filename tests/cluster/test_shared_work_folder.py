@@ -31,3 +31,22 @@ def test_a_command_that_tidies_up_spares_a_job_that_came_during_its_wait(tmp_pat
     while_it_waits(monkeypatch, lambda: Ledger(registry, "next").create(b""))
     choose_cluster._tidy(tmp_path, succeeded=True, is_new=True)
     assert list(list_jobs(Cluster.open(tmp_path).registry)) == ["next"]
+
+
+def test_nor_does_it_touch_a_folder_that_was_made_anew_during_its_wait(tmp_path, monkeypatch):
+    def remake():
+        cluster_folder.clear(tmp_path)
+        Cluster.open(tmp_path, create=True)
+
+    Cluster.open(tmp_path, create=True)
+    while_it_waits(monkeypatch, remake)
+    choose_cluster._tidy(tmp_path, succeeded=True, is_new=True)
+    assert cluster_folder.holds_cluster(tmp_path)
+
+
+def test_a_lock_that_is_opened_just_after_the_removal_is_not_left_behind(tmp_path, monkeypatch):
+    real = local.exclusive
+    Cluster.open(tmp_path, create=True)
+    monkeypatch.setattr(local, "exclusive", lambda at: (cluster_folder.clear(at), real(at))[1])
+    local.remove(tmp_path)
+    assert not list(tmp_path.iterdir())

@@ -26,7 +26,7 @@ _OWN_FILES = (
     *(f"nodes/*/{name}" for name in ("lock", "disk.json", ".draft-*")),
     *(f"nodes/*/logs/{name}.log" for name in ("standby", "worker-*")),
     ".draft-*",
-    *_FILES,
+    "cluster.log",
 )
 
 
@@ -82,6 +82,8 @@ def clear(folder: Path) -> bool:
         for emptied in folder.glob(pattern):
             with suppress(OSError):
                 emptied.rmdir()
+    with suppress(OSError):  # this late, since a newcomer would then make a lock of its own
+        (folder / "lock").unlink()
     if not any((folder / name).exists() for name in _FOLDERS):
         with suppress(OSError):
             for name in ("secret", _MADE):

@@ -172,8 +172,8 @@ def remove(folder: Place, unless: Callable[[], bool] = bool) -> None:
     """
     path = Path(folder).expanduser().resolve()
     if cluster_folder.holds_cluster(path) and not is_standing(path):
-        with exclusive(path):
-            if not cluster_folder.holds_cluster(path) or unless():
+        with _lock_unless_removed(path) or nullcontext() as lock:
+            if not lock or unless():
                 return
             if any(data_folder.in_use(node, _POLITE) for node in path.glob("nodes/*/")):
                 raise ClusterBusy(f"a node is still running in {path}")
@@ -264,14 +264,32 @@ def take_over(folder: Place) -> Iterator[tuple[Cluster, BinaryIO]]:
 
 
 def _locked(folder: Place) -> BinaryIO:
-    """The command that is waited for may remove the folder, and its lock with it."""
+    """Nothing is written to a cluster's folder before that, as it may be half removed."""
+    path = Path(folder).expanduser().resolve()
     while True:
-        lock = exclusive(path := open_folder(folder)[1])
-        with suppress(OSError):
-            nfs.refresh(path)
-            if os.path.samestat(os.fstat(lock.fileno()), (path / "lock").stat()):
+        nfs.refresh_way_to(path / cluster_folder.MARKER)
+        if not cluster_folder.holds_cluster(path):
+            open_folder(folder)
+        if lock := _lock_unless_removed(path):
+            return lock
+
+
+def _lock_unless_removed(path: Path) -> BinaryIO | None:
+    """The command that is waited for may remove the folder, and its lock with it."""
+    try:
+        lock = exclusive(path)
+    except FileNotFoundError:
+        if cluster_folder.holds_cluster(path):
+            raise
+        return None
+    with suppress(FileNotFoundError):
+        nfs.refresh(path)
+        if os.path.samestat(os.fstat(lock.fileno()), (path / "lock").stat()):
+            if cluster_folder.holds_cluster(path):
                 return lock
-        lock.close()
+            (path / "lock").unlink()  # made just after the removal, it would pass for the user's
+    lock.close()
+    return None
 
 
 @contextmanager

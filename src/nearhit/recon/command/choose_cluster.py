@@ -82,12 +82,13 @@ def cluster_for(
         raise
     finally:
         if started:
-            _tidy(folder, succeeded, is_new)
+            with suppress(NearhitError):  # the next command may have removed the folder by now
+                _tidy(folder, succeeded, is_new)
 
 
 def _tidy(folder: Path, succeeded: bool, is_new: bool) -> None:
     """Remove the work folder unless it holds saves, or a report that no command has had."""
-    registry = (cluster := Cluster.open(folder)).registry
+    registry = (cluster := Cluster.open(folder, as_it_is=True)).registry
     records = list_jobs(registry)
     if not (records or is_new or succeeded):
         return  # its registry may be lost, and saves on other machines need its secret
