@@ -40,6 +40,8 @@ def install(folder):
             hold(lambda: phase != "stuck" and told())
         if iteration == HELD_AT and phase == "stuck once" and not Path(folder, "held").exists():
             hold()
+        if iteration == HELD_AT and phase == "until released":
+            hold(Path(folder, "released").exists)
         if iteration == ITERATIONS - 1 and phase == "last iteration":
             hold(told)
         return decide(self, iteration, urgent)

@@ -377,3 +377,31 @@ def test_one_rank_says_why_there_is_no_volume_once_rank_0_is_lost(job, phase, er
     said = job.said()
     assert sorted(task.returncode for task in job.tasks[1:]) == [0, bool(error)], said
     assert said.count(error) == 1 if error else read(job.folder / "v.h5").any()
+
+
+@pytest.mark.parametrize("lost", [0, 1], ids=["with rank 0", "without it"])
+def test_a_job_that_fails_resumes_on_other_machines(job, volume, lost):
+    job.hold("until released")
+    (job.folder / "v.h5").write_text("mine")
+    if lost:
+        job.signal(signal.SIGKILL, job.tasks[:1])
+    (job.folder / "released").touch()
+    said = job.said()
+    assert said.count("never replaced") == 1, said
+    (job.folder / "v.h5").unlink()
+    assert job.resume_elsewhere() >= BEFORE
+    assert distance(read(job.folder / "v.h5"), volume) < 1e-4
+
+
+def test_a_launch_that_cannot_reach_the_save_names_the_machines_that_it_needs(job):
+    site = job.folder / "sitecustomize.py"
+    hook = (
+        site.read_text() + "import socket, nearhit.recon.worker.election as e\ne.LOST_AFTER = 1\n"
+    )
+    site.write_text(f"{hook}socket.gethostname = lambda: 'm1'\n")
+    job.hold("stuck")
+    job.kill()
+    (job.folder / "local").rename(job.folder / "away")
+    site.write_text(f"{hook}socket.gethostname = lambda: 'other'\n")
+    job.start("none")
+    assert "on the local disks of m1: run it there" in job.said()

@@ -75,16 +75,29 @@ def note_machine(cluster: Cluster, data_dir: Path) -> None:
         cluster.registry.swap(key, 0, os.fsencode(data_dir.parent))
 
 
+def machines(cluster: Cluster) -> list[str]:
+    """The hosts that have kept this work folder's saves on their own disks, in any launch."""
+    with suppress(RegistryUnavailable, OSError):
+        keys = cluster.registry.keys(_machines(cluster)) if cluster.folder else []
+        return sorted(key.rpartition("/")[2] for key in keys)
+    return []
+
+
 def left_on_other_machines(cluster: Cluster, run: str, reached: list[Member]) -> list[str]:
     """`HOST:PATTERN` of an ended run's saves, on machines that none of those nodes is on."""
-    hosts = {Path(node.data_dir).name.rpartition("-")[0] for node in reached}
+    hosts = set(map(host_of, reached))
     hosts.update([socket.gethostname()] if own_folders(cluster) else [])
     left = []
     with suppress(RegistryUnavailable, OSError):
-        for key in cluster.registry.keys(_machines(cluster)) if cluster.folder else ():
-            if (host := key.rpartition("/")[2]) not in hosts and (at := cluster.registry.get(key)):
+        for host in machines(cluster):
+            if host not in hosts and (at := cluster.registry.get(_machines(cluster) + host)):
                 left.append(f"{host}:{os.fsdecode(at.value)}/{host}-*/state/{run}")
     return left
+
+
+def host_of(node: Member) -> str:
+    """As `machines` names it, if the node's data folder is one of these."""
+    return Path(node.data_dir).name.rpartition("-")[0]
 
 
 def _machines(cluster: Cluster) -> str:

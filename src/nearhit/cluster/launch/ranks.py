@@ -102,7 +102,10 @@ def cluster_of_ranks(
             deputise(cluster)
             conclude(cluster, meeting.jobs)
         elif meeting.is_first_orphan(call):
+            stack.enter_context(meeting.in_charge(call))
             conclude(cluster, meeting.jobs)
+        else:
+            meeting.outlast_first_orphan(call)
 
 
 def _to_listen_on(address: str) -> str:
@@ -244,6 +247,17 @@ class _Meeting:
         with suppress(RegistryUnavailable):
             return self._is_orphan and self._registry.swap(f"ranks/orphan/{call.hex()}", 0, b"")
         return True
+
+    def outlast_first_orphan(self, call: bytes) -> None:
+        """It may need this rank's disk, to hand off the save of a job that has failed."""
+        beat, heard_at = None, awake()
+        with suppress(RegistryUnavailable):
+            while self._is_orphan and awake() - heard_at < _ORPHANED:
+                if self._registry.peek("ranks/end") == call:
+                    return
+                if beat != (beat := self._registry.peek("ranks/beat")):
+                    heard_at = awake()
+                time.sleep(0.1 * self._cluster.poll_interval)
 
     @contextmanager
     def in_charge(self, call: bytes) -> Iterator[None]:

@@ -125,8 +125,11 @@ def _stop_jobs(cluster: Cluster) -> None:
 
 def _check_finished(cluster: Cluster, jobs: set[str]) -> None:
     """For the rank that speaks in place of a lost rank 0."""
+    from nearhit.recon.command.stopping import hand_off_failed
+
     if not jobs:
         raise NearhitError("rank 0 was lost before the job began; run the command again")
     for job, record in list_jobs(cluster.registry).items():
         if job in jobs and record.status != "done":
-            raise NearhitError(record.message or f"job {job} has stopped; run the command again")
+            why = record.message or f"job {job} has stopped; run the command again"
+            raise hand_off_failed(cluster, job, NearhitError(why))

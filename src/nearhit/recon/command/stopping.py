@@ -6,6 +6,7 @@ this, or else the lowest rank that survives.
 """
 
 import time
+from collections.abc import Callable
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -13,10 +14,11 @@ from msgspec.structs import replace
 from nearhit.clock import awake
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
+from nearhit.cluster.launch import local_disks
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.recon.job.records import JobRecords, Orders, Settings
-from nearhit.state.errors import Fenced
+from nearhit.state.errors import Fenced, StateLost
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.hand_off import hand_off, hand_off_patiently
@@ -75,6 +77,35 @@ def stop_all(cluster: Cluster) -> Suspended | None:
     if len(told) > 1:
         return Suspended("\n".join(f"job {job} {outcome}" for job, outcome in told.items()))
     return next(iter(told.values()), None)
+
+
+def hand_off_failed(
+    cluster: Cluster, job: str, failure: NearhitError, tell: Callable[[str], None] = lambda _: None
+) -> NearhitError:
+    """The error to end with, once a save on local disks is where the next launch can find it.
+
+    There is one attempt, since what has stopped the job may well stop the copy.
+    """
+    record, machines = None, local_disks.machines(cluster)
+    with suppress(RegistryUnavailable):
+        record = Ledger(cluster.registry, job).read() if machines else None
+    if not (record and record.needs_state and record.saved):
+        return failure
+    save = f"save of iteration {record.saved.iteration}"
+    tell(f"the job has stopped, and its {save} is being copied to {cluster.folder}")
+    try:
+        hand_off(cluster, record)
+    except (OSError, NearhitError) as error:
+        up = {local_disks.host_of(node) for node in cluster.roster.view.in_order if node.up}
+        if isinstance(error, StateLost) and (away := [m for m in machines if m not in up]):
+            more = f"The job has kept saves on the local disks of {', '.join(away)}: run it there."
+        else:
+            more = (
+                f"The {save} could not be copied to {cluster.folder}, so the job can resume only "
+                f"on the machines that hold it (of {', '.join(machines)}): {error}"
+            )
+        return type(failure)(f"{failure}\n{more}")
+    return failure
 
 
 def _await_last_save(cluster: Cluster, job_records: JobRecords) -> None:

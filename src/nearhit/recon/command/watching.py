@@ -17,7 +17,7 @@ from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
 from nearhit.recon.command.errand import Watcher
 from nearhit.recon.command.serving import Relay
-from nearhit.recon.command.stopping import order_stop, stop_job
+from nearhit.recon.command.stopping import hand_off_failed, order_stop, stop_job
 from nearhit.recon.job import file_waits
 from nearhit.recon.job.commands import WAITING, ping
 from nearhit.recon.job.file_waits import Stalled
@@ -148,10 +148,18 @@ class Watch:
         awaited = self._posted.notice if self._posted and self._posted.state == "waiting" else ""
         logs = f"see the logs in the nodes' data folders{self._a_log_folder()}"
         cause = self._trouble or awaited or logs
-        raise NodesFailed(
-            f"no worker of job {self._job} has been heard from for {SILENCE:.0f} s; {cause}. "
-            "Running the command again resumes the job."
+        raise self._handed_off(
+            NodesFailed(
+                f"no worker of job {self._job} has been heard from for {SILENCE:.0f} s; {cause}. "
+                "Running the command again resumes the job."
+            )
         )
+
+    def _handed_off(self, failure: NearhitError) -> NearhitError:
+        """A private cluster ends with the error, and the next may be on other machines."""
+        if self._ticket:
+            return failure
+        return hand_off_failed(self._cluster, self._job, failure, lambda n: self._tell(notice=n))
 
     def _look(self) -> RunReport | None:
         if (relayed := self._relay.progress) and relayed is not self._relayed:
@@ -178,7 +186,8 @@ class Watch:
         if record.status == "failed" and not record.saved and not written:
             endings.cancel_if_unsaved(self._cluster, self._job, record.run)
         if record.status in ("failed", "cancelled"):
-            raise NearhitError(record.message or f"job {self._job} was {record.status}")
+            why = record.message or f"job {self._job} was {record.status}"
+            raise self._handed_off(NearhitError(why))
         if record.status == "interrupted":  # by a rank that took this one for lost
             raise stop_job(self._cluster, self._job) or NearhitError("the job was stopped")
         return None
@@ -227,10 +236,8 @@ class Watch:
         if (first := next(iter(workers), None)) and all(
             w and w.crashes >= _CRASHES for w in workers
         ):
-            raise NodesFailed(
-                f"the workers keep ending with status {first.last_exit}; "
-                f"see {first.log} on node {nodes[0].name}"
-            )
+            why = f"the workers keep ending with status {first.last_exit}"
+            raise self._handed_off(NodesFailed(f"{why}; see {first.log} on node {nodes[0].name}"))
 
     def _a_log_folder(self) -> str:
         nodes = [node for node in self._cluster.roster.view.in_order if not node.cache_only]
