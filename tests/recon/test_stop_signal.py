@@ -18,6 +18,7 @@ from msgspec.structs import replace
 import nearhit
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch.ranks import _ORPHANED
+from nearhit.cluster.launch.stop_signal import _PATIENCE
 from nearhit.state.ledger import list_jobs
 from nearhit.state.saves.saver import available
 from tests.recon.holds import HELD_AT, ITERATIONS, SAVE_EVERY
@@ -40,13 +41,13 @@ class Allocation:
         hook = f"from tests.recon.holds import install\ninstall({str(folder)!r})\n"
         (folder / "sitecustomize.py").write_text(hook)
 
-    def start(self, phase, ranks=RANKS):
+    def start(self, phase, ranks=RANKS, mode="all"):
         (self.folder / "phase").write_text(phase)
         (self.folder / "held").unlink(missing_ok=True)
         shared = os.environ | {
             "PYTHONPATH": os.pathsep.join([str(self.folder), str(Path(__file__).parents[2])]),
             "NEARHIT_DATA_DIR": str(self.folder / "local"),
-            "NEARHIT_RANKS": "all",
+            "NEARHIT_RANKS": mode,
             "SLURM_STEP_NUM_TASKS": str(ranks),
         }
         self.tasks = [
@@ -405,3 +406,40 @@ def test_a_launch_that_cannot_reach_the_save_names_the_machines_that_it_needs(jo
     site.write_text(f"{hook}socket.gethostname = lambda: 'other'\n")
     job.start("none")
     assert "on the local disks of m1: run it there" in job.said()
+
+
+@pytest.mark.parametrize("mode", ["auto", "all"])
+@pytest.mark.parametrize(("dead", "had_saved"), [(0, False), (2, False), (2, True)])
+def test_ranks_do_not_wait_for_one_that_the_signal_killed_as_it_started(job, mode, dead, had_saved):
+    if had_saved:
+        job.hold("stuck")
+        job.signal(signal.SIGTERM)
+        job.said()
+    with open(job.folder / "sitecustomize.py", "a") as site:  # so that no timing is needed
+        site.write("from nearhit.cluster.launch import roll_call, stop_signal\n")
+        site.write("stop_signal._PATIENCE_FOR_A_SAVE = 1000\n")
+        site.write("roll_call._WAIT_ALONE = roll_call._WAIT_IN_COMPANY = 1000\n")
+    job.start("importing", mode=mode)
+    for task in job.tasks:
+        wait_for((job.folder / f"importing-{task.pid}").exists, "every task")
+    job.signal(signal.SIGKILL, [job.tasks[dead]])
+    job.signal(signal.SIGTERM)
+    (job.folder / "signalled").touch()
+    assert [task.wait(60) for task in job.tasks].count(1) == RANKS - 1
+    assert job.said().count("stopped while") == RANKS - 1
+    assert not list(job.folder.glob(".nearhit-ranks-*"))
+
+
+def test_they_wait_for_a_slow_one_while_a_save_is_on_local_disks_only(job):
+    job.hold("stuck")
+    job.kill()
+    job.start("importing", mode="auto")
+    for task in job.tasks:
+        wait_for((job.folder / f"importing-{task.pid}").exists, "every task")
+    job.signal(signal.SIGTERM)
+    job.signal(signal.SIGSTOP, job.tasks[-1:])
+    (job.folder / "signalled").touch()
+    time.sleep(2 * _PATIENCE)
+    job.signal(signal.SIGCONT)
+    said = job.said()
+    assert job.is_handed_off(BEFORE), said

@@ -17,7 +17,7 @@ from nearhit.cluster.registry.etcd_url import is_url
 from nearhit.cluster.resources import parse_size
 from nearhit.errors import NearhitError, check_recordable
 from nearhit.recon.command import errand
-from nearhit.recon.command.choose_cluster import cluster_for, work_folder
+from nearhit.recon.command.choose_cluster import awaits_hand_off, cluster_for, work_folder
 from nearhit.recon.command.errand import Watcher
 from nearhit.recon.command.full_disk import make_room
 from nearhit.recon.command.task_group import task_group
@@ -71,10 +71,12 @@ def run(
     """
     together = not options.cluster
     do(lambda _: _check_paths(source, options), watcher)
-    stop = StopSignal()
+    stop = StopSignal(partial(awaits_hand_off, work_folder(options)))
     with (
         stop.caught() if together else nullcontext(),  # on a standing cluster the job just goes on
-        task_group(source, options, options.out, options.work_dir, together=together) as group,
+        task_group(
+            source, options, options.out, options.work_dir, together=together, stop=stop
+        ) as group,
     ):
         if options.restart and together and group.place and not group.place.rank:
             make_room(work_folder(options), source, options, stop)

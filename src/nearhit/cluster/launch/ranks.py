@@ -35,7 +35,6 @@ _ORPHANED = 10.0  # seconds that ranks stay on with neither rank 0's node nor a 
 _LEAVING = 5.0
 _BEAT = 1.0
 _SILENT = 5.0  # seconds for which each lower rank is given the chance to stop the job
-_MEETING_AFTER_A_SIGNAL = 30.0  # the nodes may hold an earlier save, which is to be handed off
 _EVERYWHERE = "0.0.0.0"
 T = TypeVar("T")
 
@@ -130,7 +129,7 @@ class _Meeting:
         self._nonce = self._group + os.urandom(16)
         self.jobs: set[str] = set()
         """Those that this rank has seen running."""
-        self._is_orphan = False
+        self._is_orphan = self._all_have_come = False
 
     @property
     def _registry(self) -> Registry:
@@ -149,6 +148,7 @@ class _Meeting:
         for rank in range(1, self._ranks.size):
             answers.append(self._wait(lambda: answer_of(len(answers)), f"rank {rank}"))
         self._registry.post("ranks/plan", msgspec.msgpack.encode(answers))
+        self._all_have_come = True
         return answers
 
     def attend(self) -> tuple[Cluster, list[_Answer]]:
@@ -174,6 +174,7 @@ class _Meeting:
             return None
 
         answers = self._wait(plan_if_readable, "rank 0")
+        self._all_have_come = True
         return self._cluster, answers
 
     def choose_network(self, answers: list[_Answer], interface: str | None) -> str:
@@ -316,7 +317,7 @@ class _Meeting:
                     f"{what} in {self._folder}; every rank must run the same command and "
                     "see the same folder"
                 )
-            if self._stop.age > _MEETING_AFTER_A_SIGNAL:
+            if self._stop.ends_the_wait(self._all_have_come):
                 raise NearhitError(f"stopped while rank {self._ranks.rank} waited for {what}")
             time.sleep(min(0.5, 0.01 + waited / 10))
         return result

@@ -22,6 +22,7 @@ import msgspec
 from nearhit.clock import awake
 from nearhit.cluster.disk import nfs
 from nearhit.cluster.launch import tasks
+from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.launch.tasks import Ranks
 from nearhit.cluster.registry import etcd_url
 from nearhit.cluster.registry.base import Record, RegistryUnavailable
@@ -38,7 +39,9 @@ _log = logging.getLogger(__name__)
 
 
 @contextmanager
-def group_for(command: object, folder: Path, *, together: bool) -> Iterator["Group"]:
+def group_for(
+    command: object, folder: Path, *, together: bool, stop: StopSignal | None = None
+) -> Iterator["Group"]:
     """This process's place among the tasks that run `command`.
 
     `command` is plain data, and `folder` is one that those tasks share. With `together` they all
@@ -57,7 +60,7 @@ def group_for(command: object, folder: Path, *, together: bool) -> Iterator["Gro
         return
     name = _digest((launch, me.size, command))
     roll = _Roll(folder / f".nearhit-ranks-{name}", me)
-    group = roll.sign()
+    group = roll.sign(stop or StopSignal())
     if group[:1] == [me.rank]:
         if len(group) < me.size:
             _log.warning(
@@ -126,7 +129,7 @@ class _Roll:
         self._outgrown: int | None = None
         """The version of a group for which latecomers wait."""
 
-    def sign(self) -> list[int]:
+    def sign(self, stop: StopSignal) -> list[int]:
         """The group's ranks in order, or none if it has finished already."""
         nfs.refresh_way_to(self._folder)
         try:
@@ -140,7 +143,7 @@ class _Roll:
         except (OSError, RegistryUnavailable):
             return self._present_or_all([self._me.rank])
         try:  # a group that a killed run left is replaced
-            group = self._await_group(registry, earlier.version if earlier else 0)
+            group = self._await_group(registry, earlier.version if earlier else 0, stop)
             self._registry = registry
         except RegistryUnavailable:
             return self._present_or_all([self._me.rank] if self._exists() else [])
@@ -226,7 +229,7 @@ class _Roll:
         self._group, self._version = msgspec.json.decode(found.value, type=list[int]), found.version
         return self._group
 
-    def _await_group(self, registry: FolderRegistry, version: int) -> list[int]:
+    def _await_group(self, registry: FolderRegistry, version: int, stop: StopSignal) -> list[int]:
         present: list[int] = []
         began = arrived = awake()
         while not (group := registry.get("group")) or group.version == version:
@@ -241,6 +244,8 @@ class _Roll:
                 if ranks[0] not in present:  # nobody would remove the record
                     return ranks
                 registry.swap("group", version, msgspec.json.encode(ranks))
+            elif stop.ends_the_wait():
+                raise NearhitError(f"stopped while task {self._me.rank} waited for the others")
             else:
                 time.sleep(min(0.25, 0.01 + (awake() - began) / 10))
         return self._read(group)

@@ -6,12 +6,16 @@ Open MPI 5 kills its ranks just after SIGTERM, but passes SIGUSR1 on and lets th
 import signal
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from functools import cache
 
 from nearhit.cluster.launch import tasks
 
 _STOPPING = (signal.SIGTERM, signal.SIGUSR1)
+_PATIENCE = 3.0
+"""Seconds after a signal for other tasks to come. It kills those in which Python is starting."""
+_PATIENCE_FOR_A_SAVE = 30.0
 _held: list[int] = []
 _lifted: list[int] = []
 
@@ -53,9 +57,13 @@ class Interrupted(BaseException):
 
 
 class StopSignal:
-    """Notes when the process was told to stop."""
+    """Notes when the process was told to stop.
 
-    def __init__(self) -> None:
+    `needs_everyone` says whether the tasks' disks may hold a save that is yet to be handed off.
+    """
+
+    def __init__(self, needs_everyone: Callable[[], bool] = lambda: True) -> None:
+        self._needs_everyone = cache(needs_everyone)
         self._received_at: float | None = None
         self._interrupts = False
 
@@ -67,6 +75,12 @@ class StopSignal:
     def age(self) -> float:
         """Seconds since the first signal, or 0 without one."""
         return 0.0 if self._received_at is None else time.monotonic() - self._received_at
+
+    def ends_the_wait(self, all_have_come: bool = False) -> bool:
+        """Whether to give up on the launcher's other tasks."""
+        if self.age <= _PATIENCE:
+            return False
+        return self.age > _PATIENCE_FOR_A_SAVE or not (all_have_come or self._needs_everyone())
 
     @contextmanager
     def caught(self) -> Iterator["StopSignal"]:

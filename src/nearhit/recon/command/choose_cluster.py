@@ -26,6 +26,19 @@ def work_folder(options: Options) -> Path:
     return Path(options.work_dir or f"{out}.work").expanduser()
 
 
+def awaits_hand_off(folder: Path) -> bool:
+    """Whether a job in this work folder has a save that the folder itself doesn't hold."""
+    from nearhit.state.saves.saver import available  # it would delay the start of the nodes
+
+    with suppress(OSError, NearhitError):
+        if not holds_cluster(folder):
+            return False
+        cluster = Cluster.open(folder, as_it_is=True)
+        records = list_jobs(cluster.registry).items()
+        return any(r.needs_state and available(cluster, job, r, []) for job, r in records)
+    return True
+
+
 @contextmanager
 def cluster_for(
     options: Options, place: Ranks, group: str, stop: StopSignal

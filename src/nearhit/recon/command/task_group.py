@@ -8,6 +8,7 @@ import msgspec
 
 from nearhit.cluster.disk.files import make_folder
 from nearhit.cluster.launch import roll_call, tasks
+from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.scans.source import ScanSource
 
 _MAY_DIFFER = ("report", "memory", "cache_memory")
@@ -20,6 +21,7 @@ def task_group(
     work_dir: str | None = None,
     *,
     together: bool,
+    stop: StopSignal | None = None,
 ) -> AbstractContextManager[roll_call.Group]:
     """`roll_call.group_for` a command, beside its work folder or else beside its output."""
     folder = Path(work_dir or f"{out}.work").expanduser().resolve()
@@ -35,4 +37,4 @@ def task_group(
         for name, value in given.items()
         if name not in _MAY_DIFFER
     }
-    return roll_call.group_for(command, folder, together=together)
+    return roll_call.group_for(command, folder, together=together, stop=stop)
