@@ -214,3 +214,23 @@ def test_a_thin_dense_part_that_keeps_its_place_is_no_gap(tmp_path, shadow):
     beam = np.ones(TRUTH.shape)
     beam[shadow] = 0.012 if len(shadow) == 2 else 0
     assert mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Mends()
+
+
+FREEZES = {
+    "overlapping": [(np.s_[20:26], np.s_[4:16, 8:28]), (np.s_[60:66], np.s_[4:16, 16:36])],
+    "all along": [(np.s_[1:], np.s_[8:16, 8:16])],
+    "torn": [(np.s_[at : at + 1], np.s_[5 + at % 13 :, :]) for at in range(5, 90, 7)],
+}
+
+
+@pytest.mark.parametrize("case", FREEZES)
+def test_freezes_that_overlap_or_never_end_are_found(tmp_path, case):
+    made = scan_with()
+    marks = np.any([spoil(made.frames, *part, "frozen") for part in FREEZES[case]], axis=0)
+    assert_only_these_are_given_up(marks, mends_of(write_exchange(tmp_path / "s.h5", made)))
+
+
+def test_frames_that_are_stored_twice_with_their_angles_are_not_frozen(tmp_path):
+    made = scan_with()
+    made.frames, made.degrees = np.repeat(made.frames, 2, axis=0), np.repeat(made.degrees, 2)
+    assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()

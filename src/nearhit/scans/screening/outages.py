@@ -154,10 +154,11 @@ class _Search:
 
     def frozen(self) -> Iterator[Outage]:
         counts = self._sums.repeats(self._scan.numbers)
-        if not counts.any():
+        turned = np.diff(self._scan.angles) != 0  # a frame that is stored twice does no harm
+        if not (counts := counts * turned).any():
             return
-        usual = int(np.argsort(counts, kind="stable")[len(counts) // 8])
-        if not repeats.is_noisy(*self._frames.read(usual, usual + 2)):
+        usual = np.flatnonzero(turned)[np.argsort(counts[turned], kind="stable")[turned.sum() // 8]]
+        if not repeats.is_noisy(*(pair := self._frames.read(usual, usual + 2))):
             return
         boxes: list[Box] = []
         rises = np.argsort(-np.diff(counts, prepend=0), kind="stable")[: self._misses // 4]
@@ -168,6 +169,11 @@ class _Search:
             boxes += [box for box in found if box not in boxes]
 
         live = self._sums.usable & ~self._died
+
+        outside = live & (self._sums.logs(pair[0]) > jumps.DENSE)
+        for box in boxes:
+            outside[box] &= not (pair[0][box] == pair[1][box]).all()
+        plain = bool(boxes) and repeats.is_plainly_noisy(pair[0], pair[1], outside)
 
         def same(frames: np.ndarray, band: slice) -> np.ndarray:
             counts = np.zeros((len(frames), len(boxes)))
@@ -181,8 +187,8 @@ class _Search:
             boxes, sweep(self._frames, same, 1).T if boxes else (), strict=True
         ):
             shares = repeated / live[box].sum()
-            if repeats.is_all_or_nothing(shares[1:]):
-                yield Outage(box, shares == 1)
+            if plain or repeats.is_all_or_nothing(shares[1:][turned]):
+                yield Outage(box, (shares == 1) & np.r_[False, turned])
 
 
 def _within(box: Box, band: slice) -> tuple[Box, Box]:
