@@ -14,6 +14,7 @@ So a mere change of gain must have two clear states that the next lines don't sh
 
 **A regression,** found by a review by a model: a rod with grains, made without noise, lost 37 of 120 frames as frozen, since sharp moving grains passed for noise. So did 82 of 800 scans that were noise-free, quantised or denoised.
 Now a frozen part must be as unlike its last counts as noise makes it in all other views, whereas a still part is at times half covered. None of the 800 is altered.
+A retest by a model showed that this hid freezes that overlap or never end, so it is waived where even the calmest tiles differ by white noise. Frames stored twice with their angles are no freeze.
 
 **A retest by a model** found four holes, with volumes 35 to 310% off.
 
@@ -27,6 +28,6 @@ Now a frozen part must be as unlike its last counts as noise makes it in all oth
 **Limits.** Parts that are not rectangles are found only if they stay dark. Between views over 14° apart, only a part that then stays out for 130° is found. A change of gain by 20 to 50% is found in about two scans of five: it hides in few photons, in a lattice, or in one or two views.
 Of simulated opaque bars with no blur at all, about 1 in 100 loses a line or a few views.
 
-**Cost.** The command reads the whole scan once before a job, also a large or compressed one and on resuming: about 3 ns of one core a pixel, besides decoding. A scan with a suspect part is read twice or thrice.
+**Cost.** The command reads the whole scan once before a job, also a large or compressed one, though such a job resumes with its stored mends: about 3 ns of one core a pixel, besides decoding. A scan with a suspect part is read twice or thrice.
 
 **Tests.** tests/scans/test_screening_outages.py. Two tests that limited a job's reading to a sample now hold `info` to that limit, and a job to one pass.

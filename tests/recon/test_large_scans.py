@@ -48,6 +48,21 @@ def test_an_untouched_scan_resumes_without_being_read(interrupted, monkeypatch):
     assert solve(interrupted).resumed_from
 
 
+def test_a_resumed_job_keeps_its_mends_without_screening_again(scan, tmp_path, monkeypatch):
+    def interrupt(progress):
+        if progress.saved_iteration:
+            raise KeyboardInterrupt
+
+    with h5py.File(path := shutil.copy(scan, tmp_path / "scan.h5"), "a") as file:
+        file["exchange/data"][21] = file["exchange/data"][20]
+        file["exchange/data"][40] = 0
+    with pytest.raises(KeyboardInterrupt):
+        solve(path, progress=interrupt)
+    monkeypatch.setattr(driver, "screen", None)
+    report = solve(path)
+    assert report.resumed_from and [frame.index for frame in report.left_out] == [21, 40]
+
+
 def test_a_copy_resumes_the_job(interrupted, tmp_path):
     copy = shutil.copy(interrupted, tmp_path / "copy.h5")
     interrupted.unlink()

@@ -18,7 +18,7 @@ from nearhit.recon.command import exact_choice, reaching, released, rivals
 from nearhit.recon.command.errand import Watcher
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.report_place import check_report
-from nearhit.recon.command.same_request import Asked, named
+from nearhit.recon.command.same_request import Asked, as_screened_before, named
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.watching import StallWatch, Watch
 from nearhit.recon.job.error_limits import check_tv_weights
@@ -65,7 +65,8 @@ def drive(
         scan = stack.enter_context(open_any(source))
         stamp = ScanStamp(scan)
         with stamp.unchanged():
-            scan = screen(scan, checks=not options.no_checks)
+            known = scan.is_large and as_screened_before(ready(), scan, stamp.text, options)
+            scan = known or screen(scan, checks=not options.no_checks)
             laps.end("screen")
             _, spec = make_job(scan.source, scan, options)
             laps.end("survey")

@@ -3,7 +3,7 @@
 A command may resume, join or collect only such a job. Every field of `JobSpec` and `ScanSource`
 takes part, unless it is named here as one that leaves the voxels and their place alone.
 
-The command doesn't read a large scan through, so such a job's id follows from the files' stamp and
+The command takes no digest of a large scan, so such a job's id follows from the files' stamp and
 the options that select its frames. The nodes, which read it anyway, store a digest of its content
 before the job's first save. That finds the job after the files have been touched or copied.
 """
@@ -22,7 +22,7 @@ from nearhit.recon.job.spec import JobSpec, digest, read_spec
 from nearhit.scans.content import content
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import FILE_FIELDS, ScanSource
-from nearhit.state.ledger import Ledger
+from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
 
 KEPT = (
@@ -56,6 +56,21 @@ def job_id(spec: JobSpec) -> str:
 def named(spec: JobSpec, job: str) -> JobSpec:
     volumes = (replace(v, parameters=v.parameters | {"job": job}) for v in spec.volumes)
     return replace(spec, volumes=tuple(volumes))
+
+
+def as_screened_before(cluster: Cluster, scan: Scan, stamp: str, options: Options) -> Scan | None:
+    """The scan with the mends of an unfinished job for these untouched files, read in this way.
+
+    That spares a command that resumes or joins it from reading every frame again.
+    """
+    for job, record in list_jobs(cluster.registry).items():
+        if record.needs_state and not options.restart:
+            stored = read_spec(Ledger(cluster.registry, job).spec())
+            is_ours = stored.family and stored.outline and stored.scan_stamp == stamp
+            is_alike = replace(stored.source, mends=None) == scan.source
+            if is_ours and is_alike and _has_checks(stored) != options.no_checks:
+                return scan.mended(stored.source.mends) if stored.source.mends else scan
+    return None
 
 
 class Asked:
