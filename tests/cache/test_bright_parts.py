@@ -183,6 +183,12 @@ def test_markers_count_although_their_streaks_never_clear(options):
     assert (outcome := Trial(case).in_recon()[0]).contrast < 0.07, outcome
 
 
+def test_markers_count_although_a_weak_weighting_clears_their_blur_late():
+    options = {"bright": 1000, "markers": 400, "arc": 60, "dose": 1e6, "contrast": 0.33}
+    case = Case("tissue", 96, weighting=0, seed=465, **options)
+    assert (outcome := Trial(case).in_recon()[0]).contrast < 0.07, outcome
+
+
 @pytest.mark.parametrize("phantom", ["chip", "tissue", "particles"])
 def test_an_ordinary_sample_keeps_its_hits_without_the_floor(phantom):
     outcome, tally, _ = Trial(Case(phantom, nonnegative=False)).in_recon()

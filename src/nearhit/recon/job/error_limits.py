@@ -91,12 +91,15 @@ def clear_at(geometry: Geometry, iterations: int) -> int:
     return 0 if is_level(geometry) else min(_CLEAR_AT, iterations - 1)
 
 
-def dimmest(iterations: int, nonnegative: bool) -> float:
+def dimmest(geometry: Geometry, iterations: int, nonnegative: bool) -> float:
     """The `dim_share` under which there is such a part.
 
-    The bright part's streaks raise it until they clear, which takes the floor at zero and time.
+    The bright part's streaks raise it until they clear, which takes the floor at zero, the usual
+    weighting and time.
     """
-    return _DIM_IN_STREAKS if not nonnegative else _DIM if iterations > _CLEARED else _DIM_IN_BLUR
+    if not nonnegative or geometry.weighting < DEFAULT_WEIGHTING:
+        return _DIM_IN_STREAKS
+    return _DIM if iterations > _CLEARED else _DIM_IN_BLUR
 
 
 def cap_share(tv_weight: float, geometry: Geometry, survey: Survey) -> float:

@@ -129,7 +129,7 @@ class CachedSolve(Solve):
             error_limits.most_damped(self._threshold),
             error_limits.air_level(g, w.spec.survey, w.operator.lipschitz),
             error_limits.clear_at(g, problem.iterations),
-            error_limits.dimmest(problem.iterations, problem.nonnegative),
+            error_limits.dimmest(g, problem.iterations, problem.nonnegative),
         )  # fmt: skip
         self._sketch = Sketch(w.seed)
         self._keys: np.ndarray | None = None  # of the rows of `ahead`, for each z
