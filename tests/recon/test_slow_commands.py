@@ -225,3 +225,18 @@ def test_a_silent_link_to_the_command_costs_its_node_after_15_s(
         if now >= neighbours_from and (outside._TRY, 0, 0) in asks:
             watch._note_reached(0, (outside._REACHED, 0, 0), None)
     assert dropped_at <= now <= dropped_at + outside.LOOK
+
+
+def test_the_successor_of_a_paused_command_is_called_before_it(calls):
+    requests = []
+
+    def paused(link):
+        link.receive(str)
+        requests.append(link.receive(asked.Request)[0])
+        if len(requests) == 1:
+            calls.serve(serving.Relay("job", MagicMock(), MagicMock(), MagicMock()).answer)
+        link.receive(bool)
+
+    calls.serve(paused)
+    notices_during(calls, asked.CheckScan(""))
+    assert requests == [asked.CheckScan("")]

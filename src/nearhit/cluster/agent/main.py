@@ -172,6 +172,8 @@ class Agent:
                     connection.send(self._health())
                 case control.Runnable(job):
                     connection.send(self._workers.is_runnable(job))
+                case control.Paused(job):
+                    connection.send(self._workers.is_paused(job))
 
     def _accept_scrape(self) -> None:
         def answer() -> None:

@@ -109,6 +109,10 @@ class Workers:
             return any(_state(Path(threads, thread)) == b"R" for thread in os.listdir(threads))
         return False
 
+    def is_paused(self, name: str) -> bool:
+        worker = job.worker if (job := self._jobs.get(name)) else None
+        return bool(worker and _state(Path(f"/proc/{worker.child.pid}")) == b"T")
+
     def processes(self) -> list[children.Child]:
         workers = [self._standby, *(job.worker for job in self._jobs.values())]
         return [*self._ending, *(worker.child for worker in workers if worker)]

@@ -43,7 +43,13 @@ class Runnable(msgspec.Struct, tag=True):
     job: str
 
 
-Request = Ping | Wake | Check | Probe | Runnable
+class Paused(msgspec.Struct, tag=True):
+    """Has a signal stopped this job's worker? Answered with a bool."""
+
+    job: str
+
+
+Request = Ping | Wake | Check | Probe | Runnable | Paused
 
 
 class WorkerHealth(msgspec.Struct, frozen=True):

@@ -6,8 +6,9 @@ for a command that answers, since sending it again would otherwise just add to t
 """
 
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from itertools import chain
 from typing import NamedTuple
 
 from nearhit.clock import awake
@@ -129,8 +130,11 @@ class Commands:
                 heard = bool(self._exchange(address, request, payload, _CONNECT_SECONDS))
         return heard
 
-    def _one_that_answers(self, and_reaches_its_disk: bool = False) -> Address | None:
-        for address in self._candidates(self._last_pinged):
+    def _one_that_answers(
+        self, and_reaches_its_disk: bool = False, last: Collection[Address] = ()
+    ) -> Address | None:
+        others = (each for each in self._candidates(self._last_pinged) if each not in last)
+        for address in chain(others, last):
             answer = ping(address, self._secret, self._job_records.job)
             if answer and not (and_reaches_its_disk and answer.stalled):
                 self._last_pinged = address
@@ -218,9 +222,9 @@ class Commands:
     def _watch(self) -> None:
         while not self._mesh.ended.wait(_RETRY_SECONDS):
             self._leave_stalled_commands()
-            if not self._silent_commands():
+            if not (silent := self._silent_commands()):
                 continue
-            if (other := self._one_that_answers()) or self._silence() > PATIENCE:
+            if (other := self._one_that_answers(last=silent)) or self._silence() > PATIENCE:
                 for address in self._silent_commands():
                     self._last = other
                     self._hang_up(address)

@@ -93,13 +93,17 @@ class Canvasser:
         posted = await asyncio.to_thread(self._records.endpoint(node.name).peek)
         if posted and posted != seat:
             found = await self._probe(node, posted, epoch)
-        starting = found.state is State.GONE and not found.ending and await self._is_runnable(node)
-        return Worker(node, State.STARVED) if starting else found
+        if found.state is not State.GONE or found.ending:
+            return found
+        if await self._agent_says(node, control.Runnable(self._job)):
+            return Worker(node, State.STARVED)
+        is_paused = await self._agent_says(node, control.Paused(self._job))
+        return Worker(node, State.GONE, is_paused=is_paused)
 
     async def _probe(self, node: Member, endpoint: Endpoint, epoch: int) -> Worker:
         probe = asyncio.ensure_future(self._listener.probe(endpoint, epoch))
         prompt, _ = await asyncio.wait([probe], timeout=_PROMPT)
-        starved = not prompt and await self._is_runnable(node)
+        starved = not prompt and await self._agent_says(node, control.Runnable(self._job))
         if (answer := await probe) is None:
             return Worker(node, State.STARVED if starved else State.SILENT)
         ending = answer.ending if answer.epoch == epoch else None
@@ -108,9 +112,9 @@ class Canvasser:
         state = State.SERVING if answer.serving else State.FREE
         return Worker(node, state, endpoint, answer.unreached, ending)
 
-    async def _is_runnable(self, node: Member) -> bool:
+    async def _agent_says(self, node: Member, question: control.Runnable | control.Paused) -> bool:
         with suppress(OSError):
-            asking = calls.ask(node.control, self._secret, control.Runnable(self._job), bool)
+            asking = calls.ask(node.control, self._secret, question, bool)
             return bool(await calls.within(PROBE_SECONDS - _PROMPT, asking))
         return False
 

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from nearhit.cluster.membership.member import Member
 from nearhit.recon.comm.ending import Ending
-from nearhit.recon.comm.silence import LONGEST_STARVATION
+from nearhit.recon.comm.silence import LONGEST_STARVATION, SILENCE
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.job.run_report import Recovery
 from nearhit.recon.worker.blame import explain
@@ -62,6 +62,8 @@ class Worker:
     """The nodes with which it could not connect in its last epoch."""
     ending: Ending | None = None
     """If it was in the epoch that is to be replaced."""
+    is_paused: bool = False
+    """Whether it has not started because a signal has stopped it."""
 
 
 # Events
@@ -327,6 +329,8 @@ class Election:
         if states & {State.SERVING, State.STARVED} and waited < LONGEST_STARVATION:
             return self._look_again()
         patience = GATHER_AFTER_FAILURE if self._veteran else GATHER_AT_START
+        if all(worker.is_paused for worker in probed.workers if worker.state is State.GONE):
+            patience = min(patience, SILENCE)
         if State.GONE in states and waited < patience:
             return self._look_again()
         self._endings = [worker.ending for worker in probed.workers if worker.ending]
