@@ -9,6 +9,7 @@
 - **What failed:** Differences between the lines alone took a sample's curvature for noise, and missed cut edges in 111 of 1,500 simulated scans. The estimate is now also held
   to how far the rim goes below zero, which only noise does, and counts only from 1.6 times the plain one. That leaves 16 verdicts changed, all at 24 or 48 pixels.
 - **Limits:** A plate that absorbs under 2%, and under 4% of the peak, still passes for air: a drifting beam gives the same frames. TV's scale still follows the noise between neighbours.
-- **Cost:** A scan whose air is over 2% darker than its flats is solved on the wide grid. At first it also lost its floor under `--slices all`, and 7% of its
-  density, as an independent retest found; it now counts as barely cut.
+- **Cost:** A scan whose air is over 2% darker than its flats is solved as a wide one. Under `--slices all` it then has no floor, and reads 0.90 of its density
+  where it read 0.97, as an independent retest found. Keeping the floor for such rims was tried and undone: the next retest found that it erased two thirds of the
+  contrast of a true plate's voids, and the notice on its density. The frames can't tell the two apart, and that harm is the greater.
 - **Test:** `tests/lamino/test_survey.py`.

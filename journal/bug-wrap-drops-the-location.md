@@ -10,6 +10,6 @@ The signature was read from `forward` on any object. That is now done only for P
 
 **The third dropped it again.** A fourth test, by a model, found that a callee behind a property, a slot, a class method or a PyTorch submodule was no longer seen, and one in a list, a table or a default never had been. Where the callee has no plain name, all that the function can reach by the names in its code now counts (`cache/wrap/reach.py`), through any number of decorators. Refusing every doubtful function was rejected: programs that follow 0.2.0's manual pass `location=` to the cache alone. A callee that is only put in place after `wrap` can't be seen, so the manual says to name the parameter.
 
-**The fourth erred both ways.** A fifth test, by a model, found a `TypeError` wherever any helper in reach had a parameter `location` or `scale`, and the location still lost behind `timed(kernel, x, **kw)` or `self.plan()(x, **kw)`. Callees are now resolved inside comprehensions too. Nothing is guessed where every callee names all its keywords, a function that is only called by name is never guessed, and nor is `scale`. Reading code can't be complete, so a callee that is made later or lies behind more than two guesses is still missed. See `tests/cache/test_forwarded_keywords.py`.
+**The fourth erred both ways.** A fifth test, by a model, found a `TypeError` wherever any helper in reach had a parameter `location` or `scale`, and the location still lost behind `timed(kernel, x, **kw)` or `self.plan()(x, **kw)`. Callees are now resolved inside comprehensions too. Nothing is guessed where every callee names all its keywords, a function that is only called by name is never guessed, and nor is `scale`. That first lost the location behind `functools.wraps`, as the same test found: the inner signature was read against the outer code. Reading code can't be complete, so a callee that is made later or lies behind more than two guesses is still missed. See `tests/cache/test_forwarded_keywords.py`.
 
 Tests: `test_a_function_that_does_not_ask_gets_no_keywords`, and `test_a_function_gets_the_keywords_that_it_takes`.

@@ -1,7 +1,7 @@
 """`location=` reaches a function that gets it through another's `**kwargs`, and no other."""
 
 from dataclasses import dataclass
-from functools import cached_property, partial, reduce
+from functools import cached_property, partial, reduce, wraps
 from types import MappingProxyType
 from typing import NamedTuple
 
@@ -279,3 +279,27 @@ def test_a_location_reaches_a_callee_that_is_put_in_place_later():
         wrapped = cache.operator("f").wrap(holder.by_property)
         holder._kernel = chunk
         np.testing.assert_array_equal(wrapped(X, location=3), 4 * X)
+
+
+def logged(function):
+    @wraps(function)
+    def inner(*args, **kwargs):
+        return function(*args, **kwargs)
+
+    return inner
+
+
+@pytest.mark.parametrize("decorate", [logged, np.errstate(all="ignore")], ids=["own", "NumPy's"])
+def test_a_location_reaches_a_decorated_function_or_method(decorate):
+    class Decorated(Model):
+        @logged
+        @decorate
+        def __call__(self, x, **given):
+            return self.fast(x, **given)
+
+    reads = decorate(lambda x, **given: chunk(x, given.get("location", 0)))
+    refuses = decorate(lambda x, **given: np.multiply(x, 4, **given))
+    with connect() as cache:
+        for number, each in enumerate([reads, refuses, Decorated(), Decorated().__call__]):
+            wrapped = cache.operator(str(number)).wrap(each)
+            np.testing.assert_array_equal(wrapped(X, location=3), 4 * X)

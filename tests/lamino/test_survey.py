@@ -95,7 +95,6 @@ def test_noise_that_a_scintillator_has_spread_is_no_shadow(tilt, spread):
 @pytest.mark.parametrize("spread", [0, 1.0])
 def test_a_light_plate_beside_dense_grains_is_no_air(spread):
     grain, bad_column = ball(2.5, 12), np.arange(96) == 0
-    found = survey.survey(behind_a_scintillator(grain + 0.06, spread), 20)
-    assert found.grid and not found.is_wide  # a weak beam looks the same, and keeps its floor
+    assert survey.survey(behind_a_scintillator(grain + 0.06, spread), 20).is_wide
     for fits in grain + 0.01, grain + 0.06 * bad_column:
         assert not survey.survey(behind_a_scintillator(fits, spread), 20).cut_at

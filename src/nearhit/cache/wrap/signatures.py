@@ -76,6 +76,9 @@ def _looks_at(function: Any, guessing: bool) -> tuple[set[str], list[Any], list[
     body = body.__func__ if isinstance(body, staticmethod) else body
     if not is_python(body):
         return names, list(_held_by(function)), []
+    if (decorated := getattr(body, "__wrapped__", None)) is not None:  # whose signature that was
+        owner = body.__self__ if type(body) is MethodType else None
+        return names, [decorated if owner is None else MethodType(decorated, owner)], []
     use = KeywordUse(body, parameters[-1].name)
     ends = [_is_an_end(callee) for callee in use.callees if callee is not dict]
     keys = use.keys & _GUESSED if any(ends) else use.keys

@@ -48,8 +48,7 @@ class Survey(msgspec.Struct, frozen=True):
     cut_at: tuple[str, ...] = ()
     """The detector's edges that cut the shadow: left, right, top or bottom."""
     is_barely_cut: bool = False
-    """Whether only one edge of one view cuts it, as noise alone may seem to, or only a
-    light plate."""
+    """Whether only one edge of one view cuts it, as noise alone may seem to."""
     small_peak: float = 0.0
     """The brightest pixel, if a small sample in air of exactly zero leaves `peak` at zero."""
     spread: float = 1.0
@@ -108,16 +107,11 @@ def survey(projections: np.ndarray, tilt: float) -> Survey:
     cuts = _views_cut(projections, bool(tilt), peak, noise)
     grid = wide_grid(width, tilt) if cuts else None
     small_peak = 0.0 if peak else float(np.abs(projections).max())
-    return Survey(
-        grid, noise, peak, tuple(cuts), bool(cuts) and sum(cuts.values()) <= 1, small_peak
-    )
+    return Survey(grid, noise, peak, tuple(cuts), sum(cuts.values()) == 1, small_peak)
 
 
 def _views_cut(projections: np.ndarray, tilted: bool, peak: float, noise: float) -> dict[str, int]:
-    """For each edge that cuts the shadow, in how many views it surely does.
-
-    That is none for a light plate, since a beam that is weaker than the flats' looks the same.
-    """
+    """For each edge that cuts the shadow, in how many views it does."""
     columns = projections.swapaxes(1, 2)
     inwards = {"left": columns, "right": columns[:, ::-1]}
     if tilted:  # untilted, what is above or below the rows casts no shadow on them
@@ -129,8 +123,9 @@ def _views_cut(projections: np.ndarray, tilted: bool, peak: float, noise: float)
     cuts = {edge: rim.views_shaded(peak, spread) for edge, rim in rims.items()}
     if cuts["left"] and cuts["right"]:  # which settles the grid; stored jobs' ids hold these edges
         cuts = {edge: rim.views_shaded(peak, noise) for edge, rim in rims.items()}
-        return {edge: views for edge, views in cuts.items() if views}
-    return {e: views for e, views in cuts.items() if views or rims[e].is_plate(peak, spread)}
+    else:
+        cuts |= {edge: len(projections) for edge, rim in rims.items() if rim.is_plate(peak, spread)}
+    return {edge: views for edge, views in cuts.items() if views}
 
 
 class _Rim(NamedTuple):
