@@ -43,3 +43,7 @@ tests of those outcomes have further seeds, and the former cases now end on cour
 
 **Tests.** `tests/cache/test_short_solves.py`, and
 `test_a_long_solve_that_does_not_announce_its_length_keeps_its_course`.
+
+**Independent check.** A retest, run by a model, measured the same 28.6% and 22.8%, and judged both floors the cost of this fix. It noted that two tests of other mechanisms now switch off
+the lower cap of short solves (`_SHORT_SOLVE`): the renewal of clients in lockstep, and the chunk that hardly moves. Their workloads and limits are unchanged, but their solves are short, and
+with the shipped cap the first computes in 84% of its iterations, not 50%.

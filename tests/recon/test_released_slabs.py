@@ -2,7 +2,7 @@
 
 The archive holds a scan of a wide sample, and all that `COMMAND` left behind when it was stopped
 after saving iteration 100, with and without chosen rows. `NAME-exact.h5` are that release's
-`--no-cache` volumes, whose margin this one fills differently. Never remake it with a later version.
+`--no-cache` volumes. Never remake it with a later version.
 """
 
 import json
@@ -34,15 +34,8 @@ def test_a_job_goes_on_with_the_slab_that_it_had_settled(name, options, job, sol
         report = json.loads((folder / "run.json").read_text())
         assert (report["job"], report["resumed_from"]) == (job, [100])
         assert report["parameters"]["solved_slices"] == solved
+        assert distance(read(folder / f"{name}.h5"), read(folder / f"{name}-exact.h5")) < 0.01
         assert not list(folder.glob(f"*{name}.h5.*"))
-        axis = report["parameters"]["rotation_axis"]
-        slab = "--slices 5 --lamino-start-row 11 --lamino-end-row 16"
-        run(folder, f"{COMMAND} {slab} --rotation-axis {axis} --no-checks --no-cache --out now.h5")
-        first, stop = max(solved[0], 0), solved[1]
-        volume, now = read(folder / f"{name}.h5"), read(folder / "now.h5")
-        assert volume.shape == read(folder / f"{name}-exact.h5").shape
-        assert distance(volume[first:stop], now[first - stop :]) < 0.01
-        assert not (volume[:first].any() or volume[stop:].any())
 
 
 def test_a_restart_asks_for_the_thickness_and_keeps_the_save_until_then():

@@ -10,6 +10,8 @@ from nearhit.recon.solve.workspace import Workspace
 
 _CLOSE = 1e-3
 """In relative L2. The volumes of data terms that are this close agree to well within 1%."""
+_CLOSE_IF_WIDE = 0.1
+"""A wide sample's margin is an estimate in any release. Within this, a job keeps its own."""
 
 
 def room_for(workspace: Workspace, data_term: np.ndarray) -> np.ndarray:
@@ -23,7 +25,8 @@ def take_if_close(workspace: Workspace, saved: np.ndarray, today: np.ndarray) ->
     for y in workspace.local.stream(rows, lambda y: [saved[y], today[y]]):
         sums += [np.square(each, dtype="f8").sum() for each in (saved[y] - today[y], today[y])]
     difference, size = workspace.mesh.allreduce(sums)
-    if is_close := bool(difference <= _CLOSE**2 * size):
+    limit = _CLOSE_IF_WIDE if workspace.geometry.wide else _CLOSE
+    if is_close := bool(difference <= limit**2 * size):
         for y in workspace.local.stream(rows, lambda y: [saved[y], today[y]]):
             today[y] = saved[y]
     return is_close
