@@ -25,6 +25,8 @@ A retest by a model showed that this hid freezes that overlap or never end, so i
 | An obstruction, if there was any outage | It is sought last, in what is left |
 | One or two rows or columns that were dead in every projection, but not in the flats | They are judged like thicker blocks, if they see no light at all |
 
+Our own trials then found a lattice taken for an outage across left-out views, and the ragged rim of an opaque rod for a dead line. Both are fixed, and have tests.
+
 **Limits.** Parts that are not rectangles are found only if they stay dark. Between views over 14° apart, only a part that then stays out for 130° is found. A change of gain by 20 to 50% is found in about two scans of five: it hides in few photons, in a lattice, or in one or two views.
 Of simulated opaque bars with no blur at all, about 1 in 100 loses a line or a few views.
 

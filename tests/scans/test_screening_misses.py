@@ -34,6 +34,7 @@ JITTER = np.random.default_rng(4).normal(1, 0.02, COUNT)
         (planted.half_the_beam, 173, screening.SMALL_SCAN),
         (planted.rig_sweeps_past, 54, screening.SMALL_SCAN),
         (planted.flats_among_projections, 187, screening.SMALL_SCAN),
+        (planted.blocked_twice, 18, screening.SMALL_SCAN),
         (planted.half_the_beam, 66, 0),
         (planted.flats_among_projections, 46, 0),
         (planted.flats_among_projections, 88, 1 << 20),

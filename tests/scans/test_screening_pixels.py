@@ -304,3 +304,11 @@ def test_an_opaque_ball_that_jumps_between_interlaced_passes_is_no_gap(tmp_path,
     made = scan_with(np.exp(TRUTH) * (np.hypot(ACROSS - across, np.ogrid[-12:12][:, None]) > 6))
     made.degrees = 180 * taken / COUNT
     assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()
+
+
+def test_the_rim_of_an_opaque_rod_is_no_dead_line(tmp_path):
+    made, rod = scan_with(), np.ones(TRUTH.shape[1:], bool)
+    rod[:, 21:28] = rod[:20, 20:29] = False
+    made.frames, made.flats = (made.frames - DARK) * rod, made.flats - DARK
+    made.darks[:] = 0
+    assert mends_of(write_exchange(tmp_path / "s.h5", made)) == Mends()

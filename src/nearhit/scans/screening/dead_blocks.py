@@ -65,7 +65,7 @@ def in_counts(
         if unlit[rows, columns].mean() > _FULL and columns != slice(0, flat.shape[1]):
             boxes.append((rows, columns))
 
-    boxes += _thin_lines(unlit & ~found & ~lines, passed - _without_light(darks, flat))
+    boxes += _thin_lines(unlit, passed - _without_light(darks, flat))
 
     @cache
     def pair() -> np.ndarray:
@@ -107,7 +107,7 @@ def _thin_lines(unlit: np.ndarray, light: np.ndarray) -> list[Box]:
     """Pieces of one or two rows or columns that see no `light`, as a foil or a wire still would."""
     from scipy import ndimage
 
-    thin, found = unlit & ~_thick(unlit), []
+    thin, found = unlit & ~ndimage.binary_dilation(_thick(unlit)), []
     for shape in ((1, _LONG), (_LONG, 1)):
         runs = ndimage.binary_opening(thin, np.ones(shape, bool))
         # The line goes on where noise lifts a pixel.

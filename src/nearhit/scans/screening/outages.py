@@ -20,6 +20,7 @@ from nearhit.scans.screening.sweep import sweep
 _LEAST_VIEWS = 8
 _MOST_MISSES = 32  # hints that come to nothing
 _WIDEST_TURN, _LONG_TURN = np.radians([14, 130])
+_HOLE = 2.8  # times the usual turn, where views were left out
 _MAY_HIDE = 0.07  # of the columns
 _FARTHEST = 2  # detector widths from the axis, for a part of the sample
 
@@ -143,11 +144,13 @@ class _Search:
             return steps.reshape(len(frames), -1)
 
         sums = sweep(self._frames, measure).reshape(-1, len(suspects), len(OFFSETS), 4)
+        usual = np.median(self._turns[self._turns > 0]) if self._turns.any() else 0
         for number, (jump, sound, first) in enumerate(suspects):
             course = Course(jump, self._shape, sums[self._order, number])
             # Over a wide turn, any shadow comes from nowhere.
-            stays = jump.is_extreme and course.faulty.sum() * np.median(self._turns) > _LONG_TURN
-            if self._turns[min(sound, first)] > _WIDEST_TURN and not stays:
+            stays = jump.is_extreme and course.faulty.sum() * usual > _LONG_TURN
+            widest = _WIDEST_TURN if jump.is_extreme else min(_WIDEST_TURN, _HOLE * usual)
+            if self._turns[min(sound, first)] > widest and not stays:
                 continue
             if course.is_outage(sound, first, partial(self._stands_alone, jump.box)):
                 yield Outage(jump.box, course.with_spreading()[np.argsort(self._order)])
