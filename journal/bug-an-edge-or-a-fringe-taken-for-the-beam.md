@@ -39,6 +39,6 @@ Its slow part remains, so the benchmark, which counts a flicker that is left alo
 **That slight fall** is now followed where it is under 4%, straight to a tenth of its variance, and alike in three columns of patches. That won back 26 of 1,200 scans with a fall of 2%, and the rule altered none of 7,200 sound ones.
 An edge that is as straight darkens by more, or in fewer columns.
 
-**Still open.** A sag where no air is in view, which a plate can cause. It has a failing test.
+**Still open.** A sag where no air is in view, which a plate can cause. It has a failing test, whose sag of 3% two plates fit to 0.0013 in attenuation. The sound sample's own mean varies by as much, so the frames can't tell them apart.
 
 **Tests.** tests/scans/test_screening_beam_evidence.py.
