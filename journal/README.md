@@ -221,6 +221,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-an-opaque-rods-edge-taken-for-a-blocked-beam](bug-an-opaque-rods-edge-taken-for-a-blocked-beam.md) | On a few dozen columns, views in which an opaque rod covered one more column were left out as blocked |
 | [bug-an-open-volume-was-called-foreign](bug-an-open-volume-was-called-foreign.md) | A volume that a notebook had open in h5py was called another program's file |
 | [bug-an-unreachable-node-gave-a-traceback](bug-an-unreachable-node-gave-a-traceback.md) | `recon --cluster` ended in a traceback if the last node's name or network was out of reach |
+| [bug-an-upgraded-job-needs-its-registry](bug-an-upgraded-job-needs-its-registry.md) | A job that an earlier release began starts again if its registry is lost |
 | [bug-angle-tables](bug-angle-tables.md) | Angle files were read as other numbers |
 | [bug-another-work-folder-deleted-a-draft](bug-another-work-folder-deleted-a-draft.md) | The same command with another `--work-dir` deleted a running job's draft |
 | [bug-backprojection-mis-weighed-uneven-angles](bug-backprojection-mis-weighed-uneven-angles.md) | A backprojection took the steps of a coarsely sampled sector for holes |
@@ -331,6 +332,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-steps-that-differ-by-pixel](bug-steps-that-differ-by-pixel.md) | SIRT and FISTA drifted by 6% and more when their fixed step differed by pixel or by frequency |
 | [bug-streaks-hid-crowded-markers](bug-streaks-hid-crowded-markers.md) | In a short solve, or without the floor at zero, crowded markers never counted as a dense part |
 | [bug-tests-had-been-weakened](bug-tests-had-been-weakened.md) | Some tests had been weakened until the product passed them |
+| [bug-the-command-crashed-after-its-summary](bug-the-command-crashed-after-its-summary.md) | The command crashed or hung after its summary, in three runs of one fault campaign |
 | [bug-the-floor-empties-a-layer-beside-fringes](bug-the-floor-empties-a-layer-beside-fringes.md) | With the true slices, the floor at zero empties a plain layer beside strong phase fringes |
 | [bug-the-matching-flats-were-left-out](bug-the-matching-flats-were-left-out.md) | The flats that matched the scan were left out, and brighter ones kept |
 | [bug-the-next-command-got-a-removed-work-folder](bug-the-next-command-got-a-removed-work-folder.md) | A command that waited for a work folder got it just after it had been removed |

@@ -15,9 +15,8 @@
   copies must agree. That needs a record with some save: without one, the geometry that was solved is unknown, and the job begins again.
 - **A whole work folder from a backup** counts as a copy, and its folders in `NEARHIT_DATA_DIR` got links to the packs but not to the receipts, so it advised `--restart`
   (found by an independent test, run by a model). It now finds the save by its manifests, as above. Linking the receipts was our first fix, and wrong: epochs mean
-  nothing between two copies, and a retest showed a used copy sending the original back from iteration 820 to 180. So a backup from before the first save begins again,
-  and one that holds a whole save of its own goes on from that. Nor does it resume on a single node, as a further independent test found: that node merges both
-  copies of the manifest, and one alone can't be verified. Two ranks resume it.
+  nothing between two copies, and a retest showed a used copy sending the original back from iteration 820 to 180. So a backup that holds a whole save of its own goes on from that.
+  Others now get the receipts [as hints](bug-a-restored-work-folder-began-again.md).
 - **Tests:** `test_a_job_resumes_from_the_disks`, `test_a_work_folder_from_a_backup_resumes_from_the_local_disks`, and `tests/state/test_restored_records.py`.
 
 A second independent test, run by a model, found two more faults for a job that the restored registry doesn't know.

@@ -4,6 +4,7 @@ The archive holds two scans of wide samples, and the work folders that 0.2.0 lef
 stopped in mid-solve. Never remake it with a later version.
 """
 
+import shutil
 from pathlib import Path
 
 import pytest
@@ -34,3 +35,19 @@ def test_a_wide_sample_whose_margin_is_now_filled_differently_is_solved_again(ca
         run, fresh = solve(f"{case}-out.h5"), solve("fresh.h5")
         assert distance(read(run.volumes[0]), read(fresh.volumes[0])) < 1e-5
         assert run.resumed_from and any("done again" in notice for notice in run.notices)
+
+
+@pytest.mark.xfail(strict=True, reason="its id doesn't say all that it was asked for")
+def test_an_upgraded_job_resumes_without_its_registry():
+    given = OPTIONS | {"lamino_angle": 0, "no_checks": True, "no_cache": True}
+    given["out"] = FOLDER / "level-out.h5"
+
+    def interrupt(progress):
+        if (progress.saved_iteration or 0) >= 200:
+            raise KeyboardInterrupt
+
+    with unpacked(ARCHIVE, FOLDER):
+        with pytest.raises(KeyboardInterrupt):
+            nearhit.reconstruct(FOLDER / "level.h5", save_every=10, progress=interrupt, **given)
+        shutil.rmtree(FOLDER / "level-out.h5.work/registry")
+        assert nearhit.reconstruct(FOLDER / "level.h5", **given).resumed_from
