@@ -13,7 +13,6 @@ from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.projector import Kind, shapes
 from nearhit.recon.job.memory import MemoryNeeds
-from tests.lamino.open_cases import still
 from tests.lamino.test_examine import TURN, balls, seen
 from tests.recon.jobs import distance
 
@@ -36,7 +35,7 @@ def test_the_blur_of_a_strong_layer_at_a_face_is_not_outside(seed):
 
 @pytest.mark.parametrize(
     "seed",
-    [*still("half the slices go on", 2), 43, 9, 10, 19, 20, 28],
+    [2, 43, 9, 10, 19, 20, 28],
     ids=["hidden lattice", "lattice", "noisy", "arc", "rim", "foil", "edge"],
 )
 def test_half_the_slices_stop_and_all_of_them_go_on(seed):

@@ -5,6 +5,7 @@ import pytest
 
 from benchmarks import varied_scans
 from nearhit.lamino.checks.examine import Given
+from nearhit.lamino.simulation.projector import Kind, project, shapes
 from tests.lamino.test_examine import TURN, balls, seen, sheet, verdict
 
 
@@ -50,6 +51,16 @@ def test_three_untilted_turns_of_a_wide_sample_with_sorted_angles_stop():
     along = np.argsort(scan.degrees % 360)
     frames = scan.attenuation()[along[np.argsort(np.arange(len(along)) % 3, kind="stable")]]
     assert verdict(frames, scan.degrees[along] % 360, Given(0, scan.axis)).finding
+
+
+def test_a_wide_symmetric_sample_just_beside_the_axis_goes_on():
+    fold, views = 12, 400
+    rng, angles = np.random.default_rng(0), np.arange(views) * 2 * np.pi / views
+    places = np.outer(np.exp(2j * np.pi * np.arange(fold) / fold), [25, 40 + 20j, 55j]).ravel()
+    centres = np.c_[places.real + 0.3, places.imag, np.tile([-4, 0, 4], fold)]
+    frames = project(shapes(Kind.ELLIPSOID, centres, 4, 0.03), angles, 0, 16, 96, 48.3)
+    frames += rng.normal(0, 0.01, frames.shape)
+    assert verdict(frames, np.degrees(angles), Given(0, 48.3)).finding is None
 
 
 @pytest.mark.parametrize("power", [1, 0.7])

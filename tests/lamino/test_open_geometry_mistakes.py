@@ -2,10 +2,12 @@
 
 import numpy as np
 import pytest
+from scipy.ndimage import gaussian_filter
 
 from benchmarks import layered_scans, plain_scans, varied_scans
 from benchmarks.geometry_checks import make, right_geometry, tilt, verdict
 from nearhit.lamino.checks.examine import Given
+from nearhit.lamino.simulation.projector import Kind, project, shapes
 from tests.lamino.test_examine import TURN, balls
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
@@ -20,6 +22,24 @@ def test_a_sound_plain_shape_goes_on(seed):
 def test_no_tilt_stops_a_very_faint_tilted_half_turn():
     scan = make(77048)
     assert verdict(scan.attenuation(), scan.degrees, Given(0, scan.axis)).finding
+
+
+def test_the_true_tilt_of_a_dense_disc_goes_on_behind_blurring_optics():
+    """Blurred counts, unlike a blurred logarithm, shift the grains where the shadow slopes."""
+    rng, degrees = np.random.default_rng(3), np.arange(180) * 2.0
+    centres, radii = rng.uniform(-1, 1, (40, 3)) * [33, 33, 2], rng.uniform(2, 4, (40, 1))
+    disc = shapes(Kind.CYLINDER, [0, 0, 0], [51, 51, 6.5], 1 / 64)
+    sample = np.r_[disc, shapes(Kind.ELLIPSOID, centres, radii, 1 / 32)]
+    lines = project(sample, np.radians(degrees), np.radians(10), 70, 128, 64)
+    counts = gaussian_filter(np.exp(-lines) * rng.normal(1, 0.03, lines.shape), (0, 2, 2))
+    assert verdict(-np.log(counts), degrees, Given(10, slab=(14, 0))).finding is None
+
+
+def test_half_the_slices_stop_a_wide_tissue():
+    scan = make(77018)
+    right = right_geometry(scan)
+    half = right._replace(slab=(right.slab[0] // 2, right.slab[1]))
+    assert verdict(scan.attenuation(), scan.degrees, half).finding
 
 
 def test_a_small_roll_is_found_under_a_steep_tilt():

@@ -45,6 +45,13 @@ def test_shuffled_views_of_a_square_stop(seed):
     assert verdict(frames, scan.degrees, right_geometry(scan)).finding.cause == "order"
 
 
+@pytest.mark.parametrize("seed", [77045, 120045, 120084])
+def test_frames_on_their_side_stop_though_few_views_show_no_axis(seed):
+    scan = make(seed)
+    found = verdict(scan.attenuation().swapaxes(1, 2), scan.degrees, Given(scan.tilt)).finding
+    assert found.cause == "sideways"
+
+
 def test_a_tilt_three_degrees_off_stops_a_faint_scan():
     scan = make(77027)
     given = right_geometry(scan)._replace(tilt=scan.tilt + 3)

@@ -38,6 +38,12 @@ def test_fringes_that_empty_a_plain_layer_stop_the_run(tmp_path, options):
     assert levels.min() > 0.5 * DENSITY
 
 
+def test_each_volume_of_a_sweep_is_checked(tmp_path):
+    scan = scan_of(tmp_path, np.r_[plate(), spots([0.03, -0.03])])
+    with pytest.raises(NearhitError, match="floor at zero emptied"):
+        solve(scan, **GIVEN, tv_weight=[30, 1])
+
+
 def test_without_checks_they_do_not(tmp_path):
     scan = scan_of(tmp_path, np.r_[plate(), spots([0.03, -0.03])])
     assert read(solve(scan, **GIVEN, no_checks=True).volumes[0]).min() == 0

@@ -112,6 +112,8 @@ class _Examination:
                 self._look("end", "broad")
                 finding = self._faint_tilt(where)
             finding = finding or self._thicker(where, views) or self._doubted(where, stated)
+            if not finding and given.slab and given.tilt and not self._is_clipped:
+                finding = Finding("slab") if self._second.needs_more_depth(where) else None
         return Verdict(axis, roll, finding)
 
     def _best(self, stated: Compare) -> tuple[Attempt, Finding | None]:
@@ -140,8 +142,14 @@ class _Examination:
         is_hinted = self._given.axis is not None and moved > 2 * sampling.close
         if is_hinted and own.is_above_noise and second.prefers(where._replace(axis=found), where):
             return Finding("axis", sampling.unbinned(found))
+        if self._is_cut and self._seen["edges"]:  # a cut ball is fitted sooner under a steeper tilt
+            return None
         is_hinted = far.task.rival is None and far.is_above_noise and far.strength > near.strength
-        if is_hinted and (finding := second.distant_tilt(where, far.task.tilt)):
+        if (
+            is_hinted
+            and not far.is_broad
+            and (finding := second.distant_tilt(where, far.task.tilt))
+        ):
             return finding
         if not where.tilt or self._is_clipped:
             return None
@@ -155,7 +163,15 @@ class _Examination:
         tilts = dict.fromkeys([stated.tilt, -stated.tilt])
         results = filter(None, self._ask([Sideways(tilt) for tilt in tilts]))
         turned = (Attempt(stated, Fit(*fit), about_assumed) for *fit, about_assumed in results)
-        return any(each.is_distinct and each.outdoes(best, _SIDEWAYS) for each in turned)
+
+        def wins(each: Attempt) -> bool:
+            if each.is_distinct and each.outdoes(best, _SIDEWAYS):
+                return True
+            # So few views seldom single out one axis, but against mere noise they needn't.
+            is_alone = each.is_plausible and not best.is_plausible
+            return is_alone and each.fit.agreement > _CAUTION * best.fit.agreement
+
+        return any(map(wins, turned))
 
     def _look(self, *signs: Sign) -> None:
         self._seen |= zip(signs, self._ask([Look(sign) for sign in signs]), strict=True)

@@ -108,6 +108,7 @@ class Foretell(msgspec.Struct, frozen=True, tag=True):
     axis: float
     given_tilt: float
     rows: tuple[float, float] | None
+    spare: int = 0
 
 
 class Sideways(msgspec.Struct, frozen=True, tag=True):
@@ -211,7 +212,7 @@ class Examiner:
         last = self._sampling.shape[0] - 1
         low, high = np.add(self._row, task.rows) if task.rows else (0, last)
         tilt, is_cut = math.radians(task.given_tilt), bool(self._cut_at)
-        refit = Refit(self._views, self._sampling.angles, (low, high), is_cut, tilt)
+        refit = Refit(self._views, self._sampling.angles, (low, high), is_cut, tilt, task.spare)
         if not refit.is_enough:
             return []
         found = refit.misfits(math.radians(task.tilt), math.radians(task.roll), task.axis)

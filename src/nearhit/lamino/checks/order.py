@@ -30,6 +30,7 @@ _BANDS = 8  # of rows, each with a centre of mass of its own
 _CIRCLING = 0.6  # of the variance of those centres
 _LEAST_SWING = 0.03  # of the shadow's standard deviation in width: more than a stage wobbles
 _NEARER, _SURELY_NEARER = 0.97, 4.0  # of a squared distance, and standard errors
+_UNUSUAL = 0.5  # of that lead, which must remain over other pairs that are as far apart
 _STANDS_OUT = 1.1  # of the likeness that the closest pairs have by chance
 
 
@@ -128,6 +129,9 @@ def repeats_out_of_step(views: np.ndarray, sampling: Sampling) -> bool:
         disputed = np.flatnonzero(other - own > step / 2)
         return disputed[np.argsort(own[disputed], kind="stable")[:count]]
 
+    # Under any symmetry, pairs that are equally far apart are about equally alike.
+    lags = np.rint(apart(sampling.angles) / step).astype(int)
+    unusual = unlike - (np.bincount(lags, unlike) / np.bincount(lags).clip(1))[lags]
     for turns, rival in enumerate(rivals, 2):
         interlaced, symmetric = apart(rival), apart(turns * sampling.angles)
         near, far = closest(interlaced, symmetric), closest(symmetric, interlaced)
@@ -137,7 +141,8 @@ def repeats_out_of_step(views: np.ndarray, sampling: Sampling) -> bool:
         # Under a lower symmetry, some of the far pairs would have nothing in common.
         most = unlike[far].mean()
         is_nearer = unlike[near].mean() < min(_NEARER * most, most - _SURELY_NEARER * error)
-        if is_nearer and most < neighbours:
+        is_unusual = -unusual[near].mean() > _UNUSUAL * (most - unlike[near].mean())
+        if is_nearer and is_unusual and most < neighbours:
             return True
     return False
 

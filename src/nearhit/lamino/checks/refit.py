@@ -23,6 +23,7 @@ if TYPE_CHECKING:
 
 _COLUMNS, _VIEWS, _VOXELS, _WEIGHTS = 80, 96, 1_000_000, 2_000_000  # the most
 _FEWEST_COLUMNS, _FEWEST_ROWS, _FEWEST_VIEWS = 20, 6, 32
+_FEWEST_LAYERS = 6  # in a thinner slab, spare ones help to mimic sharp edges between two rows
 _REACH_IN_VIEW, _REACH = 0.55, 2.0  # widths from the axis
 _HELD_OUT = 4  # one view in so many
 _STRIPS = 4  # of a view, since a lattice shows in only a few views
@@ -37,6 +38,7 @@ class Refit:
 
     The sample lies between `rows` of the views, where its faces cross the axis. If the detector
     cuts its shadow, it reaches as far as the rays of about this `tilt` do. Angles are in radians.
+    `spare` layers are added beyond each face.
     """
 
     def __init__(
@@ -46,6 +48,7 @@ class Refit:
         rows: tuple[float, float],
         is_cut: bool,
         tilt: float,
+        spare: int = 0,
     ) -> None:
         count, height, width = views.shape
         low, high = rows
@@ -56,15 +59,16 @@ class Refit:
         voxels = (2 * reach) ** 2 * (high - low + 2)
         self.factor = f = math.ceil(max(width / _COLUMNS, (voxels / _VOXELS) ** (1 / 3)))
         self._reach = math.ceil(reach / f) + 1
-        self._layers = range(round(self._binned(low)), round(self._binned(high)) + 1)
+        first, end = round(self._binned(low)), round(self._binned(high)) + 1
+        self._layers = range(first - spare, end + spare)
         self._shape = width // f, height // f
-        weights = self._shape[0] * 2 * (2 * self._reach + height // f + len(self._layers))
+        weights = self._shape[0] * 2 * (2 * self._reach + height // f + end - first)
         shadows = self._shape[0] * (height // f + len(self._layers)) * len(self._layers)
         self._at_once = min(max(_AT_ONCE // shadows, 1), _FEWEST_VIEWS // 4)
         count = min(count, _VIEWS, max(_WEIGHTS // weights, _FEWEST_VIEWS))
         self.is_enough = (
             count >= _FEWEST_VIEWS and width // f >= _FEWEST_COLUMNS and height // f >= _FEWEST_ROWS
-        )
+        ) and (not spare or end - first >= _FEWEST_LAYERS)
         chosen = around_the_arc(angles)[0][np.arange(count) * len(angles) // count]
         is_held = np.arange(count) % _HELD_OUT == _HELD_OUT // 2
         chosen, self._fitted = np.r_[chosen[~is_held], chosen[is_held]], int(np.sum(~is_held))

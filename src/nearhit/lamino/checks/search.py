@@ -20,6 +20,7 @@ _ROUGH_PAIRS, _FINALISTS = 3000, 3
 _MOST_STEPS = 16
 _FAR_STEEPER, _FAR_ROLLED = 25.0, 10.0  # degrees, over which real structure stops agreeing
 _GOOD = 0.7  # agreement
+_ALIKE = 0.01  # agreement of whole views
 _REFUTED = 0.85  # of a geometry's misfit, in whole views
 
 
@@ -62,15 +63,19 @@ class Search:
         kept = _highest([own, rolled])
         if not self._overrules(near, kept):
             return own if self.refutes(own, rolled) else rolled, None
-        if not (self._upholds(own, near) or self._upholds(kept, near)):
+        if self.refutes(own, near) or self.refutes(kept, near):
+            # A round outline fits any tilt, so it may have spoken against a false roll alone.
+            [upright] = self.tried([replace(near.task, roll=stated.roll)])
+            one, other = self.tried(replace(each.task, whole=True) for each in (own, upright))
+            is_round = other.fit.agreement > one.fit.agreement - _ALIKE
+            stops = is_round and upright.is_distinct and self._overrules(upright, own)
+            if stops and not self._upholds(own, upright):
+                return upright, self._finding(upright, own)
+        elif not (self._upholds(own, near) or self._upholds(kept, near)):
             return near, self._finding(near, own)
-        # A round outline fits any tilt, so it may have spoken against a false roll alone.
-        [upright] = self.tried([replace(near.task, roll=stated.roll)])
-        stops = upright.is_distinct and self._overrules(upright, own)
-        if stops and not self._upholds(own, upright):
-            return upright, self._finding(upright, own)
-        is_rolled = not self.refutes(own, rolled) and self._foretells_better(rolled, own)
-        return rolled if is_rolled else own, None
+        elif not rolled.is_textured:  # what misled the tilt may mislead the roll
+            return own, None
+        return own if self.refutes(own, rolled) else rolled, None
 
     def peaks(self, stated: Compare) -> tuple[Attempt, Attempt]:
         """The best near the stated geometry and far from it, however little they gain."""
@@ -89,13 +94,13 @@ class Search:
         """Whether the `given` tilt is right after all. A plain outline misleads the views."""
         if better.task.rival is not None or better.task.mean_view or not given.task.tilt:
             return False
-        return self.refutes(given, better) or (
-            given.is_above_noise and self._foretells_better(given, better)
-        )
-
-    def _foretells_better(self, *attempts: Attempt) -> bool:
-        one, other = (Where(each.task.tilt, each.task.roll, each.fit.axis) for each in attempts)
-        return self._second.prefers(one, other, gain=0)
+        if self.refutes(given, better):
+            return True
+        # Turning the views smooths their noise, so both solves take the same roll.
+        one = Where(given.task.tilt, given.task.roll, given.fit.axis)
+        [level] = self.tried([replace(better.task, roll=one.roll)])
+        other = Where(better.task.tilt, one.roll, level.fit.axis)
+        return given.is_above_noise and self._second.prefers(one, other, gain=0)
 
     def refutes(self, plain: Attempt, better: Attempt) -> bool:
         """Whether `better` owes its lead to the mean view of an arc, which is no sample's shadow.

@@ -17,7 +17,9 @@ from nearhit.lamino.checks.sampling import Sampling
 _SURE, _SURE_IF_VAST = 4.0, 3.0  # standard errors
 _VAST = 0.2  # of the views' energy. A lattice gains that in so few views that it is never sure
 # Of the misfit, or of what is foretold if that is less:
-_SHOWN_GAIN, _NEAR_GAIN, _FAR_GAIN = 0.01, 0.03, 0.2
+_SHOWN_GAIN, _NEAR_GAIN, _DEPTH_GAIN, _FAR_GAIN = 0.01, 0.03, 0.1, 0.2
+_SPARE = 2  # layers beyond each face. More would add more noise than they explain
+_BLUR = 0.008  # of the views' energy: what they may gain from blurring optics, or sharp edges
 _LEAST_SHIFT, _STEP = 0.012, 0.025  # of the tilt's sine
 _MOST_STEPS = 5
 _LEAST_SINE, _MOST_SINE = 0.07, 0.98
@@ -44,12 +46,15 @@ class SecondLook:
     def prefers(self, one: Where, other: Where, gain: float = _FAR_GAIN) -> bool:
         """Whether `one` surely fits better, and by this `gain`."""
         better, worse = self._misfits([one, other])
-        if not len(better):
+        return _beats(better, worse, gain)
+
+    def needs_more_depth(self, given: Where) -> bool:
+        """Whether structure lies just beyond a face, where the focus takes it for blur."""
+        [spare] = map(np.array, self._ask([Foretell(*given, *self._scan, _SPARE)]))
+        if not len(spare):
             return False
-        lead, left = worse - better, better.mean()
-        sure = _SURE_IF_VAST if lead.mean() > _VAST else _SURE
-        is_sure = lead.mean() > sure * lead.std() / math.sqrt(len(lead))
-        return bool(is_sure and lead.mean() > gain * min(left, 1 - left))
+        [own] = self._misfits([given])
+        return _beats(spare, own, _DEPTH_GAIN) and bool(own.mean() - spare.mean() > _BLUR)
 
     def nearby_tilt(self, given: Where, shown: float | None) -> Finding | None:
         """One that is also near the tilt at which the views agree best, if they have `shown` it."""
@@ -104,6 +109,15 @@ class SecondLook:
             results = self._ask([Foretell(*each, *self._scan) for each in new])
             self._known |= zip(new, map(np.array, results), strict=True)
         return [self._known[each] for each in geometries]
+
+
+def _beats(better: np.ndarray, worse: np.ndarray, gain: float) -> bool:
+    if not len(better):
+        return False
+    lead, left = worse - better, better.mean()
+    sure = _SURE_IF_VAST if lead.mean() > _VAST else _SURE
+    is_sure = lead.mean() > sure * lead.std() / math.sqrt(len(lead))
+    return bool(is_sure and lead.mean() > gain * min(left, 1 - left))
 
 
 def _sine(where: Where) -> float:

@@ -57,7 +57,7 @@ def measure_misfit(workspace: Workspace, findings: Findings, volume: Volume) -> 
             target = w.stacks.nothing(stack) if isinstance(stack, InMemory) else stack
             w.stacks.each_plane(stack, partial(project, bits), target, chosen)
         columns = w.mesh.allreduce(columns.view(np.float32)).view(np.complex64)
-        zeros = _zeros(w, volume) if _floor_can_move_mass(w.spec) else None
+        zeros = _zeros(w, volume) if floor_can_move_mass(w.spec) else None
         if w.mesh.rank or (samples := probe.from_bytes(findings.samples.get() or b"")) is None:
             return Measured()
         notices = []
@@ -67,7 +67,7 @@ def measure_misfit(workspace: Workspace, findings: Findings, volume: Volume) -> 
         return Measured(probe.misfit(samples, columns), tuple(notices))
 
 
-def _floor_can_move_mass(spec: JobSpec) -> bool:
+def floor_can_move_mass(spec: JobSpec) -> bool:
     asked, has_floor = spec.request, spec.problem.nonnegative
     return bool(asked and asked.checks and asked.tilt and spec.survey.is_wide and has_floor)
 
