@@ -29,3 +29,6 @@ And only a known outline ties that curve to the density: an untilted strip of 10
 **Cost.** One more search for a disc in the coarse solve, and for such samples twice its iterations on more cells. Its size doesn't depend on the scan.
 
 **Tests.** `tests/lamino/test_plate_density.py`, where two strips are expected to fail, and `tests/recon/test_wide_densities.py`.
+
+**Later.** A light plate beside dense grains lost the notice when it came to count as barely cut, as an independent test by a model found. It has it again.
+Grains about the axis make a shadow look like a narrower disc's: such a square of four widths reads 1.47, and that light plate 1.86.

@@ -16,12 +16,21 @@ It is asked only in doubt:
 | The views are faint, or agree best at a tilt nearby | The misfit has a dip there, 4 standard errors and 3% deep on both sides, or 1% if the views point there too |
 | They agree best at a distant tilt, or about another axis, but not decisively | That gains 20%, and a tilt also beats its other sign |
 | They decisively prefer another tilt | Neither the solves nor whole views surely prefer the given one |
+| A slab is given, of at least six binned layers | Two more layers on each side gain 10%, and 0.8% of the views' energy |
+
+**The slab.** At full resolution, two spare layers gained 9% to 84% on six of ten missed scans, and lost on all ten true slabs. For 77018, 77032, 77038 and 120148 they gain
+nothing: half the slab foretells the views as well as the whole does, although the volume has 2 to 9 times the error. The binned solve catches about 8 of the 56 misses that chose its limits, and none of 19 fresh ones.
+Lower limits would stop true slabs: sharp plain edges gained up to 0.5% of the energy, a blur of two pixels 0.4%, and slabs of under six layers more.
+
+A veto of the focus by these solves was not kept. Spare layers lose on 11 of 14 false stops, but also on 7 of 44 true ones.
 
 **Wrong guesses.** A dip on one side alone stopped eight plain shapes of 200, whose misfit only slopes with the tilt. With both sides, a wide lens (22313) still stopped,
 so strong views must point the same way. Dropping the veto by whole views altogether stopped two more lenses, and letting the solves overrule it was a toss-up for coarse grains.
 Holding out runs of 3 or 6 views gained a little on tissue, but lost a lattice, which shows in few views. Other filters changed nothing.
+Two solves under different rolls can't be compared, since turning the views changes their noise; that cost a true stop (130033). Fresh seeds also showed
+that a cut ball is fitted sooner under a steeper tilt (24103), and a cut cone under none (24191). Such shapes now get no stop from a solve.
 
-**Cost.** A solve takes about 0.3 s, and at most 2 s. One in five sound textured scans gets three or more, and over half of the plain ones do.
+**Cost.** A solve takes about 0.3 s, and at most 2 s. Every tilted job with a slab gets two, and one in five sound textured scans and half of the plain ones get three or more besides.
 They run one at a time, in the memory of the spectra, which are then made again. A small job's least `--memory` rises by up to 15 MiB.
 
 **Tests.** `tests/lamino/test_second_look.py`. [The figures](../docs/performance/geometry.md#mistakes), and [what is still missed](bug-wrong-geometries-pass-the-checks.md).

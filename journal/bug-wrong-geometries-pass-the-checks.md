@@ -56,6 +56,35 @@ The first six rows were counted before the limit on the centre of mass was added
 200 symmetric samples. Of plain shapes 22000 to 22399, on which the first two changes were made, 17 stop where 22 did: 12 for their slab, 4 for their tilt and 1 for its axis.
 It costs a few more comparisons over an arc, and one of all pairs of views for an untilted turn. Tests: `tests/lamino/test_plain_shapes_and_faint_mistakes.py`.
 
+## Kept in a third attempt
+
+**[Small solves](bug-the-views-agreement-was-too-blunt.md)** now settle doubtful tilts, axes and slabs.
+
+**Symmetric samples.** An independent test, run by a model, found 3 of 200 sound ones stopped for their order, with 7 to 20 folds and just beside the axis. Their views are
+less alike after a larger turn, which passed for interlacing. The likest pairs must now also stand out among those that are as far apart.
+None of the 200 stops, and 43 of 60 interlaced scans do, where 45 did.
+
+**Frames on their side.** Half of the 23 misses among 300 scans were not faint: 24 turned views agreed by 7 to 21 standard deviations, but singled out no axis.
+That now counts if the upright views show only noise. Of 840 sound scans, only four cut plain outlines reach 5, and those are not tried.
+
+## What a small solve says of the other misses
+
+Misfits are what a fit leaves of the views that it wasn't given; 1 is mere noise. The error is the volume's, over that of the right geometry.
+
+| Miss | Scans | Misfit, right and wrong | Error |
+|---|---|---|---|
+| Shuffled frames | 77011, 77025, 77035, 77051, 77052 | 0.990 to 1.000, and 1.000 | 1.00 to 1.02 |
+| The same | 77036, 77048 | 0.988 and 0.957, and 1.000 | 1.21, 1.03 |
+| An axis 6 columns off | 77025, 77035, 77051, 77052 | over 0.99 for both | 0.90 to 1.02 |
+| No tilt | 77025, 77048 | 1.000 for the right one; 0.957 and 0.965, or 3.7 standard errors | 2.11, 1.36 |
+| A tilt 3° off | 77035 | 0.991 and 0.995, or 2 to 3 standard errors | 1.60 |
+| Three sorted turns | 91030 | 0.997 and 1.000: this fine lattice has too few views to foretell any | 2.28 |
+| An axis 0.8 columns off, over a half turn | 116271 | 0.3816 and 0.3820, or 0.1 standard errors | 1.27 |
+| A roll of 1.4° under 60° | a sheet of balls | 0.0318 and 0.0315, though turning the views changes their noise too | not measured |
+
+So these solves can't tell. They use at most 96 views of 80 columns, and that is no proof that nothing can: the trial's half volumes do find the tilt of 77035,
+in 16 s and with far more memory.
+
 ## Not kept
 
 **Rolls under a steep tilt.** At 60° a roll of 1.4° gains only 0.005 to 0.012 of agreement, under what the copy's edges

@@ -44,6 +44,14 @@ def test_each_volume_of_a_sweep_is_checked(tmp_path):
         solve(scan, **GIVEN, tv_weight=[30, 1])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without checks it is another job")
+def test_the_refused_volume_can_be_had_without_solving_again(tmp_path):
+    scan = scan_of(tmp_path, np.r_[plate(), spots([0.03, -0.03])])
+    with pytest.raises(NearhitError, match="floor at zero emptied"):
+        solve(scan, **GIVEN, nodes=2)
+    assert solve(scan, **GIVEN, nodes=2, no_checks=True).resumed_from
+
+
 def test_without_checks_they_do_not(tmp_path):
     scan = scan_of(tmp_path, np.r_[plate(), spots([0.03, -0.03])])
     assert read(solve(scan, **GIVEN, no_checks=True).volumes[0]).min() == 0
@@ -68,3 +76,12 @@ def test_an_untilted_volume_records_whether_its_mean_density_is_an_estimate(
     assert any("is an estimate" in notice for notice in report.notices) == is_estimated
     with open_volume(report.volumes[0]) as volume:
         assert volume.parameters.get("mean_density_estimated", False) == is_estimated
+
+
+def test_so_does_that_of_a_light_plate_beside_dense_grains(tmp_path):
+    sheet = projector.shapes(projector.Kind.BOX, [0, 0, -0.5], [64, 64, 24], 0.0005)
+    grains = projector.shapes(projector.Kind.ELLIPSOID, [[10, 0, 0], [-5, 12, 0]], 6, 0.3)
+    report = solve(
+        scan_of(tmp_path, np.r_[sheet, grains], 0, 48), 0, rotation_axis=32, iterations=5
+    )
+    assert report.parameters.get("mean_density_estimated")

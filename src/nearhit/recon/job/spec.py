@@ -136,7 +136,8 @@ class JobSpec(msgspec.Struct, frozen=True):
     def density_notice(self) -> str:
         """Nearly level rays through a wide sample fit a narrower, denser one as well."""
         g = self.problem.geometry
-        if not (g.wide and self.survey.is_wide and abs(g.tilt) < _NEARLY_LEVEL):
+        may_be_wide = self.survey.is_wide or len(self.survey.cut_at) > 1  # as a light plate is
+        if not (g.wide and may_be_wide and abs(g.tilt) < _NEARLY_LEVEL):
             return ""
         return (
             "the sample is wider than the detector's view, and under 5° of tilt the scan hardly "

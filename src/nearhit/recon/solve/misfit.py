@@ -62,7 +62,8 @@ def measure_misfit(workspace: Workspace, findings: Findings, volume: Volume) -> 
             return Measured()
         notices = []
         if zeros is not None:
-            residual, noise = probe.residual(samples, columns), w.spec.survey.tv_noise
+            residual, survey = probe.residual(samples, columns), w.spec.survey
+            noise = max(survey.tv_noise, survey.whole_noise)
             notices = check_floor(samples[:, 0], residual, noise, zeros)
         return Measured(probe.misfit(samples, columns), tuple(notices))
 
