@@ -228,6 +228,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-backprojection-of-part-of-a-turn](bug-backprojection-of-part-of-a-turn.md) | A backprojection off centre assumed that every view has its opposite |
 | [bug-blank-darks](bug-blank-darks.md) | Blank darks displaced the real ones |
 | [bug-blending-an-empty-slice-raises](bug-blending-an-empty-slice-raises.md) | Blending raised `LinAlgError` when a slice of the unknown became zero. |
+| [bug-blur-lowers-the-tilt](bug-blur-lowers-the-tilt.md) | Behind blurring optics, a small dense sample's true tilt is stopped, and a lower one is named |
 | [bug-cache-and-job-together-overran-memory](bug-cache-and-job-together-overran-memory.md) | A standing node's cache and a job could each fill their part of `--memory`, and exceed it together |
 | [bug-cancel-in-a-copy-harms-the-original](bug-cancel-in-a-copy-harms-the-original.md) | `jobs cancel` in a copy of a work folder deleted the original's draft and saves |
 | [bug-cancel-leaves-local-saves](bug-cancel-leaves-local-saves.md) | `jobs cancel` left a launcher job's saves on the local disks |

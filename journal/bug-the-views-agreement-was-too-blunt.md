@@ -19,7 +19,7 @@ It is asked only in doubt:
 | A slab is given, of at least six binned layers | Two more layers on each side gain 10%, and 0.8% of the views' energy |
 
 **The slab.** At full resolution, two spare layers gained 9% to 84% on six of ten missed scans, and lost on all ten true slabs. For 77018, 77032, 77038 and 120148 they gain
-nothing: half the slab foretells the views as well as the whole does, although the volume has 2 to 9 times the error. The binned solve catches about 8 of the 56 misses that chose its limits, and none of 19 fresh ones.
+nothing: half the slab foretells the views as well as the whole does, although the volume has 2 to 9 times the error. The binned solve catches about 8 of the 56 misses that chose its limits, and 4 of 36 fresh ones.
 Lower limits would stop true slabs: sharp plain edges gained up to 0.5% of the energy, a blur of two pixels 0.4%, and slabs of under six layers more.
 
 A veto of the focus by these solves was not kept. Spare layers lose on 11 of 14 false stops, but also on 7 of 44 true ones.
@@ -29,6 +29,19 @@ so strong views must point the same way. Dropping the veto by whole views altoge
 Holding out runs of 3 or 6 views gained a little on tissue, but lost a lattice, which shows in few views. Other filters changed nothing.
 Two solves under different rolls can't be compared, since turning the views changes their noise; that cost a true stop (130033). Fresh seeds also showed
 that a cut ball is fitted sooner under a steeper tilt (24103), and a cut cone under none (24191). Such shapes now get no stop from a solve.
+
+**On fresh seeds** (131000 on, and plain shapes 25000 to 25199), before and now:
+
+| | Scans | Stopped | Wrong, without a stop |
+|---|---|---|---|
+| A tilt 3° off | 88 | 77, 81 | 1, 0 |
+| A tilt 1.5° off | 88 | 63, 74 | 1, 0 |
+| An axis 6 columns off | 100 | 97, 98 | 1, 0 |
+| Half the slices | 88 | 71, 75 | 12, 8 |
+| 20° for an untilted scan | 12 | 10, 10 | 2, 2 |
+| Sound | 130 | 0, 0 | |
+| Sound, with the axis given half a column off | 130 | 0, 1 (131109, for its tilt) | |
+| Sound plain shapes | 199 | 9, 5 | |
 
 **Cost.** A solve takes about 0.3 s, and at most 2 s. Every tilted job with a slab gets two, and one in five sound textured scans and half of the plain ones get three or more besides.
 They run one at a time, in the memory of the spectra, which are then made again. A small job's least `--memory` rises by up to 15 MiB.

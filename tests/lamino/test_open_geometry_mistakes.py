@@ -42,6 +42,12 @@ def test_half_the_slices_stop_a_wide_tissue():
     assert verdict(scan.attenuation(), scan.degrees, half).finding
 
 
+def test_an_axis_half_a_column_off_does_not_pass_for_a_wrong_tilt():
+    scan = make(131109)
+    given = right_geometry(scan)._replace(axis=scan.axis + 0.5)
+    assert verdict(scan.attenuation(), scan.degrees, given).finding is None
+
+
 def test_a_small_roll_is_found_under_a_steep_tilt():
     frames = varied_scans._project(balls(130, -8, 8, 2112), TURN, 60, 48, 96, 50.3, 1.4)
     frames = frames + np.random.default_rng(0).normal(0, 0.01, frames.shape)
