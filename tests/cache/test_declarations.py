@@ -252,6 +252,45 @@ def test_fista_that_guards_its_objective_ends_on_course_or_in_an_error(way, reme
             assert drift(x, solve(normal)) < 0.01
 
 
+COASTS = pytest.mark.xfail(strict=True, reason="it slows down as smoothly as a FISTA that settles")
+
+
+@pytest.mark.parametrize("way", ["wrap", "split"])
+@pytest.mark.parametrize("seed", [0, 1, 5])
+@pytest.mark.parametrize("rejects", [True, pytest.param(False, marks=COASTS)])
+def test_fista_that_halves_its_step_ends_on_course_or_in_an_error(way, seed, rejects):
+    """It goes back to its last good input, or else keeps its momentum."""
+
+    def normal(x, _=None):
+        return gaussian_filter(x, 1 + seed % 3)
+
+    data = normal(np.float32(0.1 + grains(np.random.default_rng(seed), 64)))
+
+    def solve(apply, tick=lambda: None):
+        x = ahead = good = np.zeros_like(data)
+        step, best, k = 1.0, np.inf, 0
+        for _ in range(60):
+            y = apply(ahead)
+            tick()
+            if (value := np.vdot(ahead.astype(float), y / 2 - data)) > best:
+                step /= 2
+                if rejects:
+                    x, ahead, best, k = good, good, np.inf, 0
+                    continue
+            best, good, last, x = value, ahead, x, ahead - step * (y - data)
+            ahead, k = x + k / (k + 3) * (x - last), k + 1
+        return x
+
+    with connect(iterations=60) as cache:
+        x = solve(as_plain_fista(cache, way, normal), cache.next_iteration)
+        try:
+            cache.close()
+        except nearhit.NearhitError as error:
+            assert "line search" in str(error)
+        else:
+            assert drift(x, solve(normal)) < 0.01
+
+
 UNTOLD = pytest.mark.xfail(strict=True, raises=nearhit.NearhitError, reason="a restart's calls")
 
 

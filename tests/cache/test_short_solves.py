@@ -45,3 +45,43 @@ def test_a_short_fista_keeps_its_course_over_a_faint_sample(width, contrast, ite
             x = solve(operator.wrap(normal), cache.next_iteration)
         exact = solve(normal, lambda: None)
         assert np.linalg.norm(x - exact) < 0.02 * np.linalg.norm(exact - exact.mean())
+
+
+@pytest.mark.parametrize("way", ["wrap", "split"])
+@pytest.mark.parametrize(
+    ("width", "iterations", "seed"), [(64, 60, 1), (128, 60, 2), (128, 60, 3), (256, 80, 4)]
+)
+def test_fista_under_an_upper_bound_keeps_its_course_over_a_faint_sample(
+    width, iterations, seed, way
+):
+    """Half the pixels are measured, so nothing takes back the errors that reach the others."""
+    random, gains = np.random.default_rng(seed), np.float32((1 + width * FREQUENCY) ** -0.5)
+    seen = random.random((N, N)) < 0.5
+    grains = gaussian_filter(random.standard_normal((1, N, N)), (0, 2, 2)) > 0
+    truth = 1 + 0.08 * grains + 0.08 * random.standard_normal(grains.shape)
+    high = float(np.quantile(truth, 0.9))
+
+    def blur(x):
+        return np.fft.irfft2(gains * np.fft.rfft2(x)).astype("f")
+
+    def normal(x, *_):
+        return blur(seen * blur(x))
+
+    def solve(apply, tick):
+        x = ahead = np.zeros_like(data)
+        for i in range(iterations):
+            last, x = x, np.clip(ahead - apply(ahead) + data, 0, high)
+            ahead = x + i / (i + 3) * (x - last)
+            tick()
+        return x
+
+    data = normal(truth)
+    options = {"tolerance": 0.1, "iterations": iterations, "cost_rule": False}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        if way == "wrap":
+            operator = cache.operator("normal", linear=True, solver="plain-fista")
+        else:
+            operator = cache.split_operator("normal", None, solver="plain-fista")
+        x = solve(operator.wrap(normal), cache.next_iteration)
+    exact = solve(normal, lambda: None)
+    assert np.linalg.norm(x - exact) < 0.02 * np.linalg.norm(exact - exact.mean())

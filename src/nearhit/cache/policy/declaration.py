@@ -15,7 +15,13 @@ from itertools import pairwise
 from nearhit.cache.keys.key import ROUNDING
 from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import CAUTIOUS, CHECKED, Gates
-from nearhit.cache.policy.motion import Motion, drops_its_momentum, has_met_bounds, outruns_its_step
+from nearhit.cache.policy.motion import (
+    Motion,
+    drops_its_momentum,
+    has_met_bounds,
+    outruns_its_step,
+    undoes,
+)
 from nearhit.cache.policy.solver_path import SolverPath
 from nearhit.errors import NearhitError
 
@@ -149,6 +155,19 @@ def _is_a_restart(path: SolverPath, within: int, size: float) -> bool:
     return path.since_drop < within and moves_on and _is_abrupt(path, within, _SHEER)
 
 
+def _turns_at_speed(path: SolverPath) -> bool:
+    """Whether the step that the latest takes back was neither ringing nor the end of a swing."""
+    if not _is_spread(path) or len(path.recent) < 2 or len(path.motions) < 2:
+        return False
+    (before, _), (trial, _) = path.recent[-2:]
+    return trial > _SLOWING * before and path.motions[-2].carried > 0
+
+
+def _has_rejected_a_step(path: SolverPath, size: float) -> bool:
+    """Whether it went all the way back, which `LineSearchWatch` takes for another sequence."""
+    return _turns_at_speed(path) and undoes(*path.motions[-2:]) and _step(path) > ROUNDING * size
+
+
 def _stopped_in_a_restart(path: SolverPath) -> bool:
     if not _is_spread(path):
         return False
@@ -215,6 +234,7 @@ class DeclarationCheck:
         path.motions = [*path.motions[1 - _MOTIONS :], motion] if path.seen_steps else []
         inexact = path.has_reused or self.rounded
         self._follow_retreat(path, searching and not path.searching and inexact)
+        self._searched |= inexact and _has_rejected_a_step(path, size)
         path.searching |= searching
         # Across calls that weren't seen, a step is only a mean, and may fall by any amount.
         step, hit = _step(path), path.has_reused and bool(path.each.any(path.reused))
@@ -237,10 +257,8 @@ class DeclarationCheck:
 
     def _follow_retreat(self, path: SolverPath, begins: bool) -> None:
         """FISTA too takes a step straight back, where values meet a bound. Two more steps tell."""
-        if begins and _is_spread(path) and len(path.recent) > 1 and len(path.motions) > 1:
-            (before, _), (trial, _) = path.recent[-2:]
-            if trial > _SLOWING * before and path.motions[-2].carried > 0:  # or it is ringing
-                self._retreats[path] = 1
+        if begins and _turns_at_speed(path):
+            self._retreats[path] = 1
         elif path in self._retreats:
             self._retreats[path] += 1
             if self._retreats[path] == len(path.motions) == _MOTIONS:

@@ -17,6 +17,7 @@ _COASTING, _IDLE, _SHORT = 0.85, 0.2, 0.5  # of the momentum
 # Of a step that goes back with a cosine of 0.99, at most 0.14 is made by values that move on.
 _MOVING_ON = 0.2
 _IN_LINE = 0.7  # a product of two cosines; such values reach at most 0.5
+_SAME = 1e-3  # of a step
 
 
 class Motion(NamedTuple):
@@ -64,6 +65,11 @@ def drops_its_momentum(motions: Sequence[Motion]) -> bool:
     is_short = stop.step < _SHORT**2 * stop.before
     stops = is_short and abs(stop.carried) < _IDLE
     return coast.carried > _COASTING and stops and then.carried > -_IDLE
+
+
+def undoes(last: Motion, now: Motion) -> bool:
+    """Whether this step returns to the very input that the last one left."""
+    return last.step + now.step + 2 * now.product(last) < _SAME**2 * last.step
 
 
 def has_met_bounds(motions: Sequence[Motion]) -> bool:
