@@ -22,6 +22,7 @@ SUMS = 4 + LEVELS
 """The length of an input's sums."""
 _ORDINARY = 0.045  # the least contrast at which the whole cap is safe
 _STEEPNESS = 1.5
+_AMPLE = 0.12  # the same where errors never fade
 # The same for patches. Errors hardly shrink until the cap is a small share, so it falls steeply.
 _ORDINARY_PATCHES, _PATCHES_STEEPNESS, _PATCHES_LEAST = 0.04, 4.0, 0.05
 _BULK_STEEPNESS = 3.0  # a bright part also leaves streaks, which pass for structure
@@ -90,6 +91,15 @@ def share_for_contrast(sums: np.ndarray) -> float:
     smooth = _share(patch_logs, patch_weight, _ORDINARY_PATCHES) ** _PATCHES_STEEPNESS
     share = _share(logs, weight, _ORDINARY) ** _STEEPNESS
     return min(share, max(smooth, _PATCHES_LEAST))
+
+
+def share_for_lasting_errors(sums: np.ndarray) -> float:
+    """A share that keeps errors in proportion to the structure.
+
+    A bound turns them into directions that the operator doesn't see, where they add up.
+    """
+    logs, weight = sums[:2].tolist()
+    return _share(logs, weight, _AMPLE)
 
 
 def _share(logs: float, weight: float, ordinary: float) -> float:

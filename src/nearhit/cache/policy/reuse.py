@@ -28,7 +28,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from nearhit.cache.keys.bulk import bulk_share, dim_share
-from nearhit.cache.keys.contrast import levels_in, share_for_contrast
+from nearhit.cache.keys.contrast import levels_in, share_for_contrast, share_for_lasting_errors
 from nearhit.cache.keys.key import ROUNDING
 from nearhit.cache.policy.declaration import DeclarationCheck, nears_a_restart
 from nearhit.cache.policy.each import ONE, Each
@@ -203,7 +203,7 @@ class ReusePolicy:
         """
         contrast, levels = share_for_contrast(sums), levels_in(sums)
         if not self.gates.forgets:
-            contrast = min(contrast**2, dim_share(levels) ** 1.5)
+            contrast = min(contrast**2, share_for_lasting_errors(sums), dim_share(levels) ** 1.5)
         return min(contrast, bulk_share(levels))
 
     def lessons(self) -> Lessons:
