@@ -14,6 +14,6 @@ Test: `test_fista_that_guards_its_objective_ends_on_course_or_in_an_error`.
 
 A retest, run by a model, found that the change for the closing error had let another guard pass: back to the last good input, without momentum. It ended 3 to 29% off. `LineSearchWatch` counts only a step that is taken back in part, so this one had been caught as a restart, and a restart must now lose its momentum without a step back. The first guess, that `has_met_bounds` excused it, was wrong: it never got there.
 
-A return at speed to the very input before, within a thousandth of the step, now counts as a search (`undoes`). It costs no hits. None of 680 random true solves got the error. Of 161 that reject steps in three ways, one ended off course in silence (2.8%); it goes back to its last iterate, not its last input.
+A return at speed to the very input before, within a thousandth of the step, now counts as a search (`undoes`). It costs no hits. None of 680 random true solves got the error. Of 161 that reject steps in three ways, one ended off course in silence (2.8%); it goes back to its last iterate, not its last input. That stays open: if its fixed step is a tenth of what it could be, it then moves so slowly that `has_met_bounds` excuses it. Its steps grow again, which might tell it apart; we have not tried that against true solves with bounds.
 
-Test: `test_fista_that_halves_its_step_ends_on_course_or_in_an_error`.
+Tests: `test_fista_that_halves_its_step_ends_on_course_or_in_an_error`, and the expected failure after it.

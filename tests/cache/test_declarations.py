@@ -291,6 +291,32 @@ def test_fista_that_halves_its_step_ends_on_course_or_in_an_error(way, seed, rej
             assert drift(x, solve(normal)) < 0.01
 
 
+@pytest.mark.xfail(strict=True, reason="it looks as if most values had met a bound")
+def test_fista_of_short_steps_that_returns_to_its_iterate_ends_on_course_or_in_an_error():
+    def normal(x, _=None):
+        return gaussian_filter(x, 2)
+
+    def solve(apply, data, tick=lambda: None):
+        x = ahead = data
+        step, best, k = 0.1, np.inf, 0
+        for _ in range(80):
+            y = apply(ahead)
+            tick()
+            if (value := np.vdot(ahead.astype(float), y / 2 - data)) > best:
+                ahead, step, best, k = x, step / 2, np.inf, 0
+                continue
+            best, last, x = value, x, ahead - step * (y - data)
+            ahead, k = x + k / (k + 3) * (x - last), k + 1
+        return x
+
+    for rng in map(np.random.default_rng, range(12)):
+        data = normal(np.float32(1 + grains(rng, 96) + 0.2 * rng.standard_normal((96, 96))))
+        with suppress(nearhit.NearhitError):
+            with connect() as cache:
+                x = solve(as_plain_fista(cache, "wrap", normal), data, cache.next_iteration)
+            assert drift(x, solve(normal, data)) < 0.01
+
+
 UNTOLD = pytest.mark.xfail(strict=True, raises=nearhit.NearhitError, reason="a restart's calls")
 
 
