@@ -291,6 +291,16 @@ def test_fista_that_halves_its_step_ends_on_course_or_in_an_error(way, seed, rej
             assert drift(x, solve(normal)) < 0.01
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later calls go unseen")
+def test_a_step_may_be_rejected_after_a_split_operator_has_stepped_aside(monkeypatch):
+    monkeypatch.setattr(
+        "nearhit.cache.split.operator.SplitOperator._asks_for_keys",
+        lambda self: self.counts.lookups < seen,
+    )
+    for seen in range(10, 60):  # noqa: B007
+        test_fista_that_halves_its_step_ends_on_course_or_in_an_error("split", 0, rejects=True)
+
+
 @pytest.mark.xfail(strict=True, reason="it looks as if most values had met a bound")
 def test_fista_of_short_steps_that_returns_to_its_iterate_ends_on_course_or_in_an_error():
     def normal(x, _=None):
