@@ -1,6 +1,7 @@
 """Small solves settle what the views' agreement leaves in doubt, for or against the user."""
 
 import math
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from benchmarks import plain_scans
 from benchmarks.geometry_checks import make, right_geometry, verdict
 from nearhit.lamino.checks.examine import Given
 from nearhit.lamino.checks.refit import Refit
+from nearhit.lamino.checks.second_look import SecondLook, Where
 from nearhit.lamino.simulation.projector import Kind, project, shapes
 from tests.lamino.open_cases import still
 from tests.lamino.test_examine import TURN, balls, seen
@@ -84,3 +86,23 @@ def test_a_round_outline_does_not_excuse_a_wrong_tilt_over_a_half_turn(wrong):
 def test_a_sound_plain_shape_goes_on(seed):
     scan = plain_scans.make(seed)
     assert verdict(scan.attenuation(), scan.degrees, right_geometry(scan)).finding is None
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_wide_plate_over_a_half_turn_keeps_its_slight_tilt(seed):
+    rng, degrees = np.random.default_rng(seed), np.arange(90) * 2.0
+    plate = shapes(Kind.CYLINDER, [0, 0, -0.5], [160, 160, 6], 0.002)
+    grains = shapes(Kind.ELLIPSOID, rng.uniform(-1, 1, (256, 3)) * [96, 96, 2], 2, 0.002)
+    frames = project(np.r_[plate, grains], np.radians(degrees), math.radians(6), 24, 64, 32)
+    frames += rng.normal(0, 0.006, frames.shape)
+    assert verdict(frames, degrees, Given(6, 32, slab=(14, 0))).finding is None
+
+
+@pytest.mark.parametrize(("gain", "stops"), [(0.04, False), (0.14, True)])
+def test_a_steeper_tilt_must_gain_more_than_a_hardened_beam_gives_it(gain, stops):
+    def ask(tasks):
+        misfits = (0.05 * (1 + gain * ((task.tilt - 21.5) / 1.5) ** 2) for task in tasks)
+        return [[misfit, misfit] for misfit in misfits]
+
+    second = SecondLook(SimpleNamespace(close=0.6, width=128), ask, 20, None)
+    assert bool(second.nearby_tilt(Where(20, 0, 64), 21.5)) == stops

@@ -153,7 +153,10 @@ class _Examination:
             return finding
         if not where.tilt or self._is_clipped:
             return None
-        return second.nearby_tilt(where, near.task.tilt if own.strength > _SETTLED else None)
+        finding = second.nearby_tilt(where, near.task.tilt if own.strength > _SETTLED else None)
+        # Over an arc, a steeper tilt fits a wide plate better whatever its true one.
+        is_biased = self._is_cut and is_arc(sampling.angles)
+        return None if finding and is_biased and abs(finding.value) > abs(where.tilt) else finding
 
     def _lies_on_its_side(self, stated: Compare) -> bool:
         """Whether the views agree far better about a horizontal axis."""

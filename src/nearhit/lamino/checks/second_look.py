@@ -18,6 +18,7 @@ _SURE, _SURE_IF_VAST = 4.0, 3.0  # standard errors
 _VAST = 0.2  # of the views' energy. A lattice gains that in so few views that it is never sure
 # Of the misfit, or of what is foretold if that is less:
 _SHOWN_GAIN, _NEAR_GAIN, _DEPTH_GAIN, _FAR_GAIN = 0.01, 0.03, 0.1, 0.2
+_STEEPER_GAIN = 0.07  # a steeper tilt also makes up for what the model lacks, such as hardening
 _SPARE = 2  # layers beyond each face. More would add more noise than they explain
 _BLUR = 0.008  # of the views' energy: what they may gain from blurring optics, or sharp edges
 _LEAST_SHIFT, _STEP = 0.012, 0.025  # of the tilt's sine
@@ -71,6 +72,8 @@ class SecondLook:
         self._misfits([best, *sides])
         gain = _NEAR_GAIN if hint is None else _SHOWN_GAIN
         is_dip = all(self.prefers(best, each, gain) for each in sides)
+        if abs(best.tilt) > abs(given.tilt):
+            is_dip &= self.prefers(best, given, _STEEPER_GAIN)
         return self._finding(best, given) if is_dip else None
 
     def distant_tilt(self, given: Where, tilt: float) -> Finding | None:
