@@ -1,6 +1,5 @@
 """The `nearhit` command."""
 
-import gc
 import io
 import os
 import sys
@@ -66,5 +65,3 @@ def main() -> None:
     except NearhitError as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(1)
-    finally:
-        gc.freeze()  # or the last collections, of objects that end anyway, take up to 0.1 s
