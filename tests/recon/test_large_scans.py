@@ -63,6 +63,23 @@ def test_a_resumed_job_keeps_its_mends_without_screening_again(scan, tmp_path, m
     assert report.resumed_from and [frame.index for frame in report.left_out] == [21, 40]
 
 
+def test_exposures_that_are_corrected_in_a_linked_file_are_screened_again(scan, tmp_path):
+    def interrupt(progress):
+        if progress.saved_iteration:
+            raise KeyboardInterrupt
+
+    with h5py.File(path := shutil.copy(scan, tmp_path / "scan.h5"), "a") as file:
+        with h5py.File(tmp_path / "times.h5", "w") as linked:
+            linked["frames"], linked["flats"] = 1.0, 1.1
+        for name, target in ("exposure_time", "frames"), ("exposure_time_flat", "flats"):
+            file[f"measurement/instrument/detector/{name}"] = h5py.ExternalLink("times.h5", target)
+    with pytest.raises(KeyboardInterrupt):
+        solve(path, progress=interrupt, no_checks=True)
+    with h5py.File(tmp_path / "times.h5", "a") as linked:
+        linked["flats"][()] = 1.0
+    assert not solve(path, no_checks=True).resumed_from
+
+
 def test_a_copy_resumes_the_job(interrupted, tmp_path):
     copy = shutil.copy(interrupted, tmp_path / "copy.h5")
     interrupted.unlink()

@@ -209,6 +209,19 @@ def test_a_kept_report_counts_unless_a_later_team_had_its_nodes(tmp_path, later_
     assert begin(["a", "c"]) == counts == (ledger.read().status == "done")
 
 
+@pytest.mark.xfail(strict=True, reason="a team records a kept report without looking for its parts")
+def test_a_kept_report_whose_parts_have_been_moved_away_does_not_count(tmp_path):
+    cluster = Cluster.open(tmp_path / "cluster", create=True)
+    ledger = Ledger(cluster.registry, "job")
+    record = ledger.raise_epoch(ledger.create(b""), b"")
+    (parts := Parts(tmp_path / "a")).declare(record.run, 1)
+    with parts.naming(record.run, 1, []):
+        pass
+    parts.keep(record.run, 1, json.dumps({"volumes": [f"a:{tmp_path}/gone.h5"]}).encode())
+    team = Team([SimpleNamespace(name="a", data_dir=tmp_path / "a")], [], [])
+    assert not unrecorded.has_finished(cluster, Mesh(0, ["a"]), record, team)
+
+
 def test_reconstruct_gives_up_on_a_stalled_scan(scan, tmp_path, stalling):  # noqa: F811
     stalling(scan.name, "pipe:", 1)
     call = (

@@ -61,6 +61,11 @@ def test_a_job_on_one_machine_saves_half_way(pace):
 
 def test_no_save_starts_that_the_iterations_would_outrun():
     assert saves(8, 1.0, resumed=73) == []
+    schedule = Schedule(0, 16, False, 0.0)  # no volume is gathered, so no save runs beside that
+    schedule.cost = 8
+    for now in range(70, 76):
+        schedule.note_iteration(now)
+    assert [schedule.is_due(iteration, 80, 70, False) for iteration in (65, 75)] == [True, False]
 
 
 def test_going_back_costs_the_healthy_pace_and_without_a_save_the_set_up_too():

@@ -164,6 +164,15 @@ class Scan:
         references = msgspec.msgpack.encode(plain)
         return self._digest(self.projections.stack.dtype.str.encode() + references)
 
+    def declared(self) -> str:
+        """A digest of what screening takes from the metadata, which may lie in other files."""
+        layout, digest = self.layout, xxhash.xxh3_128(self._chosen_angles.tobytes())
+        for frames in layout.projections, layout.flats, layout.darks:
+            for values in (frames.indices, frames.exposures, frames.monitor) if frames else ():
+                digest.update(b"none" if values is None else values.tobytes())
+        digest.update(repr((layout.flips, list(layout.invalid), layout.notes)).encode())
+        return digest.hexdigest()
+
     def _digest(self, content: bytes) -> str:
         source, mends = self.source, self._mends
         options = (source.normalised, source.binning, source.remove_stripe_method)

@@ -130,6 +130,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         placeless=digest([path.name for path in options.outputs], *asked),
         unsliced=unsliced if options.slices == "all" else "",
         glimpse=glimpse,
+        declared=scan.declared(),
         gaps=wide_share(scan, preparer),
     )
     return (job := job_id(spec)), named(spec, job)

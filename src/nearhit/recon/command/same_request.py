@@ -32,6 +32,7 @@ KEPT = (
 """The fields of `JobSpec` that stay as a run's first command gave them."""
 RENEWED = (
     "source", "scan_stamp", "glimpse", "family", "unsliced", "placeless", "home", "volumes", "gaps",
+    "declared",
 )  # fmt: skip
 """Those that a later command renews: where the same files now lie, and the volumes' labels."""
 
@@ -68,6 +69,7 @@ def as_screened_before(cluster: Cluster, scan: Scan, stamp: str, options: Option
             stored = read_spec(Ledger(cluster.registry, job).spec())
             is_ours = stored.family and stored.outline and stored.scan_stamp == stamp
             is_alike = replace(stored.source, mends=None) == scan.source
+            is_alike &= stored.declared == scan.declared()
             if is_ours and is_alike and _has_checks(stored) != options.no_checks:
                 return scan.mended(stored.source.mends) if stored.source.mends else scan
     return None

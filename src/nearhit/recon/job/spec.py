@@ -96,6 +96,8 @@ class JobSpec(msgspec.Struct, frozen=True):
     """A digest of the projections that the survey read."""
     gaps: float = 0.0
     """The share of the detector that lies in wide gaps, whose filling takes memory."""
+    declared: str = ""
+    """The scan's `declared`, from which the mends were made."""
 
     def settle(self, settled: Settled | None) -> "JobSpec":
         """The same job with this geometry. `volumes` stay as the command staged them."""
