@@ -8,8 +8,12 @@ The signature was read from `forward` on any object. That is now done only for P
 
 **The second was too coarse.** Another independent test, by a model, found that any constant `"scale"` in a function counted as asking for it, which raised `TypeError` in the library behind it, and that the location was still dropped behind a forwarder at module level or a bound method. `cache/wrap/bytecode.py` follows the calls that get the `**kwargs`, and ignores constants in a function that only passes them on to a known callee. Its first version counted only keys beside that variable; a third test, by a model, found that this lost the location after `{**DEFAULTS, **kwargs}`, followed `f(*shape)` too, and ran properties.
 
-**The third dropped it again.** A fourth test, by a model, found that a callee behind a property, a slot, a class method or a PyTorch submodule was no longer seen, and one in a list, a table or a default never had been. Where the callee has no plain name, all that the function can reach by the names in its code now counts (`cache/wrap/reach.py`), through any number of decorators. Refusing every doubtful function was rejected: programs that follow 0.2.0's manual pass `location=` to the cache alone. A callee that is only put in place after `wrap` can't be seen, so the manual says to name the parameter.
+**The third dropped it again.** A fourth test, by a model, found that a callee behind a property, a slot, a class method or a PyTorch submodule was no longer seen, and one in a list, a table or a default never had been. Where the callee has no plain name, all that the function can reach by the names in its code now counts (`cache/wrap/reach.py`), through any number of decorators. Refusing every doubtful function was rejected: programs that follow 0.2.0's manual pass `location=` to the cache alone. A callee that is only put in place after `wrap` can't be seen this way.
 
 **The fourth erred both ways.** A fifth test, by a model, found a `TypeError` wherever any helper in reach had a parameter `location` or `scale`, and the location still lost behind `timed(kernel, x, **kw)` or `self.plan()(x, **kw)`. Callees are now resolved inside comprehensions too. Nothing is guessed where every callee names all its keywords, a function that is only called by name is never guessed, and nor is `scale`. That first lost the location behind `functools.wraps`, as the same test found: the inner signature was read against the outer code. Reading code can't be complete, so a callee that is made later or lies behind more than two guesses is still missed. See `tests/cache/test_forwarded_keywords.py`.
+
+**The sixth watches the call.** Where a function takes `**kwargs` and its code shows no wish for the location, `cache/wrap/watching.py` follows the keywords from frame to frame as it runs. If they reach a function that names or reads `location`, the result is dropped, and this call and all later ones get the keyword. Unlike the first fix, it never passes a keyword that nothing asked for, and it raises if the first run wrote to an argument. Cost: such a function's computations hash their arguments once more and run under a trace hook, which made a Gaussian filter of 1 MB take 5.7 ms instead of 4.9 on a busy machine. Naming `location`, or leaving out `**kwargs`, avoids that. See `tests/cache/test_late_callees.py`.
+
+**Still open:** a callee that reading can't find, and that is compiled, or runs in another thread or under `torch.compile`. No hook sees those, nor any call while both a debugger and a profiler are at work.
 
 Tests: `test_a_function_that_does_not_ask_gets_no_keywords`, and `test_a_function_gets_the_keywords_that_it_takes`.

@@ -272,7 +272,6 @@ def test_a_helper_that_never_gets_the_keywords_asks_for_none(function):
         np.testing.assert_array_equal(wrapped(X, location=3, scale=7.0), function(X))
 
 
-@pytest.mark.xfail(strict=True, reason="the function is read once, when it is wrapped")
 def test_a_location_reaches_a_callee_that_is_put_in_place_later():
     holder = Holder(None)
     with connect() as cache:

@@ -3,10 +3,10 @@
 import dis
 import inspect
 from collections.abc import Iterator
-from functools import reduce
+from functools import lru_cache, reduce
 from itertools import pairwise
 from types import CodeType, FunctionType, MethodType
-from typing import Any
+from typing import Any, NamedTuple
 
 from nearhit.cache.wrap.reach import bound, codes_in, member_of, variables_of, within_reach
 
@@ -82,6 +82,33 @@ class _Body:
             return None
         found = reduce(member_of, rest, self._known.get(first))
         return found if callable(found) else None
+
+
+class Handling(NamedTuple):
+    """What one code object does with the keywords in one of its variables."""
+
+    passed_at: frozenset[int]
+    """The offsets of the calls that get them."""
+    reads_location: bool
+
+
+@lru_cache(maxsize=1024)
+def handling_of(code: CodeType, kwargs: str) -> Handling:
+    body = _Body(code, {}, None)
+    steps, uses = body.steps, body.uses_of(kwargs)
+    # They may have been copied into another dictionary, unless each use hands them to a call.
+    merges = uses if all(map(_passes_keywords, uses)) else filter(_passes_keywords, steps)
+    spans = set(map(_span, merges))
+    calls = (step for step in steps if step.opname.startswith("CALL") and _span(step) in spans)
+    beside = (steps[max(i - 1, 0) : i + 3] for i, step in enumerate(steps) if _loads(step, kwargs))
+    return Handling(
+        frozenset(step.offset for step in calls),
+        any(
+            any(step.opname == "LOAD_CONST" and step.argval == "location" for step in near)
+            and not any(map(_passes_keywords, near))
+            for near in beside
+        ),
+    )
 
 
 def is_python(function: Any) -> bool:

@@ -1,6 +1,7 @@
 """One call of a wrapped function: which argument is what."""
 
 import inspect
+import sys
 from collections.abc import Callable, Hashable, Iterator
 from itertools import chain, count
 from typing import Any
@@ -14,6 +15,7 @@ from nearhit.cache.keys.scope import digest, record_state
 from nearhit.cache.local.metadata import Form
 from nearhit.cache.solve.inputs import RawInput, site_of
 from nearhit.cache.wrap import signatures
+from nearhit.cache.wrap.watching import Watch
 from nearhit.errors import NearhitError
 
 _Parameter = inspect.Parameter
@@ -31,7 +33,9 @@ class Function:
         self.positional = [p.name for p in positional[1:]]  # after the input
         self.takes_any_number = any(p.kind == _Parameter.VAR_POSITIONAL for p in parameters)
         self.needs_second = len(positional) > 1 and positional[1].default is _Parameter.empty
-        self.takes_input_alone = not (self.needs_second or "location" in self.names)
+        self.may_ask = signatures.takes_any(parameters) and "location" not in self.names
+        """Whether a callee that shows only as it runs may want the location."""
+        self.takes_input_alone = not (self.needs_second or self.may_ask or "location" in self.names)
         self.takes_location_alone = "location" in self.names and (
             not self.needs_second or self.positional[0] == "location"
         )
@@ -47,7 +51,7 @@ class Arguments:
         self.out: Any = None
         self._others: dict[Any, Any] = {}
         self._args: tuple[Any, ...] = ()
-        self._kwargs, self._owns_memory = kwargs, False
+        self._kwargs, self._owns_memory, self._withheld = kwargs, False, False
         # Most calls give an array and a location alone.
         plain = len(args) == 1 and type(args[0]) is np.ndarray and function.takes_input_alone
         if plain and len(kwargs) == ("location" in kwargs):
@@ -87,6 +91,7 @@ class Arguments:
         self.out = given.pop("out", None)
         if lacks_second:
             rest.append(location)
+        self._withheld = function.may_ask and "location" in own and not lacks_second
         self._args = tuple(rest)
         arrays, form = values.take_apart(self._x, function.input_label)
         form = Form() if type(self._x) is np.ndarray else form  # its scope describes it
@@ -106,9 +111,32 @@ class Arguments:
 
     def compute(self) -> list[Any]:
         """The function's result, in a list that is the only reference to it."""
-        returned = [self.function.run(self._x, *self._args, **self._kwargs)]
+        returned = self._watched() if self._withheld else None
+        returned = returned or [self.function.run(self._x, *self._args, **self._kwargs)]
         self._owns_memory = values.owns_memory(returned[0])
         return returned
+
+    def _watched(self) -> list[Any] | None:
+        """As `compute`, without the location. None if a callee wanted it, which it then gets."""
+        others = {name: value for name, value in self._others.items() if name != "out"}
+        read = [*self.request.arrays, *_arrays_in(others)]
+        before, watch = list(map(fingerprint, read)), Watch(sys._getframe())
+        try:
+            with watch.running():
+                returned = [self.function.run(self._x, *self._args, **self._kwargs)]
+        except Exception:
+            if not watch.asked:
+                raise
+        if not watch.asked:
+            return returned
+        self.function.names = self.function.names | {"location"}
+        if list(map(fingerprint, read)) != before:
+            raise NearhitError(
+                f"{self.function.name} overwrote an argument before it showed that it needs "
+                "`location`; give it a parameter of that name"
+            )
+        self._kwargs["location"] = self.request.location
+        return None
 
     def private(self, returned: list[Any]) -> Any:
         """What `compute` gave, as the caller may have it."""

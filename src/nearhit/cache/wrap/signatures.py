@@ -68,7 +68,7 @@ def _looks_at(function: Any, guessing: bool) -> tuple[set[str], list[Any], list[
     """The keywords that it may take itself, what it passes the others on to, and what it may."""
     parameters = parameters_of(function)
     names = {parameter.name for parameter in parameters}
-    if not _takes_any(parameters):
+    if not takes_any(parameters):
         return names, [], []
     body: Any = _receiver(function)
     if not inspect.isroutine(body):
@@ -87,13 +87,13 @@ def _looks_at(function: Any, guessing: bool) -> tuple[set[str], list[Any], list[
     return names | keys, use.callees, use.guesses()
 
 
-def _takes_any(parameters: list[Parameter]) -> bool:
+def takes_any(parameters: list[Parameter]) -> bool:
     return bool(parameters) and parameters[-1].kind == Parameter.VAR_KEYWORD
 
 
 def _is_an_end(callee: Any) -> bool:
     """Whether it refuses the keywords that it doesn't name."""
-    return callee is not None and callee is not partial and not _takes_any(parameters_of(callee))
+    return callee is not None and callee is not partial and not takes_any(parameters_of(callee))
 
 
 def _receiver(function: Callable[..., Any]) -> Callable[..., Any]:

@@ -1,0 +1,54 @@
+"""Follows a function's `**kwargs` as it runs, to the callees that reading its code can't find."""
+
+import inspect
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from types import FrameType
+
+from nearhit.cache.wrap.bytecode import handling_of
+
+
+class Watch:
+    """Whether a `location=` given to a call made from `origin` would have been taken."""
+
+    def __init__(self, origin: FrameType) -> None:
+        self.asked = False
+        self._origin = origin
+        self._holders: dict[FrameType, str] = {}  # each with its name for the keywords
+
+    def __call__(self, frame: FrameType, event: str, _: object) -> None:
+        caller, code = frame.f_back, frame.f_code
+        if event != "call" or not caller or not (caller is self._origin or caller in self._holders):
+            return
+        held = self._holders.get(caller)
+        if held is None or caller.f_lasti in handling_of(caller.f_code, held).passed_at:
+            named = code.co_argcount + code.co_kwonlyargcount
+            if "location" in code.co_varnames[code.co_posonlyargcount : named]:
+                self.asked = True
+            elif code.co_flags & inspect.CO_VARKEYWORDS:
+                self._hold(
+                    frame, code.co_varnames[named + bool(code.co_flags & inspect.CO_VARARGS)]
+                )
+        for holder, name in list(self._holders.items()):  # a comprehension or inner function
+            if name in code.co_freevars and code in holder.f_code.co_consts:
+                self._hold(frame, name)
+
+    def _hold(self, frame: FrameType, name: str) -> None:
+        self._holders[frame] = name
+        self.asked |= handling_of(frame.f_code, name).reads_location
+
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        """It takes whichever of this thread's two hooks no debugger or profiler has."""
+        free = sys.gettrace() is None
+        get, install = (sys.gettrace, sys.settrace) if free else (sys.getprofile, sys.setprofile)
+        if get() is None:
+            install(self)
+        try:
+            yield
+        finally:
+            if get() is self:
+                install(None)
+            self._holders.clear()  # their variables would keep the result alive
+            del self._origin

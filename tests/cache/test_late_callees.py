@@ -1,0 +1,96 @@
+"""`location=` reaches a callee that is made or chosen only as the wrapped function runs."""
+
+import cProfile
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import numpy as np
+import pytest
+
+from nearhit import NearhitError
+from tests.cache.test_true_results import X, chunk, connect
+
+NAMES = "lambda x, location=0: x * (1 + location)"
+READS = "lambda x, **given: x * (1 + given.get('location', 0))"
+
+
+class Plan:
+    def __init__(self, source):
+        self.source, self.kernel = source, np.negative
+
+    def rebound(self, x, **given):
+        self.kernel = eval(self.source)
+        return self.kernel(x, **given)
+
+    def never_kept(self, x, **given):
+        return eval(self.source)(x, **given)
+
+    def merged(self, x, **given):
+        options = {} | given
+        return partial(eval(self.source))(x, **options)
+
+    def in_parts(self, x, **given):
+        kernel = eval(self.source)
+        return np.concatenate([kernel(part, **given) for part in np.split(x, 2)])
+
+    def unless_zero(self, x, **given):
+        return eval(self.source)(x, **given) if x.any() else np.zeros_like(x)
+
+
+@pytest.mark.parametrize("source", [NAMES, READS])
+@pytest.mark.parametrize("way", ["rebound", "never_kept", "merged", "in_parts", "unless_zero"])
+def test_every_call_gets_its_location(way, source):
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(getattr(Plan(source), way))
+        for x in 0 * X, X, X, 2 * X:
+            for location in range(3):
+                np.testing.assert_array_equal(wrapped(x, location=location), (1 + location) * x)
+    assert sys.gettrace() is None and sys.getprofile() is None
+
+
+def test_a_profiler_or_a_debugger_keeps_its_hook_and_hides_nothing():
+    def debugger(*_):
+        return None
+
+    with connect() as cache:
+        first, second = (cache.operator(name).wrap(Plan(NAMES).rebound) for name in "fg")
+        with cProfile.Profile():
+            np.testing.assert_array_equal(first(X, location=3), 4 * X)
+        sys.settrace(debugger)
+        try:
+            np.testing.assert_array_equal(second(X, location=3), 4 * X)
+            assert sys.gettrace() is debugger
+        finally:
+            sys.settrace(None)
+
+
+def test_an_input_that_was_overwritten_is_never_computed_on_again():
+    def in_place(x, **given):
+        x *= 2
+        return eval(NAMES)(x, **given)
+
+    with connect() as cache, pytest.raises(NearhitError, match="needs `location`"):
+        cache.operator("f").wrap(in_place)(X.copy(), location=3)
+
+
+def test_a_callee_that_never_gets_the_keywords_causes_no_second_call():
+    calls = []
+
+    def function(x, **given):
+        calls.append("location")
+        return np.negative(eval(NAMES)(chunk(x, 1), **{"location": 1}), **given)
+
+    with connect() as cache:
+        np.testing.assert_array_equal(cache.operator("f").wrap(function)(X, location=3), -4 * X)
+    assert len(calls) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="only the calling thread's Python code is watched")
+def test_a_location_reaches_a_callee_that_is_made_in_another_thread():
+    def function(x, **given):
+        with ThreadPoolExecutor(1) as pool:
+            return pool.submit(lambda: eval(NAMES)(x, **given)).result()
+
+    with connect() as cache:
+        np.testing.assert_array_equal(cache.operator("f").wrap(function)(X, location=3), 4 * X)
