@@ -11,6 +11,7 @@ import zlib
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -24,7 +25,22 @@ TURNS = [0, 0.02, 0.06, 0.101, 0.125, 0.165, 0.4]
 WORDS = [1 << 9, 1 << 13, 1 << 15, 1 << 17, 1 << 19]
 """The results' lengths, by location: from 4 KB to 4 MB."""
 LENGTH = 4096
+
+
+class Workload(NamedTuple):
+    name: str
+    seconds: float
+    """Of one computation."""
+    kinds: list
+    """Taken in turn: the declaration, whether the solver has momentum, and whether it wraps."""
+
+
+FORCED = Workload("forced", 0.001, [("fixed-step", True, True), ("plain-fista", True, True)])
+"""Without the cost rule, which may step aside on a busy machine and leave hits untested."""
 SOLVERS = ["plain-fista", "fixed-step", None]
+USUAL = Workload(
+    "usual", 0.003, [(s, s != "fixed-step", i % 2 == 0) for i, s in enumerate(2 * SOLVERS)]
+)
 
 
 def say(kind, **fields):
@@ -96,15 +112,15 @@ def descend(data, apply, momentum):
         yield x
 
 
-def solves(cache, me, chance):
+def solves(cache, me, chance, workload):
     gains = 1 / (1 + np.arange(LENGTH) / 4)
 
     def costly(x):
-        time.sleep(0.003)
+        time.sleep(workload.seconds)
         return gains * x
 
     def by_wrap(x, place):
-        y, times = timed(operator.wrap(costly), x, location=place)
+        y, times = timed(wrapped, x, location=place)
         say("call", **times)
         return y
 
@@ -117,14 +133,16 @@ def solves(cache, me, chance):
 
     for number in count():
         name, data = f"normal {me} {number}", gains**1.75 * chance.random((2, LENGTH))
-        solver = SOLVERS[(number + me) % len(SOLVERS)]
-        operator, momentum = declared(cache, name, solver, linear=True), solver != "fixed-step"
-        for x in descend(data, by_lookup if (number + me) % 2 else by_wrap, momentum):
+        solver, momentum, wraps = workload.kinds[(number + me) % len(workload.kinds)]
+        operator = declared(cache, name, solver, linear=True)
+        wrapped = operator.wrap(costly)
+        for x in descend(data, by_wrap if wraps else by_lookup, momentum):
             cache.next_iteration()
             yield x
         *_, exact = descend(data, lambda x, _: gains * x, momentum)
         drift = np.linalg.norm(x - exact) / np.linalg.norm(exact)
-        say("solve", drift=drift, hits=cache.stats()["operators"][name]["hits_local"])
+        hits = cache.stats()["operators"][name]["hits_local"]
+        say("solve", drift=drift, hits=hits, workload=workload.name)
 
 
 def main():
@@ -137,15 +155,21 @@ def main():
         (job, tilt): nearhit.connect(cluster, job=job, geometry={"tilt": tilt}, **options)
         for job, tilt in dict.fromkeys(scope[:2] for scope in SCOPES)
     }
-    # On a busy machine the cost rule may step aside, so one client does without, to test hits.
-    for_solves = nearhit.connect(cluster, job="solves", geometry={}, cost_rule=me > 0, **options)
-    solving, plain = solves(for_solves, me, chance), puts_and_lookups(caches, me, clients, chance)
+    for_forced = nearhit.connect(cluster, job="solves", geometry={}, cost_rule=False, **options)
+    # One client does without the cost rule here too, so that gated lookups have hits.
+    for_usual = nearhit.connect(cluster, job="usual", geometry={}, cost_rule=me > 0, **options)
+    forced, plain = (
+        solves(for_forced, me, chance, FORCED),
+        puts_and_lookups(caches, me, clients, chance),
+    )
+    usual = solves(for_usual, me, np.random.default_rng([seed, me, 1]), USUAL)
     say("connected")
     while not ending:
-        for work in (plain, plain, solving):
+        for work in (plain, plain, forced):
             next(work)
             time.sleep(0.01)
-    for cache in (*caches.values(), for_solves):
+        next(usual)
+    for cache in (*caches.values(), for_forced, for_usual):
         cache.close()
 
 

@@ -118,8 +118,9 @@ def check_cache(calls, figures):
     yield from check_times(calls)
     for call in calls:
         if call["kind"] == "solve":
-            figures["wrapped solves"] += 1
-            figures["wrapped hits"] += call["hits"]
+            kind = "wrapped" if call["workload"] == "forced" else "usual"
+            figures[f"{kind} solves"] += 1
+            figures[f"{kind} hits"] += call["hits"]
             if not call["drift"] <= DRIFT:
                 yield Broken("on course", f"a wrapped solve drifted by {call['drift']:.2%}")
         elif call["kind"] == "lookup":
