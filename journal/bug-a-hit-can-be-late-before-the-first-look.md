@@ -7,3 +7,5 @@ In both, 11.9 and 7.8 ms were waits for a core before the lookup first read the 
 `lookup` reads the clock in its first statement, and Python may switch threads before it. A native entry point would only move the switch into the caller. Doing the chores in another process would remove the cache's own share, and was not tried. The checker was left as it is.
 
 Test, expected to fail: `tests/cache/test_before_the_first_look.py`.
+
+**Cost.** None, since nothing was changed.

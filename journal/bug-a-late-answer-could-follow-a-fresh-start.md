@@ -6,3 +6,5 @@ change. No release could reach it: an undamped solve had too low a cap for late 
 **Fix.** A fresh start drops what is overdue, and only a damped solve's answers may be late.
 
 **Test.** `test_an_undamped_solve_has_no_late_answers` in `tests/cache/test_planner.py`.
+
+**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.

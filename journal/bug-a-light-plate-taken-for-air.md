@@ -15,3 +15,5 @@ A second retest by a model found that any jump at all excused any mismatch, so o
 **Limit.** Under a beam that jumps by as much as it absorbs, a light plate gives the frames of air whose beam changed after the flats.
 
 **Test.** `test_a_light_plate_under_a_stronger_beam_is_no_air`.
+
+**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.

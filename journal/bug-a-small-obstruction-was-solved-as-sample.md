@@ -10,3 +10,5 @@ and leave as abruptly. In 200 varied scans, it leaves out just those 7 views for
 **What failed.** Allowing for the beam by the median change took an opaque plate that spreads over the frame for an obstruction. So did a run of any length, and an opaque rod whose two edges creep at once.
 
 **Tests.** `test_a_small_soft_obstruction_is_left_out`.
+
+**Cost.** Not timed by itself. It is part of the whole screening, whose time the changelog gives.

@@ -9,3 +9,5 @@ A lead from a review by a model. In files of the nxtomo package before version 3
 **Limit.** A file without that package's `gravity` axis is read as NeXus prescribes, with y up.
 
 **Test.** `test_a_tilted_rotation_in_a_file_whose_z_is_up`.
+
+**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.

@@ -5,3 +5,5 @@ The independent test of clients, run by a model, found it with Debian 12's packa
 `Comm.free` is new in version 4. `Free` is in both.
 
 Test: `tests/cache/test_old_mpi4py.py`.
+
+**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.

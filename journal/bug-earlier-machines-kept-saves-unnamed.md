@@ -10,3 +10,5 @@
 can't tell a finished job's work folder from one that was moved or isn't mounted.
 
 **Tests.** `test_the_saves_on_an_earlier_allocations_machines_are_named`. `test_and_deleted` is expected to fail.
+
+**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.

@@ -9,3 +9,5 @@ Found by an independent test, run by a model, and also in 0.2.0. A few were solv
 **Limit.** That needs 48 views, and a sample that adds 0.02 to three patches.
 
 **Test.** `test_frames_without_a_compact_sample_are_left_out`.
+
+**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.

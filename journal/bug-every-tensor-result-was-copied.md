@@ -8,3 +8,4 @@
 - **What failed:** Asking after the result had been checked. `numpy()` pins a storage, so that it looks like another library's.
 - **Limits:** The same script now gives 1.052, on an overloaded machine. A function that returns a view, or `tensor.numpy()`, still pays for the copy.
 - **Test:** `tests/cache/test_private_tensors.py`.
+- **Cost:** None: the fix only spares a copy.

@@ -13,3 +13,5 @@ Listed by the manual, and still open.
 Tests build the pairs of the first two rows from different samples, and find the same counts in every pixel. To mend or stop the one is to alter or stop the other.
 
 **Tests.** tests/scans/test_screening_limits.py, where all seven are expected to fail.
+
+**Cost.** None, since nothing was changed.

@@ -5,3 +5,5 @@ The independent test of clients, run by a model, found it with two ranks over TC
 Codes take a unit under 1e-35 for zero, and only the inputs' range was checked. Now the nodes sum each result's size after a near miss. A location whose input or result is outside 1e-12 to 1e17 is sent again whole, and goes on travelling whole until it is back in range. Empty slices therefore travel whole too.
 
 Test: `test_near_misses_keep_results_of_any_size`.
+
+**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.

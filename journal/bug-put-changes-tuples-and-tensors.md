@@ -7,3 +7,5 @@ The independent test of clients, run by a model, found it: 2**60 + 1 came back r
 A second independent test found two more. A member of a tuple too faint for a key could change unseen, and now forces an exact match. A hit wrote to a tensor through NumPy, which missed a conjugate view and PyTorch's count of changes; PyTorch now writes it, and such a view is refused.
 
 Tests: `test_a_lookup_returns_what_was_put` and the four after it.
+
+**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.

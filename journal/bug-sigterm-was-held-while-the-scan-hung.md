@@ -5,3 +5,5 @@ The independent test of the hand-off's fixes, run by a model, found it with a FU
 Signals have their default effect again while the arguments are read. One that comes in those milliseconds ends the command without a hand-off, as in 0.2.0. One that came during the imports is kept, but a hang after it needs a second.
 
 Test: `test_sigterm_ends_a_command_whose_scan_hangs_at_its_start`.
+
+**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.

@@ -8,3 +8,5 @@
 At the first rate, about 1 in 100, that many clean runs prove little alone; the earlier 527 count for more.
 
 **Test.** None of its own. The fault tests check each command's exit.
+
+**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.

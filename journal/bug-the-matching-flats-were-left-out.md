@@ -11,3 +11,5 @@ Found by an independent test, run by a model, and also in 0.2.0. After a refill 
 **Limit.** Without air the brighter group is still trusted: the frames are also those of a denser sample.
 
 **Test.** `test_the_air_shows_which_flats_had_the_scans_beam`.
+
+**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.

@@ -12,3 +12,5 @@ contrast by 15%, against 0.8% without them. At 0.2 they changed it by 1.1%.
 of saved states. A stored job with a larger weight may still resume.
 
 **Test.** `tests/recon/test_settled_step_and_tv.py`.
+
+**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.

@@ -10,3 +10,5 @@ entries. The generator that touches memory ahead held the last of those until th
 Resizing the staging memory alone changed nothing, as that generator held it too.
 
 **Test.** `tests/recon/test_widening_memory.py`.
+
+**Cost.** Not timed by itself. The changelog gives what this release's fixes cost together.
