@@ -40,6 +40,21 @@ BLIND = """
 from nearhit.recon.job import relay
 relay.Files._sees = lambda *_: False
 """
+# The job makes the file `held` after its last iteration, and waits for the file `released`.
+HELD_AT_THE_END = """
+import pathlib, time
+from nearhit.cluster.registry import etcd
+from nearhit.recon.worker.finishing import Finishing
+etcd.EtcdRegistry.__init__.__defaults__ = (2.0,)
+
+def held(*arguments, run=Finishing.run, folder=pathlib.Path({folder!r})):
+    (folder / "held").touch()
+    while not (folder / "released").exists():
+        time.sleep(0.01)
+    return run(*arguments)
+
+Finishing.run = held
+"""
 
 
 def at_start(tmp_path, monkeypatch, code):

@@ -1,13 +1,18 @@
 """A run says when it could not get a wide sample's densities."""
 
+import shutil
+
 import numpy as np
 import pytest
 
 from nearhit import NearhitError
+from nearhit.cluster.handle import SECRET_VARIABLE
 from nearhit.lamino.simulation import projector
 from nearhit.scans.volumes.writing import open_volume
-from tests.recon.jobs import read
+from tests.cluster.etcd import running_etcd
+from tests.recon.jobs import read, start_recon, wait_for
 from tests.recon.test_geometry import solve, write
+from tests.recon.test_last_steps import HELD_AT_THE_END, at_start, nodes_on, restart
 
 DENSITY = 0.003
 GIVEN = {"tilt": 20, "rotation_axis": 32, "slices": 16}
@@ -42,6 +47,33 @@ def test_each_volume_of_a_sweep_is_checked(tmp_path):
     scan = scan_of(tmp_path, np.r_[plate(), spots([0.03, -0.03])])
     with pytest.raises(NearhitError, match="floor at zero emptied"):
         solve(scan, **GIVEN, tv_weight=[30, 1])
+
+
+def test_so_is_one_whose_job_has_lost_its_registry(tmp_path):
+    scan = scan_of(tmp_path, np.r_[plate(), spots([0.03, -0.03])])
+    with pytest.raises(NearhitError, match="floor at zero emptied"):
+        solve(scan, **GIVEN, save_every=10)
+    shutil.rmtree(tmp_path / "v.h5.work/registry")
+    with pytest.raises(NearhitError, match="floor at zero emptied"):
+        solve(scan, **GIVEN)
+    assert not (tmp_path / "v.h5").exists()
+
+
+def test_the_refusal_reaches_the_command_while_etcd_is_down(tmp_path, monkeypatch):
+    scan = scan_of(tmp_path, np.r_[plate(), spots([0.03, -0.03])])
+    monkeypatch.setenv(SECRET_VARIABLE, "s" * 32)
+    at_start(tmp_path, monkeypatch, HELD_AT_THE_END.format(folder=str(tmp_path)))
+
+    def without_etcd():
+        (tmp_path / "released").touch()
+        assert "floor at zero emptied" in recon.communicate(timeout=200)[0]
+
+    with running_etcd(tmp_path, 1) as etcd, nodes_on(etcd.url, tmp_path):
+        words = "--normalised", "attenuation", "--rotation-axis", 32, "--cluster", etcd.url
+        recon = start_recon(scan, tmp_path / "v.h5", "--no-cache", *words)
+        wait_for((tmp_path / "held").exists, "the last iteration")
+        restart(etcd, without_etcd)
+    assert recon.returncode == 1 and not (tmp_path / "v.h5").exists()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="without checks it is another job")

@@ -51,6 +51,8 @@ class Manifest(msgspec.Struct, frozen=True):
     tiles: list[Tile]
     meta: bytes
     format: int = FORMAT
+    findings: dict[str, bytes] = {}
+    """Those that the job can't do without, but that are too large for every disk's receipt."""
 
 
 class Saved(msgspec.Struct, frozen=True):

@@ -24,7 +24,7 @@ _BEAT_SECONDS = 1.0
 
 
 class Relay:
-    """`progress` and `report` are what the leader could not post."""
+    """`progress`, `report` and `refusal` are what the leader could not post."""
 
     def __init__(self, job: str, spec: JobSpec, scan: Scan, stamp: ScanStamp) -> None:
         self._job, self._scan, self._stamp = job, scan, stamp
@@ -37,6 +37,7 @@ class Relay:
         self.progress: Progress | None = None
         self.report: RunReport | None = None
         self.report_epoch = 0
+        self.refusal = ""
         self.is_stalled = False
 
     def answer(self, link: Connection) -> None:
@@ -86,6 +87,8 @@ class Relay:
             case asked.Announce(final=True, epoch=epoch):
                 self.report_epoch = epoch
                 self.report = msgspec.json.decode(payload, type=RunReport)
+            case asked.Refuse(why):
+                self.refusal = why
         return b""
 
     def _own(self, draft: Draft) -> Draft:

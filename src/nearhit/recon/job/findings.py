@@ -32,6 +32,15 @@ class _Finding(Generic[Value]):
             self._known = value
         return self.get() or value
 
+    def renew(self, value: Value) -> None:
+        """In place of any earlier one."""
+        stored = self._registry.get(self._key)
+        # Whoever gets in between is the last writer.
+        self._registry.swap(
+            self._key, stored.version if stored else 0, msgspec.msgpack.encode(value)
+        )
+        self._known = value
+
 
 class Findings:
     """The findings of one run of a job. `--restart` begins a new run, which has none."""

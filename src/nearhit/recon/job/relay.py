@@ -219,6 +219,9 @@ class Files:
         request = asked.Announce(final=isinstance(news, RunReport), epoch=epoch)
         return self._commands.tell_all(request, msgspec.json.encode(news))
 
+    def tell_refusal(self, why: str) -> None:
+        self._commands.tell_all(asked.Refuse(why), b"")
+
     def begin(self, draft: Draft, wanted: VolumeSpec) -> bool:
         if self._sees(draft):
             with suppress(WriteForbidden):

@@ -38,6 +38,12 @@ class Announce(msgspec.Struct, tag=True):
     """The one that made the report."""
 
 
+class Refuse(msgspec.Struct, tag=True):
+    """The checks have refused the solved volume, and the registry can't be told."""
+
+    why: str
+
+
 class Begin(msgspec.Struct, tag=True):
     draft: Draft
     wanted: VolumeSpec
@@ -69,6 +75,6 @@ class Answer(msgspec.Struct):
 
 
 Request = (
-    Ping | GetReferences | Read | RenewStamp | CheckScan | Announce
+    Ping | GetReferences | Read | RenewStamp | CheckScan | Announce | Refuse
     | Begin | Write | Commit | Finish
 )  # fmt: skip

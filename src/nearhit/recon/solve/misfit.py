@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from nearhit.cache.local.codes import WHOLE, Codes, code_bytes, slots_of
+from nearhit.errors import NearhitError
 from nearhit.lamino.checks.floor import check_floor
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.lamino.solver.misfit import Probe
@@ -21,13 +22,18 @@ _LEAST_ROUNDED = 128
 _FLOOR_ROWS = 16
 
 
+class Refused(NearhitError):
+    """The floor has spoilt a solved volume. Every node raises it."""
+
+
 class Measured(NamedTuple):
     misfit: float | None = None
     notices: tuple[str, ...] = ()
+    refusal: str = ""
 
 
 def measure_misfit(workspace: Workspace, findings: Findings, volume: Volume) -> Measured:
-    """Collective. Only the leader gets the figure, or an error if the floor spoilt the volume.
+    """Collective. Only the leader gets the figure, or a refusal if the floor spoilt the volume.
 
     A job that an earlier release began may have kept no pixels to compare with, and gets none.
     """
@@ -64,7 +70,10 @@ def measure_misfit(workspace: Workspace, findings: Findings, volume: Volume) -> 
         if zeros is not None:
             residual, survey = probe.residual(samples, columns), w.spec.survey
             noise = max(survey.tv_noise, survey.whole_noise)
-            notices = check_floor(samples[:, 0], residual, noise, zeros)
+            try:
+                notices = check_floor(samples[:, 0], residual, noise, zeros)
+            except NearhitError as error:
+                return Measured(refusal=str(error))
         return Measured(probe.misfit(samples, columns), tuple(notices))
 
 

@@ -21,7 +21,7 @@ from nearhit.recon.job.parts import Parts
 from nearhit.recon.job.relay import Files, RelayedWriter, VolumeSink
 from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.partition import length, shifted
-from nearhit.recon.solve.misfit import Measured, floor_can_move_mass, measure_misfit
+from nearhit.recon.solve.misfit import Measured, Refused, floor_can_move_mass, measure_misfit
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.scans.volumes import staging, writing
 from nearhit.scans.volumes.spec import VolumeSpec
@@ -55,13 +55,18 @@ def write_and_measure(
     begun = [files.begin(*pair) for pair in pairs] if spec.gathered and not mesh.rank else []
     begun = mesh.share(begun, list[bool])
 
+    def judge() -> Measured:
+        each = [measure_misfit(workspace, findings, volume) for volume in solved]
+        if refusal := mesh.share(next(filter(None, (one.refusal for one in each)), ""), str):
+            raise Refused(refusal)
+        return Measured(each[0].misfit, next(filter(None, (one.notices for one in each)), ()))
+
     def measure() -> Measured:
+        if floor_can_move_mass(spec):
+            return judge()
         with suppress(RegistryUnavailable):  # the pixels to compare with are kept there
             if not spec.problem.direct:
-                judged = solved if floor_can_move_mass(spec) else solved[:1]
-                each = [measure_misfit(workspace, findings, volume) for volume in judged]
-                notices = next(filter(None, (one.notices for one in each)), ())
-                return Measured(each[0].misfit, notices)
+                return measure_misfit(workspace, findings, solved[0])
         return Measured()
 
     def write() -> list[Draft]:

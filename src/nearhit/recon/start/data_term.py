@@ -136,8 +136,8 @@ def compute_data_term(
             content = workspace.mesh.allreduce(added(projections.content))
             if workspace.mesh.rank == 0:
                 findings.content.keep(content.tobytes())
-        if workspace.mesh.rank == 0:
-            findings.samples.keep(Probe(workspace.geometry).to_bytes(samples))
+        if workspace.mesh.rank == 0:  # an earlier release may have read the scan differently
+            findings.samples.renew(Probe(workspace.geometry).to_bytes(samples))
     with workspace.timer.timed("backproject"):
         planes = detector.backproject()
         workspace.local.each_tile(workspace.z.adjoint, planes, [data_term], write=False)

@@ -31,6 +31,7 @@ from nearhit.recon.job.spec import JobSpec
 from nearhit.recon.queue.admission import Queue, agree_on_budget
 from nearhit.recon.queue.capacity import share_of, team_for
 from nearhit.recon.solve.idleness import Idleness
+from nearhit.recon.solve.misfit import Refused, floor_can_move_mass
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.solve.workspace import Workspace
 from nearhit.recon.start import inherited
@@ -55,6 +56,7 @@ from nearhit.state.saves.saver import Saver
 
 _BEAT = 0.2
 _RECENT = 10
+_SAMPLES = "samples"
 
 RECOVERABLE = (
     MeshBroken,
@@ -155,6 +157,8 @@ class Epoch:
             stack.enter_context(touch_state(workspace, self._solver))
             self._started = True
             refill = self._start()
+            if self._leads and floor_can_move_mass(self._spec):
+                saver.large_findings = {_SAMPLES: self._findings.samples.get() or b""}
             if problem.direct:
                 return self._finish()
             if refill:
@@ -236,8 +240,9 @@ class Epoch:
         steps: list[Callable[[], Any]] = [workspace.make_kernels, load]
         with workspace.timer.timed("load"):
             _, manifest = parallel_map(call, steps, 2 if workspace.budget.roomy else None)
-        if self._leads:
-            self._findings.samples.get()  # it is kept, so that the end needs no registry
+        # They stay in memory, so that the end needs no registry.
+        if self._leads and not self._findings.samples.get() and manifest.findings.get(_SAMPLES):
+            self._findings.samples.keep(manifest.findings[_SAMPLES])
         self._tally = msgspec.msgpack.decode(manifest.meta, type=Tally)
         self._progress.iteration = manifest.iteration
 
@@ -320,10 +325,14 @@ class Epoch:
 
     def _finish(self) -> None:
         self._progress.state = "writing"
-        Finishing(
+        finishing = Finishing(
             self._cluster, self._job, self._record, self._team, self._workspace,
             self._findings, self._saving, self._files, self._post,
-        ).run(self._spec, self._solver, self._tally)  # fmt: skip
+        )  # fmt: skip
+        try:
+            finishing.run(self._spec, self._solver, self._tally)
+        except Refused as refusal:
+            finishing.refuse(str(refusal))
 
     def _watch(self) -> None:
         standstill = Standstill(self._mesh, self._progress)

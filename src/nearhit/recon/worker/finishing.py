@@ -81,6 +81,24 @@ class Finishing:
             mesh.ended.wait(_RETRY_SECONDS)
         mesh.barrier()
 
+    def refuse(self, why: str) -> None:
+        """Collective, in place of the end. The commands need not wait for the registry either."""
+        mesh = self.workspace.mesh
+        while not mesh.share(mesh.rank == 0 and self._record_refusal(why), bool):
+            mesh.ended.wait(_RETRY_SECONDS)
+        mesh.barrier()
+
+    def _record_refusal(self, why: str) -> bool:
+        ledger = Ledger(self.cluster.registry, self.job, patience=0)
+        if self.files.registry_is_down:
+            self.files.tell_refusal(why)
+        try:
+            ledger.set_status(self.record.epoch, "failed", why, self.record.run)
+        except RegistryUnavailable:
+            self.files.tell_refusal(why)
+            return False
+        return True
+
     def _record_done(self, spec: JobSpec, report: RunReport) -> bool:
         """False if the registry takes no writes. The commands then get the report from here.
 

@@ -77,6 +77,8 @@ class Saver:
         """The job's, as the epoch began."""
         self._saved = record.saved
         self._findings: dict[str, bytes] = {}
+        self.large_findings: dict[str, bytes] = {}
+        """For each manifest."""
         self._me = disk_of(me)
         self._store = PackStore(Path(me.data_dir), record.run)
         self._peers = Peers(cluster.secret, record.run, epoch)
@@ -194,7 +196,7 @@ class Saver:
             raise SaveDelayed("a list of tiles was damaged on its way")
         if repeated := [name for name, n in Counter(t.name for t in tiles).items() if n > 1]:
             raise ValueError(f"A save can't have two tiles named {repeated[0]}")
-        manifest = Manifest(iteration, self._epoch, list(tiles), meta)
+        manifest = Manifest(iteration, self._epoch, list(tiles), meta, findings=self.large_findings)
         carried = [tile for tile in tiles if not is_pack_of(tile.pack, self._epoch, iteration)]
         if carried and (damaged := self._copies(refresh=True).damaged(by_pack(carried))):
             with self._committing, self._waiting("second copies"):
