@@ -1,10 +1,11 @@
-# A job that an earlier release began starts again if its registry is lost
+# A job that an earlier release began started again if its registry was lost
 
-**Found by** an independent retest, run by a model. The volume is right, and the old saves stay. **It is not fixed.**
-
-**Cause.** Such a job keeps its old id, and the command asks the disks only for today's.
-
-**Considered, not built.** The command can work out the old id too. But that id leaves out the checks, `--out-on-nodes` and a large scan's chosen frames, which only the lost specification held.
-Taking those saves could give another request's volume. Receipts would have to carry the whole specification.
-
-**Test,** expected to fail: `test_an_upgraded_job_resumes_without_its_registry`.
+- **Found by:** an independent retest, run by a model. The volume was right, and the old saves stayed.
+- **Cause:** Such a job keeps its old id, and the command asked the disks only for today's. So does a job whose folder has moved, or whose large scan was copied.
+- **Fix:** A command that runs a job under another id stores an alias: its own id, and the whole specification. Receipts carry it, and one is written as soon as the save has been loaded.
+  A command that finds neither a record nor a save looks at the receipts of the jobs that only the disks know, and records again the one with its id. That job is then compared with the command as any other is.
+- **Not built:** Working out the old id. It leaves out the checks, `--out-on-nodes` and a large scan's chosen frames.
+- **Still open, with no safe fix:** a registry that is lost before this release has run the job once. Earlier releases wrote no receipts. The data term could prove the frames and the geometry,
+  but only the lost specification held the noise that set the strength of TV, which this release measures differently. Going on could give a volume that neither release would.
+- **Cost:** Such a job's receipts grow by its specification, about 35 bytes for each angle.
+- **Tests:** `test_an_upgraded_job_resumes_without_its_registry`, whose case `never` is expected to fail, and `test_so_it_does_if_it_then_loses_its_registry`.

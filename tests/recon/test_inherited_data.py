@@ -5,17 +5,24 @@ stopped in mid-solve. Never remake it with a later version.
 """
 
 import shutil
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 import nearhit
 from tests.recon.jobs import distance, read
+from tests.recon.test_last_steps import at_start
 from tests.recon.test_released_job import unpacked
 
 ARCHIVE = Path(__file__).with_name("read-differently-by-0.2.0.tar.xz")
 FOLDER = Path("/tmp/nearhit-reread")
 OPTIONS = {"slices": 8, "rotation_axis": 16, "iterations": 600, "nodes": 2}
+NO_ITERATIONS = """
+import time
+from nearhit.recon.worker.epoch import Epoch
+Epoch._solve = lambda _: time.sleep(3600)
+"""
 
 
 @pytest.mark.parametrize(("case", "tilt", "stops"), [("level", 0, False), ("tilted", 45, True)])
@@ -37,17 +44,28 @@ def test_a_wide_sample_whose_margin_is_now_filled_differently_is_solved_again(ca
         assert run.resumed_from and any("done again" in notice for notice in run.notices)
 
 
-@pytest.mark.xfail(strict=True, reason="its id doesn't say all that it was asked for")
-def test_an_upgraded_job_resumes_without_its_registry():
+UNSAID = pytest.mark.xfail(strict=True, reason="nothing on the disks says what it solved")
+
+
+@pytest.mark.parametrize("until", ["a save", "the load", pytest.param("never", marks=UNSAID)])
+def test_an_upgraded_job_resumes_without_its_registry(tmp_path, monkeypatch, until):
     given = OPTIONS | {"lamino_angle": 0, "no_checks": True, "no_cache": True}
-    given["out"] = FOLDER / "level-out.h5"
+    solve = partial(nearhit.reconstruct, FOLDER / "level.h5", **given)
+    out, work = FOLDER / "level-out.h5", FOLDER / "level-out.h5.work"
 
     def interrupt(progress):
         if (progress.saved_iteration or 0) >= 200:
             raise KeyboardInterrupt
+        if until == "the load" and any(work.rglob("*.receipt")):
+            raise KeyboardInterrupt
 
     with unpacked(ARCHIVE, FOLDER):
-        with pytest.raises(KeyboardInterrupt):
-            nearhit.reconstruct(FOLDER / "level.h5", save_every=10, progress=interrupt, **given)
-        shutil.rmtree(FOLDER / "level-out.h5.work/registry")
-        assert nearhit.reconstruct(FOLDER / "level.h5", **given).resumed_from
+        if until != "never":
+            with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+                if until == "the load":
+                    at_start(tmp_path, patch, NO_ITERATIONS)
+                solve(out=out, save_every=10, progress=interrupt)
+        shutil.rmtree(work / "registry")
+        assert solve(out=out).resumed_from
+        assert distance(read(out), read(solve(out=FOLDER / "fresh.h5").volumes[0])) < 1e-5
+        assert not work.exists()

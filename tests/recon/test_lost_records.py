@@ -120,6 +120,18 @@ def test_a_job_resumes_in_a_folder_that_has_moved(solve, tmp_path):
     assert os.listdir(after) == ["v.h5"]
 
 
+def test_so_it_does_if_it_then_loses_its_registry(solve, wanted, tmp_path):
+    (before := tmp_path / "before").mkdir()
+    saved = stop_after(solve, 10, out=before / "v.h5")
+    after = before.rename(tmp_path / "after")
+    saved = stop_after(solve, saved + 30, out=after / "v.h5")
+    shutil.rmtree(after / "v.h5.work/registry")
+    assert not solve(out=after / "v.h5", iterations=2).resumed_from
+    assert solve(out=after / "v.h5", overwrite=True).resumed_from[-1] >= saved
+    assert distance(read(after / "v.h5"), wanted) < 1e-5
+    assert os.listdir(after) == ["v.h5"]
+
+
 def test_cancelling_in_a_copy_leaves_the_original_whole(solve, tmp_path):
     stop_after(solve, 10)
     copy = shutil.copytree(work := tmp_path / "v.h5.work", tmp_path / "copy")

@@ -14,7 +14,7 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon.command import exact_choice, reaching, released, rivals
+from nearhit.recon.command import aliases, exact_choice, reaching, released, rivals
 from nearhit.recon.command.errand import Watcher
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.report_place import check_report
@@ -22,7 +22,7 @@ from nearhit.recon.command.same_request import Asked, as_screened_before, named
 from nearhit.recon.command.serving import Relay
 from nearhit.recon.command.watching import StallWatch, Watch
 from nearhit.recon.job.error_limits import check_tv_weights
-from nearhit.recon.job.findings import Findings, as_solved
+from nearhit.recon.job.findings import Alias, Findings, as_solved
 from nearhit.recon.job.options import Options
 from nearhit.recon.job.records import JobRecords, Orders, Progress, Settings
 from nearhit.recon.job.run_report import RunReport
@@ -138,18 +138,27 @@ class _Run:
 
     def __init__(self, cluster: Cluster, asked: Asked, options: Options) -> None:
         self._cluster, self._asked, self._options = cluster, asked, options
-        records = list_jobs(cluster.registry)
-        self.job = job = asked.find(records)
+        records = self._find_job()
+        if self.job not in records and not self._disks.later_runs(None):
+            lost = self._disks.other_jobs - records.keys()
+            records = self._find_job() if aliases.restore(cluster, asked.job, lost) else records
+        job = self.job
         self.spec = named(asked.spec, job)
         self._ledger = Ledger(cluster.registry, job)
         self._job_records = JobRecords(cluster.registry, job)
-        self._disks = Recall(cluster, job, solving_nodes(cluster))
         self._seen = seen = self._caught_up(records.get(job))
         self._resumed = seen if seen and seen.needs_state and not options.restart else None
         if self._resumed:
             self.spec = asked.resuming(job)
         self._most_nodes = min(options.nodes or self.spec.tiles, self.spec.tiles)
         self._run, self._has_prepared = "", False
+
+    def _find_job(self) -> dict[str, JobRecord]:
+        """Returns all the records that it went by."""
+        records = list_jobs(self._cluster.registry)
+        self.job: str = self._asked.find(records)
+        self._disks: Recall = Recall(self._cluster, self.job, solving_nodes(self._cluster))
+        return records
 
     def _caught_up(self, record: JobRecord | None) -> JobRecord | None:
         """With the save that the disks hold, if the registry has lost it."""
@@ -257,7 +266,10 @@ class _Run:
         self._run = record.run
         if record.status == "done":
             return
-        Findings(self._cluster.registry, record.run).exact.keep(self.spec.problem.tolerance is None)
+        findings = Findings(self._cluster.registry, record.run)
+        findings.exact.keep(self.spec.problem.tolerance is None)
+        if self.job != self._asked.job:
+            findings.alias.renew(Alias(self._asked.job, msgspec.json.encode(self.spec)))
         if seen and seen.run != record.run:
             self._job_records.delete_report(seen.run)
         for volume in self.spec.gathered:

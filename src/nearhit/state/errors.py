@@ -7,6 +7,10 @@ class Fenced(NearhitError):
     """The job has moved on to a later epoch, or has ended. The caller must stop acting for it."""
 
 
+class UnknownJob(NearhitError):
+    """The registry has no such job. Another command may have deleted it since it was listed."""
+
+
 class SaveDelayed(NearhitError):
     """This save did not reach two disks. The last save stands, and a later one may succeed."""
 

@@ -17,9 +17,8 @@ from msgspec.structs import replace
 
 from nearhit.clock import awake
 from nearhit.cluster.registry.base import Race, Registry, RegistryUnavailable
-from nearhit.errors import NearhitError
 from nearhit.state import records
-from nearhit.state.errors import Fenced, SaveDelayed
+from nearhit.state.errors import Fenced, SaveDelayed, UnknownJob
 from nearhit.state.records import JobRecord, Receipt, Saved, Status
 from nearhit.state.steps import reached
 
@@ -27,8 +26,9 @@ _RECORDS = "ledger/"
 _SPECS = "spec/"
 _RETRY_SECONDS = 0.1
 _ENDED_RUNS = 100
-_FINDINGS = ("settled", "content", "exact")
-"""The findings without which a save can't be used."""
+ALIAS = "alias"
+_FINDINGS = ("settled", "content", "exact", ALIAS)
+"""The findings without which a save can't be found or used."""
 
 
 def job_of(run: str) -> str:
@@ -282,8 +282,8 @@ class Ledger:
                     raise
                 time.sleep(_RETRY_SECONDS)
 
-    def _unknown(self) -> NearhitError:
-        return NearhitError(f"This cluster has no job {self._job}")
+    def _unknown(self) -> UnknownJob:
+        return UnknownJob(f"This cluster has no job {self._job}")
 
 
 def _with_its_run(record: JobRecord) -> list[str]:

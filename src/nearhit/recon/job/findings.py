@@ -6,7 +6,7 @@ import msgspec
 
 from nearhit.cluster.registry.base import Registry
 from nearhit.recon.job.spec import JobSpec, Settled
-from nearhit.state.ledger import finding_key
+from nearhit.state.ledger import ALIAS, finding_key
 from nearhit.state.records import JobRecord
 
 Value = TypeVar("Value")
@@ -42,6 +42,15 @@ class _Finding(Generic[Value]):
         self._known = value
 
 
+class Alias(msgspec.Struct, frozen=True):
+    """For a job whose id is not the one that its command works out, as after an upgrade."""
+
+    job: str
+    """The id that the command does work out."""
+    spec: bytes
+    """As it is stored. Such a job may have a problem that the command would not make."""
+
+
 class Findings:
     """The findings of one run of a job. `--restart` begins a new run, which has none."""
 
@@ -53,6 +62,7 @@ class Findings:
         """Of a large scan, the digest of the projections that the nodes read."""
         self.exact = _Finding(registry, finding_key(run, "exact"), bool)
         """Whether it is solved without the cache, which may depend on the nodes that it had."""
+        self.alias = _Finding(registry, finding_key(run, ALIAS), Alias)
 
 
 def as_solved(registry: Registry, spec: JobSpec, record: JobRecord) -> JobSpec:

@@ -19,7 +19,8 @@ _MANIFEST_START = b'{"iteration":'
 
 
 def holdings(data_dir: Path, job: str) -> Holdings:
-    stores = {run: PackStore(data_dir, run) for run in runs_in(data_dir) if job_of(run) == job}
+    runs = runs_in(data_dir)
+    stores = {run: PackStore(data_dir, run) for run in runs if job_of(run) == job}
     notes = (name for name in names_in(data_dir / PART_NOTES) if name.startswith(f"{job}."))
     folder = data_dir / VOLUMES / job
     receipts = {run: store.receipts() for run, store in stores.items()}
@@ -30,6 +31,7 @@ def holdings(data_dir: Path, job: str) -> Holdings:
         epoch=max((store.last_epoch() for store in stores.values()), default=0),
         parts=[str(folder / name) for name in names_in(folder) if re.fullmatch(_PART, name)],
         part_runs=sorted({".".join(name.split(".")[:2]) for name in notes}),
+        other_jobs=sorted({*map(job_of, runs)} - {job}),
     )
 
 

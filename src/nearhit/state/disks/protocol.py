@@ -120,6 +120,8 @@ class Holdings(msgspec.Struct, frozen=True):
     """By run, the saves whose manifests it holds, if it has no receipt of that run."""
     hints: dict[str, list[bytes]] = {}
     """By run, the receipts that came with the packs of another copy of the work folder."""
+    other_jobs: list[str] = []
+    """Those of which it holds state too."""
 
 
 class Space(msgspec.Struct, frozen=True):

@@ -16,7 +16,7 @@ from nearhit.state.disks.holdings import holdings
 from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers
 from nearhit.state.disks.protocol import Holdings
 from nearhit.state.disks.store import handoff_store
-from nearhit.state.ledger import Ledger, job_of, may_delete
+from nearhit.state.ledger import ALIAS, Ledger, job_of, may_delete
 from nearhit.state.records import JobRecord, Receipt, Saved
 from nearhit.state.saves.placement import disk_of
 from nearhit.state.saves.receipts import newest
@@ -42,6 +42,10 @@ class Recall:
         if cluster.folder:
             with suppress(OSError):
                 self._held.append(holdings(handoff_store(cluster.folder, job).data_dir, job))
+
+    @property
+    def other_jobs(self) -> set[str]:
+        return {job for held in self._held for job in held.other_jobs}
 
     def catch_up(self, record: JobRecord) -> JobRecord:
         """The record, with its own run's newest save."""
@@ -95,7 +99,8 @@ class Recall:
     def _hinted(self, run: str) -> list[Receipt]:
         """Another copy's saves are true states of this run, if it found the same in the scan."""
         stored = {each for held in self._held for each in held.hints.get(run, ())}
-        known = self._ledger.findings(run).items() if stored else ()
+        findings = self._ledger.findings(run) if stored else {}
+        known = [(name, value) for name, value in findings.items() if name != ALIAS]
         hints = filter(None, (newest(self._cluster, run, [each]) for each in stored))
         return [h for h in hints if all(h.findings.get(name) == value for name, value in known)]
 

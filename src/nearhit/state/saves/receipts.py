@@ -16,10 +16,11 @@ def sealed(cluster: Cluster, run: str, receipt: Receipt) -> bytes:
 
 
 def newest(cluster: Cluster, run: str, stored: Iterable[bytes]) -> Receipt | None:
-    found = None
+    """Of two for the same save, the one with more findings was written later."""
+    found, key = [], f"receipt/{run}"
     for each in set(stored):
         with suppress(NearhitError):  # a damaged one counts as absent
-            receipt = decode(unseal(cluster.secret, f"receipt/{run}", each), Receipt, "A receipt")
-            if not found or receipt.is_newer_than(found.saved):
-                found = receipt
-    return found
+            found.append(decode(unseal(cluster.secret, key, each), Receipt, "A receipt"))
+    return max(
+        found, key=lambda r: (r.saved.epoch, r.saved.iteration, len(r.findings)), default=None
+    )

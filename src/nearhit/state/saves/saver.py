@@ -30,7 +30,7 @@ from nearhit.state.disks.peers import CONNECT_SECONDS, FAN_OUT, Peers, cause
 from nearhit.state.disks.protocol import Disk
 from nearhit.state.disks.store import PackStore, handoff_store, is_pack_of, shared_stores
 from nearhit.state.errors import Fenced, SaveDelayed, StateLost
-from nearhit.state.ledger import Ledger, may_delete
+from nearhit.state.ledger import ALIAS, Ledger, may_delete
 from nearhit.state.offload.pager import Pager
 from nearhit.state.packs import BLOCK_SIZE
 from nearhit.state.records import JobRecord, Manifest, PackContents, Receipt, Saved, Tile, by_pack
@@ -264,7 +264,7 @@ class Saver:
             packs = self._packs_of(manifest)
             with suppress(SaveDelayed, StateLost):  # first what is missing, which is more urgent
                 self._copies(refresh=True).ensure_two(packs, verify=False)
-            self._collect(0, frozenset(contents.pack for contents in packs))
+            self._collect(0, frozenset(contents.pack for contents in packs), self._alias_receipt())
             self._copies().ensure_two(packs, verify=True)
             self._repair_failed = False
             self._reached("repair.finished", manifest.iteration)
@@ -366,6 +366,15 @@ class Saver:
             self._peers.broadcast(protocol.Collect(iteration, keep, receipt), self._placement.disks)
             if self._cluster.folder:
                 handoff_store(self._cluster.folder, self._run).collect(self._epoch, iteration, keep)
+
+    def _alias_receipt(self) -> bytes:
+        """For the save that was loaded, whose own receipt can't name a later command's alias."""
+        with suppress(RegistryUnavailable):
+            if (saved := self.record.saved) and ALIAS in (
+                found := self._ledger.findings(self._run)
+            ):
+                return sealed(self._cluster, self._run, Receipt(saved, self.record.saves, found))
+        return b""
 
     def _packs_of(self, manifest: Manifest) -> list[PackContents]:
         saved = self._saved
