@@ -10,7 +10,7 @@ from nearhit.lamino.simulation import projector
 from nearhit.lamino.solver.survey import Survey, choose_grid, tv_threshold
 from nearhit.recon.job.memory import MemoryNeeds
 from tests.recon.jobs import distance, read
-from tests.recon.test_geometry import TURN, balls, solve, write
+from tests.recon.test_geometry import TURN, balls, error, solve, write
 
 
 @pytest.mark.parametrize(("offset", "slow"), [(0.04, False), (-0.07, False), (0.1, True)])
@@ -90,3 +90,25 @@ def test_an_offset_scan_that_lacks_a_third_of_its_turn_stops(tmp_path):
     scan = write(tmp_path / "scan.h5", balls(60), width=72, axis=11.4, degrees=TURN[:81])
     with pytest.raises(NearhitError, match="120 degrees of the turn have no usable projection"):
         solve(scan, rotation_axis=11.4, slices=20)
+
+
+def far_side_scan(folder, tilt, height, axis):
+    """A half turn, in which a sample beside the axis swings only towards the far edge."""
+    sample = balls(19, count=12)
+    sample[:, projector.CENTRE] += [0, np.sign(48 - axis) * 42, 0]
+    degrees = np.arange(120) * 1.5
+    return sample, write(folder / "scan.h5", sample, tilt, height, axis=axis, degrees=degrees)
+
+
+@pytest.mark.parametrize("tilt, height, axis, size", [(20, 64, 22, 146), (0, 20, 64, 128)])
+def test_a_half_turn_keeps_a_sample_on_the_far_side(tmp_path, tilt, height, axis, size):
+    sample, scan = far_side_scan(tmp_path, tilt, height, axis)
+    report = solve(scan, tilt, slices=20, rotation_axis=None if tilt else axis)
+    assert read(report.volumes[0]).shape == (20, size, size)
+    assert error(report, sample) < 0.25
+
+
+def test_such_a_half_turn_stops_if_the_detector_cuts_the_sample_elsewhere(tmp_path):
+    _, scan = far_side_scan(tmp_path, 20, 36, 22)
+    with pytest.raises(NearhitError, match="only a full turn"):
+        solve(scan, 20, slices=20, rotation_axis=22)

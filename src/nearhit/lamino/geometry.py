@@ -74,6 +74,8 @@ class Geometry(msgspec.Struct, frozen=True):
     @property
     def crop(self) -> slice:
         """The range of y, and of x, that is output."""
+        if not (self.wide or self.offset_scan):
+            return slice(0, self.n)
         near_edge = _is_near_edge(self.width, self.axis)
         size = min(self.n, field_width(self.width, self.axis, self.offset_scan and near_edge))
         return slice((self.n - size) // 2, (self.n + size) // 2)
@@ -159,12 +161,13 @@ def make_geometry(
     roll_degrees: float = 0.0,
     offset_scan: bool = False,
     unfolded: bool = False,
+    far_side: bool = False,
 ) -> Geometry:
     """Choose the grid and the padded detector for a scan whose `angles` are in radians.
 
     `grid` is the size in y and x to solve on when the sample reaches past the detector. Without it
-    the sample is taken to lie in the cylinder that the detector's width sweeps. With
-    `unfolded`, one period holds the whole padded detector.
+    the sample is taken to lie in the cylinder that the detector's width sweeps, or with `far_side`
+    in the one that its far edge does. With `unfolded`, one period holds the whole padded detector.
     """
     angles = np.asarray(angles, np.float64)
     axis = width / 2 if axis is None else float(axis)
@@ -191,7 +194,7 @@ def make_geometry(
             f"The volume would have {nz} slices, and at most {_MOST_SLICES} are allowed. "
             "Pass a smaller --slices."
         )
-    n = field_width(width, axis, offset_scan)
+    n = field_width(width, axis, offset_scan or far_side)
     if grid is not None:
         n = max(n, grid + grid % 2)
     diameter = n if grid is None else n * math.sqrt(2)

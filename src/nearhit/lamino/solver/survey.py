@@ -26,6 +26,7 @@ _PLATE, _PLATE_CONTRAST = 0.02, 10  # an attenuation that is no air, unless `_AI
 _RIM_PARTS, _SIGMAS = 8, 4.5
 _LOW = 0.03  # a quantile, with room for air that is a little over zero
 _APART = 4  # pixels, whose noise is independent even behind a scintillator
+_RIM_LINES = slice(0, 3 * _APART, _APART)
 _LEAST_SPREAD, _MOST_SPREAD = 1.6, 20.0
 """Times the noise between neighbours. Less is chance, and more is the sample's texture."""
 _LINES = 64  # detector rows of each frame from which the noise and the peak are estimated
@@ -53,6 +54,8 @@ class Survey(msgspec.Struct, frozen=True):
     """The brightest pixel, if a small sample in air of exactly zero leaves `peak` at zero."""
     spread: float = 1.0
     """The flats' `noise_spread`. TV follows `noise`, and so is weaker by this much."""
+    shadow: tuple[int, int] | None = None
+    """The first and the last column that any view shades."""
 
     @property
     def whole_noise(self) -> float:
@@ -72,6 +75,14 @@ class Survey(msgspec.Struct, frozen=True):
     def is_cut_near(self, width: int, axis: float) -> bool:
         """Whether the edge that is nearer to the axis cuts the shadow."""
         return ("left" if 2 * axis < width else "right") in self.cut_at
+
+    def fills_far_side(self, angles: ArrayLike, width: int, axis: float) -> bool:
+        """Whether the shadow lies over half the detector's width from the axis.
+
+        In part of a turn, such a sample may never swing past the nearer edge.
+        """
+        reach = max(abs(column - axis) for column in self.shadow or (axis,))
+        return reach > width / 2 and not is_full_turn(angles)
 
 
 def views_to_survey(angles: np.ndarray) -> list[int]:
@@ -104,14 +115,24 @@ def survey(projections: np.ndarray, tilt: float) -> Survey:
     lines = projections[:, :: max(height // _LINES, 1)]
     peak = float(np.quantile(np.abs(lines), 0.99))
     noise = _noise_of(np.diff(lines, 2))
-    cuts = _views_cut(projections, bool(tilt), peak, noise)
+    cuts, spread = _views_cut(projections, bool(tilt), peak, noise)
     grid = wide_grid(width, tilt) if cuts else None
     small_peak = 0.0 if peak else float(np.abs(projections).max())
-    return Survey(grid, noise, peak, tuple(cuts), sum(cuts.values()) == 1, small_peak)
+    is_barely_cut, shadow = sum(cuts.values()) == 1, _shadow(projections, peak, spread)
+    return Survey(grid, noise, peak, tuple(cuts), is_barely_cut, small_peak, shadow=shadow)
 
 
-def _views_cut(projections: np.ndarray, tilted: bool, peak: float, noise: float) -> dict[str, int]:
-    """For each edge that cuts the shadow, in how many views it does."""
+def _shadow(projections: np.ndarray, peak: float, noise: float) -> tuple[int, int] | None:
+    """Columns are judged as the rim is, but count only in runs: a stripe is no shadow."""
+    shaded = _Rim.of(projections.swapaxes(1, 2), slice(None)).shaded(peak, noise)
+    runs = np.flatnonzero((shaded[:, :-2] & shaded[:, 1:-1] & shaded[:, 2:]).any(axis=(0, 2)))
+    return (int(runs[0]), int(runs[-1]) + 2) if len(runs) else None
+
+
+def _views_cut(
+    projections: np.ndarray, tilted: bool, peak: float, noise: float
+) -> tuple[dict[str, int], float]:
+    """For each edge that cuts the shadow, in how many views it does; and the noise of the rim."""
     columns = projections.swapaxes(1, 2)
     inwards = {"left": columns, "right": columns[:, ::-1]}
     if tilted:  # untilted, what is above or below the rows casts no shadow on them
@@ -125,7 +146,7 @@ def _views_cut(projections: np.ndarray, tilted: bool, peak: float, noise: float)
         cuts = {edge: rim.views_shaded(peak, noise) for edge, rim in rims.items()}
     else:
         cuts |= {edge: len(projections) for edge, rim in rims.items() if rim.is_plate(peak, spread)}
-    return {edge: views for edge, views in cuts.items() if views}
+    return {edge: views for edge, views in cuts.items() if views}, spread
 
 
 class _Rim(NamedTuple):
@@ -135,15 +156,17 @@ class _Rim(NamedTuple):
     pixels: np.ndarray  # in each part
 
     @classmethod
-    def of(cls, inwards: np.ndarray) -> "_Rim":
-        lines = inwards[:, : 3 * _APART : _APART]
+    def of(cls, inwards: np.ndarray, which: slice = _RIM_LINES) -> "_Rim":
+        lines = inwards[:, which]
         parts = np.array_split(lines, min(_RIM_PARTS, lines.shape[2]), axis=2)
         levels = np.stack([part.mean(axis=2) for part in parts], axis=2)
         return cls(levels, np.array([part.shape[2] for part in parts]))
 
+    def shaded(self, peak: float, noise: float) -> np.ndarray:
+        return np.abs(self.levels) > _AIR * peak + _SIGMAS * noise / np.sqrt(self.pixels)
+
     def views_shaded(self, peak: float, noise: float) -> int:
-        limit = _AIR * peak + _SIGMAS * noise / np.sqrt(self.pixels)
-        return int((np.abs(self.levels[:, 0]) > limit).any(axis=1).sum())
+        return int(self.shaded(peak, noise)[:, 0].any(axis=1).sum())
 
     def is_plate(self, peak: float, noise: float) -> bool:
         """A light plate is no air, however dense its grains. One bad line or view is no plate."""

@@ -108,9 +108,10 @@ class JobSpec(msgspec.Struct, frozen=True):
             self.survey, g.angles, tilt, g.width, axis, self.problem.direct
         )
         nz, z_offset = settled.slab
+        far_side = grid is None and self.survey.fills_far_side(g.angles, g.width, axis)
         geometry = make_geometry(
             g.angles, tilt, g.height, g.width, axis, nz, g.weighting, grid, z_offset,
-            settled.roll, offset_scan, self.problem.direct,
+            settled.roll, offset_scan, self.problem.direct, far_side,
         )  # fmt: skip
         return replace(
             self,

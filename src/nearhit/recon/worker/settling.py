@@ -31,7 +31,9 @@ def settle(spec: JobSpec, sampling: Sampling, ask: Ask) -> Settled:
         raise NearhitError(verdict.finding.message(asked.column))
     axis = g.axis if verdict.axis is None else verdict.axis
     missing = missing_arc(g.angles, asked.tilt, g.width, axis)
-    if missing and asked.checks and spec.survey.is_cut_near(g.width, axis):
+    seen = spec.survey
+    is_cut_far_out = seen.cut_at and seen.fills_far_side(g.angles, g.width, axis)
+    if missing and asked.checks and (seen.is_cut_near(g.width, axis) or is_cut_far_out):
         raise NearhitError(Finding("short turn", missing).message())
     return Settled(float(axis), float(verdict.roll), slab, verdict.axis is None)
 

@@ -1,0 +1,12 @@
+# A half turn about an off-centre axis cut the sample off
+
+- **Found by:** suspected in a review by a model, and then reproduced with `recon`.
+- **How it showed:** With the axis at column 20 or 34 of 96, a sample beside the axis stayed in view throughout a half turn. The volume lacked 20% to 53% of it,
+  and the rest was 33% to 91% off. Nothing was said.
+- **Cause:** A shadow that no edge cuts was taken to lie within half the detector's width of the axis. That holds for a full turn, or a centred axis.
+- **Fix:** The survey notes the shadow's first and last columns. If part of a turn shades any that lie farther out, the grid and the volume reach to the far edge.
+  The same scans are now whole, and 5% to 18% off. If another edge cuts such a sample, an axis in the outer 30% stops the run, as it did for the nearer edge.
+  None of 946 sound scans of a centred sample is widened, with stripes, fringes, spread noise or 25 photons a pixel.
+- **Cost:** Such a volume is up to twice as wide, and `plan --sample-fits` doesn't allow for that. A wide sample with its axis in the middle 40% is still cropped to the detector's width.
+  A job that an earlier release began keeps its grid.
+- **Tests:** The last two in `tests/recon/test_off_centre.py`.
