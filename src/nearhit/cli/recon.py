@@ -1,5 +1,6 @@
 """`nearhit recon`."""
 
+import sys
 import time
 from typing import Annotated, Any, Literal
 
@@ -126,6 +127,7 @@ def recon(
     began = time.monotonic() - _age()
     stop_signal.hold_again()
 
+    from nearhit.cli.lossy import lossy
     from nearhit.cli.progress import progress_bar, summary
     from nearhit.recon.api import parse_options, run
 
@@ -136,7 +138,7 @@ def recon(
     with progress_bar(cluster=options.cluster, noticed=noticed) as watcher:
         result = run(source, options, watcher, began)
     if result:
-        print(summary(result, noticed))
+        print(summary(result, noticed), file=lossy(sys.stdout), flush=True)
 
 
 def _weights(text: str) -> list[float]:

@@ -1,0 +1,23 @@
+"""A job doesn't depend on its command's log."""
+
+import os
+import subprocess
+
+import pytest
+
+from tests.recon.jobs import TILT, command, read
+
+
+@pytest.mark.parametrize("log", ["a full disk", "a closed pipe"])
+def test_a_job_finishes_although_its_log_takes_nothing(scan, tmp_path, monkeypatch, log):
+    monkeypatch.delenv("NEARHIT_ALWAYS_CACHE", raising=False)  # so that a note comes at the start
+    if log == "a full disk":
+        sink = os.open("/dev/full", os.O_WRONLY)
+    else:
+        source, sink = os.pipe()
+        os.close(source)
+    words = "--lamino-angle", TILT, "--slices", 16, "--iterations", 3, "--nodes", 2
+    line = command("recon", scan, *words, "--out", tmp_path / "v.h5")
+    with open(sink, "wb") as file:
+        assert subprocess.run(line, stdout=file, stderr=file, timeout=200).returncode == 0
+    assert read(tmp_path / "v.h5").any() and os.listdir(tmp_path) == ["v.h5"]
