@@ -8,12 +8,17 @@ import sys
 import threading
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
+import nearhit
+from nearhit import NearhitError
 from nearhit.cluster.handle import SECRET_VARIABLE, Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership import control
@@ -209,17 +214,29 @@ def test_a_kept_report_counts_unless_a_later_team_had_its_nodes(tmp_path, later_
     assert begin(["a", "c"]) == counts == (ledger.read().status == "done")
 
 
-@pytest.mark.xfail(strict=True, reason="a team records a kept report without looking for its parts")
-def test_a_kept_report_whose_parts_have_been_moved_away_does_not_count(tmp_path):
-    cluster = Cluster.open(tmp_path / "cluster", create=True)
-    ledger = Ledger(cluster.registry, "job")
-    record = ledger.raise_epoch(ledger.create(b""), b"")
-    (parts := Parts(tmp_path / "a")).declare(record.run, 1)
-    with parts.naming(record.run, 1, []):
-        pass
-    parts.keep(record.run, 1, json.dumps({"volumes": [f"a:{tmp_path}/gone.h5"]}).encode())
-    team = Team([SimpleNamespace(name="a", data_dir=tmp_path / "a")], [], [])
-    assert not unrecorded.has_finished(cluster, Mesh(0, ["a"]), record, team)
+@pytest.mark.parametrize(("name", "are_moved"), [("v.h5", True), ("v.h5", False), (".v.h5", False)])
+def test_a_kept_report_whose_parts_have_been_moved_away_does_not_count(
+    scan, tmp_path, name, are_moved
+):
+    """The job is left as it is after finishing without its registry, and no team has begun yet."""
+    out = tmp_path / name
+    with local.private(tmp_path / "cluster", 2) as cluster:
+        options = {"slices": 16, "iterations": 2, "cluster": cluster.spec, "out_on_nodes": True}
+        solve = partial(nearhit.reconstruct, scan, lamino_angle=TILT, out=out, **options)
+        first = solve()
+        [record], nodes = list_jobs(cluster.registry).values(), cluster.members()
+        for node in nodes:
+            Parts(node.data_dir).keep(record.run, record.epoch, msgspec.json.encode(first))
+        wait_for(lambda: not any(control.probe(n, cluster.secret).workers for n in nodes), "rest")
+        running = msgspec.json.encode(replace(record, status="running", saved=None, version=0))
+        assert cluster.registry.swap(f"ledger/{first.job}", record.version, running)
+        if are_moved:
+            for number, part in enumerate(first.volumes):
+                os.rename(part.partition(":")[2], tmp_path / f"moved{number}")
+            with pytest.raises(NearhitError, match="has been moved"):
+                solve()
+        assert solve().volumes == first.volumes
+        assert all(os.path.exists(part.partition(":")[2]) for part in first.volumes)
 
 
 def test_reconstruct_gives_up_on_a_stalled_scan(scan, tmp_path, stalling):  # noqa: F811

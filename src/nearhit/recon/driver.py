@@ -104,6 +104,7 @@ def drive(
             if not (report := watch.until_done(stop, has_latecomers)):
                 return None
             run.check_delivered()
+            run.check_parts(report)
             if served.report:
                 run.record_done(report, served.report_epoch)
             report.notices += notices + released.repeated(spec, report)
@@ -184,10 +185,7 @@ class _Run:
         report = self._job_records.report(record).peek()
         if not self.spec.out_on_nodes:
             return report or self._report_without_figures(record)
-        for node, _, path in (part.partition(":") for part in report.volumes) if report else ():
-            if (held := self._disks.by_node.get(node)) and path not in held.parts:
-                return None
-        return report
+        return None if report and self._disks.missing_parts(report.volumes) else report
 
     def _report_without_figures(self, record: JobRecord) -> RunReport:
         """Earlier releases did not sync a report, so a power cut could leave only the volume."""
@@ -319,6 +317,17 @@ class _Run:
                     f"job {self.job} has finished, but {volume.path} on this machine is not its "
                     "volume, which has been moved or went to that path on another machine. Copy it "
                     "from there, or run the command again"
+                )
+
+    def check_parts(self, report: RunReport) -> None:
+        """A job that this command joined may have finished long before, with the registry down."""
+        if self.spec.out_on_nodes and self._resumed:
+            up = [node for node in self._cluster.roster.view.in_order if node.up]
+            disks = Recall(self._cluster, self.job, [node for node in up if not node.cache_only])
+            if gone := disks.missing_parts(report.volumes):
+                raise NearhitError(
+                    f"job {self.job} has finished, but its part {gone[0]} has been moved or "
+                    "deleted since. Run the command again to make the volume anew"
                 )
 
     def record_done(self, report: RunReport, epoch: int) -> None:

@@ -14,7 +14,7 @@ from nearhit.state.records import Manifest, Saved, Tile, decode
 
 VOLUMES, PART_NOTES = "volumes", "parts"
 """The data folder's folders for `--out-on-nodes`."""
-_PART = r"[^.].*_y\d{5,}(\.[^.]*)?"
+_PART = r".*_y\d{5,}(\.[^.]*)?"
 _MANIFEST_START = b'{"iteration":'
 
 

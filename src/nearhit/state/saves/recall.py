@@ -47,6 +47,15 @@ class Recall:
     def other_jobs(self) -> set[str]:
         return {job for held in self._held for job in held.other_jobs}
 
+    def missing_parts(self, parts: list[str]) -> list[str]:
+        """Those of the `NODE:PATH`s whose node answered without them."""
+        places = (part.partition(":") for part in parts)
+        return [
+            f"{node}:{path}"
+            for node, _, path in places
+            if (held := self.by_node.get(node)) and path not in held.parts
+        ]
+
     def catch_up(self, record: JobRecord) -> JobRecord:
         """The record, with its own run's newest save."""
         receipt = self._newest(record.run) or self._in_place_of_a_receipt(record)
