@@ -181,6 +181,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-healthy-node-was-dropped](bug-a-healthy-node-was-dropped.md) | Undisturbed jobs dropped a healthy node |
 | [bug-a-hit-can-be-late-before-the-first-look](bug-a-hit-can-be-late-before-the-first-look.md) | On an overloaded machine, a rare hit comes late because of time that passed before the lookup's first instruction |
 | [bug-a-job-failed-in-silence-without-rank-0](bug-a-job-failed-in-silence-without-rank-0.md) | After rank 0's machine was lost, a job that failed or had not begun ended with status 0 and no word |
+| [bug-a-job-forgotten-meanwhile-stopped-other-commands](bug-a-job-forgotten-meanwhile-stopped-other-commands.md) | A job that was forgotten just after it was listed stopped other commands |
 | [bug-a-kept-report-can-name-parts-that-are-gone](bug-a-kept-report-can-name-parts-that-are-gone.md) | A command could succeed and name `--out-on-nodes` parts that the user had moved away |
 | [bug-a-kill-while-replacing-a-folder-volume](bug-a-kill-while-replacing-a-folder-volume.md) | A kill while `--overwrite` replaced a TIFF or Zarr volume left nothing at `--out` |
 | [bug-a-large-dense-part-passed-for-the-bulk](bug-a-large-dense-part-passed-for-the-bulk.md) | A dense part that filled a quarter of the sample passed for its bulk, and spoilt the rest |

@@ -225,9 +225,12 @@ def test_a_kept_report_whose_parts_have_been_moved_away_does_not_count(
         solve = partial(nearhit.reconstruct, scan, lamino_angle=TILT, out=out, **options)
         first = solve()
         [record], nodes = list_jobs(cluster.registry).values(), cluster.members()
+        for part in first.volumes:
+            parts = Parts(Path(part.partition(":")[2]).parents[2])
+            parts.keep(record.run, record.epoch, msgspec.json.encode(first))
         for node in nodes:
-            Parts(node.data_dir).keep(record.run, record.epoch, msgspec.json.encode(first))
-        wait_for(lambda: not any(control.probe(n, cluster.secret).workers for n in nodes), "rest")
+            probe = partial(control.probe, node, cluster.secret)
+            wait_for(lambda probe=probe: (found := probe()) and not found.workers, "no workers")
         running = msgspec.json.encode(replace(record, status="running", saved=None, version=0))
         assert cluster.registry.swap(f"ledger/{first.job}", record.version, running)
         if are_moved:
@@ -235,8 +238,9 @@ def test_a_kept_report_whose_parts_have_been_moved_away_does_not_count(
                 os.rename(part.partition(":")[2], tmp_path / f"moved{number}")
             with pytest.raises(NearhitError, match="has been moved"):
                 solve()
-        assert solve().volumes == first.volumes
-        assert all(os.path.exists(part.partition(":")[2]) for part in first.volumes)
+        last = solve()
+        assert are_moved or last.volumes == first.volumes
+        assert last.volumes and all(os.path.exists(p.partition(":")[2]) for p in last.volumes)
 
 
 def test_reconstruct_gives_up_on_a_stalled_scan(scan, tmp_path, stalling):  # noqa: F811

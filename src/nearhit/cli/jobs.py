@@ -20,13 +20,17 @@ def list_(cluster: _Place) -> None:
     from nearhit.recon.job.records import JobRecords
     from nearhit.recon.job.spec import read_spec
     from nearhit.recon.queue.liveness import statuses
+    from nearhit.state.errors import UnknownJob
     from nearhit.state.ledger import Ledger, list_jobs
 
     handle = Cluster.open(cluster)
     found = statuses(handle)
     print(f"{'JOB':<17} {'STATUS':<11} {'ITERATION':<10} {'SAVED':<6} OUTPUT")
     for job, record in list_jobs(handle.registry).items():
-        spec = read_spec(Ledger(handle.registry, job).spec())
+        try:
+            spec = read_spec(Ledger(handle.registry, job).spec())
+        except UnknownJob:
+            continue
         progress = JobRecords(handle.registry, job).progress.peek()
         status = found.get(job, record.status)
         reached = f"{progress.iteration if progress else 0}/{spec.problem.iterations}"

@@ -1,4 +1,4 @@
-"""Output that is dropped if it can't be written, since no job should end for the sake of its log."""
+"""Output that is dropped if it can't be written, since no job should end over its log."""
 
 import io
 import sys

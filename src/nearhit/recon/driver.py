@@ -40,6 +40,7 @@ from nearhit.scans.volumes import staging
 from nearhit.scans.volumes.reading import open_volume
 from nearhit.scans.volumes.spec import VolumeSpec
 from nearhit.scans.volumes.target import target_of
+from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
 from nearhit.state.saves.recall import Recall
@@ -294,7 +295,9 @@ class _Run:
 
     def _superseded(self) -> list[VolumeSpec]:
         """An earlier command's volumes, if this one labels or places them differently."""
-        earlier = read_spec(self._ledger.spec()).gathered if self._seen else ()
+        earlier: tuple[VolumeSpec, ...] = ()
+        with suppress(UnknownJob):
+            earlier = read_spec(self._ledger.spec()).gathered if self._seen else ()
         labels = [(volume.pixel_size, volume.parameters) for volume in self.spec.gathered]
         return [
             volume for volume in earlier if (volume.pixel_size, volume.parameters) not in labels
@@ -369,7 +372,7 @@ class _Run:
         """
         for volume in self.spec.gathered if self._run else ():
             staging.abandon(volume, self._run)  # this command may have come as the job ended
-        with suppress(RegistryUnavailable):
+        with suppress(RegistryUnavailable, UnknownJob):
             record = self._ledger.read()
             if done := record if record and record.status == "done" else None:
                 endings.release(self._cluster, self.job, done.run)

@@ -14,7 +14,9 @@ from nearhit.recon.queue import endings
 from nearhit.recon.queue.admission import Queue
 from nearhit.recon.queue.held import hold_if_released
 from nearhit.scans.volumes.target import target_of
+from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, list_jobs
+from nearhit.state.records import JobRecord
 from nearhit.wire import WireError
 from nearhit.wire.connection import Connection
 
@@ -26,42 +28,46 @@ def check_rivals(cluster: Cluster, asked: Asked, own: str, restart: bool) -> lis
 
     One that is still running is an error: it would later replace this job's volume.
     """
-    notices, mine = [], _places(asked.spec)
+    notices = []
     for job, record in list_jobs(cluster.registry).items():
-        if job == own or not record.needs_state:
-            continue
-        ledger = Ledger(cluster.registry, job)
-        theirs = read_spec(ledger.spec())
-        if not (path := min(mine & _places(theirs), default="")):
-            continue
-        difference = asked.difference(job, record)
-        if difference in (None, *SPOILT):  # an earlier release made it from this very command
-            if restart:
-                endings.cancel(cluster, job, record.run)
-                continue
-            if endings.cancel_if_unsaved(cluster, job, record.run):
-                continue
-        elif (
-            asked.is_for_rewritten_files(job, record)
-            and not _has_a_command(cluster, job)
-            and endings.cancel_if_unsaved(cluster, job, record.run)
-        ):
-            notices.append(f"cancelled job {job}, whose scan changed before it had been read")
-            continue
-        if difference in SPOILT:
-            ledger.set_status(None, "failed", f"it was made from {difference}", record.run)
-        if hold_if_released(cluster, job) or difference in SPOILT:
-            Queue(cluster).advance()
-            jobs.deactivate(cluster, job)
-        if record.status == "running" and job in jobs.active(cluster):
-            if theirs.gathered and asked.spec.gathered:
-                raise output_taken(cluster, job, path, difference)
-        elif job not in Queue(cluster).waiting():
-            notices.append(
-                f"{_rival(job, difference)} left {path} unfinished. This run does not use its "
-                f"state, which stays on disk until `{_cancel_command(cluster, job)}`"
-            )
-    return notices
+        if job != own and record.needs_state:
+            with suppress(UnknownJob):
+                notices.append(_check_rival(cluster, asked, job, record, restart))
+    return [notice for notice in notices if notice]
+
+
+def _check_rival(cluster: Cluster, asked: Asked, job: str, record: JobRecord, restart: bool) -> str:
+    ledger = Ledger(cluster.registry, job)
+    theirs = read_spec(ledger.spec())
+    if not (path := min(_places(asked.spec) & _places(theirs), default="")):
+        return ""
+    difference = asked.difference(job, record)
+    if difference in (None, *SPOILT):  # an earlier release made it from this very command
+        if restart:
+            endings.cancel(cluster, job, record.run)
+            return ""
+        if endings.cancel_if_unsaved(cluster, job, record.run):
+            return ""
+    elif (
+        asked.is_for_rewritten_files(job, record)
+        and not _has_a_command(cluster, job)
+        and endings.cancel_if_unsaved(cluster, job, record.run)
+    ):
+        return f"cancelled job {job}, whose scan changed before it had been read"
+    if difference in SPOILT:
+        ledger.set_status(None, "failed", f"it was made from {difference}", record.run)
+    if hold_if_released(cluster, job) or difference in SPOILT:
+        Queue(cluster).advance()
+        jobs.deactivate(cluster, job)
+    if record.status == "running" and job in jobs.active(cluster):
+        if theirs.gathered and asked.spec.gathered:
+            raise output_taken(cluster, job, path, difference)
+    elif job not in Queue(cluster).waiting():
+        return (
+            f"{_rival(job, difference)} left {path} unfinished. This run does not use its "
+            f"state, which stays on disk until `{_cancel_command(cluster, job)}`"
+        )
+    return ""
 
 
 def output_taken(cluster: Cluster, job: str, path: str, difference: str | None) -> NearhitError:

@@ -9,6 +9,7 @@ before the job's first save. That finds the job after the files have been touche
 """
 
 import os
+from contextlib import suppress
 from functools import cached_property
 
 from msgspec.structs import asdict, replace
@@ -22,6 +23,7 @@ from nearhit.recon.job.spec import JobSpec, digest, read_spec
 from nearhit.scans.content import content
 from nearhit.scans.scan import Scan
 from nearhit.scans.source import FILE_FIELDS, ScanSource
+from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, list_jobs
 from nearhit.state.records import JobRecord
 
@@ -65,7 +67,9 @@ def as_screened_before(cluster: Cluster, scan: Scan, stamp: str, options: Option
     That spares a command that resumes or joins it from reading every frame again.
     """
     for job, record in list_jobs(cluster.registry).items():
-        if record.needs_state and not options.restart:
+        if not record.needs_state or options.restart:
+            continue
+        with suppress(UnknownJob):
             stored = read_spec(Ledger(cluster.registry, job).spec())
             is_ours = stored.family and stored.outline and stored.scan_stamp == stamp
             is_alike = replace(stored.source, mends=None) == scan.source
@@ -100,11 +104,12 @@ class Asked:
         for job in unfinished + ([] if self.job in finished else finished):
             record = records[job]
             is_worth_keeping = record.needs_state and record.saved and not self._options.restart
-            # Format 1 examined nothing, so a new job is better unless there is work to lose.
-            if self._stored(job).format == 1 and not is_worth_keeping:
-                continue
-            if not self.difference(job, record):
-                return job
+            with suppress(UnknownJob):
+                # Format 1 examined nothing, so a new job is better unless there is work to lose.
+                if self._stored(job).format == 1 and not is_worth_keeping:
+                    continue
+                if not self.difference(job, record):
+                    return job
         return self.job
 
     def difference(self, job: str, record: JobRecord) -> str | None:

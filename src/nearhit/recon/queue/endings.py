@@ -1,6 +1,7 @@
 """Ending a job, and deleting what ended jobs leave in the registry."""
 
 import time
+from contextlib import suppress
 from pathlib import Path
 
 from nearhit.cluster import data_folder, jobs
@@ -15,6 +16,7 @@ from nearhit.recon.queue.admission import Queue
 from nearhit.recon.queue.capacity import solving_nodes
 from nearhit.scans.volumes import staging
 from nearhit.state.disks.store import PackStore
+from nearhit.state.errors import UnknownJob
 from nearhit.state.ledger import Ledger, list_jobs, may_delete
 from nearhit.state.saves.recall import Recall
 from nearhit.state.saves.saver import delete_in_folder, discard
@@ -115,8 +117,9 @@ def forget_old_jobs(cluster: Cluster) -> None:
             record.status == "done" and not job_records.collected(record).peek()
         )
         if (age >= KEPT_IF_AWAITED or not awaited) and ledger.read() == record:
-            discard(cluster, job, record.run)
-            _forget(cluster, job)
+            with suppress(UnknownJob):
+                discard(cluster, job, record.run)
+                _forget(cluster, job)
 
 
 def _forget(cluster: Cluster, job: str) -> None:
