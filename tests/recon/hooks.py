@@ -2,7 +2,6 @@
 
 import json
 import os
-import time
 from concurrent.futures import wait
 from contextlib import suppress
 from dataclasses import replace
@@ -11,12 +10,14 @@ from pathlib import Path
 
 from nearhit.cache.local.codes import Damaged
 from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
+from nearhit.recon.comm import socket_exchange
 from nearhit.recon.job.memory import MemoryNeeds
 from nearhit.recon.solve.entries import Entries
 from nearhit.recon.solve.solver import Solver
 from nearhit.recon.worker.saving import Saving
 from nearhit.state.offload.mapping import Mapping
 from tests.faults.recorder import around
+from tests.recon.late_answers import HeldTrip
 
 
 def use(monkeypatch, folder, way, **settings):
@@ -65,15 +66,17 @@ def _evict_to_a_bad_spot(name, evict, mapping, start, stop):
         os.posix_fadvise(mapping._file, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def install(folder, way, damage=(), again=False, unseen=False, slow=0.0, on_disk="", fail=()):
+def install(folder, way, damage=(), again=False, unseen=False, slow=False, on_disk="", fail=()):
     """The leader's entries are damaged after each of the steps in `damage`, once the last save is
     committed, and only once unless `again`. The check before a step misses damage that is `unseen`,
-    as if that came just after it. Its planes each take `slow` seconds more. With `on_disk`, the
-    damage is done to the offloaded array of that name. The epoch ends once before each step in
+    as if that came just after it. If `slow`, its answers are as late as they may be. With `on_disk`,
+    the damage is done to the offloaded array of that name. The epoch ends once before each step in
     `fail`."""
     saving = []
     if unseen:
         Entries.are_sound = lambda self: True
+    if slow:
+        HeldTrip.slow, socket_exchange.Trip = 0, HeldTrip
     around(MemoryNeeds, "budget")(lambda budget, *arguments: spent(budget(*arguments), way))
 
     @around(Saving, "decide")
@@ -101,8 +104,4 @@ def install(folder, way, damage=(), again=False, unseen=False, slow=0.0, on_disk
                     self.solves[0].entries.gradient_rows[0, 0, 0] ^= 1
                 if on_disk and again:  # a bad spot, which spoils whatever is written there
                     around(Mapping, "evict")(partial(_evict_to_a_bad_spot, on_disk))
-            if slow and not done:
-                around(workspace.operator, "convolve")(
-                    lambda convolve, *a, **k: time.sleep(slow) or convolve(*a, **k)
-                )
         return step(self, done, *arguments, **options)

@@ -130,7 +130,7 @@ def test_a_sweep_of_a_wide_sample_stays_on_course(sweep, way, tmp_path, monkeypa
 def test_a_slow_node_shows_in_the_report_as_late_answers_and_idle_time(tmp_path, monkeypatch):
     simulate(tmp_path / "scan.h5", size=64, slices=16)
     exact = solve(tmp_path, "exact.h5", no_cache=True, iterations=50)
-    hooks.use(monkeypatch, tmp_path, "streamed", slow=0.03)
+    hooks.use(monkeypatch, tmp_path, "streamed", slow=True)
     run = solve(tmp_path, "cached.h5", iterations=50, nodes=3, report=tmp_path / "run.json")
     report = json.loads((tmp_path / "run.json").read_text())
     assert exact.late_answers == 0 < report["late_answers"] < report["near_misses"]

@@ -2,7 +2,6 @@
 
 import gc
 import random
-import threading
 import time
 import weakref
 from collections import Counter
@@ -16,11 +15,13 @@ from benchmarks.reuse.trials import Case, Trial
 from nearhit.cache.local.codes import Damaged, Table, pass_rows
 from nearhit.cache.split import planner
 from nearhit.lamino.operators.planes import Planes, from_pieces
+from nearhit.recon.comm import socket_exchange
 from nearhit.recon.comm.mesh import MeshBroken
-from nearhit.recon.comm.trip import ANSWER, Trip
+from nearhit.recon.comm.trip import Trip
 from nearhit.recon.solve import solves
-from nearhit.recon.solve.misses import Misses
+from nearhit.recon.solve.misses import Misses, NearMisses
 from tests.recon.jobs import distance
+from tests.recon.late_answers import HeldTrip
 from tests.recon.team import WAYS, on_team
 
 USUAL = Case("particles", 64, iterations=30)
@@ -146,22 +147,29 @@ def test_by_the_true_planes_no_hit_or_late_answer_is_outside_the_tolerance(
     assert distance(volumes[0], exact(trial)) < 0.005
 
 
-def slow_node(workspace, chance):
-    convolve = workspace.operator.convolve
-    workspace.operator.convolve = lambda *a, **k: time.sleep(0.01) or convolve(*a, **k)
+def slow_node(monkeypatch):
+    """Its answers come a step late, and it may still work on a plane when the next rows come."""
+    operate = NearMisses._operate
+
+    def slowly(misses, *arguments):
+        time.sleep(0.01 * (misses._workspace.mesh.rank == HeldTrip.slow))
+        operate(misses, *arguments)
+
+    monkeypatch.setattr(NearMisses, "_operate", slowly)
 
 
-def slow_link(workspace, chance):
-    """It delays and reorders the answers, so that some come between two bands of a step."""
-    post, timers = workspace.mesh.post, []
+def slow_link(monkeypatch):
+    """It reorders the answers, and some come between two bands of a step."""
+    results, chances = NearMisses.results, [random.Random(rank) for rank in range(3)]
 
-    def delaying(peer, tag, *arrays):
-        if tag[0] != ANSWER:
-            return post(peer, tag, *arrays)
-        timers.append(threading.Timer(chance.uniform(0, 0.06), post, (peer, tag, *arrays)))
-        timers[-1].start()
+    def then_some_come(misses, *arguments):
+        found, chance = results(misses, *arguments), chances[misses._workspace.mesh.rank]
+        for layer in list(misses.trip.held) if misses.trip else ():
+            if chance.random() < 0.5:
+                misses.trip.deliver(layer)
+        return found
 
-    workspace.mesh.post = delaying
+    monkeypatch.setattr(NearMisses, "results", then_some_come)
 
 
 @between_machines
@@ -174,11 +182,11 @@ def test_late_answers_are_added_to_every_band_once(way, slow, monkeypatch):
     monkeypatch.setattr("nearhit.cache.policy.rounding.bits_for", lambda *_: 16)
     monkeypatch.setattr("nearhit.cache.split.planner.MOST_LOAD", np.inf)
     monkeypatch.setattr(solves, "MOST_LATE", 0.5)
+    monkeypatch.setattr(socket_exchange, "Trip", HeldTrip)
+    slow(monkeypatch)
 
     def each(solver, iteration):
         w = solver._workspace
-        if (iteration, w.mesh.rank) == (8, 1):
-            slow(w, random.Random(0))
         if iteration == 29:  # no step follows the last, to take in its late answers
             solves.MOST_LATE = 0
         if iteration == 30:
