@@ -22,12 +22,12 @@ class Etcd:
         return f"{self.scheme}://" + ",".join(f"127.0.0.1:{port}" for port in self.ports)
 
 
-def free_ports(count):
-    with ExitStack() as stack:
-        sockets = [
-            stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)
-        ]
-        return [sock.getsockname()[1] for sock in sockets]
+def reserve_port(stack):
+    """Linux picks it for nobody else while this socket is bound, but etcd may listen on it."""
+    holder = stack.enter_context(socket.socket())
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("127.0.0.1", 0))
+    return holder.getsockname()[1]
 
 
 @contextmanager
@@ -35,7 +35,8 @@ def running_etcd(folder, count=3, tls=None):
     """`tls` holds etcd's options for serving its clients with TLS."""
     if shutil.which("etcd") is None:
         pytest.skip("etcd is not installed (Debian: etcd-server)")
-    ports = free_ports(2 * count)
+    reserved = ExitStack()
+    ports = [reserve_port(reserved) for _ in range(2 * count)]
     clients = [f"http{'s' if tls else ''}://127.0.0.1:{port}" for port in ports[:count]]
     peers = [f"http://127.0.0.1:{port}" for port in ports[count:]]
     everyone = ",".join(f"m{index}={url}" for index, url in enumerate(peers))
@@ -61,3 +62,4 @@ def running_etcd(folder, count=3, tls=None):
         for process in etcd.processes:
             process.kill()
             process.wait()
+        reserved.close()

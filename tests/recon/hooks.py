@@ -69,7 +69,7 @@ def _evict_to_a_bad_spot(name, evict, mapping, start, stop):
 def install(folder, way, damage=(), again=False, unseen=False, slow=False, on_disk="", fail=()):
     """The leader's entries are damaged after each of the steps in `damage`, once the last save is
     committed, and only once unless `again`. The check before a step misses damage that is `unseen`,
-    as if that came just after it. If `slow`, its answers are as late as they may be. With `on_disk`,
+    as if that came just after it. If `slow`, its answers come as late as they may. With `on_disk`,
     the damage is done to the offloaded array of that name. The epoch ends once before each step in
     `fail`."""
     saving = []

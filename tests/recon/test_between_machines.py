@@ -37,17 +37,18 @@ def test_sockets_give_the_same_volume_and_misfit(tmp_path, monkeypatch, recipe, 
     assert apart.misfit == pytest.approx(shared.misfit, rel=2e-3)
 
 
-def test_a_sweep_that_resumes_on_other_nodes_stays_on_course(tmp_path, monkeypatch):
+def test_a_sweep_that_resumes_on_other_nodes_stays_on_course(tmp_path, monkeypatch, gate):
     monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
     scan, report = tmp_path / "scan.h5", tmp_path / "run.json"
     simulate(scan, size=128, slices=16)
     words = ("--tv-weight", "1,3", "--iterations", 120, "--save-every", 20, "--report", report)
     finish(start_recon(scan, tmp_path / "e.h5", *words, "--no-cache", "--nodes", 1))
-    process = start_recon(scan, tmp_path / "v.h5", *words, "--nodes", 4)
-    work = tmp_path / "v.h5.work"
-    wait_for(lambda: first_save(work), "a save of the state")
-    process.terminate()
-    process.communicate(timeout=100)
+    with gate.shut(80):
+        process = start_recon(scan, tmp_path / "v.h5", *words, "--nodes", 4)
+        work = tmp_path / "v.h5.work"
+        wait_for(lambda: first_save(work), "a save of the state")
+        process.terminate()
+        process.communicate(timeout=100)
     finish(start_recon(scan, tmp_path / "v.h5", *words, "--nodes", 3))
     run = json.loads(report.read_text())
     assert min(run["resumed_from"]) > 0

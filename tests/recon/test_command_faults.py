@@ -26,7 +26,7 @@ from tests.scans.making import write_tiffs
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def cluster(tmp_path_factory, gate):
     with local.private(tmp_path_factory.mktemp("cluster"), 2) as cluster:
         yield cluster
 
@@ -63,7 +63,7 @@ def test_a_scan_that_was_overwritten_is_not_read_again(cluster, scans, tmp_path,
     assert not list(tmp_path.glob("*v.h5*"))
 
 
-def test_a_scan_that_changes_once_it_is_saved_does_no_harm(cluster, scans, tmp_path):
+def test_a_scan_that_changes_once_it_is_saved_does_no_harm(cluster, scans, tmp_path, gate):
     solve(cluster, scans[0], tmp_path / "wanted.h5", iterations=300)
     done = []
 
@@ -71,9 +71,11 @@ def test_a_scan_that_changes_once_it_is_saved_does_no_harm(cluster, scans, tmp_p
         if progress.saved_iteration and not done:
             done.append(shutil.copyfile(scans[1], scans[0]))
             kill_a_worker(cluster, progress.id)
+            gate.open()
 
     options = {"iterations": 300, "save_every": 10, "progress": overwrite}
-    assert solve(cluster, scans[0], tmp_path / "v.h5", **options).recoveries
+    with gate.shut(200):
+        assert solve(cluster, scans[0], tmp_path / "v.h5", **options).recoveries
     assert distance(read(tmp_path / "v.h5"), read(tmp_path / "wanted.h5")) < 1e-4
 
 
@@ -182,27 +184,29 @@ def test_a_pause_is_not_taken_for_silence(scan, tmp_path, cluster):
         assert process.wait(100) == 0
 
 
-def test_a_job_finishes_on_a_full_work_disk_and_names_it(scan, tmp_path):
+def test_a_job_finishes_on_a_full_work_disk_and_names_it(scan, tmp_path, gate):
     small = tmp_path / "small"
     small.mkdir()
     mount = ["mount", "-t", "tmpfs", "-o", "size=64M", "none", small]
     if subprocess.run(mount, capture_output=True).returncode:
         pytest.skip("needs the right to mount")
     words = ("--iterations", 800, "--nodes", 2, "--no-cache", "--report", tmp_path / "run.json")
-    process = start_recon(scan, tmp_path / "v.h5", *words, "--work-dir", small / "work")
-    try:
-        first_save(small / "work")
-        with open(small / "filler", "wb", buffering=0) as filler:
-            while process.poll() is None:  # takes whatever the job frees, too
-                try:
-                    filler.write(bytes(1 << 16))
-                except OSError:
-                    time.sleep(0.001)
-        said = process.communicate()[0]
-        left = os.listdir(small)
-    finally:
-        process.kill()
-        subprocess.run(["umount", "--lazy", small], check=True)
+    with gate.shut(100):
+        process = start_recon(scan, tmp_path / "v.h5", *words, "--work-dir", small / "work")
+        try:
+            first_save(small / "work")
+            with open(small / "filler", "wb", buffering=0) as filler:
+                while process.poll() is None:  # takes whatever the job frees, too
+                    try:
+                        filler.write(bytes(1 << 16))
+                    except OSError:
+                        gate.open()
+                        time.sleep(0.001)
+            said = process.communicate()[0]
+            left = os.listdir(small)
+        finally:
+            process.kill()
+            subprocess.run(["umount", "--lazy", small], check=True)
     assert process.returncode == 0, said
     assert "No space left" in said and str(small) in said
     assert left == ["filler"]

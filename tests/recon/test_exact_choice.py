@@ -58,7 +58,7 @@ def test_a_job_that_gets_almost_no_hits_stops_paying_for_lookups(tmp_path):
 
 
 @pytest.mark.parametrize("began_cached", [True, False])
-def test_a_stored_job_goes_on_as_it_began(began_cached, tmp_path):
+def test_a_stored_job_goes_on_as_it_began(began_cached, tmp_path, gate):
     simulate(tmp_path / "scan.h5", size=64, slices=8)
     job = {"iterations": 1500, "save_every": 5}
 
@@ -66,7 +66,7 @@ def test_a_stored_job_goes_on_as_it_began(began_cached, tmp_path):
         if progress.saved_iteration:
             raise KeyboardInterrupt
 
-    with pytest.raises(KeyboardInterrupt):
+    with gate.shut(200), pytest.raises(KeyboardInterrupt):
         solve(tmp_path, progress=interrupt, tolerance=0.1 if began_cached else None, **job)
     run = solve(tmp_path, **job | {"save_every": 1000})
     assert run.resumed_from[0] >= 5
@@ -74,7 +74,7 @@ def test_a_stored_job_goes_on_as_it_began(began_cached, tmp_path):
 
 
 @pytest.mark.parametrize("began_cached", [True, False])
-def test_so_does_one_whose_registry_was_lost(began_cached, tmp_path):
+def test_so_does_one_whose_registry_was_lost(began_cached, tmp_path, gate):
     simulate(tmp_path / "scan.h5", size=64, slices=8)
 
     def interrupt(progress):
@@ -82,7 +82,7 @@ def test_so_does_one_whose_registry_was_lost(began_cached, tmp_path):
             raise KeyboardInterrupt
 
     first, second = (0.1, None) if began_cached else (None, 0.1)
-    with pytest.raises(KeyboardInterrupt):
+    with gate.shut(200), pytest.raises(KeyboardInterrupt):
         solve(tmp_path, progress=interrupt, tolerance=first, iterations=1500, save_every=5)
     shutil.rmtree(tmp_path / "volume.h5.work/registry")
     run = solve(tmp_path, tolerance=second, iterations=1500)

@@ -256,7 +256,7 @@ def test_an_axis_that_nothing_shows_is_asked_for_or_labelled_as_assumed(tmp_path
     assert "axis 48.00 (the middle column" in summary(solve(scan, no_checks=True, **options))
 
 
-def test_a_resumed_job_keeps_what_it_found(tmp_path):
+def test_a_resumed_job_keeps_what_it_found(tmp_path, gate):
     scan = write(tmp_path / "scan.h5", balls(middle=3), axis=50.3)
     options = {"iterations": 400, "save_every": 20, "slices": "all"}
 
@@ -264,7 +264,7 @@ def test_a_resumed_job_keeps_what_it_found(tmp_path):
         if progress.saved_iteration:
             raise KeyboardInterrupt
 
-    with pytest.raises(KeyboardInterrupt):
+    with gate.shut(200), pytest.raises(KeyboardInterrupt):
         solve(scan, progress=interrupt, **options)
     resumed, whole = solve(scan, **options), solve(scan, name="whole.h5", **options)
     assert resumed.resumed_from[-1] >= 20

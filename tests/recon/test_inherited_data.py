@@ -26,7 +26,9 @@ Epoch._solve = lambda _: time.sleep(3600)
 
 
 @pytest.mark.parametrize(("case", "tilt", "stops"), [("level", 0, False), ("tilted", 45, True)])
-def test_a_wide_sample_whose_margin_is_now_filled_differently_is_solved_again(case, tilt, stops):
+def test_a_wide_sample_whose_margin_is_now_filled_differently_is_solved_again(
+    case, tilt, stops, gate
+):
     def solve(out, **more):
         given = OPTIONS | {"lamino_angle": tilt, "no_checks": True, "no_cache": True}
         return nearhit.reconstruct(FOLDER / f"{case}.h5", out=FOLDER / out, **given, **more)
@@ -37,7 +39,7 @@ def test_a_wide_sample_whose_margin_is_now_filled_differently_is_solved_again(ca
 
     with unpacked(ARCHIVE, FOLDER):
         if stops:  # the new saves must not carry the old data term over
-            with pytest.raises(KeyboardInterrupt):
+            with gate.shut(400), pytest.raises(KeyboardInterrupt):
                 solve(f"{case}-out.h5", save_every=10, progress=interrupt)
         run, fresh = solve(f"{case}-out.h5"), solve("fresh.h5")
         assert distance(read(run.volumes[0]), read(fresh.volumes[0])) < 1e-5
@@ -48,7 +50,7 @@ UNSAID = pytest.mark.xfail(strict=True, reason="nothing on the disks says what i
 
 
 @pytest.mark.parametrize("until", ["a save", "the load", pytest.param("never", marks=UNSAID)])
-def test_an_upgraded_job_resumes_without_its_registry(tmp_path, monkeypatch, until):
+def test_an_upgraded_job_resumes_without_its_registry(tmp_path, monkeypatch, until, gate):
     given = OPTIONS | {"lamino_angle": 0, "no_checks": True, "no_cache": True}
     solve = partial(nearhit.reconstruct, FOLDER / "level.h5", **given)
     out, work = FOLDER / "level-out.h5", FOLDER / "level-out.h5.work"
@@ -61,7 +63,7 @@ def test_an_upgraded_job_resumes_without_its_registry(tmp_path, monkeypatch, unt
 
     with unpacked(ARCHIVE, FOLDER):
         if until != "never":
-            with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            with gate.shut(400), monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
                 if until == "the load":
                     at_start(tmp_path, patch, NO_ITERATIONS)
                 solve(out=out, save_every=10, progress=interrupt)

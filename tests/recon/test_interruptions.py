@@ -16,6 +16,7 @@ from nearhit.cache.remote.fetch import SOCKETS_ONLY_VARIABLE
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership import control
+from nearhit.recon.job.records import JobRecords
 from nearhit.recon.worker.team import Team
 from nearhit.scans.volumes.writing import open_volume
 from nearhit.state.ledger import list_jobs
@@ -33,7 +34,7 @@ def uninterrupted(scan, tmp_path_factory):
 
 
 @pytest.fixture
-def standing(tmp_path):
+def standing(tmp_path, gate):
     local.up(tmp_path / "cluster", 3)
     yield tmp_path / "cluster"
     local.down(tmp_path / "cluster")
@@ -55,15 +56,16 @@ def finish(process):
 
 
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
-def test_a_private_job_resumes_on_other_nodes(scan, tmp_path, uninterrupted, number):
+def test_a_private_job_resumes_on_other_nodes(scan, tmp_path, uninterrupted, number, gate):
     out, work, report = tmp_path / "v.h5", tmp_path / "v.h5.work", tmp_path / "run.json"
-    process = start_recon(scan, out, *LONG, "--nodes", 4)
-    first_save(work)
-    family = psutil.Process(process.pid).children(recursive=True)
-    process.send_signal(number)
-    process.communicate(timeout=100)
-    assert process.returncode != 0
-    wait_for(lambda: not any(map(alive, family)), "the nodes to end", 20)
+    with gate.shut(200):
+        process = start_recon(scan, out, *LONG, "--nodes", 4)
+        first_save(work)
+        family = psutil.Process(process.pid).children(recursive=True)
+        process.send_signal(number)
+        process.communicate(timeout=100)
+        assert process.returncode != 0
+        wait_for(lambda: not any(map(alive, family)), "the nodes to end", 20)
     assert not out.exists()
 
     saved = record_in(work).saved.iteration
@@ -80,13 +82,15 @@ def alive(process):
         return False
 
 
-def test_a_job_outlives_its_command_and_its_leader(scan, tmp_path, standing, uninterrupted):
+def test_a_job_outlives_its_command_and_its_leader(scan, tmp_path, standing, uninterrupted, gate):
     words = (scan, tmp_path / "v.h5", *LONG, "--cluster", standing, "--report", tmp_path / "r.json")
-    process = start_recon(*words)
-    saved = first_save(standing)
-    process.kill()
-    process.communicate()
-    os.kill(Cluster.open(standing).members()[0].pids.agent, signal.SIGKILL)
+    with gate.shut(200):
+        process = start_recon(*words)
+        saved = first_save(standing)
+        process.kill()
+        process.communicate()
+        os.kill(Cluster.open(standing).members()[0].pids.agent, signal.SIGKILL)
+        wait_for(lambda: record_in(standing).epoch > 1, "the next epoch")
     wait_for(lambda: record_in(standing).status == "done", "the job to finish")
 
     finish(start_recon(*words))
@@ -172,29 +176,54 @@ def test_a_volume_that_cannot_take_its_name_is_kept_without_a_save(scan, tmp_pat
     assert (tmp_path / "v.h5").read_text() == "precious"
 
 
-def test_every_attached_command_gets_the_report(scan, tmp_path, standing):
+def attach(cluster, gate, when, *words):
+    """Starts a second command, and lets the first one's job go on."""
+    registry = Cluster.open(cluster).registry
+
+    def commands():
+        posted = (JobRecords(registry, job).orders.peek() for job in list_jobs(registry))
+        return {address for orders in posted if orders for address in orders.relays}
+
+    if when == "after the solve":
+        gate.open()
+        wait_for(lambda: record_in(cluster).status == "done", "the job to finish")
+        return start_recon(*words)
+    earlier, process = commands(), start_recon(*words)
+    wait_for(lambda: commands() - earlier, "the second command's orders")
+    gate.open()
+    return process
+
+
+either_time = pytest.mark.parametrize("when", ["during the solve", "after the solve"])
+
+
+@either_time
+def test_every_attached_command_gets_the_report(scan, tmp_path, standing, gate, when):
     words = (scan, tmp_path / "v.h5", *LONG, "--cluster", standing)
-    first = start_recon(*words)
-    first_save(standing)
-    first.send_signal(signal.SIGSTOP)
-    try:
-        finish(start_recon(*words))
-    finally:
-        first.send_signal(signal.SIGCONT)
+    with gate.shut(200):
+        first = start_recon(*words)
+        first_save(standing)
+        first.send_signal(signal.SIGSTOP)
+        try:
+            finish(attach(standing, gate, when, *words))
+        finally:
+            first.send_signal(signal.SIGCONT)
     finish(first)
     assert "already exists" in start_recon(*words).communicate(timeout=100)[0]
 
 
+@either_time
 @pytest.mark.parametrize("earlier", [("--pixel-size", 7), ("--out-on-nodes",)])
 def test_the_latest_command_says_how_the_volume_is_written(
-    scan, tmp_path, standing, uninterrupted, earlier
+    scan, tmp_path, standing, uninterrupted, earlier, gate, when
 ):
     words = (scan, tmp_path / "v.h5", *LONG, "--cluster", standing)
-    process = start_recon(*words, *earlier)
-    first_save(standing)
-    process.kill()
-    process.communicate()
-    finish(start_recon(*words, "--pixel-size", 2, "--overwrite"))
+    with gate.shut(200):
+        process = start_recon(*words, *earlier)
+        first_save(standing)
+        process.kill()
+        process.communicate()
+        finish(attach(standing, gate, when, *words, "--pixel-size", 2, "--overwrite"))
     with open_volume(str(tmp_path / "v.h5")) as volume:
         assert volume.pixel_size == 2
     assert distance(read(tmp_path / "v.h5"), uninterrupted) < 1e-4
@@ -230,15 +259,18 @@ def test_a_worker_lets_go_of_each_epoch(scan, tmp_path, monkeypatch):
     assert threads[-1] - threads[0] < 6, threads
 
 
-def test_after_sigterm_a_job_resumes_without_its_machines_disks(scan, tmp_path, uninterrupted):
+def test_after_sigterm_a_job_resumes_without_its_machines_disks(
+    scan, tmp_path, uninterrupted, gate
+):
     out, work, scratch = tmp_path / "v.h5", tmp_path / "v.h5.work", tmp_path / "scratch"
     launcher = ["env", f"NEARHIT_DATA_DIR={scratch}", "PMI_SIZE=2"]
-    ranks = [start_recon(scan, out, *LONG, before=[*launcher, f"PMI_RANK={n}"]) for n in (0, 1)]
-    first_save(work)
-    for rank in ranks:
-        rank.terminate()
-    assert "saved; run the command again" in ranks[0].communicate(timeout=100)[0]
-    ranks[1].communicate(timeout=100)
+    with gate.shut(200):
+        ranks = [start_recon(scan, out, *LONG, before=[*launcher, f"PMI_RANK={n}"]) for n in (0, 1)]
+        first_save(work)
+        for rank in ranks:
+            rank.terminate()
+        assert "saved; run the command again" in ranks[0].communicate(timeout=100)[0]
+        ranks[1].communicate(timeout=100)
     saved = record_in(work).saved.iteration
     shutil.rmtree(scratch)
 

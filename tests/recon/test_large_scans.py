@@ -32,13 +32,13 @@ def solve(scan, nodes=2, **options):
 
 
 @pytest.fixture
-def interrupted(scan, tmp_path):
+def interrupted(scan, tmp_path, gate):
     def interrupt(progress):
         if progress.saved_iteration:
             raise KeyboardInterrupt
 
     path = shutil.copy(scan, tmp_path / "scan.h5")
-    with pytest.raises(KeyboardInterrupt):
+    with gate.shut(200), pytest.raises(KeyboardInterrupt):
         solve(path, nodes=3, progress=interrupt)
     return path
 
@@ -48,7 +48,7 @@ def test_an_untouched_scan_resumes_without_being_read(interrupted, monkeypatch):
     assert solve(interrupted).resumed_from
 
 
-def test_a_resumed_job_keeps_its_mends_without_screening_again(scan, tmp_path, monkeypatch):
+def test_a_resumed_job_keeps_its_mends_without_screening_again(scan, tmp_path, monkeypatch, gate):
     def interrupt(progress):
         if progress.saved_iteration:
             raise KeyboardInterrupt
@@ -56,14 +56,14 @@ def test_a_resumed_job_keeps_its_mends_without_screening_again(scan, tmp_path, m
     with h5py.File(path := shutil.copy(scan, tmp_path / "scan.h5"), "a") as file:
         file["exchange/data"][21] = file["exchange/data"][20]
         file["exchange/data"][40] = 0
-    with pytest.raises(KeyboardInterrupt):
+    with gate.shut(200), pytest.raises(KeyboardInterrupt):
         solve(path, progress=interrupt)
     monkeypatch.setattr(driver, "screen", None)
     report = solve(path)
     assert report.resumed_from and [frame.index for frame in report.left_out] == [21, 40]
 
 
-def test_exposures_that_are_corrected_in_a_linked_file_are_screened_again(scan, tmp_path):
+def test_exposures_that_are_corrected_in_a_linked_file_are_screened_again(scan, tmp_path, gate):
     def interrupt(progress):
         if progress.saved_iteration:
             raise KeyboardInterrupt
@@ -73,7 +73,7 @@ def test_exposures_that_are_corrected_in_a_linked_file_are_screened_again(scan, 
             linked["frames"], linked["flats"] = 1.0, 1.1
         for name, target in ("exposure_time", "frames"), ("exposure_time_flat", "flats"):
             file[f"measurement/instrument/detector/{name}"] = h5py.ExternalLink("times.h5", target)
-    with pytest.raises(KeyboardInterrupt):
+    with gate.shut(200), pytest.raises(KeyboardInterrupt):
         solve(path, progress=interrupt, no_checks=True)
     with h5py.File(tmp_path / "times.h5", "a") as linked:
         linked["flats"][()] = 1.0

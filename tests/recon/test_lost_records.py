@@ -31,8 +31,12 @@ def wanted(scan, tmp_path_factory):
 
 
 @pytest.fixture
-def solve(scan, tmp_path):
-    return lambda **more: nearhit.reconstruct(scan, **OPTIONS | {"out": tmp_path / "v.h5"} | more)
+def solve(scan, tmp_path, gate):
+    def solve(**more):
+        return nearhit.reconstruct(scan, **OPTIONS | {"out": tmp_path / "v.h5"} | more)
+
+    solve.gate = gate
+    return solve
 
 
 def stop_after(solve, iteration, **more):
@@ -42,7 +46,7 @@ def stop_after(solve, iteration, **more):
         if (progress.saved_iteration or 0) >= iteration:
             raise KeyboardInterrupt(progress.saved_iteration)
 
-    with pytest.raises(KeyboardInterrupt) as stopped:
+    with solve.gate.shut(iteration + 200), pytest.raises(KeyboardInterrupt) as stopped:
         solve(progress=interrupt, save_every=10, **more)
     return stopped.value.args[0]
 

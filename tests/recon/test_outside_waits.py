@@ -155,11 +155,11 @@ def test_with_one_disk_the_solver_does_not_wait_for_a_silent_registry(tmp_path):
 
 @pytest.mark.parametrize("team", ["stays", "is replaced"])
 def test_a_job_that_keeps_its_parts_on_the_nodes_finishes_while_etcd_is_down(
-    scan, tmp_path, monkeypatch, team
+    scan, tmp_path, monkeypatch, team, gate
 ):
     """The parts that the user is told of stay as they are, whoever records the job's end."""
     monkeypatch.setenv(SECRET_VARIABLE, "s" * 32)
-    code = QUICK + "from nearhit.cluster.registry import etcd\n"
+    code = QUICK + gate.code + "from nearhit.cluster.registry import etcd\n"
     at_start(tmp_path, monkeypatch, code + "etcd.EtcdRegistry.__init__.__defaults__ = (2.0,)\n")
     told = {}
 
@@ -167,13 +167,14 @@ def test_a_job_that_keeps_its_parts_on_the_nodes_finishes_while_etcd_is_down(
         return {part: part.stat().st_ino for part in tmp_path.glob("*/volumes/*/*.h5")}
 
     def without_etcd():
+        gate.open()
         finish(recon)
         told.update(parts())
         if team == "is replaced":
             for node in nodes:
                 os.kill(control.probe(node, cluster.secret).workers[job].pid, signal.SIGKILL)
 
-    with running_etcd(tmp_path, 1) as etcd, nodes_on(etcd.url, tmp_path) as cluster:
+    with running_etcd(tmp_path, 1) as etcd, nodes_on(etcd.url, tmp_path) as cluster, gate.shut(750):
         words = "--iterations", 1500, "--cluster", etcd.url, "--out-on-nodes"
         recon = start_recon(scan, tmp_path / "v.h5", *words, "--report", tmp_path / "run.json")
         wait_for(lambda: any(r.saved for r in list_jobs(cluster.registry).values()), "a save")
