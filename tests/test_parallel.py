@@ -21,7 +21,7 @@ def test_results_keep_the_order_of_the_items(threads):
 
 
 def test_a_failure_skips_what_has_not_started_and_waits_for_what_has():
-    started, finished, running = [], [], threading.Event()
+    started, finished, running, over = [], [], threading.Event(), threading.Semaphore(0)
 
     def call(number):
         started.append(number)
@@ -29,10 +29,19 @@ def test_a_failure_skips_what_has_not_started_and_waits_for_what_has():
             running.wait()
             raise KeyError(number)
         running.set()
-        time.sleep(0.3)
+        if number == 0:  # it runs on until the failure has been noted
+            over.acquire(timeout=60)
+            time.sleep(0.3)
         finished.append(number)
 
+    def submit(*call):
+        (future := ThreadPoolExecutor.submit(pool, *call)).add_done_callback(
+            lambda _: over.release()
+        )
+        return future
+
     with ThreadPoolExecutor(2) as pool:
+        pool.submit = submit
         with pytest.raises(KeyError):
             parallel_map(call, range(50), pool)
         assert (sorted(started), finished) == ([0, 1], [0])

@@ -74,7 +74,8 @@ def hits(store, locations, count=COUNT, **options):
 @contextlib.contextmanager
 def paused(pid):
     os.kill(pid, signal.SIGSTOP)
-    try:
+    try:  # a process stops only once it gets a core
+        eventually(lambda: psutil.Process(pid).status() == psutil.STATUS_STOPPED)
         yield
     finally:
         with contextlib.suppress(ProcessLookupError):

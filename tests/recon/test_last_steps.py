@@ -112,13 +112,16 @@ def test_finished_parts_outlast_their_jobs_record(tmp_path):
         assert part.exists()
 
 
-def test_a_command_that_came_and_went_leaves_the_first_one_serving(scan, tmp_path, monkeypatch):
-    at_start(tmp_path, monkeypatch, BLIND)
+def test_a_command_that_came_and_went_leaves_the_first_one_serving(
+    scan, tmp_path, monkeypatch, gate
+):
+    at_start(tmp_path, monkeypatch, BLIND + gate.code)
     with local.private(tmp_path / "cluster", 2) as cluster:
         words = scan, tmp_path / "v.h5", "--iterations", 400, "--cluster", cluster.spec
-        first = start_recon(*words)
-        first_save(tmp_path / "cluster")
-        first.send_signal(signal.SIGSTOP)  # so that the job can't end yet
+        with gate.shut(200):
+            first = start_recon(*words)
+            first_save(tmp_path / "cluster")
+            first.send_signal(signal.SIGSTOP)  # so that the job can't end yet
         try:
             [job] = list_jobs(cluster.registry)
             orders = JobRecords(cluster.registry, job).orders
@@ -149,16 +152,17 @@ def restart(etcd, before=lambda: None):
     etcd.processes[0] = subprocess.Popen(old.args, stderr=subprocess.DEVNULL)
 
 
-def test_a_job_finishes_while_etcd_is_down(scan, tmp_path, monkeypatch):
+def test_a_job_finishes_while_etcd_is_down(scan, tmp_path, monkeypatch, gate):
     monkeypatch.setenv(SECRET_VARIABLE, "s" * 32)
     impatient = "from nearhit.cluster.registry import etcd\n"
     impatient += "etcd.EtcdRegistry.__init__.__defaults__ = (2.0,)\n"
-    at_start(tmp_path, monkeypatch, BLIND + impatient)
+    at_start(tmp_path, monkeypatch, BLIND + impatient + gate.code)
     with running_etcd(tmp_path, 1) as etcd, nodes_on(etcd.url, tmp_path) as cluster:
         words = "--iterations", 600, "--cluster", etcd.url, "--report", tmp_path / "run.json"
-        recon = start_recon(scan, tmp_path / "v.h5", *words)
-        wait_for(lambda: any(r.saved for r in list_jobs(cluster.registry).values()), "a save")
-        restart(etcd, lambda: finish(recon))
+        with gate.shut(300):
+            recon = start_recon(scan, tmp_path / "v.h5", *words)
+            wait_for(lambda: any(r.saved for r in list_jobs(cluster.registry).values()), "a save")
+            restart(etcd, lambda: (gate.open(), finish(recon)))
         run = json.loads((tmp_path / "run.json").read_text())
         assert not run["recoveries"] and read(tmp_path / "v.h5").any()
         ledger = Ledger(cluster.registry, run["job"])

@@ -2,15 +2,18 @@ import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from selectors import EVENT_READ, PollSelector
 
 import numpy as np
 import pytest
 
+from nearhit.clock import awake
 from nearhit.recon.comm import silence
 from nearhit.recon.comm.mesh import Mesh, MeshBroken
 from nearhit.recon.comm.scatter import share_long
 from nearhit.recon.job.records import Endpoint
 from nearhit.recon.worker.listener import Listener
+from tests.recon.jobs import wait_for
 
 
 def on_each_rank(size, task, *options):
@@ -98,11 +101,13 @@ def quick(monkeypatch):
 def hold_back(mesh, peers, seconds):
     """As TCP does while it backs off: nothing gets through to `peers`. True if the mesh lasts."""
     mesh.barrier()
-    post, until = mesh.control.post, time.monotonic() + seconds
+    post, until = mesh.control.post, awake() + seconds  # the clock by which silence is judged
     mesh.control.post = lambda peer, *message: (
-        (peer in peers and time.monotonic() < until) or post(peer, *message)
+        (peer in peers and awake() < until) or post(peer, *message)
     )
-    return not mesh.ended.wait(seconds + 0.5)
+    while awake() < until + 0.5 and not mesh.ended.wait(0.05):
+        pass
+    return not mesh.ended.is_set()
 
 
 @pytest.mark.parametrize(("seconds", "lasts"), [(2, True), (60, False)])
@@ -240,6 +245,9 @@ def test_a_call_counts_as_unanswered_only_if_the_peers_machine_does_not_take_it(
         listener = Listener("127.0.0.1", "127.0.0.1", b"a secret of the mesh tests")
         listener.open_mesh(1, mesh, [listener.endpoint, Endpoint(port.getsockname(), "b")])
         mesh.post(1, ("test", 0, 0))
-        seconds = [time.sleep(0.1) or mesh.bulk.outboxes[1].unanswered() for _ in range(8)]
+        outbox = mesh.bulk.outboxes[1]
+        (calls := PollSelector()).register(port, EVENT_READ)
+        wait_for(lambda: calls.select(0) if listening else outbox.unanswered(), "the call")
+        seconds = [time.sleep(0.1) or outbox.unanswered() for _ in range(8)]
         mesh.end("the test is over")
     assert (seconds[-1] > 0.1) != listening
