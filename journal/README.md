@@ -174,6 +174,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-false-monitor-is-believed](bug-a-false-monitor-is-believed.md) | A beam monitor's false flicker was put into the projections, and so was a false step in noisy air |
 | [bug-a-fista-that-halves-its-step-coasts-to-a-halt](bug-a-fista-that-halves-its-step-coasts-to-a-halt.md) | A FISTA that halves its step but keeps its momentum, falsely declared plain, ends up to 34% off without the closing error. |
 | [bug-a-folder-volume-replaced-an-hdf5-volume](bug-a-folder-volume-replaced-an-hdf5-volume.md) | `--save-format tiff` or `zarr` with `--overwrite` deleted an HDF5 volume that had no suffix |
+| [bug-a-found-roll-raised-the-least-memory](bug-a-found-roll-raised-the-least-memory.md) | A roll that the nodes found could raise the least `--memory` that `plan` gave |
 | [bug-a-full-disk-destroyed-the-report](bug-a-full-disk-destroyed-the-report.md) | A full disk destroyed the earlier report, and the stump blocked the command |
 | [bug-a-full-log-ended-the-job](bug-a-full-log-ended-the-job.md) | A disk that was full for a moment ended the job, if the command's log lay on it |
 | [bug-a-guarded-fista-ended-off-course-in-silence](bug-a-guarded-fista-ended-off-course-in-silence.md) | A FISTA that guards its objective, falsely declared plain, ended 11 to 14% off without the closing error. |
@@ -236,6 +237,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-another-work-folder-deleted-a-draft](bug-another-work-folder-deleted-a-draft.md) | The same command with another `--work-dir` deleted a running job's draft |
 | [bug-backprojection-mis-weighed-uneven-angles](bug-backprojection-mis-weighed-uneven-angles.md) | A backprojection took the steps of a coarsely sampled sector for holes |
 | [bug-backprojection-of-part-of-a-turn](bug-backprojection-of-part-of-a-turn.md) | A backprojection off centre assumed that every view has its opposite |
+| [bug-binning-overran-the-memory](bug-binning-overran-the-memory.md) | `--binning` took up to three times `--memory` |
 | [bug-blank-darks](bug-blank-darks.md) | Blank darks displaced the real ones |
 | [bug-blending-an-empty-slice-raises](bug-blending-an-empty-slice-raises.md) | Blending raised `LinAlgError` when a slice of the unknown became zero. |
 | [bug-blur-lowers-the-tilt](bug-blur-lowers-the-tilt.md) | Behind blurring optics, a small dense sample's true tilt is stopped, and a lower one is named |

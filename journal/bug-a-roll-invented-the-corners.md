@@ -7,7 +7,6 @@
   two rough ones. The end slices are now 2 to 4% off, as the others are, and the plate 5%.
 - **What failed:** Over an untilted half turn no other view saw those rays, and the fill gained nothing (24% against 22%). It is not made there, and the manual says so.
   An independent retest found the same beyond the overlap of an offset scan, where the fill did harm (32% against 19%). Untilted, only pixels that the opposite view saw are filled.
-- **Open:** A roll that the nodes find can raise the least `--memory` by about 150 MiB, and the job then stops and says so. Counting that for every scan whose roll is not given would refuse
-  many jobs that fit, and filling only where there is room would make the volume depend on `--memory`.
+- **It broke** [the least `--memory`](bug-a-found-roll-raised-the-least-memory.md), which has been mended.
 - **Cost:** Such scans take the small solve and, over 128 columns, 40 more iterations and the memory of a detector with gaps.
 - **Test:** `tests/recon/test_rolled_corners.py`.

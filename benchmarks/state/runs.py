@@ -58,7 +58,14 @@ class Bench:
         with h5py.File(self.scan) as file:
             shape = file["/exchange/data"].shape
         command = [*NEARHIT, "plan", "--shape", *shape, *self.geometry, "--json", *flags]
-        command += ["--nodes", self.arguments.nodes, "--cores", self.cores]
+        command += [
+            "--nodes",
+            self.arguments.nodes,
+            "--cores",
+            self.cores,
+            "--rotation-axis-roll",
+            0,
+        ]
         command += ["--sample-fits"] * (not self.arguments.wide)
         return msgspec.json.decode(subprocess.check_output(list(map(str, command))))
 

@@ -53,7 +53,7 @@ def test_mistakes(words, message):
 def test_a_scans_least_memory_suffices_wherever_its_axis_is(tmp_path):
     simulate(scan := tmp_path / "scan.h5", size=256, angles=60, sample_width=1.4, axis=66)
     anywhere, middle, given = (
-        plan(scan, "--slices", 64, *axis)
+        plan(scan, "--slices", 64, "--rotation-axis-roll", 0, *axis)
         for axis in ([], ["--rotation-axis", 128], ["--rotation-axis", 66])
     )
     source = ScanSource(str(scan))

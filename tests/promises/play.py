@@ -138,5 +138,7 @@ def _tight_memory(plan, inputs, python):
     words = ["--shape", *read_volume(inputs / "scan.h5").shape, "--sample-fits", "--json"]
     words += ["--lamino-angle", plan.scan.tilt, "--slices", plan.scan.slices]
     words += ["--nodes", plan.nodes - 1, "--cores", plan.threads]
+    if python == sys.executable:  # earlier releases lack the option, and allow for no roll
+        words += ["--rotation-axis-roll", 0]
     least = json.loads(_nearhit(python, "plan", *words))["least_memory"]
     return ((least >> 20) + 2 + plan.seed % 5 * 4) << 20

@@ -109,10 +109,10 @@ def test_all_of_a_nodes_processes_stay_within_its_memory(large, limit, tmp_path)
     assert 0.5 * limit < peak_of_a_node(scan, limit, tmp_path, slices=128, axis=256) <= limit
 
 
-def peak_of_a_node(scan, limit, tmp_path, slices, axis):
+def peak_of_a_node(scan, limit, tmp_path, slices, axis, **more):
     """In a job on two nodes of one core each."""
     job = {"lamino_angle": TILT, "slices": slices, "rotation_axis": axis, "no_checks": True}
-    job |= {"iterations": 4, "save_every": 2, "out": tmp_path / "volume.h5"}
+    job |= {"iterations": 4, "save_every": 2, "out": tmp_path / "volume.h5"} | more
     cores = os.sched_getaffinity(0)
     with ExitStack() as stack, ThreadPoolExecutor(1) as pool:
         os.sched_setaffinity(0, np.roll(sorted(cores), os.getpid())[:2].tolist())

@@ -64,6 +64,20 @@ def test_filling_gaps_keeps_within_the_memory_that_plan_gives(figure, wide, tmp_
     assert peak_of_a_node(scan, limit, tmp_path, slices=sample["slices"], axis=128) <= limit
 
 
+def test_so_does_binning_a_large_detector(tmp_path):
+    simulate(small := tmp_path / "small.h5", size=128, slices=16, height=128, angles=24)
+    with h5py.File(small) as given, h5py.File(scan := tmp_path / "scan.h5", "w") as file:
+        given.copy("exchange/theta", file.create_group("exchange"))
+        for name in ("exchange/data", "exchange/data_white", "exchange/data_dark"):
+            frames = given[name][: None if name == "exchange/data" else 3]
+            file[name] = frames.repeat(16, axis=1).repeat(16, axis=2)
+    words = "--lamino-angle", TILT, "--slices", 16, "--binning", 4, "--rotation-axis", 1024
+    words += "--rotation-axis-roll", 0, "--nodes", 2, "--cores", 1, "--json"
+    limit = json.loads(subprocess.check_output(command("plan", scan, *words)))["least_memory"]
+    more = {"binning": 4, "rotation_axis_roll": 0}
+    assert peak_of_a_node(scan, limit, tmp_path, slices=16, axis=1024, **more) <= limit
+
+
 def test_gaps_are_filled_alike_in_memory_and_on_disk(tmp_path, monkeypatch):
     sample = balls(70, count=90)
     scan = write(tmp_path / "scan.h5", sample, 25, 80, 160, 80, degrees=np.arange(160) * 2.25)

@@ -2,6 +2,7 @@
 
 import math
 import re
+import subprocess
 
 import h5py
 import numpy as np
@@ -13,7 +14,7 @@ from nearhit.lamino.checks.roll import corners_to_fill
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.simulation import projector
 from nearhit.recon.job.memory import MemoryNeeds
-from tests.recon.jobs import distance, read
+from tests.recon.jobs import command, distance, read
 from tests.recon.test_geometry import TURN, solve
 
 
@@ -75,10 +76,15 @@ def test_rays_that_no_opposite_view_saw_are_not_filled():
     assert corners is None or not corners[:, 33:].any()
 
 
-@pytest.mark.xfail(strict=True, raises=NearhitError, reason="before the examination it is 0")
-def test_the_least_memory_suffices_for_a_roll_that_is_found(tmp_path):
+@pytest.mark.parametrize("told_by", ["plan", "the refusal"])
+def test_the_least_memory_suffices_for_a_roll_that_is_found(tmp_path, told_by):
     scan = rolled_scan(tmp_path / "scan.h5", grains(30, 20, 150, 0.02), 0, 32, 96, 3)
-    with pytest.raises(NearhitError, match="at least") as refusal:
-        solve(scan, 0, memory="1M", iterations=2)
-    least = re.search(r"at least (\d+) MiB", str(refusal.value))[1]
-    solve(scan, 0, memory=f"{least}M", iterations=2)
+    if told_by == "plan":
+        words = "--normalised", "attenuation", "--lamino-angle", 0, "--nodes", 2, "--no-cache"
+        said = subprocess.check_output(command("plan", scan, *words), text=True)
+        least = re.search(r"least --memory +(\d+) MiB", said)[1]
+    else:
+        with pytest.raises(NearhitError, match="at least") as refusal:
+            solve(scan, 0, memory="1M", iterations=2)
+        least = re.search(r"a roll, it may need (\d+) MiB", str(refusal.value))[1]
+    assert solve(scan, 0, memory=f"{least}M", iterations=2).parameters["rotation_axis_roll"]

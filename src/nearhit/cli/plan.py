@@ -42,6 +42,7 @@ def plan(
         float | None,
         Option(metavar="COLUMN", help="As for recon; with --shape, after binning."),
     ] = None,
+    rotation_axis_roll: Annotated[float | None, Option(metavar="DEG", help="As for recon.")] = None,
     fits: Annotated[
         bool, Option("--sample-fits", help="The sample is narrower than the detector.")
     ] = False,
@@ -61,29 +62,34 @@ def plan(
     from nearhit.lamino.geometry import Geometry, make_geometry
     from nearhit.lamino.solver.survey import Survey, choose_grid, wide_grid
     from nearhit.recon.job.memory import MemoryNeeds, size_text
+    from nearhit.recon.job.options import check_roll
+    from nearhit.recon.queue.capacity import corner_share
 
+    check_roll(roll := rotation_axis_roll or 0.0)
     if nodes is None:
         nodes = default_nodes()
         cores = cores or max(share_cores(machine_cores(), nodes))
     cores = cores or 8
     cut = Survey(wide_grid(width, lamino_angle), 0, 0, ("left", "right"))
 
-    def plan_for(axis: float) -> tuple[Geometry, MemoryNeeds]:
+    def plan_for(axis: float, any_roll: bool = False) -> tuple[Geometry, MemoryNeeds]:
         grid, offset = choose_grid(
             Survey(None, 0, 0) if fits else cut, angles, lamino_angle, width, axis
         )
         geometry = make_geometry(
-            angles, lamino_angle, height, width, axis, thickness, grid=grid, offset_scan=offset
-        )
+            angles, lamino_angle, height, width, axis, thickness, grid=grid, roll_degrees=roll,
+            offset_scan=offset,
+        )  # fmt: skip
         if geometry.planes > _MOST:
             raise NearhitError(f"a tilt of {lamino_angle:g}° needs more than {_MOST} planes")
         job = tv_weights, not no_cache, stripes
-        return geometry, MemoryNeeds.of(geometry, nodes, cores, *job, gaps=gaps)
+        filled, factor = gaps + corner_share(geometry, any_roll), source.bin_factor if source else 1
+        return geometry, MemoryNeeds.of(geometry, nodes, cores, *job, None, filled, factor)
 
     geometry, needs = plan_for(width / 2 if axis is None else axis)
-    least = needs.least_memory
-    if axis is None:  # `recon` may find it at the edge, and solve twice the width
-        least = max(least, plan_for(0)[1].least_memory)
+    # `recon` may find the axis at the edge, and solve twice the width. A roll takes a small solve.
+    axes = (width / 2, 0.0) if axis is None else (axis,)
+    least = max(plan_for(each, rotation_axis_roll is None)[1].least_memory for each in axes)
     budget = needs.budget(parse_size(memory) if memory else needs.memory, "--memory")
     side = geometry.crop.stop - geometry.crop.start
     rows = [
@@ -109,8 +115,8 @@ def plan(
             "Within this limit, the set-up uses {} cores, planes {} and rows {}.".format(*threads)
         )
     if least > needs.least_memory:
-        print("The least --memory allows for any axis, and the rest for one in the middle.")
-        print("Pass --rotation-axis for the figures of your own.")
+        print("Only the least --memory allows for any axis and roll that recon may find.")
+        print("Pass --rotation-axis and --rotation-axis-roll for the figures of your own.")
     if not needs.saves:
         print("With one node nothing is saved.")
 

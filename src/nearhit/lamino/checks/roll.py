@@ -31,10 +31,16 @@ def upright(frames: np.ndarray, axis: float, roll: float) -> np.ndarray:
     return turned
 
 
+def can_fill_corners(geometry: Geometry) -> bool:
+    """Whether they may show the sample and other views may have seen it, under any roll."""
+    g = geometry
+    return bool(g.wide or g.offset_scan if g.tilt else is_full_turn(g.angles))
+
+
 def corners_to_fill(geometry: Geometry) -> np.ndarray | None:
     """What a roll leaves unmeasured, if it is much, may show the sample, and other views saw it."""
     g = geometry
-    if not g.roll or not (g.wide or g.offset_scan if g.tilt else is_full_turn(g.angles)):
+    if not g.roll or not can_fill_corners(g):
         return None
     corners = _unmeasured(g.height, g.width, g.axis, g.roll)
     if not g.tilt:  # only the opposite view sees a ray again

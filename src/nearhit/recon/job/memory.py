@@ -30,7 +30,7 @@ _GAP_SOLVE = 130 << 20
 """The small solve that fills a detector's gaps. It doesn't grow with the scan."""
 _ROW_THREAD = 6 << 20
 """A block of a save on its way to or from the disk, and the scratch of TV and the z transform."""
-_FRAMES_PER_THREAD = 6
+_FRAMES_PER_THREAD, _REFERENCES = 6, 3
 _HALO_BYTES = 64
 """For each voxel of a row: TV's fronts, the halos, and the copies that these differ from."""
 _BEFORE_THE_SOLVE = 125 << 20
@@ -78,6 +78,21 @@ class Threads(NamedTuple):
     rows: int
     misfit: int
     """Also for any other work of the set-up's kind, once the state is in memory."""
+
+
+class _Binning(NamedTuple):
+    """What it takes on top that frames are read and corrected before they are binned."""
+
+    references: int
+    """Once, for the dark and the gain."""
+    thread: int
+
+    @classmethod
+    def of(cls, geometry: Geometry, bin_factor: int) -> "_Binning":
+        prepared = 4 * geometry.height * geometry.width
+        raw = prepared * bin_factor**2
+        more = max(raw - max(prepared, BATCH_BYTES), 0)
+        return cls(_REFERENCES * (raw - prepared) >> 20 << 20, _FRAMES_PER_THREAD * more)
 
 
 @dataclass(frozen=True)
@@ -164,6 +179,7 @@ class MemoryNeeds:
         stripes: bool = False,
         narrow: bool | None = None,
         gaps: float = 0.0,
+        bin_factor: int = 1,
     ) -> "MemoryNeeds":
         """No `solves` is a filtered backprojection. By default a cached state is `narrow`.
 
@@ -182,12 +198,14 @@ class MemoryNeeds:
         largest = max(plane, spectrum, frame)
         gridding = int((_CONVOLVING + _GRIDDING) * plane) + spectrum
         filtering = stripes * 48 * g.width * (len(g.angles) + g.width)
-        reading = _FRAMES_PER_THREAD * max(frame, BATCH_BYTES)
+        binning = _Binning.of(g, bin_factor)
+        reading = _FRAMES_PER_THREAD * max(frame, BATCH_BYTES) + binning.thread
         convolving = int((_ROUGHLY if narrow else _CONVOLVING) * plane)
         first, usual = (
             code_bytes(width, each) if cached else 8 * g.n for each in (bits // 2, _USUAL_BITS)
         )
         libraries = stripes * _STRIPE_LIBRARIES + bool(g.wide or gaps) * _MARGIN_LIBRARIES
+        libraries += binning.references
         spectra = g.planes * angles * 8 * g.padded_width
         in_gaps = bool(gaps) * spectra + int(gaps * angles * frame)
         return cls(
@@ -215,9 +233,11 @@ class MemoryNeeds:
             frame_thread=reading,
             setup_thread=max(filtering, gridding, reading) + (LEAST_LANES + 1) * largest,
             plane=largest,
-            examining=_examining(g),
+            examining=_examining(g) + binning.references + binning.thread,
             gap_solve=bool(gaps) * _GAP_SOLVE,
-            wide=cls.of(g, nodes, cores, solves, cached, stripes, False, gaps) if narrow else None,
+            wide=cls.of(g, nodes, cores, solves, cached, stripes, False, gaps, bin_factor)
+            if narrow
+            else None,
         )
 
     @property
@@ -402,12 +422,16 @@ class MemoryNeeds:
         )
 
 
-def examining_threads(geometry: Geometry, cores: int, limit: int | None) -> int:
+def examining_threads(
+    geometry: Geometry, cores: int, limit: int | None, bin_factor: int = 1
+) -> int:
     """How many may make the small copy of the scan and examine it, before there is a budget."""
     if not limit:
         return cores
     each = _FRAMES_PER_THREAD * max(4 * geometry.height * geometry.width, BATCH_BYTES)
-    return max(min((limit - _PROCESSES - _examining(geometry)) // each, cores), 1)
+    binning = _Binning.of(geometry, bin_factor)
+    room = limit - _PROCESSES - _examining(geometry) - binning.references
+    return max(min(room // (each + binning.thread), cores), 1)
 
 
 def _examining(geometry: Geometry) -> int:

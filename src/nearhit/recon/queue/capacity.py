@@ -12,7 +12,7 @@ import msgspec
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.cluster.resources import machine_identity, machine_memory
 from nearhit.errors import NearhitError
-from nearhit.lamino.checks.roll import corners_to_fill
+from nearhit.lamino.checks.roll import can_fill_corners, corners_to_fill
 from nearhit.lamino.geometry import Geometry
 from nearhit.recon.job.error_limits import starts_narrow
 from nearhit.recon.job.memory import Budget, MemoryNeeds, size_text
@@ -110,8 +110,15 @@ def _with_room(nodes: list[Member], least: int) -> list[Member]:
     return [node for node in nodes if node.name in names]
 
 
-def _needs(spec: JobSpec, nodes: int, cores: int) -> MemoryNeeds:
-    corners = corners_to_fill(spec.problem.geometry)
+def corner_share(geometry: Geometry, any_roll: bool = False) -> float:
+    """How much of a frame is filled for its roll, or at most for one that the nodes may find."""
+    if any_roll:
+        return float(can_fill_corners(geometry))
+    corners = corners_to_fill(geometry)
+    return 0.0 if corners is None else float(corners.mean())
+
+
+def _needs(spec: JobSpec, nodes: int, cores: int, any_roll: bool = False) -> MemoryNeeds:
     return MemoryNeeds.of(
         spec.problem.geometry,
         nodes,
@@ -120,7 +127,8 @@ def _needs(spec: JobSpec, nodes: int, cores: int) -> MemoryNeeds:
         spec.problem.tolerance is not None,
         spec.source.remove_stripe_method != "none",
         starts_narrow(spec.problem.tolerance, spec.problem.tv_weights),
-        spec.gaps + (0.0 if corners is None else float(corners.mean())),
+        spec.gaps + corner_share(spec.problem.geometry, any_roll),
+        spec.source.bin_factor,
     )
 
 
@@ -205,7 +213,13 @@ def check_nodes(
     team = team_for(spec, [*team, *(node for node in nodes if node.name not in names)], len(team))
     needs = needs_of(spec, team)
     limit, tightest = memory_left(team, nodes)
-    budget_within(needs, limit, tightest)
+    try:
+        budget_within(needs, limit, tightest)
+    except NearhitError as refusal:
+        is_open = bool(spec.request and spec.request.roll is None and not spec.settled)
+        least = _needs(spec, len(team), needs.cores, any_roll=is_open).least_memory
+        more = f" If the nodes find a roll, it may need {size_text(least)}."
+        raise NearhitError(f"{refusal}{more * (least > needs.least_memory)}") from None
     if not resumes:  # or else its own files take up the space
         check_disks(
             cluster, Holding(reserve(spec, needs, team, limit), OutputDisk.of(spec)), others

@@ -224,5 +224,6 @@ def _each_batch(workspace: Workspace, task: Callable[..., None], cut: slice, ban
 
 
 def _batches(workspace: Workspace, cut: slice) -> list[slice]:
-    frame = 4 * workspace.geometry.padded_height * workspace.geometry.padded_width
+    g, bin_factor = workspace.geometry, workspace.spec.source.bin_factor
+    frame = 4 * max(g.padded_height * g.padded_width, g.height * g.width * bin_factor**2)
     return batches(length(cut), BATCH_BYTES // frame)

@@ -44,7 +44,9 @@ class Examination:
         self._cluster, self._job, self._asked = cluster, job, spec
         self._findings, self._team, self._mesh = findings, team, mesh
         self._node = node = team[mesh.rank]
-        self._threads = examining_threads(spec.problem.geometry, node.cores, node.memory)
+        self._threads = examining_threads(
+            spec.problem.geometry, node.cores, node.memory, spec.source.bin_factor
+        )
         self._examiners = range(min(mesh.size, _MOST_EXAMINERS))
         self._rounds = count()
 
