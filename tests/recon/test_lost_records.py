@@ -68,6 +68,29 @@ def test_a_job_resumes_from_the_disks(solve, wanted, tmp_path, backup):
     assert os.listdir(tmp_path) == ["v.h5"]
 
 
+@pytest.mark.parametrize("record", ["forgotten", "lost"])
+def test_an_old_disk_does_not_bring_back_a_cancelled_run(solve, tmp_path, monkeypatch, record):
+    def run_until(iteration):
+        stop_after(solve, iteration, iterations=10_000)
+        [(job, found)] = list_jobs(Cluster.open(work).registry).items()
+        return job, found
+
+    work = tmp_path / "v.h5.work"
+    job, old = run_until(run_until(10)[1].saved.iteration + 20)  # with a save in a second epoch
+    shutil.copytree(work / "nodes/node1/state", tmp_path / "backup")
+    endings.cancel(cluster := Cluster.open(work), job)
+    if record == "forgotten":
+        monkeypatch.setattr(endings, "KEPT", 0)
+        monkeypatch.setattr(endings, "KEPT_IF_AWAITED", 0)
+        endings.forget_old_jobs(cluster)
+    else:
+        shutil.rmtree(work / "registry")
+    _, new = run_until(10 if record == "forgotten" else old.saved.iteration + 10)
+    shutil.rmtree(work / "nodes/node1/state")
+    (tmp_path / "backup").rename(work / "nodes/node1/state")
+    assert run_until(new.saved.iteration + 10)[1].run == new.run != old.run
+
+
 @pytest.mark.parametrize("backed_up_at", [0, 20])
 def test_nodes_find_the_last_save_without_a_command(solve, wanted, tmp_path, backed_up_at):
     work = tmp_path / "v.h5.work"

@@ -224,6 +224,7 @@ def test_the_registry_does_not_grow_with_finished_jobs(up, scan, tmp_path, monke
     for number in range(5):
         ids.append(solve(cluster, scan, tmp_path / f"{number}.h5", iterations=2).job)
     keys = [key for key in cluster.registry.keys("") if not key.startswith("queue/")]
+    keys.remove("forgotten-epoch")
     assert {key.split("/")[1] for key in keys} == set(ids[-2:])
     assert solve(cluster, scan, tmp_path / "0.h5", iterations=2, overwrite=True).job == ids[0]
 

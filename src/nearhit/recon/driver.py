@@ -166,6 +166,11 @@ class _Run:
         """With the save that the disks hold, if the registry has lost it."""
         nodes, later = solving_nodes(self._cluster), self._disks.later_runs(record)
         whole = [each for each in later if not available(self._cluster, self.job, each, nodes)]
+        if whole and record and record.needs_state:  # a lost registry's epochs prove no order
+            own = self._disks.catch_up(record)
+            is_further = _iteration(own) >= _iteration(whole[0])
+            if is_further and not available(self._cluster, self.job, own, nodes):
+                return own
         # Rather than begin again in silence, the job waits for the missing nodes and names them.
         if chosen := whole if record and record.needs_state and record.saved else whole or later:
             exact = self._disks.finding(chosen[0].run, "exact")
@@ -379,6 +384,10 @@ class _Run:
             endings.forget_old_jobs(self._cluster)
             if done and self._options.cluster:
                 self._job_records.collected(done).post(True)
+
+
+def _iteration(record: JobRecord) -> int:
+    return record.saved.iteration if record.saved else -1
 
 
 def _write_report(path: Path, report: RunReport) -> None:

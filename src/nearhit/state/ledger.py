@@ -24,6 +24,8 @@ from nearhit.state.steps import reached
 
 _RECORDS = "ledger/"
 _SPECS = "spec/"
+_FORGOTTEN = "forgotten-epoch"
+"""The latest epoch of any job whose record has been deleted."""
 _RETRY_SECONDS = 0.1
 _ENDED_RUNS = 100
 ALIAS = "alias"
@@ -117,7 +119,7 @@ class Ledger:
 
         run = f"{self._job}.{os.urandom(6).hex()}"
         self.store_spec(spec)
-        return self._change(start, absent=JobRecord(run))
+        return self._change(start, absent=JobRecord(run, self._forgotten_epoch()))
 
     def findings(self, run: str) -> dict[str, bytes]:
         """For a receipt."""
@@ -235,6 +237,20 @@ class Ledger:
             return replace(record, status="cancelled", saved=None, discarded=True)
 
         return self._change(give_up)
+
+    def note_epoch(self, record: JobRecord) -> None:
+        """Before it is deleted. An old disk may return, and its run must not look the later."""
+        if record.epoch > self._forgotten_epoch():
+            self._registry.post(_FORGOTTEN, b"%d" % record.epoch)
+
+    def _forgotten_epoch(self) -> int:
+        def attempt() -> bool:
+            found.append(int(self._registry.peek(_FORGOTTEN) or 0))
+            return True
+
+        found: list[int] = []
+        self._persist(attempt)
+        return found[-1]
 
     def delete(self) -> None:
         """Remove an ended job from the registry."""
