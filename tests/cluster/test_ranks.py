@@ -184,3 +184,25 @@ def test_stated_speeds_decide_between_networks_that_measure_alike():
 def test_a_lone_program_that_has_started_mpi_is_no_rank():
     assert tasks.detect({"PMIX_RANK": "0"}) == tasks.Ranks(0, tasks.UNKNOWN)
     assert tasks.detect({"PMIX_RANK": "0", "OMPI_MCA_ess": "singleton"}) is None
+
+
+FILLS_UP = """
+import errno, pathlib
+from nearhit.cluster.registry import folder
+
+def draft(*arguments, draft=folder.draft, **options):
+    if pathlib.Path({full!r}).exists():
+        raise OSError(errno.ENOSPC, "No space left on device")
+    return draft(*arguments, **options)
+
+folder.draft = draft
+"""
+
+
+def test_all_ranks_end_well_although_the_registry_is_full(tmp_path, start, monkeypatch):
+    code = FILLS_UP.format(full=str(full := tmp_path / "full"))
+    (tmp_path / "sitecustomize.py").write_text(code)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    monkeypatch.setattr(sys.modules[__name__], "PROGRAM", f"{PROGRAM}        open('{full}', 'x')")
+    processes = srun(start, 3, tmp_path / "work", "done")
+    assert [process.wait(100) for process in processes] == [0, 0, 0]

@@ -225,7 +225,7 @@ class _Meeting:
         beat, heard_at = None, awake()
         while awake() - needed < _ORPHANED:
             with suppress(RegistryUnavailable):
-                if self._registry.peek("ranks/end") == call:
+                if self._has_ended(call):
                     return True
                 view = self._cluster.roster.refresh(max_age=self._cluster.poll_interval)
                 if view.members[_name(self._ranks.rank)].life in view.stopped:
@@ -254,7 +254,7 @@ class _Meeting:
         beat, heard_at = None, awake()
         with suppress(RegistryUnavailable):
             while self._is_orphan and awake() - heard_at < _ORPHANED:
-                if self._registry.peek("ranks/end") == call:
+                if self._has_ended(call):
                     return
                 if beat != (beat := self._registry.peek("ranks/beat")):
                     heard_at = awake()
@@ -282,15 +282,28 @@ class _Meeting:
 
     def _adjourn(self, call: bytes) -> None:
         """Let the other ranks go, and give their nodes time to stop using the folder."""
-        for job in jobs.active(self._cluster):  # or its workers would take this for a failure
-            jobs.deactivate(self._cluster, job)
-        self._registry.post("ranks/end", call)
+        with suppress(RegistryUnavailable):
+            for job in jobs.active(self._cluster):  # or its workers would take this for a failure
+                jobs.deactivate(self._cluster, job)
         others = set(map(_name, range(self._ranks.rank + 1, self._ranks.size)))
-        deadline = awake() + _LEAVING
-        while awake() < deadline:
-            if not any(member.up and member.name in others for member in self._cluster.members()):
-                return
-            time.sleep(0.02)
+        with suppress(RegistryUnavailable):  # it must not take the place of the job's outcome
+            self._end(call)
+            deadline = awake() + _LEAVING
+            while awake() < deadline:
+                if not any(node.up and node.name in others for node in self._cluster.members()):
+                    return
+                time.sleep(0.02)
+
+    def _end(self, call: bytes) -> None:
+        """On a full disk, the call is withdrawn, which takes no room."""
+        try:
+            self._registry.post("ranks/end", call)
+        except RegistryUnavailable:
+            if self._registry.peek("ranks/call") == call:
+                self._registry.delete("ranks/call")
+
+    def _has_ended(self, call: bytes) -> bool:
+        return self._registry.peek("ranks/end") == call or not self._registry.peek("ranks/call")
 
     def _answer(self, call: bytes) -> _Answer:
         cores = sorted(os.sched_getaffinity(0))
