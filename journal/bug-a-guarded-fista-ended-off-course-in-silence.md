@@ -14,6 +14,18 @@ Test: `test_fista_that_guards_its_objective_ends_on_course_or_in_an_error`.
 
 A retest, run by a model, found that the change for the closing error had let another guard pass: back to the last good input, without momentum. It ended 3 to 29% off. `LineSearchWatch` counts only a step that is taken back in part, so this one had been caught as a restart, and a restart must now lose its momentum without a step back. The first guess, that `has_met_bounds` excused it, was wrong: it never got there.
 
-A return at speed to the very input before, within a thousandth of the step, now counts as a search (`undoes`). It costs no hits. None of 680 random true solves got the error. Of 161 that reject steps in three ways, one ended off course in silence (2.8%); it goes back to its last iterate, not its last input. That stays open: if its fixed step is a tenth of what it could be, it then moves so slowly that `has_met_bounds` excuses it. Its steps grow again, which might tell it apart; we have not tried that against true solves with bounds.
+A return at speed to the very input before, within a thousandth of the step, now counts as a search (`undoes`). It costs no hits. None of 680 random true solves got the error. Of 161 that reject steps in three ways, one ended off course in silence (2.8%); it goes back to its last iterate, not its last input.
 
-Tests: `test_fista_that_halves_its_step_ends_on_course_or_in_an_error`, and the expected failure after it.
+Test: `test_fista_that_halves_its_step_ends_on_course_or_in_an_error`.
+
+## A return to the last iterate
+
+If such a solver's step is short, it moves so slowly after its return that `has_met_bounds` excused it. Early in a solve its return also bends too much for `LineSearchWatch`. It ended up to 8% off.
+
+`starts_again` knows it by four steps: it coasts, goes straight back, sets out again the way that it came, and gathers speed. Values that a bound has sent back can't set out that way.
+
+Of 800 random solvers of this kind, 53 ended over 1% off in silence. Now 3 of 1,600 do. None of 5,000 true solves, with bounds, a norm ball or an L1 term, gets the error from this rule. It costs no hits.
+
+What failed: the direction alone, within `has_met_bounds`, left 16 of the 800. Without the test for coasting, 8 of 5,000 true solves that met a norm ball got the error.
+
+Test: `test_fista_of_short_steps_that_returns_to_its_iterate_ends_on_course_or_in_an_error`.

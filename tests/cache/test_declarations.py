@@ -10,6 +10,9 @@ import nearhit
 from benchmarks.reuse.families import Setting, measure
 from benchmarks.reuse.problems import problem
 from benchmarks.reuse.solvers import Run, restarted_fista
+from nearhit.cache.solve.admission import Admission
+from nearhit.cache.split.operator import SplitOperator
+from nearhit.cache.split.payoff import Payoff
 
 SHAPE = 2, 8, 256
 GAINS = (1 / (1 + np.arange(2048) / 4)).reshape(SHAPE[1:]).astype(np.float32)
@@ -291,7 +294,6 @@ def test_fista_that_halves_its_step_ends_on_course_or_in_an_error(way, seed, rej
             assert drift(x, solve(normal)) < 0.01
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later calls go unseen")
 def test_a_step_may_be_rejected_after_a_split_operator_has_stepped_aside(monkeypatch):
     monkeypatch.setattr(
         "nearhit.cache.split.operator.SplitOperator._asks_for_keys",
@@ -301,7 +303,47 @@ def test_a_step_may_be_rejected_after_a_split_operator_has_stepped_aside(monkeyp
         test_fista_that_halves_its_step_ends_on_course_or_in_an_error("split", 0, rejects=True)
 
 
-@pytest.mark.xfail(strict=True, reason="it looks as if most values had met a bound")
+def step_aside(monkeypatch, after):
+    """As if the budget had run out after so many iterations."""
+    admit = Admission.admit
+
+    def without_budget(self, *call):
+        if self.round >= after:
+            self._scout, self._starts, self._extensions = None, 0, 0
+        return admit(self, *call)
+
+    monkeypatch.setattr(Admission, "admit", without_budget)
+    monkeypatch.setattr(Payoff, "uses_cache", property(lambda self: self._round < after))
+    monkeypatch.setattr(SplitOperator, "_start_near_misses", lambda *_: None)  # as on a fast link
+
+
+@pytest.mark.parametrize("way", ["wrap", "split"])
+@pytest.mark.parametrize("remedy", ["rejects", "steps back", "restarts"])
+def test_a_solver_is_watched_after_its_last_hit_whenever_the_cache_steps_aside(way, remedy):
+    for after in range(10, 60):
+        with pytest.MonkeyPatch.context() as patch:
+            step_aside(patch, after)
+            if remedy == "rejects":
+                test_fista_that_halves_its_step_ends_on_course_or_in_an_error(way, 0, rejects=True)
+            else:
+                test_fista_that_guards_its_objective_ends_on_course_or_in_an_error(way, remedy, 0)
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_the_watch_after_the_last_hit_gives_no_hits_and_ends(way, monkeypatch):
+    step_aside(monkeypatch, 60)
+    x = ahead = np.zeros_like(DATA)
+    with connect(iterations=80) as cache:
+        apply, counts = through(cache, way, "plain-fista"), []
+        for i in range(80):
+            new = ahead - apply(ahead) + DATA
+            x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
+            cache.next_iteration()
+            counts.append(cache.stats())
+    assert 0 < counts[59]["hits_local"] == counts[-1]["hits_local"]
+    assert counts[59]["lookups"] < counts[69]["lookups"] == counts[-1]["lookups"]
+
+
 def test_fista_of_short_steps_that_returns_to_its_iterate_ends_on_course_or_in_an_error():
     def normal(x, _=None):
         return gaussian_filter(x, 2)

@@ -20,6 +20,7 @@ from nearhit.cache.policy.motion import (
     drops_its_momentum,
     has_met_bounds,
     outruns_its_step,
+    starts_again,
     undoes,
 )
 from nearhit.cache.policy.solver_path import SolverPath
@@ -55,10 +56,12 @@ _FINAL = 0.6  # the same, for a solver that stops before its step has finished f
 _AGAINST = 0.25  # a cosine: at most 0 after a restart, but keys blur it by about 0.09
 _SPAN = 10  # calls over which the momentum's fall is measured, to average out the errors of hits
 _BRAKING = 2.5  # a power of the iteration; at 3, the gradient no longer drives the solver on
+REACTION = _LATER + 2
+"""Calls after a stale result in which a search or a restart that it causes can still show."""
 _CONVERGED = 1e-3  # of the step at a restart: the solve has made up for it
 _WITNESSES, _QUORUM = 9, 3  # the paths last followed; one in so many must show a restart
 _LITTLE_MOMENTUM = 12  # iterations in which that of FISTA is at most 0.8
-_MOTIONS = 3  # that are kept
+_MOTIONS = 3  # that are kept, with the one that led to them
 _SLOWING = 0.6  # of the last step; FISTA slows down before it turns back, and a search does not
 
 
@@ -164,8 +167,10 @@ def _turns_at_speed(path: SolverPath) -> bool:
 
 
 def _has_rejected_a_step(path: SolverPath, size: float) -> bool:
-    """Whether it went all the way back, which `LineSearchWatch` takes for another sequence."""
-    return _turns_at_speed(path) and undoes(*path.motions[-2:]) and _step(path) > ROUNDING * size
+    """Whether it went back to its last input or iterate, which `LineSearchWatch` can miss."""
+    to_input = _turns_at_speed(path) and undoes(*path.motions[-2:])
+    to_iterate = _is_spread(path) and len(path.motions) > _MOTIONS and starts_again(path.motions)
+    return (to_input or to_iterate) and _step(path) > ROUNDING * size
 
 
 def _stopped_in_a_restart(path: SolverPath) -> bool:
@@ -231,7 +236,7 @@ class DeclarationCheck:
         self._reused |= path.has_reused
         self._called_again |= again
         motion = Motion(*(float(path.each.total(row)) for row in travel))
-        path.motions = [*path.motions[1 - _MOTIONS :], motion] if path.seen_steps else []
+        path.motions = [*path.motions[-_MOTIONS:], motion] if path.seen_steps else []
         inexact = path.has_reused or self.rounded
         self._follow_retreat(path, searching and not path.searching and inexact)
         self._searched |= inexact and _has_rejected_a_step(path, size)
@@ -261,7 +266,7 @@ class DeclarationCheck:
             self._retreats[path] = 1
         elif path in self._retreats:
             self._retreats[path] += 1
-            if self._retreats[path] == len(path.motions) == _MOTIONS:
+            if self._retreats[path] == _MOTIONS <= len(path.motions):
                 del self._retreats[path]
                 self._searched |= not has_met_bounds(path.motions)
 

@@ -18,6 +18,11 @@ _COASTING, _IDLE, _SHORT = 0.85, 0.2, 0.5  # of the momentum
 _MOVING_ON = 0.2
 _IN_LINE = 0.7  # a product of two cosines; such values reach at most 0.5
 _SAME = 1e-3  # of a step
+_BACK = 0.95  # a cosine
+_GIVEN_UP, _FROM_REST = 0.7, 0.35  # of the momentum, and of the step that took it back
+# Cosines with the way that it came and with the next step, and how much longer that step is.
+# Keys blur the first by about 0.09. From rest, FISTA's second step is a quarter longer.
+_SETTING_OUT = (0.4, 0.9, 1.0), (0.1, 0.99, 1.15)
 
 
 class Motion(NamedTuple):
@@ -70,6 +75,23 @@ def drops_its_momentum(motions: Sequence[Motion]) -> bool:
 def undoes(last: Motion, now: Motion) -> bool:
     """Whether this step returns to the very input that the last one left."""
     return last.step + now.step + 2 * now.product(last) < _SAME**2 * last.step
+
+
+def starts_again(motions: Sequence[Motion]) -> bool:
+    """Whether the last four steps coast, go back to the iterate, and gather speed from rest.
+
+    Values that a bound has sent back can't set out again the way that they came.
+    """
+    coast, back, second, third = motions[-4:]
+    is_straight = -back.product(coast) > _BACK * math.sqrt(back.step * coast.step)
+    returns = is_straight and min(coast.carried, -back.carried) > _GIVEN_UP
+    is_short = _SAME**2 * back.step < second.step < _FROM_REST**2 * back.step
+    if not (returns and is_short and third.step):
+        return False
+    onward = -second.product(back) / math.sqrt(second.step * back.step)
+    in_line = third.product(second) / math.sqrt(third.step * second.step)
+    growth = math.sqrt(third.step / second.step)
+    return any(onward > a and in_line > b and growth > c for a, b, c in _SETTING_OUT)
 
 
 def has_met_bounds(motions: Sequence[Motion]) -> bool:

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from nearhit.cache.policy.declaration import DeclarationCheck
+from nearhit.cache.policy.declaration import REACTION, DeclarationCheck
 from nearhit.cache.policy.gates import CAUTIOUS, Gates
 from nearhit.cache.policy.momentum import MomentumWatch
 from nearhit.cache.policy.reuse import Decision
@@ -26,6 +26,12 @@ class SolverWatch:
         self._keys: np.ndarray | None = None  # of the last call
         self._iterations = 0
         self._calls = 0  # in this iteration
+        self._awaited = 0  # further calls that may show what a hit has caused
+
+    @property
+    def awaits_reaction(self) -> bool:
+        """Whether the next call must be seen, even if reuse no longer pays."""
+        return self._awaited > 0
 
     @property
     def again(self) -> bool:
@@ -59,6 +65,11 @@ class SolverWatch:
 
     def count_call(self) -> None:
         self._calls += 1
+        self._awaited -= 1
+
+    def count_approximate(self) -> None:
+        """The latest answer was not exact, and passed the gates for FISTA."""
+        self._awaited = REACTION
 
     def next_iteration(self) -> None:
         self._iterations, self._calls = self._iterations + 1, 0

@@ -141,6 +141,9 @@ class Admission:
             elif self._extensions > 0:
                 self._extensions -= 1
                 return place
+        if self.round <= place.watched_until:
+            place.only_watched = self.round
+            return place
         if place.approximated == self.round:  # this call may repeat that one
             return place
         self.counts.bypassed += 1

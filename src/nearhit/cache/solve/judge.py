@@ -12,6 +12,7 @@ from nearhit.cache.policy.declaration import (
     FIXED_STEP,
     HAS_MOMENTUM,
     PASSED_UP,
+    REACTION,
     RUNS_UP,
     rules_out_swings,
 )
@@ -102,7 +103,8 @@ class Judge:
         waits = place.search.seen or (self._declared.solver == FIXED_STEP and place.swings.is_wary)
         if self._declared.solver == FIXED_STEP and place.swings.has_run_up:
             self._warn(RUNS_UP)
-        may_drift = straight and plain and not waits
+        only_watched = place.only_watched == admission.round
+        may_drift = straight and plain and not (waits or only_watched)
         size = 0.0  # its norm, less where most of that is background
         if may_drift or (offer.entries and not (offer.identical or exact)):
             if place.contrast is None or place.streak % _CONTRAST_LASTS == 0:
@@ -110,8 +112,11 @@ class Judge:
             size = norm * place.contrast
         seen = offer.identical, again, waits, admission.pace
         decision = policy.decide(path, admission.iteration, travel, size, offer.fit, *seen)
-        if decision.reuse and not offer.identical and decision.load > admission.bearable_load:
-            decision, path.reused = decision._replace(reuse=False), False
+        if decision.reuse and not offer.identical:
+            if only_watched or decision.load > admission.bearable_load:
+                decision, path.reused = decision._replace(reuse=False), False
+            elif decision.pooled:
+                place.watched_until = admission.round + REACTION
         if was_drifting and offer.entries and not decision.reuse:  # it can audit those hits
             decision = decision._replace(audited=True, allowed_error=math.nan)
         if may_drift:

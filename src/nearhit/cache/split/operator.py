@@ -118,7 +118,7 @@ class SplitOperator:
         A fast function from `[m, n]` to `[locations, c, n]` can stand for the matrix. None, on
         every node alike, while the cache has stepped aside.
         """
-        if not self._asks_for_keys():
+        if not (self._asks_for_keys() or self._only_watches()):
             return None
         started = time.perf_counter()
         first = self._layout.first_row
@@ -136,7 +136,7 @@ class SplitOperator:
 
     def keys_of(self, inputs: np.ndarray) -> np.ndarray | None:
         """`keys` for inputs that exist: float32 or complex64 `inputs[locations, r, ...]`."""
-        if not self._asks_for_keys():
+        if not (self._asks_for_keys() or self._only_watches()):
             return None
         started, layout = time.perf_counter(), self._layout
         lines = inputs.reshape(-1).view(np.float32).reshape(len(inputs), layout.rows, layout.width)
@@ -169,12 +169,13 @@ class SplitOperator:
         if keys is not None and solve.repeats.answer(keys, out, lambda: compute(np.arange(count))):
             self.counts.bypassed += count
             return
+        is_exact = solve.repeats.is_full or self._only_watches()
         if solve.watch:
             solve.watch.count_call()
         digests = None
         if keys is not None and self._solver is None:
             keys, digests = keys[:, :-_DIGEST], keys[:, -_DIGEST:]
-        if solve.repeats.is_full or not (stages and self._gated):
+        if is_exact or not (stages and self._gated):
             # This call renews results, but not the inputs that differences start from.
             solve.near = None
         elif keys is not None and not solve.near:
@@ -185,7 +186,7 @@ class SplitOperator:
             compute(np.arange(count))
             return
 
-        if solve.repeats.is_full:
+        if is_exact:
             solve.path.reused = np.zeros(count, bool)
             decision = decision._replace(reuse=np.zeros(count, bool))
         if solve.near and stages:
@@ -198,10 +199,13 @@ class SplitOperator:
         else:
             done = solve.by_computing(decision, keys, out, compute, pool)
         hit, measured, squares, computing = done
+        approximate = bool(hit.any() or solve.near)
         if digests is not None:
             solve.digests = digests.copy()
         elif self._iteration:  # or nothing says where an iteration ends
-            solve.repeats.remember(keys, approximate=bool(hit.any() or solve.near))
+            solve.repeats.remember(keys, approximate)
+        if solve.watch and decision.pooled and approximate:
+            solve.watch.count_approximate()
         solve.hits.append(hit)
         self.counts.lookups += count
         self.counts.near += int(decision.fit.used.any(1).sum())
@@ -249,6 +253,11 @@ class SplitOperator:
         return self._context.tolerance >= RESOLUTION and bool(
             self._travelling or may_repeat or self._payoff.uses_cache
         )
+
+    def _only_watches(self) -> bool:
+        """Whether it would step aside, but has yet to see how the solver takes its last hits."""
+        awaits = any(solve.watch and solve.watch.awaits_reaction for solve in self._streams)
+        return awaits and not self._asks_for_keys()
 
     def _start_near_misses(self, solve: Stream, out: np.ndarray, stages: Stages) -> None:
         """Unless the link is so fast that rounding would cost more than it saves."""
