@@ -213,6 +213,22 @@ def test_every_attached_command_gets_the_report(scan, tmp_path, standing, gate, 
 
 
 @either_time
+def test_the_latest_command_says_how_the_parts_are_labelled(scan, tmp_path, standing, gate, when):
+    words = (scan, tmp_path / "v.h5", *LONG, "--cluster", standing, "--out-on-nodes")
+    with gate.shut(200):
+        process = start_recon(*words, "--pixel-size", 7)
+        first_save(standing)
+        process.kill()
+        process.communicate()
+        finish(attach(standing, gate, when, *words, "--pixel-size", 2, "--overwrite"))
+    parts = list(standing.glob("nodes/*/volumes/*/*.h5"))
+    assert parts
+    for part in parts:
+        with open_volume(str(part)) as volume:
+            assert volume.pixel_size == 2
+
+
+@either_time
 @pytest.mark.parametrize("earlier", [("--pixel-size", 7), ("--out-on-nodes",)])
 def test_the_latest_command_says_how_the_volume_is_written(
     scan, tmp_path, standing, uninterrupted, earlier, gate, when

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import msgspec
 
+from nearhit.cluster import last_user
 from nearhit.cluster.disk.files import create_once, make_folder
 from nearhit.cluster.registry.base import check_format
 from nearhit.errors import NearhitError
@@ -23,7 +24,7 @@ _OWN_TREES = (
     "handoff/state",
 )
 _OWN_FILES = (
-    *(f"nodes/*/{name}" for name in ("lock", "disk.json", ".draft-*")),
+    *(f"nodes/*/{name}" for name in ("lock", "disk.json", last_user.NAME, ".draft-*")),
     *(f"nodes/*/logs/{name}.log" for name in ("standby", "worker-*")),
     ".draft-*",
     "cluster.log",

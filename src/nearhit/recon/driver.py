@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 
 from nearhit import outputs
+from nearhit.cluster import last_user
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local_disks
 from nearhit.cluster.launch.stop_signal import StopSignal
@@ -278,6 +279,7 @@ class _Run:
             self._job_records.delete_report(seen.run)
         for volume in self.spec.gathered:
             staging.prepare(volume, record.run)
+            last_user.note(staging.folder_of(volume, record.run), self._cluster.folder)
             if seen and seen.status == "done":
                 staging.abandon(volume, seen.run)
         self._has_prepared = True
@@ -302,8 +304,8 @@ class _Run:
         """An earlier command's volumes, if this one labels or places them differently."""
         earlier: tuple[VolumeSpec, ...] = ()
         with suppress(UnknownJob):
-            earlier = read_spec(self._ledger.spec()).gathered if self._seen else ()
-        labels = [(volume.pixel_size, volume.parameters) for volume in self.spec.gathered]
+            earlier = read_spec(self._ledger.spec()).volumes if self._seen else ()
+        labels = [(volume.pixel_size, volume.parameters) for volume in self.spec.volumes]
         return [
             volume for volume in earlier if (volume.pixel_size, volume.parameters) not in labels
         ]

@@ -13,6 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+from nearhit.cluster import last_user
 from nearhit.cluster.agent import cache_process, children, watch
 from nearhit.cluster.agent.cache_supervisor import CacheSupervisor
 from nearhit.cluster.agent.presence import Presence
@@ -55,7 +56,7 @@ class Agent:
         self._machine_memory = machine_memory()
         self._requests = 0
         self._stopping = False
-        self._folder = DataFolder(Path(options.data_dir), cluster.identity)
+        self._folder = self._take_folder()
         self._alarm, self._bell = socket.socketpair()
         self._bell.setblocking(False)
         self._presence = Presence(cluster, options.name, self._describe, self._ring)
@@ -129,6 +130,11 @@ class Agent:
     def _tend_workers(self, jobs: frozenset[str]) -> float:
         return float("inf") if self._options.cache_only else self._workers.tend(jobs)
 
+    def _take_folder(self) -> DataFolder:
+        folder = DataFolder(Path(self._options.data_dir), self._cluster.identity)
+        last_user.note(folder.path, self._cluster.folder)
+        return folder
+
     def _tend_disk(self) -> None:
         """A folder that was wiped under the node is a new disk, and holds nobody's copy."""
         shared = self._cluster.folder
@@ -137,7 +143,7 @@ class Agent:
             if self._state:
                 self._state.close()
             self._folder.close()
-            self._folder = DataFolder(self._folder.path, self._cluster.identity)
+            self._folder = self._take_folder()
             self._state = self._open_state()
             self._presence.refresh_soon()
 

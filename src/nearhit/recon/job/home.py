@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from nearhit.cluster import cluster_folder
+from nearhit.cluster import cluster_folder, last_user
 from nearhit.cluster.handle import Cluster, Member
 from nearhit.errors import NearhitError
 from nearhit.recon.job.spec import JobSpec
@@ -18,15 +18,25 @@ def is_a_copy(cluster: Cluster, spec: JobSpec, run: str) -> bool:
         return False
     # An earlier release stored no home, but nodes keep their data in `nodes/NAME` by default.
     homes = {Path(node.data_dir).parent.parent for node in cluster.members()}
-    for home in {Path(spec.home)} if spec.home else homes:
-        if cluster_folder.holds_cluster(home) and not home.samefile(cluster.folder):
-            try:
-                record = Ledger(Cluster.open(home, as_it_is=True).registry, job_of(run)).read()
-            except NearhitError:
-                return True
-            if record and record.run == run and record.needs_state:
-                return True
-    return False
+    homes = {Path(spec.home)} if spec.home else homes
+    return any(_another_needs(cluster, home, run) for home in homes)
+
+
+def taken_over(cluster: Cluster, place: Path, run: str) -> bool:
+    """Whether the run has gone on in a copy of this folder, which now needs what is at `place`."""
+    user = last_user.read(place)
+    return user is not None and _another_needs(cluster, user, run)
+
+
+def _another_needs(cluster: Cluster, folder: Path, run: str) -> bool:
+    own = cluster.folder
+    if own is None or not cluster_folder.holds_cluster(folder) or folder.samefile(own):
+        return False
+    try:
+        record = Ledger(Cluster.open(folder, as_it_is=True).registry, job_of(run)).read()
+    except NearhitError:
+        return True
+    return bool(record and record.run == run and record.needs_state)
 
 
 def served_another(cluster: Cluster, node: Member) -> bool:

@@ -9,7 +9,7 @@ from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local_disks
 from nearhit.cluster.membership import control
 from nearhit.cluster.registry.base import RegistryUnavailable
-from nearhit.recon.job.home import has_own_nodes, is_a_copy, served_another
+from nearhit.recon.job.home import has_own_nodes, is_a_copy, served_another, taken_over
 from nearhit.recon.job.records import JobRecords
 from nearhit.recon.job.spec import read_spec
 from nearhit.recon.queue.admission import Queue
@@ -52,7 +52,8 @@ def cancel(cluster: Cluster, job: str, run: str | None = None) -> None:
         delete_in_folder(cluster, run)  # the saves may be what fills the registry's disk
     release(cluster, job, run)
     for volume in () if in_a_copy else spec.gathered:
-        staging.abandon(volume, run)
+        if not taken_over(cluster, staging.folder_of(volume, run), run):
+            staging.abandon(volume, run)
 
 
 def cancel_if_unsaved(cluster: Cluster, job: str, run: str) -> bool:
@@ -87,7 +88,10 @@ def delete_saves_of_down_nodes(cluster: Cluster, job: str) -> list[str]:
     # Nodes that were all killed at once are still listed as up.
     answers = control.for_each(nodes, lambda node: node.up and control.probe(node, cluster.secret))
     for node, answer in zip(nodes, answers, strict=True):
-        if not (answer or served_another(cluster, node)):
+        is_anothers = served_another(cluster, node) or taken_over(
+            cluster, Path(node.data_dir), record.run
+        )
+        if not (answer or is_anothers):
             store = PackStore(Path(node.data_dir), record.run)
             if not local_disks.is_a_copys(cluster, store.data_dir):
                 store.discard()

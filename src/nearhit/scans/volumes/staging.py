@@ -122,15 +122,19 @@ def _bytes_in(stage: Path) -> int:
     return total
 
 
+def folder_of(spec: VolumeSpec, run: str) -> Path:
+    return _stage(spec) / run
+
+
 def prepare(spec: VolumeSpec, run: str) -> None:
     """Let this run's epochs make drafts. Another run's may be in use, on another cluster."""
     with explained(spec):
-        make_folder(_stage(spec) / run)
+        make_folder(folder_of(spec, run))
 
 
 def is_prepared(spec: VolumeSpec, run: str) -> bool:
     """Whether this process sees the folder that the command made."""
-    nfs.refresh_way_to(folder := _stage(spec) / run)
+    nfs.refresh_way_to(folder := folder_of(spec, run))
     return os.path.exists(folder)
 
 
@@ -203,7 +207,7 @@ def abandon(spec: VolumeSpec, run: str | None = None) -> None:
 
 def empty(spec: VolumeSpec, run: str) -> None:
     """The same, but the run's folder stays."""
-    for draft in list((_stage(spec) / run).glob("*")):
+    for draft in list(folder_of(spec, run).glob("*")):
         _delete(draft)
 
 
