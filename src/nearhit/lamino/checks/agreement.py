@@ -154,9 +154,17 @@ class Agreement:
         return Pairs(first, second, frequency, None)
 
     def compare(
-        self, pairs: Pairs, tilt: float, roll: float = 0.0, still: Spectra | None = None
+        self,
+        pairs: Pairs,
+        tilt: float,
+        roll: float = 0.0,
+        still: Spectra | None = None,
+        lift: float = 0.0,
     ) -> Curve:
-        """Under a tilt and a roll, and for every axis at once. `still` is added to each view."""
+        """Under a tilt and a roll, and for every axis at once. `still` is added to each view.
+
+        `lift` is the rows by which the sample drifts between the two views of a pair.
+        """
         spectra, length = self._spectra, self._spectra.width * _AXIS_STEPS
         line, lean = _lines(pairs, tilt), np.complex64(np.exp(1j * roll))
         one, other = line * lean, -line.conj() * lean
@@ -177,6 +185,7 @@ class Agreement:
         place = apart.real * np.float32(size / _AXIS_STEPS / (2 * np.pi))
         cell = np.rint(place)
         phase = -apart.real * np.float32(self._origin.real) - apart.imag * self._origin.imag
+        phase += line.imag * np.float32(lift)
         phase += (place - cell) * np.float32(np.pi * length / size)  # exact at the middle column
         cross = first * second.conj() * (weight * white) * unit(phase)
         index = cell.astype(np.intp) % size

@@ -128,6 +128,10 @@ class _Examination:
         self._is_clipped = self._is_cut and bool(is_plain or self._seen["rods"])
         if best.task.rival is not None and not self._is_clipped:
             return best, rival
+        is_unopposed = rival and not (stated.tilt or own.is_measured)  # no views face each other
+        is_straight = self._seen["edges"] or self._seen["rods"]
+        if is_unopposed and is_straight and not self._search.shows_its_sign(best):
+            return own, None
         if not (self._is_short or self._is_clipped):
             return best, rival
         overwhelms = own.is_measured and best.outdoes(own, _CAUTION)
@@ -203,11 +207,13 @@ class _Examination:
         return mean_view if fit.shows_axis and is_near and is_clearer else views
 
     def _roll(self, best: Attempt) -> tuple[float, Finding | None]:
-        given, found, sampling = self._given.roll, best.task.roll, self._sampling
+        given, sampling, width = self._given.roll, self._sampling, self._sampling.shape[1]
+        best = self._search.despite_drift(best, given or 0.0)
         [assumed] = self._search.tried([replace(best.task, roll=given or 0.0)])
+        found = best.task.roll
         moved = abs(math.radians(found - assumed.task.roll)) * sampling.width / 2
-        width = sampling.shape[1]
         is_better = best.improves_on(assumed, width) and (best.is_real or best.task.mean_view)
+        is_better = is_better and self._search.shows_lean(best, assumed)
         if given is None:
             return round(found, 3) if is_better and moved > 2 * _SAME else 0.0, None
         if is_better and moved > sampling.close and best.overrules(assumed, width):
@@ -259,6 +265,9 @@ class _Examination:
         # The spectra's window fades out most of what views share about an axis near the edge.
         if overlap and not (is_shown and is_central(overlap.axis, width)):
             return overlap
+        is_weighed = not self._is_cut and self._compares_ends(best)
+        if is_shown and is_weighed and balance and agreed.contradicts(balance):
+            return None  # a foil that is opaque edge-on can mislead either
         if is_shown or not balance:
             return agreed if is_shown else None
         is_confirmed = abs(agreed.axis - balance.axis) < 2 * balance.error

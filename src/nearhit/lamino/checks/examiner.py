@@ -30,7 +30,13 @@ from nearhit.lamino.checks.levels import (
     shows_only_rods,
 )
 from nearhit.lamino.checks.refit import Refit
-from nearhit.lamino.checks.sampling import Sampling, choose_views, is_arc, usual_step
+from nearhit.lamino.checks.sampling import (
+    Sampling,
+    around_the_arc,
+    choose_views,
+    is_arc,
+    usual_step,
+)
 from nearhit.lamino.checks.shadow import Shadow
 from nearhit.lamino.checks.spectra import Spectra
 from nearhit.lamino.solver.survey import SURVEY_FRAMES, survey
@@ -69,6 +75,8 @@ class Compare(msgspec.Struct, frozen=True, tag=True):
     pairs: int = PAIRS
     whole: bool = False
     """Whether tilted views keep their mean."""
+    lift: float = 0.0
+    """The rows by which the sample drifts in half a turn."""
 
 
 class Depths(msgspec.Struct, frozen=True, tag=True):
@@ -174,10 +182,11 @@ class Examiner:
         rival: int | None = None,
         mean_view: bool = False,
         whole: bool = False,
+        lift: float = 0.0,
     ) -> Curve:
         agreement, pairs = self.pairs(tilt, count, rival, mean_view)
         still = self._subtracted if whole else None
-        return agreement.compare(pairs, math.radians(tilt), math.radians(roll), still)
+        return agreement.compare(pairs, math.radians(tilt), math.radians(roll), still, lift)
 
     def _transform(self) -> None:
         self._moving = Spectra(self._views, self._mean, self._pool)
@@ -192,7 +201,7 @@ class Examiner:
         if isinstance(task, Foretell):
             return self._foretell(task)
         if isinstance(task, Compare):
-            how = task.pairs, task.rival, task.mean_view, task.whole
+            how = task.pairs, task.rival, task.mean_view, task.whole, task.lift
             curve = self.curve(task.tilt, task.roll, *how)
             return [*curve.fit, curve.at(task.axis)]
         where = math.radians(task.tilt), math.radians(task.roll), complex(task.axis, self._row)
@@ -288,7 +297,10 @@ class Examiner:
         """The mean view of a full turn, or else the two ends of a half turn with all they show."""
         step = usual_step(self._sampling.scan_angles)
         if (ends := ends_of_a_half_turn(self._views, self._sampling.angles, step)) is None:
-            return self._one_pair(self._still, 0)
+            agreement, pairs = self._one_pair(self._still, 0)
+            # The mean of under half a turn has no mirror image.
+            is_short = around_the_arc(self._sampling.angles)[1][-1] < np.pi
+            return agreement, pairs.take(slice(0)) if is_short else pairs
         return self._one_pair(Spectra(ends, stripes(self._mean), by_rows=True), 1)
 
     def _one_pair(self, spectra: Spectra, second: int) -> tuple[Agreement, Pairs]:

@@ -6,12 +6,14 @@ from typing import NamedTuple
 import numpy as np
 
 from nearhit.lamino.checks.agreement import lowest
-from nearhit.lamino.checks.sampling import is_arc, nearest, usual_step
+from nearhit.lamino.checks.sampling import around_the_arc, is_arc, nearest, usual_step
 
 _MIRRORED = 0.25  # the most misfit of columns that are each other's mirror image
 _RIVAL = 3.0  # how much more every other axis must have
 _MOST_VIEWS = 24
+_APART = 8.0  # standard errors
 _SLOW = 0.15  # columns
+_LOST_AT = 2 / 3  # of the shadow's standard deviation in width: the lever of mass that is lost
 _AIR = 0.1  # of the darkest column's absorption: the most by which the two rims may differ
 
 
@@ -22,6 +24,9 @@ class Estimate(NamedTuple):
     error: float
     noise: float = 0.0
     """For a centre of mass, the part of that error which the views and the flats show."""
+
+    def contradicts(self, other: "Estimate") -> bool:
+        return abs(self.axis - other.axis) > _APART * math.hypot(self.error, other.error)
 
 
 def overlap_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:
@@ -71,6 +76,19 @@ def balance_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:
     flaws = 0.6 * np.median(abs(np.diff(mean, 2))) * np.linalg.norm(np.arange(len(mean)) - axis)
     # On a short arc, any slow error of the centres passes for another axis.
     slow = _SLOW * np.linalg.norm(solver[0]) * math.sqrt(len(angles))
-    noise = math.hypot(scatter, flaws / masses.mean())
+    noise = math.hypot(scatter, flaws / masses.mean(), _pull_of_lost_mass(masses, mean, angles))
     error = math.hypot(noise, slow)
     return Estimate(axis, error, noise) if error < 1 and shadow[0] < axis < shadow[-1] else None
+
+
+def _pull_of_lost_mass(masses: np.ndarray, mean: np.ndarray, angles: np.ndarray) -> float:
+    """In columns. Views lose mass to an opaque part, or past the detector's top and bottom.
+
+    In a full turn, they lose as much on either side of the axis.
+    """
+    if not is_arc(angles):
+        return 0.0
+    noise = np.diff(masses[around_the_arc(angles)[0]]).var() / 2
+    columns, shares = np.arange(len(mean)), mean / mean.sum()
+    spread = shares @ (columns - shares @ columns) ** 2
+    return _LOST_AT * math.sqrt(max(masses.var() - noise, 0) * max(spread, 0)) / masses.mean()

@@ -18,6 +18,8 @@ _LEAST_TILT, _MOST_TILT, _MOST_ROLL = 4.0, 80.0, 12.0  # degrees, of those that 
 _STRIDE = 2.5  # steps between the candidates that are tried far off
 _ROUGH_PAIRS, _FINALISTS = 3000, 3
 _MOST_STEPS = 16
+_LIFT_STEP = 0.25  # rows of the copy
+_LIFTS = (np.arange(-16, 17) * _LIFT_STEP).tolist()
 _FAR_STEEPER, _FAR_ROLLED = 25.0, 10.0  # degrees, over which real structure stops agreeing
 _GOOD = 0.7  # agreement
 _ALIKE = 0.01  # agreement of whole views
@@ -52,7 +54,7 @@ class Search:
         near = own if self._is_lure(near, own) else near
         if other.strength > start.strength:
             far = self._climb(other)
-            if far.task.tilt * stated.tilt < 0 and not self._shows_its_sign(far):
+            if far.task.tilt * stated.tilt < 0 and not self.shows_its_sign(far):
                 far = self._mirrored(far)  # a perfect lattice is its own mirror image
             if far.task.rival is None and far.task.tilt * stated.tilt > 0:
                 is_better = far.improves_on(near, width) and not self._is_lure(far, own)
@@ -82,6 +84,26 @@ class Search:
         [own] = self.tried([stated])
         start, other = (own, own) if own.is_unbeatable else self._far_off(own)
         return self._climb(start), self._climb(other)
+
+    def despite_drift(self, rolled: Attempt, roll: float) -> Attempt:
+        """The best near this `roll`, if a sample that rises or sinks explains more than `rolled`.
+
+        Between opposite views, a roll lifts one side and lowers the other. So it makes up for a
+        drift on the side that shows more.
+        """
+        if rolled.task.tilt or not (self._sampling.is_tall and rolled.is_above_noise):
+            return rolled
+        lifted = _highest(self.tried(replace(rolled.task, roll=roll, lift=at) for at in _LIFTS))
+        is_better = lifted.task.lift and lifted.improves_on(rolled, self._sampling.shape[1])
+        return self._climb(lifted) if is_better else rolled
+
+    def shows_lean(self, rolled: Attempt, assumed: Attempt) -> bool:
+        """Whether the roll's lead is lost if the axis leans the other way.
+
+        A plate that bobs, or rows whose levels change, disagree least under any roll at all.
+        """
+        [other] = self.tried([replace(rolled.task, roll=2 * assumed.task.roll - rolled.task.roll)])
+        return other.fit.agreement < assumed.fit.agreement or rolled.outdoes(other)
 
     def _overrules(self, near: Attempt, given: Attempt) -> bool:
         """Whether a tilt of the same sign is far enough off, and good enough, to stop a job."""
@@ -147,7 +169,7 @@ class Search:
         if near.task.tilt or far.task.rival is not None or not far.task.tilt:
             return far.outdoes(near)
         # Untilted views agree on some lines under any tilt, but equally under both of its signs.
-        if self._shows_its_sign(far):
+        if self.shows_its_sign(far):
             is_slight = abs(far.task.tilt) < _LEAST_TILT
             return far.outdoes(near) if is_slight else far.fit.agreement > near.fit.agreement
         return abs(far.task.tilt) > 2 * _LEAST_TILT and far.outdoes(near)
@@ -157,13 +179,13 @@ class Search:
         tilt = round(better.task.tilt, 2)
         if better.task.rival is not None:
             return Finding(self._rivals[better.task.rival][0], 0.0, misfits)
-        is_level = abs(tilt) < _LEAST_TILT and not self._shows_its_sign(better)
+        is_level = abs(tilt) < _LEAST_TILT and not self.shows_its_sign(better)
         return Finding("tilt", 0.0 if is_level else tilt, misfits)
 
     def _mirrored(self, attempt: Attempt) -> Attempt:
         return self.tried([replace(attempt.task, tilt=-attempt.task.tilt)])[0]
 
-    def _shows_its_sign(self, attempt: Attempt) -> bool:
+    def shows_its_sign(self, attempt: Attempt) -> bool:
         return attempt.outdoes(self._mirrored(attempt))
 
     def _other_angles(self, task: Compare) -> list[Compare]:
@@ -194,7 +216,7 @@ class Search:
         return _strongest([own, roll]), _strongest(others or [own])
 
     def _climb(self, start: Attempt) -> Attempt:
-        """The peak above `start`, in the roll and, unless it is 0, in the tilt."""
+        """The peak above `start`, in the roll and, unless they are 0, in the tilt and the lift."""
         if not start.is_above_noise:
             return start
         task, stride = start.task, 1
@@ -202,6 +224,8 @@ class Search:
         if task.tilt and not task.mean_view:
             cos = math.cos(math.radians(task.tilt))
             steps["tilt"] = min(steps["roll"] / cos, abs(task.tilt) / 8)
+        if task.lift:
+            steps["lift"] = _LIFT_STEP
         sign = np.sign(task.tilt)
         least = min(abs(task.tilt), _LEAST_TILT) / 1.3  # nearer to 0, any views agree
 

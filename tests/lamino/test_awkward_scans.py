@@ -1,0 +1,48 @@
+"""A plate that moves, or an opaque part, gives no false axis, roll or tilt."""
+
+import pytest
+
+from benchmarks.awkward_scans import opaque, outcome, plate
+from benchmarks.geometry_checks import verdict
+from nearhit.lamino.checks.examine import Given
+from tests.lamino.open_cases import still
+
+
+def found(scan):
+    return verdict(scan.attenuation(), scan.degrees, Given(scan.tilt))
+
+
+@pytest.mark.parametrize("seed", [20, 97, 115, 171, 1283, *still("a false roll", 1181)])
+def test_a_plate_that_rises_in_half_a_turn_gets_no_roll(seed):
+    assert found(plate(seed)).roll == 0
+
+
+@pytest.mark.parametrize("seed", [6, 177, 306])
+def test_a_plate_that_bobs_or_has_uneven_rows_gets_no_roll(seed):
+    assert found(plate(seed)).roll == 0
+
+
+@pytest.mark.parametrize("seed", [474, 480])
+def test_a_true_roll_is_found_in_spite_of_a_drift(seed):
+    assert found(plate(seed, roll=1.5)).roll == pytest.approx(1.5, abs=0.3)
+
+
+@pytest.mark.parametrize("seed", [108, 200, 1034, 1138, *still("a false axis and roll", 1185)])
+def test_an_opaque_part_gives_no_false_axis(seed):
+    assert outcome(opaque(seed)) in ("right", "no axis")
+
+
+@pytest.mark.parametrize("seed", [170, 1064])
+def test_the_mean_of_under_half_a_turn_does_not_move_the_axis(seed):
+    scan = opaque(seed)
+    assert found(scan).axis == pytest.approx(scan.axis, abs=0.3)
+
+
+@pytest.mark.parametrize("seed", [1063, 1084, *still("a false stop", 1009)])
+def test_an_untilted_arc_with_an_opaque_part_goes_on(seed):
+    assert outcome(opaque(seed)) == "right"
+
+
+@pytest.mark.parametrize("seed", still("a false roll", 247))
+def test_an_opaque_bar_gives_a_tilted_half_turn_no_roll(seed):
+    assert found(opaque(seed)).roll == 0
