@@ -36,5 +36,4 @@ Weaker fringes leave no sign: a plate with spots of ±4 times its density has a 
 **Later.** An independent test, run by a model, found that only the first volume of a sweep was checked. Each is now (`test_each_volume_of_a_sweep_is_checked`).
 The limits also follow the noise that neighbouring pixels share; six blurred noisy plates gave no false stop before that, and one a needless notice.
 
-**Open.** The stop still loses the solve. Its saves and its draft stay until `nearhit jobs cancel`, but `--no-checks` is another job and doesn't resume them.
-Naming the volume before the error was weighed and not built: it would replace an earlier volume with one that is known to be wrong.
+The stop also [lost the solve](bug-the-floors-refusal-lost-the-solve.md), which has been mended.

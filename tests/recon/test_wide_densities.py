@@ -1,5 +1,6 @@
 """A run says when it could not get a wide sample's densities."""
 
+import os
 import shutil
 
 import numpy as np
@@ -7,15 +8,22 @@ import pytest
 
 from nearhit import NearhitError
 from nearhit.cluster.handle import SECRET_VARIABLE
+from nearhit.cluster.launch import local
 from nearhit.lamino.simulation import projector
 from nearhit.scans.volumes.writing import open_volume
+from nearhit.state.ledger import Ledger
 from tests.cluster.etcd import running_etcd
-from tests.recon.jobs import read, start_recon, wait_for
+from tests.recon.jobs import distance, read, start_recon, wait_for
 from tests.recon.test_geometry import solve, write
 from tests.recon.test_last_steps import HELD_AT_THE_END, at_start, nodes_on, restart
 
 DENSITY = 0.003
 GIVEN = {"tilt": 20, "rotation_axis": 32, "slices": 16}
+# No save is given up as overdue, however busy this machine is.
+PATIENT = """
+from nearhit.recon.worker.saving import Saving
+Saving.wait = lambda self: self.wait_until_idle() or True
+"""
 
 
 def scan_of(path, sample, tilt=20, height=56):
@@ -76,12 +84,41 @@ def test_the_refusal_reaches_the_command_while_etcd_is_down(tmp_path, monkeypatc
     assert recon.returncode == 1 and not (tmp_path / "v.h5").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without checks it is another job")
-def test_the_refused_volume_can_be_had_without_solving_again(tmp_path):
+@pytest.mark.parametrize("no_cache", [True, False])
+def test_the_refused_volume_can_be_had_without_solving_again(tmp_path, monkeypatch, no_cache):
     scan = scan_of(tmp_path, np.r_[plate(), spots([0.03, -0.03])])
+    at_start(tmp_path, monkeypatch, PATIENT)
     with pytest.raises(NearhitError, match="floor at zero emptied"):
-        solve(scan, **GIVEN, nodes=2)
-    assert solve(scan, **GIVEN, nodes=2, no_checks=True).resumed_from
+        solve(scan, **GIVEN, no_cache=no_cache)
+    run = solve(scan, **GIVEN, no_cache=no_cache, no_checks=True)
+    assert run.resumed_from[-1] == len(run.change) and run.misfit
+    assert sorted(os.listdir(tmp_path)) == ["scan.h5", "site", "v.h5"]
+    fresh = solve(scan, name="fresh.h5", **GIVEN, no_checks=True)
+    assert distance(read(run.volumes[0]), read(fresh.volumes[0])) < (1e-5 if no_cache else 0.01)
+
+
+@pytest.mark.parametrize("out_on_nodes", [False, True])
+def test_but_never_by_a_command_with_checks(tmp_path, monkeypatch, out_on_nodes):
+    scan = scan_of(tmp_path, np.r_[plate(), spots([0.03, -0.03])])
+    at_start(tmp_path, monkeypatch, PATIENT)
+    unchecked = []
+
+    def pause_until_it_is_written(progress):
+        if not unchecked:
+            wait_for(lambda: Ledger(cluster.registry, progress.id).read().status == "failed", "it")
+            unchecked.append(solve(scan, **options, no_checks=True))
+
+    with local.private(tmp_path / "cluster", 2) as cluster:
+        options = GIVEN | {"cluster": cluster.spec, "out_on_nodes": out_on_nodes}
+        with pytest.raises(NearhitError, match="floor at zero emptied"):
+            solve(scan, **options, progress=pause_until_it_is_written)
+        assert unchecked[0].resumed_from
+        with pytest.raises(NearhitError, match="floor at zero emptied"):
+            solve(scan, **options, overwrite=True)
+        with pytest.raises(NearhitError, match="already exists"):
+            solve(scan, **options, no_checks=True)
+        parts = sorted(map(str, tmp_path.glob("cluster/nodes/*/volumes/*/v*")))
+        assert parts == sorted(p.partition(":")[2] for p in unchecked[0].volumes if out_on_nodes)
 
 
 def test_without_checks_they_do_not(tmp_path):

@@ -15,7 +15,7 @@ from nearhit.cluster.launch.stop_signal import StopSignal
 from nearhit.cluster.membership.member import Member
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.errors import NearhitError
-from nearhit.recon.command import aliases, exact_choice, reaching, released, rivals
+from nearhit.recon.command import aliases, exact_choice, reaching, refused, released, rivals
 from nearhit.recon.command.errand import Watcher
 from nearhit.recon.command.make_job import make_job
 from nearhit.recon.command.report_place import check_report
@@ -142,9 +142,8 @@ class _Run:
     def __init__(self, cluster: Cluster, asked: Asked, options: Options) -> None:
         self._cluster, self._asked, self._options = cluster, asked, options
         records = self._find_job()
-        if self.job not in records and not self._disks.later_runs(None):
-            lost = self._disks.other_jobs - records.keys()
-            records = self._find_job() if aliases.restore(cluster, asked.job, lost) else records
+        if self.job not in records and self._finds_a_save_elsewhere(records):
+            records = self._find_job()
         job = self.job
         self.spec = named(asked.spec, job)
         self._ledger = Ledger(cluster.registry, job)
@@ -162,6 +161,16 @@ class _Run:
         self.job: str = self._asked.find(records)
         self._disks: Recall = Recall(self._cluster, self.job, solving_nodes(self._cluster))
         return records
+
+    def _finds_a_save_elsewhere(self, records: dict[str, JobRecord]) -> bool:
+        """Under another job's id. If so, it is recorded as this command's."""
+        cluster, options = self._cluster, self._options
+        if self._disks.later_runs(None):
+            return False
+        if aliases.restore(cluster, self._asked.job, self._disks.other_jobs - records.keys()):
+            return True
+        goes_on = options.no_checks and not options.restart
+        return goes_on and refused.take_over(cluster, self._asked, records)
 
     def _caught_up(self, record: JobRecord | None) -> JobRecord | None:
         """With the save that the disks hold, if the registry has lost it."""

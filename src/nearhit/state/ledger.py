@@ -28,6 +28,7 @@ _FORGOTTEN = "forgotten-epoch"
 """The latest epoch of any job whose record has been deleted."""
 _RETRY_SECONDS = 0.1
 _ENDED_RUNS = 100
+_LOST = "the registry had lost this job's save"
 ALIAS = "alias"
 _FINDINGS = ("settled", "content", "exact", ALIAS)
 """The findings without which a save can't be found or used."""
@@ -126,7 +127,9 @@ class Ledger:
         stored = {name: self._registry.get(finding_key(run, name)) for name in _FINDINGS}
         return {name: found.value for name, found in stored.items() if found}
 
-    def adopt(self, run: str, receipt: Receipt, epoch: int, seen: JobRecord | None) -> JobRecord:
+    def adopt(
+        self, run: str, receipt: Receipt, epoch: int, seen: JobRecord | None, why: str = _LOST
+    ) -> JobRecord:
         """Take back a save that the registry has lost. `epoch` is the last that a disk has seen.
 
         `run` is `seen`'s own, or a later one, which then waits for its command.
@@ -144,7 +147,7 @@ class Ledger:
             later = max(record.epoch, receipt.saved.epoch, epoch) + 1
             return replace(record, epoch=later, team=b"", saved=receipt.saved, saves=receipt.saves)
 
-        found = JobRecord(run, status="failed", message="the registry had lost this job's save")
+        found = JobRecord(run, status="failed", message=why)
         for name, value in receipt.findings.items():
             self._registry.swap(finding_key(run, name), 0, value)
         return self._change(catch_up, absent=None if seen else found)

@@ -115,8 +115,11 @@ class Asked:
     def difference(self, job: str, record: JobRecord) -> str | None:
         """What the stored job has instead, in words for the user. None if it is this one."""
         if job not in self._differences:
-            self._differences[job] = self._compare(job, record)
+            self._differences[job] = self._compare(job, record, _has_checks(self.spec))
         return self._differences[job]
+
+    def is_this_with_checks(self, job: str, record: JobRecord) -> bool:
+        return self._compare(job, record, has_checks=True) is None
 
     def resuming(self, job: str) -> JobSpec:
         """The specification with which an unfinished run of that same job goes on."""
@@ -152,7 +155,7 @@ class Asked:
 
         return as_typed(stored) == as_typed(self.spec)
 
-    def _compare(self, job: str, record: JobRecord) -> str | None:
+    def _compare(self, job: str, record: JobRecord, has_checks: bool) -> str | None:
         encoded, spec = Ledger(self._registry, job).spec(), self.spec
         stored = read_spec(encoded)
         if stored.format == 1:
@@ -166,7 +169,7 @@ class Asked:
                 return OTHER
             is_this_command = self._is_typed_alike(stored) and stored.scan_stamp == spec.scan_stamp
             return REREAD if is_this_command else _OTHER_OR_REREAD
-        elif _has_checks(stored) != _has_checks(spec):
+        elif _has_checks(stored) != has_checks:
             return "the checks on" if _has_checks(stored) else "--no-checks"
         if stored.out_on_nodes != spec.out_on_nodes:
             return "--out-on-nodes" if stored.out_on_nodes else "no --out-on-nodes"

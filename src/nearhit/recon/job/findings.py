@@ -62,6 +62,8 @@ class Findings:
         """Of a large scan, the digest of the projections that the nodes read."""
         self.exact = _Finding(registry, finding_key(run, "exact"), bool)
         """Whether it is solved without the cache, which may depend on the nodes that it had."""
+        self.refused = _Finding(registry, finding_key(run, "refused"), bool)
+        """Whether the checks have refused the solved volume."""
         self.alias = _Finding(registry, finding_key(run, ALIAS), Alias)
 
 

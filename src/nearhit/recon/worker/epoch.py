@@ -332,7 +332,18 @@ class Epoch:
         try:
             finishing.run(self._spec, self._solver, self._tally)
         except Refused as refusal:
-            finishing.refuse(str(refusal))
+            self._save_the_end()
+            finishing.refuse(f"{refusal}. With --no-checks, the same command writes it anyway")
+
+    def _save_the_end(self) -> None:
+        """Collective. So that a volume that has been refused can still be had."""
+        saving, last = self._saving, self._spec.problem.iterations + self._tally.discarded
+        order = Order.NONE
+        if self._leads and not self._files.registry_is_down and saving.wait():
+            order = Order.NONE if last in saving.saved else saving.decide(last, True)
+        if order := Order(self._mesh.share(int(order), int)):
+            self._save(last, order, msgspec.msgpack.encode(self._tally))
+            saving.wait_together()
 
     def _watch(self) -> None:
         standstill = Standstill(self._mesh, self._progress)

@@ -93,6 +93,7 @@ class Finishing:
         if self.files.registry_is_down:
             self.files.tell_refusal(why)
         try:
+            self.findings.refused.keep(True)
             ledger.set_status(self.record.epoch, "failed", why, self.record.run)
         except RegistryUnavailable:
             self.files.tell_refusal(why)

@@ -127,7 +127,10 @@ class Peers:
             return session.call(operation, seconds, working)
 
     def broadcast(
-        self, operation: List | Collect | Sweep, disks: Sequence[Disk], working: _Working = None
+        self,
+        operation: List | Collect | Sweep | protocol.Link,
+        disks: Sequence[Disk],
+        working: _Working = None,
     ) -> dict[str, list[str]]:
         """Tell every disk, down a tree, so that no node calls more than `FAN_OUT` that answer.
 

@@ -88,10 +88,16 @@ class Sweep(_Message, frozen=True):
     """The sender's own word that the run has finished, for a registry that takes no writes."""
 
 
+class Link(_Message, frozen=True):
+    """Give the request's run the packs of another, without copying them."""
+
+    source: RunName
+
+
 class Relay(_Message, frozen=True):
     """Do `operation`, pass it to the disks in `onward`, and list the packs that each one holds."""
 
-    operation: List | Collect | Sweep
+    operation: List | Collect | Sweep | Link
     onward: list[Disk]
 
 

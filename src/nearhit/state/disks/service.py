@@ -128,6 +128,8 @@ class StateService:
                     if receipt:
                         store.keep_receipt(peers.epoch_to_write, iteration, receipt)
                     store.collect(peers.epoch_to_write, iteration, keep)
+                case protocol.Link(source):
+                    store.link_packs_of(source)
                 case protocol.Sweep(finished=True):
                     self._discard(peers.run)
                 case protocol.Sweep() if store.folder.exists():

@@ -178,6 +178,17 @@ class PackStore:
             reached("collect.deleting", folder=str(self.folder), pack=name)
             (self.folder / name).unlink(missing_ok=True)
 
+    def link_packs_of(self, run: str) -> None:
+        """Those that this disk holds of another run. A pack never changes, so both may have it."""
+        source = PackStore(self.data_dir, run)
+        if packs := source.packs():
+            self.folder.mkdir(exist_ok=True)
+            for pack in packs:
+                with suppress(FileExistsError):
+                    os.link(source.folder / pack, self.folder / pack)
+            sync_folder(self.folder)
+            sync_folder(self.folder.parent)
+
     def discard(self) -> None:
         reached("discard.deleting", folder=str(self.folder))
         shutil.rmtree(self.folder, ignore_errors=True)  # what stays goes at the next sweep
