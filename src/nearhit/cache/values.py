@@ -4,6 +4,7 @@ import math
 import sys
 from contextlib import nullcontext
 from typing import Any, Literal
+from weakref import getweakrefcount
 
 import numpy as np
 
@@ -208,8 +209,10 @@ def private(holder: list[Any], owner: bool = False) -> Any:
     """
     if type(holder[0]) in _PLAIN:
         # Copying every result would cost more than finding out that nothing else can reach it.
-        if sys.getrefcount(holder[0]) <= _ONE_REFERENCE[0] and (
-            holder[0].flags.owndata or _owner_is_unshared(holder)
+        if (
+            sys.getrefcount(holder[0]) <= _ONE_REFERENCE[0]
+            and not getweakrefcount(holder[0])
+            and (holder[0].flags.owndata or _owner_is_unshared(holder))
         ):
             return holder[0]
         return np.array(holder[0])
@@ -235,7 +238,7 @@ _ONE_REFERENCE = _references([np.empty(1)[:]])
 
 def _owner_is_unshared(holder: list[np.ndarray]) -> bool:
     """For a view."""
-    if _references(holder)[1] > _ONE_REFERENCE[1]:
+    if _references(holder)[1] > _ONE_REFERENCE[1] or getweakrefcount(holder[0].base):
         return False
     return type(base := holder[0].base) is np.ndarray and base.flags.owndata
 
@@ -250,7 +253,8 @@ def _users(holder: list[Any]) -> tuple[int, ...]:
     """Of a tensor and of its memory, in Python and in C++."""
     storage = holder[0].untyped_storage()
     sharing = sys.modules["torch"]._C._storage_Use_Count(storage._cdata)
-    return sys.getrefcount(holder[0]), holder[0]._use_count(), sys.getrefcount(storage), sharing
+    strong = sys.getrefcount(holder[0]), holder[0]._use_count(), sys.getrefcount(storage), sharing
+    return *strong, getweakrefcount(holder[0]), getweakrefcount(storage)
 
 
 def _kind(value: Any) -> Literal["array", "tensor", "scalar", "number"]:

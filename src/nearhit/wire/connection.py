@@ -189,8 +189,11 @@ class Connection:
     def _receive_some(self, views: list[memoryview]) -> int:
         return self.socket.recvmsg_into(views, 0, socket.MSG_WAITALL)[0]
 
+    def _send_some(self, views: list[memoryview]) -> int:
+        return self.socket.sendmsg(views, (), socket.MSG_NOSIGNAL)
+
     def _send_views(self, views: list[memoryview]) -> None:
-        self._move(views, self.socket.sendmsg, self._sending, "sending to")
+        self._move(views, self._send_some, self._sending, "sending to")
 
     def _move(
         self, views: list[memoryview], step: Callable[[Any], int], lock: Any, action: str

@@ -95,7 +95,7 @@ def speaks(address: Address, version: int, timeout: float) -> bool:
     """Whether a server of that version of the protocol is listening there."""
     hello = _hello(version, True)
     with suppress(OSError), socket.create_connection(address, timeout) as sock:
-        sock.sendall(hello)
+        sock.sendall(hello, socket.MSG_NOSIGNAL)
         return sock.recv(_HELLO_SIZE).startswith(hello[:_SIGNS])
     return False
 

@@ -28,6 +28,7 @@ from nearhit.cluster.registry.base import (
 )
 from nearhit.cluster.registry.etcd_url import PASSWORD_VARIABLE, USER_VARIABLE
 from nearhit.errors import NearhitError
+from nearhit.wire.sigpipe import without_sigpipe
 
 _ATTEMPT_TIMEOUT = 2.0  # seconds for one member to answer before the next is asked
 _MAX_OPERATIONS = 100  # etcd allows 128 in a transaction
@@ -190,11 +191,12 @@ class EtcdRegistry:
             # An overloaded etcd needs more time and fewer requests, not the same ones again.
             patience = min(_ATTEMPT_TIMEOUT * 2**attempts, max(deadline - awake(), 0.1))
             try:
-                if connection.sock is None:
-                    connection.connect()
-                connection.sock.settimeout(patience)
-                was_in_doubt, in_doubt = in_doubt, True
-                answer = self._request(connection, body)
+                with without_sigpipe():
+                    if connection.sock is None:
+                        connection.connect()
+                    connection.sock.settimeout(patience)
+                    was_in_doubt, in_doubt = in_doubt, True
+                    answer = self._request(connection, body)
                 self._idle.append((member, connection))
                 self._has_served = True
                 return answer, was_in_doubt

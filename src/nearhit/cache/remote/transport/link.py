@@ -101,7 +101,7 @@ class Link:
     def _write(self) -> None:
         while self._outgoing:
             try:
-                sent = self.socket.sendmsg(self._outgoing)
+                sent = self.socket.sendmsg(self._outgoing, (), socket.MSG_NOSIGNAL)
             except BlockingIOError:
                 return
             while self._outgoing and sent >= len(self._outgoing[0]):
