@@ -21,6 +21,8 @@ _ODD_FLAT = 0.08  # in mean attenuation, against the flats taken with it
 _LIT_DARK = 0.005  # of the beam
 _ONE_SIDED, _LEAST_PATCHES = 5, 16
 _HARMONICS = 5
+_NO_READING = 0.1  # of the monitor's median
+_APART = 3  # times their own range: the gap between two levels of flats
 _EVEN = 0.05  # of a change of beam: how much it may vary over the frame
 
 Misfit = Callable[[np.ndarray], np.ndarray]
@@ -75,8 +77,8 @@ def declared_beam(
     projections: Frames, flats: Frames, monitor: bool
 ) -> tuple[np.ndarray, np.ndarray]:
     """What the exposure times, and the monitor if asked, say of each projection and each flat."""
-    times = _both(projections, flats, projections.exposures, flats.exposures)
-    readings = _both(projections, flats, projections.monitor, flats.monitor)
+    times = _both(projections, flats, projections.exposures, flats.exposures, 0)
+    readings = _both(projections, flats, projections.monitor, flats.monitor, _NO_READING)
     beam = times
     if monitor and projections.monitor is not None:
         integrates = np.log(readings / times).std() < np.log(readings).std()
@@ -86,23 +88,27 @@ def declared_beam(
 
 
 def _both(
-    projections: Frames, flats: Frames, own: np.ndarray | None, theirs: np.ndarray | None
+    projections: Frames,
+    flats: Frames,
+    own: np.ndarray | None,
+    theirs: np.ndarray | None,
+    least: float,
 ) -> np.ndarray:
     """Values for the projections and then the flats. Missing ones are taken from neighbours."""
-    first, second = _valid(own, projections), _valid(theirs, flats)
+    first, second = _valid(own, projections, least), _valid(theirs, flats, least)
     if first is None:
         return np.ones(len(projections) + len(flats))
     return np.concatenate([first, np.full(len(flats), first.mean()) if second is None else second])
 
 
-def _valid(values: np.ndarray | None, frames: Frames) -> np.ndarray | None:
+def _valid(values: np.ndarray | None, frames: Frames, least: float) -> np.ndarray | None:
     if values is None:
         return None
     values = values[frames.indices]
     good = np.isfinite(values) & (values > 0)
     if not good.any():
         return None
-    good &= values > 0.1 * np.median(values[good])
+    good &= values > least * np.median(values[good])
     return np.interp(frames.indices, frames.indices[good], values[good])
 
 
@@ -139,7 +145,8 @@ def judge_flats(
     steady = np.ones(len(times))
     if not len(lit):
         return FlatVerdict({}, steady)
-    together = FlatVerdict(unlit | _odd_flats(flats, lit), steady)
+    began = 0.0 if taken_at is None else float(taken_at[lit[0]])
+    together = FlatVerdict(unlit | _unsound(flats, lit, began, matches_air), steady)
     if len(lit) < 2:
         return together
     if taken_at is not None:
@@ -150,7 +157,9 @@ def judge_flats(
     rejected = []
     for guess in guesses:
         groups = {float(at): lit[guess == at] for at in np.unique(guess)}
-        odd = {at: why for group in groups.values() for at, why in _odd_flats(flats, group).items()}
+        odd: dict[int, str] = {}
+        for time, group in groups.items():
+            odd |= _unsound(flats, group, time, matches_air)
         groups = {at: np.setdiff1d(group, list(odd)) for at, group in groups.items()}
         drift = _interpolated(level, groups, times)
         if drift is not None:
@@ -182,6 +191,29 @@ def _of_another_beam(
             way = "brighter" if more.mean() > 0 else "dimmer"
             others |= dict.fromkeys(groups[at].tolist(), f"{way} than the air beside the sample")
     return others
+
+
+def _unsound(
+    flats: np.ndarray, group: np.ndarray, time: float, matches_air: MatchesAir
+) -> dict[int, str]:
+    """The same as `_odd_flats`, which takes two levels for flicker if the dim one has the most."""
+    levels = np.log(flats[group].mean(axis=1))
+    order = np.argsort(levels, kind="stable")
+    if len(group) > 2:
+        first = int(np.diff(levels[order]).argmax()) + 1
+        dim, bright = levels[order[:first]], levels[order[first:]]
+        apart = bright[0] - dim[-1] > max(_ODD_FLAT, _APART * np.ptp(dim), _APART * np.ptp(bright))
+        if apart and len(group) / 4 <= len(bright) < len(dim):
+            parts = {
+                time: np.sort(group[order[:first]]),
+                time + 1e-3: np.sort(group[order[first:]]),
+            }
+            others = _of_another_beam(flats, parts, matches_air)
+            others = others or dict.fromkeys(
+                parts[time].tolist(), "dimmer than the flats taken with it"
+            )
+            return others | _odd_flats(flats, np.setdiff1d(group, list(others)))
+    return _odd_flats(flats, group)
 
 
 def _odd_flats(flats: np.ndarray, group: np.ndarray) -> dict[int, str]:

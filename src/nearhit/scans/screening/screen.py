@@ -28,6 +28,7 @@ from nearhit.scans.screening import (
     intruders,
     lost_frames,
     monitor,
+    odd_darks,
     outages,
     seams,
     undeclared_beam,
@@ -580,17 +581,25 @@ class _Screening:
         flat_level = float(np.nan_to_num(flat_levels).mean(axis=1).max())
         empty = never_filled(darks, levels, flats, self._checks)
         reasons = dict.fromkeys(np.flatnonzero(empty).tolist(), "empty")
-        means = []
+        usual = np.argsort(np.nan_to_num(flat_levels).mean(axis=1))[len(flats) // 2 :][:2]
+        means, sound_flats = [], flats.only(np.sort(usual))
         for frames in (self._part.projections, flats):
             own = np.flatnonzero(darks_for(frames, darks) & ~empty)
             own = own if len(own) else np.flatnonzero(~empty)
             lit = beam.lit_darks(levels[own], flat_level)
+            while odd_darks.too_dark(darks.only(own), levels[own], lit, sound_flats):
+                reasons |= dict.fromkeys(own[~lit].tolist(), "darker than the other darks")
+                lit = beam.lit_darks(levels[own := own[lit]], flat_level)
             reasons |= dict.fromkeys(own[lit].tolist(), "saw light")
             means.append(levels[own[~lit]].mean(axis=0))
         self._left_out += [LeftOut("dark", at, why) for at, why in sorted(reasons.items())]
+        if self._checks:
+            kept = np.delete(np.arange(len(darks)), list(reasons))
+            known = darks.only(kept), levels[kept].mean(axis=1), flats, flat_level - means[1].mean()
+            for frames, mean in zip((self._part.projections, flats), means, strict=True):
+                odd_darks.check_dark_current(*known, frames, mean.mean())
         if (means[0] == means[1]).all():
-            usual = np.argsort(np.nan_to_num(flat_levels).mean(axis=1))[len(flats) // 2 :][:2]
-            pair = few_of(flats.only(np.sort(usual)), 2), few_of(darks.only(own[~lit]), 2)
+            pair = few_of(sound_flats, 2), few_of(darks.only(own[~lit]), 2)
             if light := light_in_darks(*pair, self._pixels.usable):
                 self._dark_light = light
                 self._notes.append(f"took {light / (1 + light):.1%} of the beam out of the darks")

@@ -1,0 +1,15 @@
+# Darks of another exposure were subtracted in silence
+
+**Found by** independent testing of the core, by a model, with a dark current of 1 to 3% of the beam. Projections of 1 s and then 3 s read 19% too dense, though the file had darks of both.
+
+**Cause.** All projections share one dark, that of their usual exposure.
+
+**Fix.** Where darks of several exposures show that this is off by 0.5% of the beam on average, the run stops and says what to do. A dark for each projection would solve such a scan, and was not built.
+Also, an exposure under a tenth of the median was taken for a failed reading, by a rule that was meant for monitors. It is now believed.
+
+**Still open.** With darks of only one exposure, nothing tells the camera's offset from its current. Flats of 0.5 s with darks of 3 s gave 0.65 of a wide plate's density.
+Stopping would hit every such scan, and most cameras' current is negligible.
+
+**Cost.** Those scans are stopped. No further read.
+
+**Tests.** The last three of `tests/scans/test_odd_references.py`. The very last is expected to fail.

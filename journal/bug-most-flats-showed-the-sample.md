@@ -1,0 +1,13 @@
+# Flats at two levels were averaged if the dim ones were the more, which halved a plate's density
+
+**Found by** independent testing of the core, by a model: six of ten flats had been taken before a wide plate had left the beam.
+
+**Cause.** Flicker was measured in the brighter half of the flats. That half then held both levels, so their gap passed for flicker.
+
+**Fix.** Two levels that lie over 8% and three times their own range apart are told apart first. Air that matches one of them decides. Without air the bright one is kept, as it is for equal numbers.
+
+**Limit.** Bright flats that are under a quarter of all still count as the odd ones. The tested run then stopped for a negative sample.
+
+**Cost.** No further read.
+
+**Tests.** The first two of `tests/scans/test_odd_references.py`.

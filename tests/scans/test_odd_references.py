@@ -1,0 +1,86 @@
+"""Flats at two levels, damaged darks, and darks of other exposures."""
+
+import numpy as np
+import pytest
+
+from nearhit.errors import NearhitError
+from tests.scans.making import write_exchange
+from tests.scans.test_screening import (
+    COUNT,
+    DARK,
+    GAIN,
+    OPEN,
+    assert_mended,
+    mends_of,
+    scan_with,
+    write_keyed,
+)
+from tests.scans.test_screening_arcs import wide_scan
+
+
+@pytest.mark.parametrize("write", [write_exchange, write_keyed])
+@pytest.mark.parametrize(("dim", "count"), [(6, 10), (7, 10), (2, 3), (20, 30)])
+def test_most_flats_may_show_a_wide_sample(tmp_path, write, dim, count):
+    made, _ = wide_scan(360)
+    made.flats = np.concatenate([made.frames[:dim], made.flats[np.arange(count - dim) % 6]])
+    assert mends_of(write(tmp_path / "s.h5", made)).dropped("flat") == list(range(dim))
+
+
+@pytest.mark.parametrize("write", [write_exchange, write_keyed])
+@pytest.mark.parametrize(("levels", "odd"), [((0.85, 1), range(6)), ((1, 1.15), range(6, 10))])
+def test_the_air_says_which_of_two_levels_is_right(tmp_path, write, levels, odd):
+    made = scan_with(flats=np.repeat(levels, [6, 4]))
+    assert_mended(write(tmp_path / "s.h5", made), [("flat", at) for at in odd])
+
+
+def camera_scan(light=(0,) * 10):
+    """Its offset has read noise, and no shot noise."""
+    made, rng = scan_with(), np.random.default_rng(2)
+    made.frames, made.flats = made.frames + 2000, made.flats + 2000
+    light = rng.poisson(OPEN * GAIN * np.reshape(light, (-1, 1, 1)))
+    made.darks = (light + rng.normal(2000 + DARK, 3, light.shape)).astype("u2")
+    return made
+
+
+@pytest.mark.parametrize("fault", ["torn", "halved", "blank among fractions"])
+def test_one_damaged_dark_does_not_displace_the_sound_ones(tmp_path, fault):
+    made = camera_scan()
+    made.darks[0, 6 * (fault == "torn") :] //= 2 if fault == "halved" else 60_000
+    if fault == "blank among fractions":
+        made.frames, made.flats, made.darks = (
+            each / np.float32(65535) for each in (made.frames, made.flats, made.darks)
+        )
+    assert_mended(write_exchange(tmp_path / "s.h5", made), [("dark", 0)])
+
+
+@pytest.mark.parametrize("light", [0.02, 0.3, 1])
+def test_one_sound_dark_still_displaces_those_that_saw_light(tmp_path, light):
+    made = camera_scan([0] + [light] * 9)
+    assert_mended(write_exchange(tmp_path / "s.h5", made), [("dark", at) for at in range(1, 10)])
+
+
+def timed_scan(path, on_darks, on_flats, on_frames, current):
+    """A beam of one per second, and a dark current as a share of that."""
+    made, times = scan_with(on_frames, on_flats), [on_darks, on_flats, on_frames]
+    for frames, seconds in zip((made.darks, made.flats, made.frames), times, strict=True):
+        frames += np.reshape(current * OPEN * np.array(seconds), (-1, 1, 1)).astype("u2")
+    return write_keyed(path, made, instrument__detector__count_time=np.concatenate(times))
+
+
+def test_one_dark_is_not_used_for_exposures_that_it_does_not_suit(tmp_path):
+    times = [1] * 3 + [2.5] * 3, [1] * 6, np.repeat([1, 2.5], [35, COUNT - 35])
+    assert_mended(timed_scan(tmp_path / "quiet.nx", *times, current=0))
+    path = timed_scan(tmp_path / "s.nx", *times, current=0.03)
+    with pytest.raises(NearhitError, match=r"grow with the exposure.* 1 to 2.5 s.*--start-proj"):
+        mends_of(path)
+    assert not mends_of(path, start_proj=35).left_out
+
+
+def test_very_short_exposures_are_believed(tmp_path):
+    on_frames = np.repeat([0.15, 2], [20, COUNT - 20])
+    assert_mended(timed_scan(tmp_path / "s.nx", [2] * 6, [2] * 6, on_frames, 0), tolerance=0.01)
+
+
+@pytest.mark.xfail(strict=True, reason="darks of one exposure don't tell an offset from a current")
+def test_flats_without_darks_of_their_exposure(tmp_path):
+    assert_mended(timed_scan(tmp_path / "s.nx", [2.5] * 6, [0.5] * 6, [2.5] * COUNT, 0.03))
