@@ -14,6 +14,8 @@ The signature was read from `forward` on any object. That is now done only for P
 
 **The sixth watches the call.** Where a function takes `**kwargs` and its code shows no wish for the location, `cache/wrap/watching.py` follows the keywords from frame to frame as it runs. If they reach a function that names or reads `location`, the result is dropped, and this call and all later ones get the keyword. Unlike the first fix, it never passes a keyword that nothing asked for, and it raises if the first run wrote to an argument. Cost: such a function's computations hash their arguments once more and run under a trace hook, which made a Gaussian filter of 1 MB take 5.7 ms instead of 4.9 on a busy machine. Naming `location`, or leaving out `**kwargs`, avoids that. See `tests/cache/test_late_callees.py`.
 
+**`scale=` was lost in the same way**, as independent testing of the clients by a model found, even where the function popped it itself. The watch now covers both keywords. Since `scale` then becomes part of what a call is, the first call that gives it bypasses the cache, and a wish that shows only later is an error.
+
 **Still open:** a callee that reading can't find, and that is compiled, or runs in another thread or under `torch.compile`. No hook sees those, nor any call while both a debugger and a profiler are at work.
 
 Tests: `test_a_function_that_does_not_ask_gets_no_keywords`, and `test_a_function_gets_the_keywords_that_it_takes`.

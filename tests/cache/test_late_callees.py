@@ -12,6 +12,7 @@ from nearhit import NearhitError
 from tests.cache.test_true_results import X, chunk, connect
 
 NAMES = "lambda x, location=0: x * (1 + location)"
+SCALES = "lambda x, scale=1: x * scale"
 READS = "lambda x, **given: x * (1 + given.get('location', 0))"
 
 
@@ -30,6 +31,9 @@ class Plan:
         options = {} | given
         return partial(eval(self.source))(x, **options)
 
+    def bound(self, x, **given):
+        return partial(eval(self.source), **given)(x)
+
     def in_parts(self, x, **given):
         kernel = eval(self.source)
         return np.concatenate([kernel(part, **given) for part in np.split(x, 2)])
@@ -47,6 +51,35 @@ def test_every_call_gets_its_location(way, source):
             for location in range(3):
                 np.testing.assert_array_equal(wrapped(x, location=location), (1 + location) * x)
     assert sys.gettrace() is None and sys.getprofile() is None
+
+
+def reads_its_scale(x, **given):
+    return given.pop("scale", 1) * np.positive(x, **given)
+
+
+@pytest.mark.parametrize(
+    "function",
+    [
+        reads_its_scale,
+        Plan(SCALES).never_kept,
+        Plan(SCALES).merged,
+        Plan(SCALES).bound,
+        Plan(SCALES).in_parts,
+    ],
+)
+def test_a_functions_own_scale_reaches_it_and_is_part_of_the_call(function):
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(function)
+        for given in 2 * [{}, {"scale": 0.5}, {}, {"scale": 2.0}]:
+            np.testing.assert_array_equal(wrapped(X, **given), given.get("scale", 1) * X)
+
+
+def test_a_scale_that_is_wanted_only_later_is_an_error():
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(Plan(SCALES).unless_zero)
+        wrapped(0 * X, scale=2.0)
+        with pytest.raises(NearhitError, match="needs `scale`"):
+            wrapped(X, scale=2.0)
 
 
 def test_a_profiler_or_a_debugger_keeps_its_hook_and_hides_nothing():

@@ -89,7 +89,8 @@ class Handling(NamedTuple):
 
     passed_at: frozenset[int]
     """The offsets of the calls that get them."""
-    reads_location: bool
+    keys: frozenset[str]
+    """Those that it reads itself."""
 
 
 @lru_cache(maxsize=1024)
@@ -99,14 +100,20 @@ def handling_of(code: CodeType, kwargs: str) -> Handling:
     # They may have been copied into another dictionary, unless each use hands them to a call.
     merges = uses if all(map(_passes_keywords, uses)) else filter(_passes_keywords, steps)
     spans = set(map(_span, merges))
-    calls = (step for step in steps if step.opname.startswith("CALL") and _span(step) in spans)
+    calls = [step for step in steps if step.opname.startswith("CALL")]
+    partials = {_span(step)[0] for step in steps if step.argval == "partial"}
+    for inner, outer in pairwise(map(_span, calls)):  # as in `partial(f, **kwargs)(x)`
+        if inner in spans and inner[0] == outer[0] and inner[0] in partials:
+            spans.add(outer)
     beside = (steps[max(i - 1, 0) : i + 3] for i, step in enumerate(steps) if _loads(step, kwargs))
     return Handling(
-        frozenset(step.offset for step in calls),
-        any(
-            any(step.opname == "LOAD_CONST" and step.argval == "location" for step in near)
-            and not any(map(_passes_keywords, near))
+        frozenset(step.offset for step in calls if _span(step) in spans),
+        frozenset(
+            step.argval
             for near in beside
+            for step in near
+            if step.opname == "LOAD_CONST" and type(step.argval) is str
+            if not any(map(_passes_keywords, near))
         ),
     )
 

@@ -33,8 +33,9 @@ class Function:
         self.positional = [p.name for p in positional[1:]]  # after the input
         self.takes_any_number = any(p.kind == _Parameter.VAR_POSITIONAL for p in parameters)
         self.needs_second = len(positional) > 1 and positional[1].default is _Parameter.empty
-        self.may_ask = signatures.takes_any(parameters) and "location" not in self.names
-        """Whether a callee that shows only as it runs may want the location."""
+        self.may_ask = signatures.takes_any(parameters)
+        """Whether a callee that shows only as it runs may want one of our keywords."""
+        self.ignores_scale = False  # as a computation has shown
         self.takes_input_alone = not (self.needs_second or self.may_ask or "location" in self.names)
         self.takes_location_alone = "location" in self.names and (
             not self.needs_second or self.positional[0] == "location"
@@ -51,7 +52,10 @@ class Arguments:
         self.out: Any = None
         self._others: dict[Any, Any] = {}
         self._args: tuple[Any, ...] = ()
-        self._kwargs, self._owns_memory, self._withheld = kwargs, False, False
+        self._kwargs, self._owns_memory = kwargs, False
+        self._withheld: dict[str, Any] = {}
+        self.is_a_trial = False
+        """Whether `scale` may yet prove to be the function's, so that the cache must stay out."""
         # Most calls give an array and a location alone.
         plain = len(args) == 1 and type(args[0]) is np.ndarray and function.takes_input_alone
         if plain and len(kwargs) == ("location" in kwargs):
@@ -91,7 +95,9 @@ class Arguments:
         self.out = given.pop("out", None)
         if lacks_second:
             rest.append(location)
-        self._withheld = function.may_ask and "location" in own and not lacks_second
+        if function.may_ask:
+            self._withheld = {k: v for k, v in own.items() if k == "scale" or not lacks_second}
+            self.is_a_trial = "scale" in own and not function.ignores_scale
         self._args = tuple(rest)
         arrays, form = values.take_apart(self._x, function.input_label)
         form = Form() if type(self._x) is np.ndarray else form  # its scope describes it
@@ -111,31 +117,35 @@ class Arguments:
 
     def compute(self) -> list[Any]:
         """The function's result, in a list that is the only reference to it."""
-        returned = self._watched() if self._withheld else None
+        returned = None
+        while self._withheld and not returned:
+            returned = self._watched()
         returned = returned or [self.function.run(self._x, *self._args, **self._kwargs)]
         self._owns_memory = values.owns_memory(returned[0])
         return returned
 
     def _watched(self) -> list[Any] | None:
-        """As `compute`, without the location. None if a callee wanted it, which it then gets."""
+        """As `compute`. None if a callee wanted one of our keywords, which it gets from now on."""
+        function, watch = self.function, Watch(sys._getframe())
         others = {name: value for name, value in self._others.items() if name != "out"}
         read = [*self.request.arrays, *_arrays_in(others)]
-        before, watch = list(map(fingerprint, read)), Watch(sys._getframe())
+        before = list(map(fingerprint, read))
         try:
             with watch.running():
-                returned = [self.function.run(self._x, *self._args, **self._kwargs)]
+                returned = [function.run(self._x, *self._args, **self._kwargs)]
         except Exception:
-            if not watch.asked:
+            if watch.asked.isdisjoint(self._withheld):
                 raise
-        if not watch.asked:
+        if not (asked := watch.asked & self._withheld.keys()):
+            function.ignores_scale |= "scale" in self._withheld
             return returned
-        self.function.names = self.function.names | {"location"}
-        if list(map(fingerprint, read)) != before:
+        function.names = function.names | asked
+        if list(map(fingerprint, read)) != before or ("scale" in asked and not self.is_a_trial):
             raise NearhitError(
-                f"{self.function.name} overwrote an argument before it showed that it needs "
-                "`location`; give it a parameter of that name"
+                f"{function.name} showed too late that it needs `{max(asked)}`; "
+                "give it a parameter of that name"
             )
-        self._kwargs["location"] = self.request.location
+        self._kwargs |= {name: self._withheld.pop(name) for name in asked}
         return None
 
     def private(self, returned: list[Any]) -> Any:

@@ -10,10 +10,10 @@ from nearhit.cache.wrap.bytecode import handling_of
 
 
 class Watch:
-    """Whether a `location=` given to a call made from `origin` would have been taken."""
+    """The keywords that would have been taken from a call that is made in `origin`."""
 
     def __init__(self, origin: FrameType) -> None:
-        self.asked = False
+        self.asked: set[str] = set()
         self._origin = origin
         self._holders: dict[FrameType, str] = {}  # each with its name for the keywords
 
@@ -24,19 +24,17 @@ class Watch:
         held = self._holders.get(caller)
         if held is None or caller.f_lasti in handling_of(caller.f_code, held).passed_at:
             named = code.co_argcount + code.co_kwonlyargcount
-            if "location" in code.co_varnames[code.co_posonlyargcount : named]:
-                self.asked = True
-            elif code.co_flags & inspect.CO_VARKEYWORDS:
-                self._hold(
-                    frame, code.co_varnames[named + bool(code.co_flags & inspect.CO_VARARGS)]
-                )
+            self.asked.update(code.co_varnames[code.co_posonlyargcount : named])
+            if code.co_flags & inspect.CO_VARKEYWORDS:
+                place = named + bool(code.co_flags & inspect.CO_VARARGS)
+                self._hold(frame, code.co_varnames[place])
         for holder, name in list(self._holders.items()):  # a comprehension or inner function
             if name in code.co_freevars and code in holder.f_code.co_consts:
                 self._hold(frame, name)
 
     def _hold(self, frame: FrameType, name: str) -> None:
         self._holders[frame] = name
-        self.asked |= handling_of(frame.f_code, name).reads_location
+        self.asked |= handling_of(frame.f_code, name).keys
 
     @contextmanager
     def running(self) -> Iterator[None]:
