@@ -74,6 +74,9 @@ class Relay:
             case asked.Begin(draft, wanted):
                 with self._naming:
                     return bytes([staging.begin(self._own(draft), wanted)])
+            case asked.CheckDraft(draft):
+                with staging.explained(draft.spec):
+                    self._own(draft).layout()
             case asked.Write(draft, y0, z0):
                 with self._working:
                     self._writer(draft).write(writing.Block(y0, z0, *unpack(payload)))

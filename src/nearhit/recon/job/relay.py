@@ -5,6 +5,7 @@ So does one that sees the output, but may not write there.
 """
 
 import math
+import shutil
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from typing import Protocol
@@ -223,28 +224,54 @@ class Files:
         self._commands.tell_all(asked.Refuse(why), b"")
 
     def begin(self, draft: Draft, wanted: VolumeSpec) -> bool:
+        """The run's folder here may be an earlier command's, and the present one elsewhere."""
         if self._sees(draft):
             with suppress(WriteForbidden):
-                return staging.begin(draft, wanted)
+                is_due = staging.begin(draft, wanted)
+                if not (is_due and self._commands_lack(draft)):
+                    return is_due
+                shutil.rmtree(draft.folder, ignore_errors=True)
         return any(self._commands.ask(asked.Begin(draft, wanted)).content)
 
     def write(self, draft: Draft, write_and_commit: Callable[[VolumeSink], None]) -> None:
         """Repeated if the command changes meanwhile, since its machine may have lost power."""
-        if self._sees(draft):
+        if self._sees(draft) and _is_begun_here(draft):
             with suppress(WriteForbidden):
                 return write_and_commit(writing.Writer(draft))
         while True:
-            write_and_commit(relayed := RelayedWriter(self._commands, draft, self._connections))
+            try:
+                write_and_commit(relayed := RelayedWriter(self._commands, draft, self._connections))
+            except NearhitError:
+                if not self._mesh.ended.is_set() and self._commands_lack(draft):
+                    self._mesh.end("the volume was begun on another machine than its command's")
+                    self._mesh.check()
+                raise
             if len(relayed.served_by) == 1:
                 return None
 
     def finish(self, draft: Draft) -> None:
-        if self._sees(draft):
+        is_here = _is_begun_here(draft) or staging.is_published(draft.spec, draft.run)
+        if is_here and self._sees(draft):
             with suppress(WriteForbidden):
                 return writing.finish(draft)
         self._commands.ask(asked.Finish(draft))
         return None
 
+    def _commands_lack(self, draft: Draft) -> bool:
+        """False if none answers."""
+        try:
+            self._commands.try_asking(asked.CheckDraft(draft), b"", _PROMPT_SECONDS)
+        except NearhitError:
+            self._mesh.check()
+            return True
+        return False
+
     def _sees(self, draft: Draft) -> bool:
         spec, run = draft.spec, draft.run
         return staging.is_prepared(spec, run) or staging.is_published(spec, run)
+
+
+def _is_begun_here(draft: Draft) -> bool:
+    with suppress(OSError):
+        return bool(draft.layout())
+    return False

@@ -49,6 +49,12 @@ class Begin(msgspec.Struct, tag=True):
     wanted: VolumeSpec
 
 
+class CheckDraft(msgspec.Struct, tag=True):
+    """An error unless that draft has been begun on the command's own disk."""
+
+    draft: Draft
+
+
 class Write(msgspec.Struct, tag=True):
     """The payload is a block."""
 
@@ -76,5 +82,5 @@ class Answer(msgspec.Struct):
 
 Request = (
     Ping | GetReferences | Read | RenewStamp | CheckScan | Announce | Refuse
-    | Begin | Write | Commit | Finish
+    | Begin | CheckDraft | Write | Commit | Finish
 )  # fmt: skip
