@@ -10,10 +10,11 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from nearhit.cluster import jobs
 from nearhit.cluster.agent.workers import KEPT_LOGS
+from nearhit.cluster.data_folder import DataFolder, holds_disk
 from nearhit.cluster.launch import local
 from nearhit.cluster.membership import control, roster
 from nearhit.cluster.status import live_members
-from tests.cluster.rig import STAND_INS, eventually, family, living, member, seen, up_names
+from tests.cluster.rig import NEARHIT, STAND_INS, eventually, family, living, member, seen, up_names
 
 EVERYONE = {"node0", "node1", "node2", "cache0"}
 
@@ -94,6 +95,32 @@ def test_a_disk_wiped_under_a_node_gets_a_new_identity(cluster):
     shutil.rmtree(Path(before.data_dir).rename(cluster.folder / "wiped"))
     eventually(lambda: member(cluster, "node0").disk != before.disk)
     assert member(cluster, "node0").up
+
+
+@pytest.mark.parametrize("name", ["copy", "twin"])
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_copy_of_a_nodes_folder_becomes_a_disk_of_its_own(cluster, start, name, is_paused):
+    first = member(cluster, "node0")
+    (copy := cluster.folder / "nodes" / name).mkdir()
+    shutil.copy(Path(first.data_dir, "disk.json"), copy)
+    os.kill(first.pids.agent, signal.SIGSTOP if is_paused else signal.SIGCONT)
+    try:
+        start([*NEARHIT, "node", "--cluster", cluster.spec, "--name", name, "--cores", 1])
+        eventually(lambda: name in up_names(cluster))
+    finally:
+        os.kill(first.pids.agent, signal.SIGCONT)
+    eventually(lambda: member(cluster, name).disk != member(cluster, "node0").disk)
+    assert holds_disk(copy, member(cluster, name).disk)
+    assert holds_disk(Path(first.data_dir), member(cluster, "node0").disk)
+
+
+def test_nodes_that_share_a_folder_whose_lock_does_nothing_stay_one_disk(tmp_path):
+    (one := DataFolder(tmp_path, "cluster")).close()
+    other, before = DataFolder(tmp_path, "cluster"), one.disk
+    assert not one.follow_label()
+    other.relabel()
+    assert one.follow_label() and other.follow_label() and one.disk == other.disk != before
+    other.close()
 
 
 def test_nodes_end_when_their_cluster_is_deleted(tmp_path):

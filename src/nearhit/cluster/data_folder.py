@@ -3,12 +3,13 @@
 import fcntl
 import os
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
 
-from nearhit.cluster.disk.files import ANOTHER_FOLDER, create_once, make_folder
+from nearhit.cluster.disk.files import ANOTHER_FOLDER, create_once, draft, make_folder
 from nearhit.cluster.registry.base import check_format
 from nearhit.errors import NearhitError
 
@@ -85,11 +86,28 @@ class DataFolder:
             raise NearhitError(
                 f"{path} belongs to another cluster; remove it or use another folder"
             )
-        self.disk = label.disk
+        self.disk, self._cluster = label.disk, cluster
+        self._read_at = 0, 0
 
     @property
     def wiped(self) -> bool:
         return not os.path.exists(self._label)
+
+    def relabel(self) -> None:
+        """Give a copy of another node's folder an identity of its own, if its disk allows."""
+        fresh = msgspec.json.encode(_Label(FORMAT, self._cluster, os.urandom(8).hex()))
+        with suppress(OSError), draft(self.path, fresh, durable=True) as source:
+            source.replace(self._label)
+
+    def follow_label(self) -> bool:
+        """Whether `disk` has changed. Nodes that share a folder despite its lock stay one disk."""
+        before = self.disk
+        with suppress(OSError, msgspec.DecodeError):
+            found = self._label.stat()
+            if self._read_at != (stamp := (found.st_ino, found.st_mtime_ns)):
+                self.disk = msgspec.json.decode(self._label.read_bytes(), type=_Label).disk
+                self._read_at = stamp
+        return self.disk != before
 
     def close(self) -> None:
         self._lock.close()

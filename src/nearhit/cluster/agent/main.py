@@ -55,7 +55,7 @@ class Agent:
         self._host = machine_identity()
         self._machine_memory = machine_memory()
         self._requests = 0
-        self._stopping = False
+        self._stopping = self._has_relabelled = False
         self._folder = self._take_folder()
         self._alarm, self._bell = socket.socketpair()
         self._bell.setblocking(False)
@@ -140,12 +140,29 @@ class Agent:
         shared = self._cluster.folder
         if self._folder.wiped and (shared is None or (shared / "registry").exists()):
             _log.warning("%s was wiped; going on with an empty disk", self._folder.path)
-            if self._state:
-                self._state.close()
             self._folder.close()
             self._folder = self._take_folder()
-            self._state = self._open_state()
-            self._presence.refresh_soon()
+            self._serve_new_disk()
+        if not self._has_relabelled and (twin := self._twin()):
+            _log.warning("%s is a copy of the data folder of %s", self._folder.path, twin.name)
+            self._folder.relabel()
+            self._has_relabelled = True
+        if self._folder.follow_label():
+            self._serve_new_disk()
+
+    def _twin(self) -> Member | None:
+        """A running node with an earlier name, whose disk the others take for this one."""
+        for node in self._cluster.roster.view.in_order:
+            is_alike = node.up and node.disk == self._folder.disk and node.name < self._options.name
+            if is_alike and watch.reaches(node, self._cluster.secret):
+                return node
+        return None
+
+    def _serve_new_disk(self) -> None:
+        if self._state:
+            self._state.close()
+        self._state = self._open_state()
+        self._presence.refresh_soon()
 
     def _open_state(self) -> Any:
         if self._options.cache_only:
