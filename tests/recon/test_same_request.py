@@ -25,6 +25,7 @@ from nearhit.scans.screening.screen import screen
 from nearhit.scans.source import ScanSource
 from nearhit.state.ledger import Ledger, list_jobs
 from tests.recon.jobs import TILT, simulate
+from tests.scans.test_screening import scan_with, write_keyed
 
 TURN = 48
 RAW = {"normalised": "transmission", "data_path": "/more/level", "angles_path": "/exchange/theta"}
@@ -138,7 +139,7 @@ class Command:
         job, spec = self.job, self.spec
         if as_released:
             job = digest(spec.family, spec.scan_stamp) if spec.outline else spec.family
-            spec = replace(spec, family="", placeless="", home="", glimpse="")
+            spec = replace(spec, family="", placeless="", home="", glimpse="", darks="")
         record = Ledger(self.cluster.registry, job).create(msgspec.json.encode(spec))
         if read and spec.outline:
             Findings(self.cluster.registry, record.run).content.keep(content(self.scan))
@@ -177,6 +178,23 @@ def test_the_other_options_and_a_copy_leave_the_job_alone(command, as_released, 
     assert command(cluster=SAME_JOB["cluster"]).find() == job
     assert command(path=str(shutil.copy("scan.h5", tmp_path))).find() == job
     assert command(data_path="/exchange/data", end_proj=2 * TURN).find() == job
+
+
+def test_corrected_exposures_of_darks_make_another_job(cluster, command, tmp_path):
+    made = scan_with()
+    made.darks[3:] += 300
+
+    def with_darks_of(*seconds):
+        times = np.r_[np.repeat(seconds, 3), np.ones(6 + len(made.frames))]
+        path = write_keyed(tmp_path / "new.nx", made, instrument__detector__count_time=times)
+        return command(path=str(path.replace(tmp_path / "s.nx")))
+
+    first = with_darks_of(4, 1)
+    released = first.store(as_released=True)
+    assert first.find() == released
+    Ledger(cluster.registry, released).delete()
+    job = first.store()
+    assert first.find() == job != with_darks_of(1, 4).find()
 
 
 def test_a_resumed_run_keeps_its_survey(cluster, command):

@@ -16,7 +16,7 @@ from nearhit.scans.frames import Frames
 from nearhit.scans.mends import Kind, Mends
 from nearhit.scans.prepare import stripes
 from nearhit.scans.prepare.pixel_values import why_no_flats
-from nearhit.scans.prepare.references import References, measure_references
+from nearhit.scans.prepare.references import References, darks_for, measure_references
 from nearhit.scans.read.angles import projection_angles
 from nearhit.scans.read.layout import Layout
 from nearhit.scans.source import ScanSource, selected_range
@@ -172,6 +172,13 @@ class Scan:
                 digest.update(b"none" if values is None else values.tobytes())
         digest.update(repr((layout.flips, list(layout.invalid), layout.notes)).encode())
         return digest.hexdigest()
+
+    def darks_in_use(self) -> str:
+        """A digest of those that the exposures choose, or nothing if all of them serve."""
+        if not (self.darks and self.flats):
+            return ""
+        chosen = np.array([darks_for(each, self.darks) for each in (self.projections, self.flats)])
+        return "" if chosen.all() else xxhash.xxh3_64_hexdigest(chosen.tobytes())
 
     def _digest(self, content: bytes) -> str:
         source, mends = self.source, self._mends

@@ -131,6 +131,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         unsliced=unsliced if options.slices == "all" else "",
         glimpse=glimpse,
         declared=scan.declared(),
+        darks=scan.darks_in_use(),
         gaps=wide_share(scan, preparer),
     )
     return (job := job_id(spec)), named(spec, job)

@@ -34,7 +34,7 @@ KEPT = (
 """The fields of `JobSpec` that stay as a run's first command gave them."""
 RENEWED = (
     "source", "scan_stamp", "glimpse", "family", "unsliced", "placeless", "home", "volumes", "gaps",
-    "declared",
+    "declared", "darks",
 )  # fmt: skip
 """Those that a later command renews: where the same files now lie, and the volumes' labels."""
 
@@ -53,7 +53,8 @@ _OTHER_FRAMES = "other frames"
 def job_id(spec: JobSpec) -> str:
     """Commands that get the same id ask for the same thing."""
     frames = (spec.scan_stamp, spec.glimpse, _selection(spec.source)) if spec.outline else ()
-    return digest(spec.family, spec.out_on_nodes, _has_checks(spec), *frames)
+    darks = (spec.darks,) if spec.darks else ()
+    return digest(spec.family, spec.out_on_nodes, _has_checks(spec), *frames, *darks)
 
 
 def named(spec: JobSpec, job: str) -> JobSpec:
@@ -171,6 +172,8 @@ class Asked:
             return REREAD if is_this_command else _OTHER_OR_REREAD
         elif _has_checks(stored) != has_checks:
             return "the checks on" if _has_checks(stored) else "--no-checks"
+        if stored.family and stored.darks != spec.darks:
+            return OTHER
         if stored.out_on_nodes != spec.out_on_nodes:
             return "--out-on-nodes" if stored.out_on_nodes else "no --out-on-nodes"
         if stored.outline and not self._has_same_frames(stored, record):

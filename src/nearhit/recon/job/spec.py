@@ -98,6 +98,8 @@ class JobSpec(msgspec.Struct, frozen=True):
     """The share of the detector that lies in wide gaps, whose filling takes memory."""
     declared: str = ""
     """The scan's `declared`, from which the mends were made."""
+    darks: str = ""
+    """The scan's `darks_in_use`. It is not in `family`, by which 0.2.0's jobs are known."""
 
     def settle(self, settled: Settled | None) -> "JobSpec":
         """The same job with this geometry. `volumes` stay as the command staged them."""
