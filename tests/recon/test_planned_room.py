@@ -4,6 +4,7 @@ import json
 import subprocess
 
 import h5py
+import hdf5plugin
 import numpy as np
 import psutil
 import pytest
@@ -114,3 +115,17 @@ def test_a_nodes_cache_gives_way_to_a_job_and_comes_back(tmp_path, request):
             nearhit.reconstruct(scan, cluster=cluster.spec, progress=watch, **job)
         endings.cancel(cluster, *list_jobs(cluster.registry))
         eventually(lambda: not is_pressed())
+
+
+def test_decoding_large_chunks_keeps_within_the_memory_that_plan_gives(tmp_path):
+    simulate(scan := tmp_path / "scan.h5", size=64, slices=16, angles=12)
+    with h5py.File(scan, "a") as file:
+        frames = file["exchange/data"][...]
+        del file["exchange/data"]
+        chunks = 128 * MB // frames[0].nbytes, *frames.shape[1:]
+        storage = {"chunks": chunks, "maxshape": (None, *chunks[1:]), **hdf5plugin.Zstd(1)}
+        file.create_dataset("exchange/data", data=frames, **storage)
+    words = "--lamino-angle", TILT, "--slices", 16, "--rotation-axis", 32, "--sample-fits"
+    planning = command("plan", scan, *words, "--nodes", 2, "--cores", 1, "--json")
+    limit = json.loads(subprocess.check_output(planning))["least_memory"]
+    assert peak_of_a_node(scan, limit, tmp_path, slices=16, axis=32) <= limit

@@ -182,7 +182,7 @@ def test_a_large_scan_is_screened_without_a_second_pass(tmp_path, monkeypatch, s
         mended.fingerprint()
     assert mended.source.mends.dropped("projection") == [41]
     assert sum(pixels) < (1.15 if storage == "tiles" else 1.1) * made.frames.size
-    if storage != "plain":  # `info` and trials only sample it
+    if storage != "plain":  # trials only sample it
         pixels.clear()
         with open_scan(ScanSource(str(path))) as scan:
             assert screen(scan, fingerprint=False).source.mends.dropped("projection") == [41]

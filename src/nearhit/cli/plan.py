@@ -52,7 +52,7 @@ def plan(
     as_json: Annotated[bool, Option("--json", help="Print JSON, in bytes.")] = False,
 ) -> None:
     """Say how much memory and disk each node needs. `recon` makes the same check."""
-    angles, height, width, axis, gaps = _views(source, shape, rotation_axis)
+    angles, height, width, axis, gaps, decoding = _views(source, shape, rotation_axis)
     thickness = None if (given := parse_slices(slices)) == "all" else given
     if thickness is not None and not 1 <= thickness <= _MOST:
         raise NearhitError(f"--slices must be 1 to {_MOST} or all, not {slices}")
@@ -84,7 +84,9 @@ def plan(
             raise NearhitError(f"a tilt of {lamino_angle:g}° needs more than {_MOST} planes")
         job = tv_weights, not no_cache, stripes
         filled, factor = gaps + corner_share(geometry, any_roll), source.bin_factor if source else 1
-        return geometry, MemoryNeeds.of(geometry, nodes, cores, *job, None, filled, factor)
+        return geometry, MemoryNeeds.of(
+            geometry, nodes, cores, *job, None, filled, factor, decoding
+        )
 
     geometry, needs = plan_for(width / 2 if axis is None else axis)
     # `recon` may find the axis at the edge, and solve twice the width. A roll takes a small solve.
@@ -123,8 +125,8 @@ def plan(
 
 def _views(
     source: ScanSource | None, shape: tuple[int, int, int] | None, axis: float | None
-) -> tuple["np.ndarray", int, int, float | None, float]:
-    """The angles, and a prepared frame's rows, columns, axis and share of gaps.
+) -> tuple["np.ndarray", int, int, float | None, float, int]:
+    """The angles, a prepared frame's rows, columns, axis and share of gaps, and `decoding_bytes`.
 
     A shape means an even turn, and no gaps.
     """
@@ -135,10 +137,10 @@ def _views(
         from nearhit.scans.screening.screen import screen
 
         with open_any(source) as opened:
-            scan = screen(opened, checks=False, fingerprint=False)
+            scan = screen(opened, checks=False)
             gaps = wide_share(scan, Preparer(scan.source, scan.references()))
             column = None if axis is None else scan.axis(axis)
-            return scan.angles, scan.height, scan.width, column, gaps
+            return scan.angles, scan.height, scan.width, column, gaps, scan.decoding_bytes
     if source or not shape:
         raise NearhitError("name either a scan or --shape ANGLES ROWS COLUMNS")
     if not 1 <= min(shape) <= max(shape) <= _MOST:
@@ -146,4 +148,4 @@ def _views(
 
     import numpy as np
 
-    return np.linspace(0, 2 * np.pi, shape[0], endpoint=False), shape[1], shape[2], axis, 0.0
+    return np.linspace(0, 2 * np.pi, shape[0], endpoint=False), shape[1], shape[2], axis, 0.0, 0

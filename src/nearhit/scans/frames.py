@@ -36,6 +36,8 @@ class Stack(ABC):
     """Whether the frames' own headers say that their rows are reversed, and their columns."""
     decoded_together: tuple[int, int] | None = None
     """For compressed storage, the frames and rows that reading one pixel decodes."""
+    decoding_bytes = 0
+    """The memory that a process needs to read any frame, beyond that of a batch of frames."""
 
     @abstractmethod
     def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:

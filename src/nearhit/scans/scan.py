@@ -103,6 +103,12 @@ class Scan:
         found += [layout.angles.path] if layout.angles and layout.angles.path else []
         return list(dict.fromkeys(map(os.path.abspath, found)))
 
+    @property
+    def decoding_bytes(self) -> int:
+        """The most that any of its stacks needs. HDF5 decodes one chunk at a time."""
+        parts = self.projections, self.flats, self.darks
+        return max(frames.stack.decoding_bytes for frames in parts if frames)
+
     def axis(self, unbinned_column: float | None = None) -> float:
         """The rotation axis as a column of prepared frames. None means the detector's middle."""
         column = self.raw_width / 2 if unbinned_column is None else unbinned_column

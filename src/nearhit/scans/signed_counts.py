@@ -26,6 +26,7 @@ class _Unsigned(Stack):
         self.name, self.shape, self.paths = signed.name, signed.shape, signed.paths
         self.dtype = np.dtype(f"u{signed.dtype.itemsize}")
         self.decoded_together = signed.decoded_together
+        self.decoding_bytes = signed.decoding_bytes
 
     def read_into(self, out: np.ndarray, first: int, first_row: int) -> None:
         self._signed.read_into(out.view(self._signed.dtype), first, first_row)

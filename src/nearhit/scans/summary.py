@@ -16,15 +16,15 @@ _SAMPLED_PROJECTIONS = 5
 
 
 def summarise(scan: Scan) -> dict[str, Any]:
-    """Plain values, from the files' structure and a few prepared projections."""
+    """Plain values, from the files' structure, a job's screening and a few prepared projections."""
 
     def origin(frames: Frames | None) -> dict[str, Any] | None:
         return None if frames is None else {"count": len(frames), "from": frames.stack.name}
 
     try:
-        scan, fault = screen(scan, fingerprint=False), None
+        scan, fault = screen(scan), None
     except NearhitError as error:
-        scan, fault = screen(scan, checks=False, fingerprint=False), str(error)
+        scan, fault = screen(scan, checks=False), str(error)
     mends = scan.source.mends or Mends()
     preparer = Preparer(scan.source, scan.references())
     picks = np.unique(np.linspace(0, len(scan.angles) - 1, _SAMPLED_PROJECTIONS).astype(int))

@@ -133,6 +133,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         declared=scan.declared(),
         darks=scan.darks_in_use(),
         gaps=wide_share(scan, preparer),
+        decoding=scan.decoding_bytes,
     )
     return (job := job_id(spec)), named(spec, job)
 

@@ -180,10 +180,12 @@ class MemoryNeeds:
         narrow: bool | None = None,
         gaps: float = 0.0,
         bin_factor: int = 1,
+        decoding: int = 0,
     ) -> "MemoryNeeds":
         """No `solves` is a filtered backprojection. By default a cached state is `narrow`.
 
-        `gaps` is the share of the detector that has to be filled.
+        `gaps` is the share of the detector that has to be filled, and `decoding` the scan's
+        `decoding_bytes`.
         """
         g, tiles, cached = geometry, tile_count(geometry), cached and solves > 0
         narrow = cached and narrow is not False
@@ -225,7 +227,7 @@ class MemoryNeeds:
             saves=nodes > 1 and solves > 0,
             cached=cached,
             cores=cores,
-            fixed=_PROCESSES + libraries + (nodes > 1) * _HALO_BYTES * g.nz * g.n,
+            fixed=_PROCESSES + libraries + decoding + (nodes > 1) * _HALO_BYTES * g.nz * g.n,
             row_thread=_ROW_THREAD,
             plane_thread=(convolving if operator.convolves else gridding + 2 * plane)
             + LEAST_LANES * g.n * first,
@@ -233,9 +235,9 @@ class MemoryNeeds:
             frame_thread=reading,
             setup_thread=max(filtering, gridding, reading) + (LEAST_LANES + 1) * largest,
             plane=largest,
-            examining=_examining(g) + binning.references + binning.thread,
+            examining=_examining(g) + binning.references + binning.thread + decoding,
             gap_solve=bool(gaps) * _GAP_SOLVE,
-            wide=cls.of(g, nodes, cores, solves, cached, stripes, False, gaps, bin_factor)
+            wide=cls.of(g, nodes, cores, solves, cached, stripes, False, gaps, bin_factor, decoding)
             if narrow
             else None,
         )
@@ -423,14 +425,14 @@ class MemoryNeeds:
 
 
 def examining_threads(
-    geometry: Geometry, cores: int, limit: int | None, bin_factor: int = 1
+    geometry: Geometry, cores: int, limit: int | None, bin_factor: int = 1, decoding: int = 0
 ) -> int:
     """How many may make the small copy of the scan and examine it, before there is a budget."""
     if not limit:
         return cores
     each = _FRAMES_PER_THREAD * max(4 * geometry.height * geometry.width, BATCH_BYTES)
     binning = _Binning.of(geometry, bin_factor)
-    room = limit - _PROCESSES - _examining(geometry) - binning.references
+    room = limit - _PROCESSES - _examining(geometry) - binning.references - decoding
     return max(min(room // (each + binning.thread), cores), 1)
 
 

@@ -100,6 +100,8 @@ class JobSpec(msgspec.Struct, frozen=True):
     """The scan's `declared`, from which the mends were made."""
     darks: str = ""
     """The scan's `darks_in_use`. It is not in `family`, by which 0.2.0's jobs are known."""
+    decoding: int = 0
+    """The scan's `decoding_bytes`."""
 
     def settle(self, settled: Settled | None) -> "JobSpec":
         """The same job with this geometry. `volumes` stay as the command staged them."""

@@ -129,6 +129,7 @@ def _needs(spec: JobSpec, nodes: int, cores: int, any_roll: bool = False) -> Mem
         starts_narrow(spec.problem.tolerance, spec.problem.tv_weights),
         spec.gaps + corner_share(spec.problem.geometry, any_roll),
         spec.source.bin_factor,
+        spec.decoding,
     )
 
 

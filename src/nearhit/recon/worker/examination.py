@@ -45,7 +45,7 @@ class Examination:
         self._findings, self._team, self._mesh = findings, team, mesh
         self._node = node = team[mesh.rank]
         self._threads = examining_threads(
-            spec.problem.geometry, node.cores, node.memory, spec.source.bin_factor
+            spec.problem.geometry, node.cores, node.memory, spec.source.bin_factor, spec.decoding
         )
         self._examiners = range(min(mesh.size, _MOST_EXAMINERS))
         self._rounds = count()

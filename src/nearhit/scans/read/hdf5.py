@@ -83,9 +83,16 @@ def datasets(file: h5py.File, paths: list[str]) -> Iterator[tuple[str, h5py.Data
 
 def _child(group: h5py.Group, name: str) -> h5py.HLObject | None:
     try:
-        return group.get(name)
+        child = group.get(name)
     except RuntimeError:  # the links go round in a loop
         return None
+    if isinstance(child, h5py.Dataset) and child.is_virtual:
+        # Each source would get a cache of chunks, and keep it. Only a first handle can say no.
+        del child
+        access = h5py.h5p.create(h5py.h5p.DATASET_ACCESS)
+        access.set_chunk_cache(1, 0, 1.0)
+        return h5py.Dataset(h5py.h5d.open(group.id, name.encode(), access), readonly=True)
+    return child
 
 
 def _dangling(group: h5py.Group, link: h5py.SoftLink | h5py.ExternalLink) -> str:

@@ -17,6 +17,7 @@ from nearhit.scans.read import hdf5
 from nearhit.scans.read.hdf5_storage import Storage
 
 _USUAL_ORDER = (0, 1, 2)
+_DECODING = 3  # copies of a chunk: as stored, decoded, and a filter's scratch
 
 
 def _declared_order(dataset: h5py.Dataset) -> tuple[int, ...]:
@@ -45,6 +46,8 @@ class Hdf5Stack(Stack):
         check_shape(self.name, *self.shape)
         self._storage = Storage(dataset)
         self.paths = self._storage.paths
+        if self._storage.largest_chunk > BATCH_BYTES:
+            self.decoding_bytes = _DECODING * self._storage.largest_chunk
         self.dtype = dataset.dtype.newbyteorder("=")
         self._dataset = dataset
         self._file = dataset.file

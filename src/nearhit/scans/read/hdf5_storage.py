@@ -5,6 +5,7 @@ source or a raw file, or is in a source that it can't open at that moment. It re
 """
 
 import contextlib
+import math
 import os
 import resource
 from dataclasses import dataclass
@@ -51,6 +52,10 @@ class Storage:
         properties = dataset.id.get_create_plist()
         for index in range(properties.get_nfilters()):
             _load_filter(properties.get_filter(index)[0], self._name)
+        self.largest_chunk = 0
+        """The bytes of the largest that is decoded whole, also in the sources."""
+        if properties.get_nfilters():
+            self.largest_chunk = math.prod(dataset.chunks) * dataset.dtype.itemsize
         self._raw = RawFiles(dataset, by_library=depth > 0) if dataset.external else None
         self.paths += self._raw.paths if self._raw else ()
         if dataset.is_virtual:
@@ -87,6 +92,7 @@ class Storage:
             lacking = mapping.lacking(found.shape)
             self._sources.append(_Source(mapping, file.filename, found.is_virtual, lacking))
         self.paths += inner.paths
+        self.largest_chunk = max(self.largest_chunk, inner.largest_chunk)
 
     def _check_ends(self, series: hdf5_virtual.Series) -> None:
         """HDF5 ends a numbered series at its first missing source, whatever follows that."""
