@@ -231,6 +231,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-an-earlier-commands-machine-split-the-volume](bug-an-earlier-commands-machine-split-the-volume.md) | A job whose command had once run on another node's machine could never write its volume |
 | [bug-an-early-signal-left-ranks-waiting](bug-an-early-signal-left-ranks-waiting.md) | A signal in a launch's first second left the surviving ranks waiting for 30 s, and their roll behind |
 | [bug-an-edge-or-a-fringe-taken-for-the-beam](bug-an-edge-or-a-fringe-taken-for-the-beam.md) | Screening took a strip's edge for a falling beam, and missed a beam that sagged and recovered |
+| [bug-an-empty-out-tensor-raised](bug-an-empty-out-tensor-raised.md) | `out=torch.empty(0)` raised under `wrap` |
 | [bug-an-exact-volume-was-labelled-with-a-tolerance](bug-an-exact-volume-was-labelled-with-a-tolerance.md) | A job that was solved exactly by default labelled its volume with a tolerance of 0.1 |
 | [bug-an-interlaced-sample-taken-for-the-beam](bug-an-interlaced-sample-taken-for-the-beam.md) | In interlaced or coarse scans, a sample that crossed the air was taken for the beam |
 | [bug-an-off-centre-half-turn-cut-the-sample-off](bug-an-off-centre-half-turn-cut-the-sample-off.md) | A half turn about an off-centre axis lost the part of a sample that lay far from the axis |
@@ -280,6 +281,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-finished-job-begins-again](bug-finished-job-begins-again.md) | A job that finished as its command came back began again from nothing |
 | [bug-finished-parts-deleted](bug-finished-parts-deleted.md) | A finished `--out-on-nodes` volume was deleted by a rerun, or by restoring the registry |
 | [bug-flush-true-for-unreadable-results](bug-flush-true-for-unreadable-results.md) | `flush()` was True for results that no other node could read |
+| [bug-flush-was-true-beside-a-paused-shard](bug-flush-was-true-beside-a-paused-shard.md) | `flush()` said True while a node that indexes the results was paused |
 | [bug-fork-keeps-the-work-folders-lock](bug-fork-keeps-the-work-folders-lock.md) | A program that forked during `reconstruct` got an error for a finished job |
 | [bug-full-disk-blocks-cancel](bug-full-disk-blocks-cancel.md) | On a full disk, `jobs cancel` could not free it |
 | [bug-full-registry-leaks-saves](bug-full-registry-leaks-saves.md) | A job that finished while etcd was full left its saves on the disks for good |
@@ -294,6 +296,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-index-forgets-a-running-job](bug-index-forgets-a-running-job.md) | The index dropped a running job's keys after ten quiet minutes |
 | [bug-info-saw-less-than-recon](bug-info-saw-less-than-recon.md) | `info` and `plan` screened a sample of a large scan, and missed what `recon` then mended |
 | [bug-interlaced-turns-hid-a-wide-sample](bug-interlaced-turns-hid-a-wide-sample.md) | The order in which frames were stored decided whether a sample counted as wide |
+| [bug-joining-nodes-lose-closed-results](bug-joining-nodes-lose-closed-results.md) | Results of a client that has closed are lost when nodes join |
 | [bug-kept-result-keeps-the-arena](bug-kept-result-keeps-the-arena.md) | One kept `copy=False` result kept all of its closed client's memory |
 | [bug-killed-clients-results-are-lost](bug-killed-clients-results-are-lost.md) | A killed client's cheap results were lost, however old they were |
 | [bug-large-chunks-overran-memory](bug-large-chunks-overran-memory.md) | Large compressed chunks, and the many sources of a virtual scan, took memory that `plan` didn't count |
@@ -391,6 +394,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-wide-plates-got-false-layers](bug-wide-plates-got-false-layers.md) | A uniform wide plate with its true slices got false layers at slight tilts, or off centre |
 | [bug-widening-overran-memory](bug-widening-overran-memory.md) | A job that widened its state took 20% more than `--memory` |
 | [bug-wrap-drops-the-location](bug-wrap-drops-the-location.md) | `wrap` kept `location=` from functions that take it, so every chunk was computed as location 0. |
+| [bug-wrap-has-costs-that-it-does-not-count](bug-wrap-has-costs-that-it-does-not-count.md) | A large array as a further argument, or a result of compiled code, slows `wrap` even after it has stepped aside |
 | [bug-wrap-misread-compiled-functions-and-lazy-views](bug-wrap-misread-compiled-functions-and-lazy-views.md) | `wrap` kept the location from a TorchScript function, and raised on a conjugated argument |
 | [bug-wrong-geometries-pass-the-checks](bug-wrong-geometries-pass-the-checks.md) | The checks pass some wrong geometries, and stop some sound plain shapes |
 | [bug-zingers-in-the-mean-flat](bug-zingers-in-the-mean-flat.md) | A zinger in one flat or dark went into the mean, and made a ring |

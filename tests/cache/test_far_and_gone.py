@@ -171,3 +171,29 @@ def test_a_put_ends_an_idle_clients_long_wait(tmp_path, monkeypatch):
         time.sleep(0.6)  # its next wait is an idle one
         assert store.put(scope(0), floats(0), floats(1, COUNT))
         eventually(lambda: store._remote.tenancy.up_to_date)
+
+
+def test_flush_is_false_while_a_shard_that_was_told_earlier_is_paused(tmp_path, monkeypatch):
+    with joining(tmp_path, monkeypatch, 3) as (cluster, join):
+        fill(maker := join(0), range(60))
+        placement = maker._remote.placement
+        monkeypatch.setattr("nearhit.cache.remote.shard_ring._SILENCE", np.inf)  # none is dropped
+        eventually(lambda: len(placement.ring.peers) == 3)
+        assert maker.flush(20)
+        with paused(cluster.members()[2].pids.cache):
+            assert not maker.flush(2)
+
+
+@pytest.mark.xfail(strict=True, reason="only a live client moves its keys to new shards")
+def test_a_closed_clients_results_outlast_the_joining_of_nodes(tmp_path, monkeypatch):
+    monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")
+    cluster = local.up(folder := tmp_path / "cluster", 2, cache_memory=64 * MB)
+    try:
+        with contextlib.closing(EntryStore(cluster, "job", "node0")) as maker:
+            fill(maker, range(60))
+        local.up(folder, 4, cache_memory=64 * MB)
+        with contextlib.closing(EntryStore(cluster, "job", "node1")) as user:
+            eventually(lambda: len(user._remote.placement.ring.peers) == 4)
+            assert hits(user, range(60)) == 60
+    finally:
+        local.down(folder)

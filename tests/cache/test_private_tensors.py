@@ -51,3 +51,12 @@ def test_a_tensor_whose_memory_is_kept_in_any_way_is_copied(keep):
         return result
 
     assert is_copied(function) == {True}
+
+
+def test_an_empty_out_is_sized_by_the_function():
+    x = torch.arange(4.0)
+    with nearhit.connect(None, job="j", geometry={}, tolerance=0.1) as cache:
+        wrapped = cache.operator("sine").wrap(torch.sin)
+        for _ in range(3):
+            assert wrapped(x, out=(out := torch.empty(0))) is out
+            assert torch.equal(out, torch.sin(x))

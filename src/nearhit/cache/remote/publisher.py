@@ -123,7 +123,7 @@ class Publisher:
         if ring is not self._ring and ring.peers:
             self._send_again(self._ring, ring)
             self._ring = ring
-        self._keep_keys_alive(ring)
+        all_answer = self._keep_keys_alive(ring)
         failed: list[Entry] = []
         additions, removals = len(self._added), len(self._removed)
         take = self._added.popleft if self._flushing else self._added.pop
@@ -139,22 +139,28 @@ class Publisher:
         if len(self._added) > 2 * len(self._own_entries.index) + _BATCH:
             oldest = [self._added.popleft() for _ in range(len(self._added))]
             self._added.extendleft(entry for entry in reversed(oldest) if entry.stored)
-        return not (failed or additions or removals)
+        return all_answer and not (failed or additions or removals)
 
-    def _keep_keys_alive(self, ring: Ring) -> None:
-        """Shards drop the keys of a silent job. After a long pause or cut, send all again."""
+    def _keep_keys_alive(self, ring: Ring) -> bool:
+        """Shards drop the keys of a silent job. After a long pause or cut, send all again.
+
+        False if a shard that holds some was asked, as each is for a flush, and did not answer.
+        """
+        silent: set[Peer] = set()
         now, node = time.monotonic(), self._own_entries.arena.holder.node
         lapsed = now - min(self._heard_at.values(), default=now) > LINGER
         if ring.peers and (lapsed or node != self._node):
             self._node, self._heard_at = node, {}
             self._send_again(Ring([]), ring)
-        elif now - self._renewed_at > RENEWAL:
+        elif self._flushing or now - self._renewed_at > RENEWAL:
             self._renewed_at, heard = now, self._heard_at
             self._heard_at = {peer: heard[peer] for peer in ring.peers if peer in heard}
             shards = list(self._heard_at)
             for start in range(0, len(shards), _BATCH):
                 empty = protocol.Publish(self._job, [], [])
-                self._exchange([Call(peer, empty) for peer in shards[start : start + _BATCH]])
+                asked = shards[start : start + _BATCH]
+                silent |= self._exchange([Call(peer, empty) for peer in asked])
+        return not silent
 
     def _exchange(self, calls: list[Call]) -> set[Peer]:
         """Returns the shards that did not answer."""

@@ -54,8 +54,8 @@ class Arguments:
         self._args: tuple[Any, ...] = ()
         self._kwargs, self._owns_memory = kwargs, False
         self._withheld: dict[str, Any] = {}
-        self.is_a_trial = False
-        """Whether `scale` may yet prove to be the function's, so that the cache must stay out."""
+        self.stays_out = False
+        """Whether the cache must stay out, as while `scale` may yet prove to be the function's."""
         # Most calls give an array and a location alone.
         plain = len(args) == 1 and type(args[0]) is np.ndarray and function.takes_input_alone
         if plain and len(kwargs) == ("location" in kwargs):
@@ -97,12 +97,15 @@ class Arguments:
             rest.append(location)
         if function.may_ask:
             self._withheld = {k: v for k, v in own.items() if k == "scale" or not lacks_second}
-            self.is_a_trial = "scale" in own and not function.ignores_scale
+            self.stays_out = "scale" in own and not function.ignores_scale
         self._args = tuple(rest)
         arrays, form = values.take_apart(self._x, function.input_label)
         form = Form() if type(self._x) is np.ndarray else form  # its scope describes it
-        if self.out is not None:
-            if any(map(values.is_lazy_view, values.members(self.out))):
+        outs = values.members(self.out)
+        if any(values.is_tensor(each) and not each.numel() for each in outs):
+            self.stays_out = True  # PyTorch will size it, which a look at its memory would forbid
+        elif self.out is not None:
+            if any(map(values.is_lazy_view, outs)):
                 raise NearhitError(
                     f"`out` of {function.name} is a conjugated or negated view of a tensor; "
                     "pass `out.resolve_conj().resolve_neg()`"
@@ -140,7 +143,7 @@ class Arguments:
             function.ignores_scale |= "scale" in self._withheld
             return returned
         function.names = function.names | asked
-        if list(map(fingerprint, read)) != before or ("scale" in asked and not self.is_a_trial):
+        if list(map(fingerprint, read)) != before or ("scale" in asked and not self.stays_out):
             raise NearhitError(
                 f"{function.name} showed too late that it needs `{max(asked)}`; "
                 "give it a parameter of that name"

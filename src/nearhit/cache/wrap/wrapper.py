@@ -58,7 +58,7 @@ class Wrapper:
                 place, request = admit(call.site, call.unplaced), call.request
                 copying = copy and call.out is None  # what goes on to `out` is not copied twice
             own = place and (place.function is function or self._is_own(function, place))
-            own = own and not (call and call.is_a_trial)
+            own = own and not (call and call.stays_out)
             outcome = driver.ask(entered, place, request, copying) if place and own else None
             if not isinstance(outcome, Hit):
                 return self._compute(call or Arguments(described, args, kwargs), outcome)

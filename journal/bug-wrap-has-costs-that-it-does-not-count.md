@@ -1,0 +1,8 @@
+# A large array as a further argument, or a result of compiled code, slows `wrap` even after it has stepped aside (open)
+
+**Found by** independent testing of the clients, by a model. With a matrix of 24 MB as an argument a solve took 1.8 times as long, and 5.3 times with its transpose. Numba's results
+of 4 MB took 1.5 to 2.6 times as long. `stats()` shows almost none of that. The results are right.
+
+**Cause.** Further arguments are hashed to name the location, before the cost rule is asked. A result whose memory NumPy doesn't own is copied, since the function may write to it again.
+
+**No fix has been tried,** so there is no cost. Binding the array with `functools.partial`, and passing `out=`, avoid both. It is only a matter of seconds, so there is no test.
