@@ -19,6 +19,7 @@ from nearhit.lamino.checks.faint_tilt import rounder_tilt, sharper_tilt
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.order import spans_radians
 from nearhit.lamino.checks.outline import Estimate
+from nearhit.lamino.checks.overlap import Lean
 from nearhit.lamino.checks.sampling import Sampling, around_the_arc, is_arc, usual_step
 from nearhit.lamino.checks.search import Search
 from nearhit.lamino.checks.second_look import SecondLook, Where
@@ -36,6 +37,8 @@ _SEAM = (
 _CAUTION, _SIDEWAYS = 3.0, 1.5
 _SETTLED = 25.0  # strength, above which the views show a tilt to a fraction of a degree
 _DEPTH_PARTS = 8
+_LEAN_AXIS = 0.1  # columns of the copy: the error of an axis that is fitted with its roll
+_VAGUE_LEAN = 1.0  # degrees
 _DISORDERS: tuple[Sign, ...] = "order", "turns", "repeats"
 
 
@@ -83,7 +86,8 @@ class _Examination:
         assumed = sampling.binned(sampling.width / 2 if given.axis is None else given.axis)
         stated = Compare(given.tilt, given.roll or 0.0, assumed)
         views, rival = self._best(stated)
-        if (rival or not views.is_plausible) and self._lies_on_its_side(stated):
+        lean = self._lean()
+        if (rival or not views.is_plausible) and not lean and self._lies_on_its_side(stated):
             return Verdict(given.axis, given.roll or 0.0, Finding("sideways"))
         # Shuffled views of a square agree a little, since some land near a likeness of their own.
         if not (views.is_plausible and views.is_fair) or self._compares_ends(views):
@@ -95,6 +99,10 @@ class _Examination:
             self._look(*(("balance",) if given.tilt else ("balance", "overlap")))
             witness = self._or_the_mean_view(views, stated)
         roll, wrong_roll = self._roll(witness)
+        if lean:
+            roll, wrong_roll = self._roll_at_the_edge(lean, roll, wrong_roll)
+            if roll or not self._seen.get("overlap"):
+                self._seen["overlap"] = [lean.axis, _LEAN_AXIS]
         axis, wrong_axis = self._axis(self._under(roll, witness))
         findings = [
             Finding("radians") if spans_radians(sampling) else None,
@@ -219,6 +227,30 @@ class _Examination:
         if is_better and moved > sampling.close and best.overrules(assumed, width):
             return given, Finding("roll", found, best.misfits_against(assumed))
         return given, None
+
+    def _lean(self) -> Lean | None:
+        """Only that of an untilted axis near the edge, of which the spectra show little."""
+        if self._given.tilt or not self._is_cut or not self._sampling.is_tall:
+            return None
+        self._look("lean")
+        width = self._sampling.shape[1]
+        lean = Lean(*seen) if (seen := self._seen["lean"]) else None
+        is_sure = lean and lean.error < _VAGUE_LEAN and not is_central(lean.axis, width)
+        return lean if is_sure else None
+
+    def _roll_at_the_edge(
+        self, lean: Lean, roll: float, finding: Finding | None
+    ) -> tuple[float, Finding | None]:
+        """Corrects what `_roll` gave."""
+        given, sampling = self._given.roll, self._sampling
+        if not lean.rules_out(given or 0.0):
+            is_refuted = lean.rules_out(finding.value if finding else roll)
+            return (given or 0.0, None) if is_refuted else (roll, finding)
+        axis = sampling.unbinned(lean.axis)
+        moved = abs(math.radians(lean.roll - (given or 0.0))) * max(axis, sampling.width - axis)
+        if given is None:
+            return round(lean.roll, 3) if moved > 2 * _SAME else 0.0, None
+        return given, Finding("roll", lean.roll) if moved > sampling.close else None
 
     def _under(self, roll: float, best: Attempt) -> Attempt:
         """For a sample off the middle row, a roll that is not taken has another axis."""

@@ -13,7 +13,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from nearhit.lamino.checks import order, outline
+from nearhit.lamino.checks import order, outline, overlap
 from nearhit.lamino.checks.agreement import (
     Agreement,
     Curve,
@@ -47,6 +47,7 @@ _SIDEWAYS_VIEWS, _SIDEWAYS_PAIRS = 24, 6000  # more would pass the memory of an 
 
 Sign = Literal[
     "overlap",
+    "lean",
     "balance",
     "negative",
     "degrees",
@@ -126,7 +127,7 @@ class Sideways(msgspec.Struct, frozen=True, tag=True):
 
 
 class Look(msgspec.Struct, frozen=True, tag=True):
-    """Gives an `outline.Estimate` or a 1, if the views show what is looked for."""
+    """Gives an `Estimate`, a `Lean` or a 1, if the views show what is looked for."""
 
     at: Sign
 
@@ -240,7 +241,10 @@ class Examiner:
         views, sampling = self._views, self._sampling
         match sign:
             case "overlap":
-                return list(map(float, outline.overlap_axis(views, sampling.angles) or ()))
+                return list(map(float, overlap.overlap_axis(views, sampling.angles) or ()))
+            case "lean":
+                lean = overlap.overlap_lean(views, sampling.angles, self._row)
+                return list(map(float, lean or ()))
             case "balance":
                 return list(map(float, outline.balance_axis(views, sampling.angles) or ()))
             case "cut":

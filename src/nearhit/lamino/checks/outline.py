@@ -5,12 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from nearhit.lamino.checks.agreement import lowest
-from nearhit.lamino.checks.sampling import around_the_arc, is_arc, nearest, usual_step
+from nearhit.lamino.checks.sampling import around_the_arc, is_arc
 
-_MIRRORED = 0.25  # the most misfit of columns that are each other's mirror image
-_RIVAL = 3.0  # how much more every other axis must have
-_MOST_VIEWS = 24
 _APART = 8.0  # standard errors
 _SLOW = 0.15  # columns
 _LOST_AT = 2 / 3  # of the shadow's standard deviation in width: the lever of mass that is lost
@@ -27,30 +23,6 @@ class Estimate(NamedTuple):
 
     def contradicts(self, other: "Estimate") -> bool:
         return abs(self.axis - other.axis) > _APART * math.hypot(self.error, other.error)
-
-
-def overlap_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:
-    """An untilted turn's axis, from the columns that opposite views share, however few they are."""
-    width = views.shape[2]
-    # Where two views are equally near the opposite angle, take each side in turn.
-    nudge = 1e-7 * (-1) ** np.arange(len(angles))
-    opposite, off = nearest(angles, angles + np.pi + nudge)
-    facing = np.flatnonzero(off <= usual_step(angles))
-    if is_arc(angles) or not len(facing):
-        return None
-    facing, still = facing[:: math.ceil(len(facing) / _MOST_VIEWS)], views.mean(axis=0)
-    one, other = ((views[each] - still).reshape(-1, width) for each in (facing, opposite[facing]))
-    powers = np.add.outer(*(np.einsum("ij,ij->j", each, each) for each in (one, other)))
-    # Columns i and j are mirror images about the axis (i + j) / 2.
-    doubled = np.add.outer(np.arange(width), np.arange(width)).ravel()
-    products, powers = (np.bincount(doubled, each.ravel()) for each in (one.T @ other, powers))
-    misfits = 1 - 2 * products / (powers + 1e-30)
-    best, axis = int(misfits.argmin()), lowest(np.arange(len(misfits)) / 2, misfits)
-    dips = np.flatnonzero((misfits[1:-1] < misfits[:-2]) & (misfits[1:-1] <= misfits[2:])) + 1
-    rival = misfits[dips[abs(dips - best) > 4]].min(initial=1)
-    if best not in dips or misfits[best] > min(_MIRRORED, rival / _RIVAL):
-        return None
-    return Estimate(axis, 0.05)
 
 
 def balance_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:

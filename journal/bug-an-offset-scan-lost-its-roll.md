@@ -1,0 +1,19 @@
+# An untilted offset scan lost its roll, or was said to lie on its side
+
+- **Found by:** independent testing by a model. Partly mended.
+- **How it showed:** With the axis at 10% of the width, a roll of 1° went unfound and a wrong given one passed: the volume was 21% off, against 7%.
+  At 5%, sound scans were stopped for a horizontal axis.
+- **Cause:** The spectra's window fades out the columns that opposite views share. Only the axis had another measure. And a sample whose top mirrors its bottom fits a horizontal axis, against which nothing spoke.
+- **Fix:** `overlap_lean` fits the axis and the roll to the shared columns, with a lift for each pair of views, and gives an error from their scatter.
+  Near the edge it decides the roll, and a scan that it fits is not tried on its side. The test's ten scans now get their roll to 0.02° and their axis to 0.01 columns.
+
+| Fresh scans with the axis at 4% to 30%, from 300 photons and 14 rows | Before | Now |
+|---|---|---|
+| 120 with a roll of 0.7° to 2.5°: found; missed; asked for the axis; stopped | 34; 55; 27; 4 | 76; 24; 17; 3 |
+| 100 upright: right; a wrong axis; asked; stopped | 73; 1; 23; 3 | 78; 0; 20; 2 |
+| 110 untilted plates and layered scans: right | 92 | 93 |
+
+- **Still open:** Most of the 24 have 300 photons a pixel, or only 14 rows. The five false stops for a horizontal axis are scans that the fit can't start on.
+- **What failed:** A second try with a blur of 2.5 pixels found 14 more axes, but left three of those without their roll, where the run had asked.
+- **Cost:** Up to 0.3 s for an untilted turn that the detector cuts.
+- **Tests:** `tests/lamino/test_roll_at_the_edge.py`.
