@@ -7,8 +7,9 @@ import numpy as np
 import pytest
 
 from nearhit.errors import NearhitError
+from nearhit.scans.mends import Mends
 from tests.scans.making import write_exchange
-from tests.scans.test_screening import COUNT, OPEN, write_keyed
+from tests.scans.test_screening import COUNT, OPEN, TRUTH, mends_of, scan_with, write_keyed
 from tests.scans.test_screening_arcs import BEAMS, offset, wide_scan
 from tests.scans.test_screening_beam_evidence import plate
 from tests.scans.test_screening_patterns import REFERENCES
@@ -53,7 +54,16 @@ def even_light_in_every_dark(path):
     return offset(write_exchange(path, made), truth)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sound scan has the same frames")
+def steadily_weaker_beam(path):
+    return offset(write_exchange(path, scan_with(np.full(COUNT, 0.96))), TRUTH)
+
+
+SAME_FRAMES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a sound scan has the same frames"
+)
+
+
+@SAME_FRAMES
 @pytest.mark.parametrize(
     "fault",
     [
@@ -64,6 +74,7 @@ def even_light_in_every_dark(path):
         scaled_counts_of_an_even_beam,
         beam_that_changes_like_a_plate,
         even_light_in_every_dark,
+        steadily_weaker_beam,
     ],
 )
 def test_a_fault_that_looks_like_a_sample_is_mended_or_stops(tmp_path, fault):
@@ -80,3 +91,27 @@ def test_a_beam_that_changes_like_a_plate_is_the_same_scan_as_that_plate():
     sound = wide_scan(100, base=darkening + 0.4 - darkening[0])[0]
     np.testing.assert_array_equal(dimmed.frames, sound.frames)
     np.testing.assert_array_equal(dimmed.flats, sound.flats)
+
+
+def test_a_steadily_weaker_beam_is_the_same_scan_as_a_wide_sheet():
+    dimmed = wide_scan(360, np.full(COUNT, 0.96), base=0.0)[0]
+    sound = wide_scan(360, base=-np.log(0.96))[0]
+    np.testing.assert_array_equal(dimmed.frames, sound.frames)
+    np.testing.assert_array_equal(dimmed.flats, sound.flats)
+
+
+@SAME_FRAMES
+def test_a_wide_foil_that_is_opaque_edge_on_is_no_gap(tmp_path):
+    beam = np.ones(TRUTH.shape)
+    beam[:, 10:12] = 0
+    assert mends_of(write_exchange(tmp_path / "s.h5", scan_with(beam))) == Mends()
+
+
+@SAME_FRAMES
+def test_dead_columns_beside_a_sample_that_noise_hides_are_a_gap(tmp_path):
+    made, rng = scan_with(), np.random.default_rng(0)
+    made.frames = rng.poisson(25 * np.exp(-TRUTH / 100)).astype("u2")
+    made.flats, made.darks = rng.poisson(25, made.flats.shape).astype("u2"), 0 * made.darks
+    made.frames[:, :, 22:27] = 0
+    mends = mends_of(write_exchange(tmp_path / "s.h5", made))
+    assert mends.dead or mends.gap_values

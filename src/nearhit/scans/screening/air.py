@@ -63,10 +63,14 @@ def from_air(
         return None  # that is the air, and it matches the flats throughout
     # An edge comes, covers a patch and goes, whereas a decay never pauses or turns.
     steady = _slow(beside_smooth_beam(air, times)) + error**2 / np.sqrt(len(air)) < close
-    if steady or _is_shared(air, rest, error):
-        return Air(air)
-    if _in_step(air, close, attenuation, places.columns) and not _jumps_alone(air, rest, error):
-        return Air(air)
+    if (
+        steady
+        or _is_shared(air, rest, error)
+        or (
+            _in_step(air, close, attenuation, places.columns) and not _jumps_alone(air, rest, error)
+        )
+    ):
+        return Air(air) if _stays_clearest(air, attenuation, noise) else None
     # A sample changes slowly, and repeats. What else both parts share is the beam's.
     both = np.stack([air, rest], axis=1)
     quick = np.diff(both, axis=0)
@@ -111,6 +115,13 @@ def _noise(values: np.ndarray) -> np.ndarray:
 def _slow(values: np.ndarray) -> np.ndarray:
     """The most variance that they may have beyond that noise."""
     return values.var(axis=0) - _noise(values) * (1 - 1 / np.sqrt(len(values)))
+
+
+def _stays_clearest(air: np.ndarray, attenuation: np.ndarray, noise: float) -> bool:
+    """A large sample that swings by leaves other patches clearer at times. Fringes always are."""
+    lightest = np.sort(attenuation, axis=1)[:, :_LEAST_PATCHES].mean(axis=1)
+    swing = np.ptp(np.quantile(air - lightest, [0.03, 0.97]))
+    return bool(swing <= _IN_STEP * np.ptp(air) + 5 * noise)
 
 
 def _is_no_fringe(patches: np.ndarray, levels: np.ndarray, places: Places) -> bool:

@@ -16,6 +16,7 @@ _ABRUPT = 8  # times the largest of the `_HISTORY` steps before
 _HISTORY = 4
 _AROUND = 3  # views on each side
 _ONE_LINE = 0.3  # the most that a line of pixels adds to the mean attenuation of a narrow frame
+_LEAST_RUN, _NARROW = 3, 0.25  # views, and of the width
 _OVEREXPOSED = 0.5
 _APART = 4  # times the whole range of the other frames
 _LEAST_PATCHES, _LEAST_VIEWS = 3, 48
@@ -48,9 +49,7 @@ def not_by_an_edge(
     `patches` is attenuation `[frame, patch]`. `opaque` marks a frame's that hold such a part.
     """
     order, bad = np.argsort(angles, kind="stable"), bad.copy()
-    for start, stop in np.flatnonzero(np.diff(bad[order], prepend=False, append=False)).reshape(
-        -1, 2
-    ):
+    for start, stop in _runs(bad[order]):
         run = order[start:stop]
         own, beside = (run[0], order[start - 1]) if start else (run[-1], order[stop % len(order)])
         if bad[beside] or patches[run].mean(axis=1).max() - patches[beside].mean() > _ONE_LINE:
@@ -59,6 +58,35 @@ def not_by_an_edge(
         if edges.any() and not edges.all() and added[~edges].mean() < _LEAST_JUMP / 4:
             bad[run] = False
     return bad
+
+
+def not_by_a_pin(
+    bad: np.ndarray, patches: np.ndarray, angles: np.ndarray, columns: np.ndarray
+) -> np.ndarray:
+    """The `bad` frames, but for runs in which a narrow part, far from the axis, crossed the view.
+
+    It comes in at a side as abruptly as a rig, but then moves on. `columns` has each patch's.
+    """
+    order, bad = np.argsort(angles, kind="stable"), bad.copy()
+    place = (columns - columns.min()) / max(np.ptp(columns), 1)
+    for start, stop in _runs(bad[order]):
+        run, beside = order[start:stop], order[start - 1 if start else stop % len(order)]
+        added = patches[run] - patches[beside]
+        dark = added * (added > added.max(axis=1, keepdims=True) / 2)
+        if len(run) < _LEAST_RUN or not dark.any(axis=1).all():
+            continue
+        middle = dark @ place / dark.sum(axis=1)
+        narrow = (np.abs(place - middle[:, None]) * (dark > 0)).max() < _NARROW
+        steps = np.diff(middle) * np.sign(middle[-1] - middle[0])
+        moves = steps.sum() > _NARROW and -_NARROW / 4 < steps.min() <= steps.max() < 2 * _NARROW
+        if narrow and moves and np.median(added, axis=1).max() < _LEAST_JUMP:
+            bad[run] = False
+    return bad
+
+
+def _runs(marks: np.ndarray) -> np.ndarray:
+    """The start and the end of each."""
+    return np.flatnonzero(np.diff(marks, prepend=False, append=False)).reshape(-1, 2)
 
 
 def _dark_together(attenuation: np.ndarray, angles: np.ndarray, bad: np.ndarray) -> np.ndarray:

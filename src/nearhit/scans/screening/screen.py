@@ -698,8 +698,10 @@ class _Screening:
     def _beside_opaque_edges(
         self, bad: np.ndarray, at: np.ndarray, patches: np.ndarray
     ) -> np.ndarray:
+        angles, columns = self._scan.angles[at], self._patches.places(self._counted()).columns
+        bad = lost_frames.not_by_a_pin(bad, patches, angles, columns)
         return lost_frames.not_by_an_edge(
-            bad, patches, self._scan.angles[at], lambda view: self._opaque(int(at[view]))
+            bad, patches, angles, lambda view: self._opaque(int(at[view]))
         )
 
 

@@ -1,0 +1,60 @@
+"""A sample far from the axis passes through the view. It is no beam, and blocks none."""
+
+import numpy as np
+import pytest
+
+from benchmarks import varied_scans
+from nearhit.scans.mends import Mends
+from tests.scans.test_screening import mends_of
+
+COLUMNS = np.arange(96) - 48
+
+
+def rod(degrees, radius, reach, peak, turn=0.0):
+    """`[view, row, column]` for an upright one, `reach` columns from the axis."""
+    middle = reach * np.cos(np.radians(degrees + turn))[:, None, None]
+    chords = np.sqrt(np.maximum(1 - ((COLUMNS - middle) / radius) ** 2, 0))
+    return peak * chords * np.ones((16, 1))
+
+
+def mends_for(path, lines, degrees):
+    counts = varied_scans.detect(lines, degrees, [], 20_000, np.random.default_rng(0))
+    varied_scans.VariedScan(*counts, degrees, 0, 48, 0, (0, 0), None, ()).write(path)
+    return mends_of(path)
+
+
+@pytest.mark.parametrize("radius, reach, arc", [(80, 45, 180), (130, 160, 360), (110, 75, 180)])
+def test_a_thick_rod_that_swings_by_is_no_beam(tmp_path, radius, reach, arc):
+    degrees = np.arange(120) * arc / 120
+    assert mends_for(tmp_path / "s.h5", rod(degrees, radius, reach, 1.2), degrees) == Mends()
+
+
+@pytest.mark.parametrize("reach, turn", [(80, 10), (100, 0), (120, 25)])
+def test_a_dense_pin_that_crosses_the_view_blocks_no_frame(tmp_path, reach, turn):
+    degrees = np.arange(90) * 4.0
+    lines = rod(degrees, 30, 0, 0.5) + rod(degrees, 5, reach, 12, turn)
+    assert mends_for(tmp_path / "s.h5", lines, degrees) == Mends()
+
+
+@pytest.mark.parametrize("covered", [np.s_[:12], np.s_[40:52], np.s_[:]])
+def test_a_rig_that_stays_in_its_place_still_blocks(tmp_path, covered):
+    degrees = np.arange(90) * 4.0
+    lines = rod(degrees, 30, 0, 0.5)
+    lines[30:37, :, covered] += 2
+    mends = mends_for(tmp_path / "s.h5", lines, degrees)
+    assert mends.dropped("projection") == list(range(30, 37))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is gone after one view")
+def test_a_pin_that_leaves_the_view_as_the_scan_begins_costs_no_frame(tmp_path):
+    degrees = np.arange(90) * 2.0
+    lines = rod(degrees, 30, 0, 0.5) + rod(degrees, 4, 300, 12, 98.5)
+    assert mends_for(tmp_path / "s.h5", lines, degrees) == Mends()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the sample changes as quickly")
+def test_a_faint_obstruction_beside_a_quickly_changing_sample_is_left_out(tmp_path):
+    degrees = np.arange(90) * 4.0
+    lines = rod(degrees, 30, 0, 0.5) + rod(degrees, 6, 25, 1.5)
+    lines[30:37] += 0.5 * np.exp(-((COLUMNS - 5) ** 2 + np.ogrid[-8:8][:, None] ** 2) / 30)
+    assert mends_for(tmp_path / "s.h5", lines, degrees).dropped("projection") == list(range(30, 37))
