@@ -327,6 +327,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-nodes-finished-an-earlier-releases-spoilt-job](bug-nodes-finished-an-earlier-releases-spoilt-job.md) | After an upgrade, the nodes finished an earlier release's spoilt job by themselves |
 | [bug-nodes-that-returned-one-by-one-failed-the-job](bug-nodes-that-returned-one-by-one-failed-the-job.md) | After `cluster down`, nodes that came back more than 30 s apart failed the unfinished jobs |
 | [bug-oblong-pixels](bug-oblong-pixels.md) | Pixels that were declared oblong were recorded as cubes |
+| [bug-odd-tiff-names-were-stopped](bug-odd-tiff-names-were-stopped.md) | Sound TIFF scans, numbered in blocks or named with a temperature or a time, were refused with `--angle-step` |
 | [bug-offloaded-state-had-no-checksums](bug-offloaded-state-had-no-checksums.md) | A bit that flipped in offloaded state was computed on, and saved with a good checksum |
 | [bug-one-damaged-dark-displaced-the-others](bug-one-damaged-dark-displaced-the-others.md) | One torn or half-level dark made screening leave out all the sound ones |
 | [bug-one-dead-disk-stopped-every-recovery](bug-one-dead-disk-stopped-every-recovery.md) | One dead or stalled disk under the cluster's folder stopped every recovery |
