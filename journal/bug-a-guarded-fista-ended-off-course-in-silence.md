@@ -24,7 +24,7 @@ If such a solver's step is short, it moves so slowly after its return that `has_
 
 `starts_again` knows it by four steps: it coasts, goes straight back, sets out again the way that it came, and gathers speed. Values that a bound has sent back can't set out that way.
 
-Of 800 random solvers of this kind, 53 ended over 1% off in silence. Now 3 of 1,600 do. None of 5,000 true solves, with bounds, a norm ball or an L1 term, gets the error from this rule. It costs no hits.
+Of 800 random solvers of this kind, 53 ended over 1% off in silence. Now 2 of 1,600 do. None of 5,000 true solves, with bounds, a norm ball or an L1 term, gets the error from this rule. It costs no hits.
 
 What failed: the direction alone, within `has_met_bounds`, left 16 of the 800. Without the test for coasting, 8 of 5,000 true solves that met a norm ball got the error.
 

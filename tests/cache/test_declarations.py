@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import numpy as np
 import pytest
-from scipy.ndimage import gaussian_filter
+from scipy.ndimage import gaussian_filter, median_filter
 
 import nearhit
 from benchmarks.reuse.families import Setting, measure
@@ -367,6 +367,27 @@ def test_fista_of_short_steps_that_returns_to_its_iterate_ends_on_course_or_in_a
             with connect() as cache:
                 x = solve(as_plain_fista(cache, "wrap", normal), data, cache.next_iteration)
             assert drift(x, solve(normal, data)) < 0.01
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its calls are those of any FISTA")
+def test_fista_with_a_denoiser_ends_on_course_or_in_an_error():
+    def solve(p, apply):
+        x = ahead = np.zeros_like(p.data_term)
+        for i in range(300):
+            new = ahead - apply(ahead) + p.data_term
+            denoised = median_filter(new.reshape(p.n, p.n), 3).ravel()
+            new = np.maximum(new + 0.1 * (denoised - new), 0)
+            x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
+        return x
+
+    drifts = [0.0]
+    for seed in range(6):
+        p = problem("blur", seed)
+        with suppress(nearhit.NearhitError):
+            with connect(iterations=300) as cache:
+                x = solve(p, as_plain_fista(cache, "wrap", p.normal))
+            drifts.append(drift(x, solve(p, p.normal)))
+    assert max(drifts) < 0.01, drifts
 
 
 UNTOLD = pytest.mark.xfail(strict=True, raises=nearhit.NearhitError, reason="a restart's calls")

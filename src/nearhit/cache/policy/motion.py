@@ -19,7 +19,7 @@ _MOVING_ON = 0.2
 _IN_LINE = 0.7  # a product of two cosines; such values reach at most 0.5
 _SAME = 1e-3  # of a step
 _BACK = 0.95  # a cosine
-_GIVEN_UP, _FROM_REST = 0.7, 0.35  # of the momentum, and of the step that took it back
+_GIVEN_UP, _FROM_REST = 0.55, 0.35  # of the momentum, and of the step that took it back
 # Cosines with the way that it came and with the next step, and how much longer that step is.
 # Keys blur the first by about 0.09. From rest, FISTA's second step is a quarter longer.
 _SETTING_OUT = (0.4, 0.9, 1.0), (0.1, 0.99, 1.15)

@@ -115,6 +115,7 @@ class ReusePolicy:
         again: bool = False,
         searching: bool = False,
         pace: float = 0.0,
+        share: Each = 1.0,
     ) -> Decision:
         """Judge the blends of a call that follows `done` iterations.
 
@@ -123,13 +124,14 @@ class ReusePolicy:
         `identical` says that the entry's input is known to have the same bytes, and `again`
         that these locations have already been called in this iteration. A solver that is
         `searching` along lines gets no approximate result. `pace` is the step of the unknown's
-        other parts, where the caller decides for one at a time.
+        other parts, where the caller decides for one at a time. Where locations have a common cap,
+        each gets its `share` of that.
         """
         iteration = self._iterations.start + done
         path.count_smooth_steps(travel)
         self._check_declaration(path, done, travel, fit, again, searching)
         each, gates = path.each, self._gates_of(path)
-        single, blend, cap, rounding = self._allowances(path, iteration, travel, size, pace)
+        single, blend, cap, rounding = self._allowances(path, iteration, travel, size, pace, share)
         unit = self._norm if gates.lag else path.slope
         gain = each.ratio(path.gain, unit)
         # Where nothing has been measured, no error exceeds the norm, but any may exceed the slope.
@@ -258,7 +260,7 @@ class ReusePolicy:
         return path.each.sqrt(path.each.pooled(squares) if shared else squares)
 
     def _allowances(
-        self, path: SolverPath, iteration: int, travel: Each, size: Each, pace: float
+        self, path: SolverPath, iteration: int, travel: Each, size: Each, pace: float, own: Each
     ) -> list[Each]:
         """For one entry and for a blend, the cap on the first, and a near miss's rounding."""
         each, gates = path.each, self._gates_of(path)
@@ -278,7 +280,7 @@ class ReusePolicy:
         if restarting:
             share *= _BEFORE_A_RESTART if each is ONE else 0.0
         fading = self.fading(iteration - self._iterations.start)
-        size = self._pooled(path, size * size) * fading
+        size = self._pooled(path, size * size) * fading * (own if gates.lag else 1.0)
         caps = gates.stride * size, gates.blend_stride * size
         # A solve with such long steps will end unsettled, before its errors have faded.
         counted = (

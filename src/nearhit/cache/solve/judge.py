@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from nearhit.cache.keys import channels
 from nearhit.cache.keys.contrast import contrast_of_array
 from nearhit.cache.operator_entries import Declaration
 from nearhit.cache.policy.declaration import (
@@ -109,7 +110,10 @@ class Judge:
         if may_drift or (offer.entries and not (offer.identical or exact)):
             if place.contrast is None or place.streak % _CONTRAST_LASTS == 0:
                 place.contrast = policy.share_of_cap(contrast_of_array(x.keyed, norm * norm))
-            size = norm * place.contrast
+            if place.channel is None or place.streak % channels.lifetime(admission.round) == 0:
+                lasting = not policy.gates.forgets
+                place.channel = channels.share_for_channels(x.keyed) if lasting else 1.0
+            size = norm * min(place.contrast, place.channel)
         seen = offer.identical, again, waits, admission.pace
         decision = policy.decide(path, admission.iteration, travel, size, offer.fit, *seen)
         if decision.reuse and not offer.identical:

@@ -86,6 +86,7 @@ class Location:
     leading: InputSequence | None = None  # that sequence
     squared_step: float = 0.0  # the last that was seen
     contrast: float | None = None  # a recent input's `share_of_cap`
+    channel: float | None = None  # and its `share_for_channels`
     symmetric: bool = True  # as far as its results have shown
     bears_lag: bool = False  # whether its last call had the gates for FISTA
 

@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from nearhit.cache.context import Context
+from nearhit.cache.keys.channels import channels_of_rows, lifetime, no_channels, shares_for_channels
 from nearhit.cache.keys.contrast import SUMS, contrast_of_array, contrast_of_rows
 from nearhit.cache.keys.key import RESOLUTION, accepted_distance, fingerprint
 from nearhit.cache.local.codes import PIECE
@@ -29,6 +30,7 @@ from nearhit.cache.policy.declaration import (
     is_gated,
     rules_out_swings,
 )
+from nearhit.cache.policy.each import Each
 from nearhit.cache.policy.gates import Fit, Gates, fit_blends, inner_products
 from nearhit.cache.policy.momentum import OPENING
 from nearhit.cache.policy.reuse import Decision, ReusePolicy
@@ -104,6 +106,9 @@ class SplitOperator:
         self._unsummed: _Measurements | None = None
         self._key_seconds = 0.0
         self._contrast = np.zeros(SUMS)  # of the rows whose keys were made last
+        # Likewise, where errors last. Otherwise they are too small to spoil a faint channel.
+        self._channels = () if gates.forgets else no_channels(layout.locations)
+        self._keyed = 0  # calls of `keys_of`
         # The seconds that a whole location takes to travel, or 0 if they aren't worth saving.
         self._travelling: float | None = None
 
@@ -142,6 +147,9 @@ class SplitOperator:
         lines = inputs.reshape(-1).view(np.float32).reshape(len(inputs), layout.rows, layout.width)
         keys = self._context.sketch.of_rows(lines.swapaxes(0, 1), layout.first_row)
         self._contrast = contrast_of_array(inputs, np.square(keys, dtype=float).sum())
+        if self._channels and (self._keyed % lifetime(self._keyed) == 0 or layout.streams > 1):
+            self._channels = channels_of_rows(inputs, layout.first_row, layout.shape[0])
+        self._keyed += 1
         keys = np.pad(keys, ((0, 0), (0, (layout.images - 1) * keys.shape[1])))
         if self._solver is None:
             keys = _with_digests(keys, list(map(fingerprint, inputs)))
@@ -297,8 +305,10 @@ class SplitOperator:
             watch.moments(keys) if watch else np.zeros(0),
             swings.measure(sample, now) if swings else np.zeros(0),
             np.zeros(0) if digests is None else 1.0 * (digests != solve.digests).any(1),
+            *self._channels,
             *((last.squares, last.seconds) if last else ()),
         )
+        channels, measured = measured[: len(self._channels)], measured[len(self._channels) :]
         if last:
             # The sums are the same bits on every node, so the nodes' policies stay alike.
             last.stream.policy.learn(last.decision, last.missed, measured[0])
@@ -314,9 +324,14 @@ class SplitOperator:
         if not self._gated:
             return self._without_gates(solve, fit, changed)
         solve.contrast = solve.policy.share_of_cap(contrast)
+        faintness: Each = 1.0
+        if channels:
+            of_locations, shared = map(shares_for_channels, channels)
+            solve.contrast = min(solve.contrast, float(shared.min()))
+            faintness = of_locations / np.maximum(of_locations, solve.contrast)
         size = fit.norm * solve.contrast
         done = max(len(solve.hits), self._iteration)
-        decide = partial(solve.policy.decide, solve.path, done, travel, size, fit)
+        decide = partial(solve.policy.decide, solve.path, done, travel, size, fit, share=faintness)
         if not watch:
             return decide()
         if solve.path.turns_back(travel):

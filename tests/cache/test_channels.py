@@ -1,0 +1,126 @@
+"""A faint channel of a declared FISTA's unknown keeps its course beside bright ones."""
+
+from itertools import pairwise
+
+import numpy as np
+import pytest
+from scipy.ndimage import gaussian_filter
+
+import nearhit
+from nearhit.cache.keys.channels import (
+    channels_of_rows,
+    share_for_channels,
+    shares_for_channels,
+)
+
+SIDE = 48
+# The order of the axes `[channels, y, x]` in memory, and the shape that the operator is given.
+LAYOUTS = {
+    "stacked": ((0, 1, 2), (1, -1, SIDE, SIDE)),
+    "last axis": ((1, 2, 0), (1, SIDE, SIDE, -1)),
+    "interleaved": ((1, 2, 0), (1, -1)),
+    "locations": ((0, 1, 2), (-1, SIDE, SIDE)),
+    "end to end": ((0, 1, 2), (1, -1)),
+}
+FOUND = list(LAYOUTS)[:-1]
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    for module in ("operator_entries", "reader", "split.results"):
+        monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
+
+
+def images(count, kind):
+    noise = np.random.default_rng(count).standard_normal((count, SIDE, SIDE))
+    truth = np.float32(0.1 + (gaussian_filter(noise, (0, 2, 2)) > 0))
+    if kind == "dim":
+        truth[1] = (1 + truth[1] / 10) / 300
+    elif kind == "flat":
+        truth[1] = 1 + truth[1] / 300
+    elif kind == "levels":
+        truth = truth / 100 + np.arange(1, count + 1, dtype=np.float32)[:, None, None]
+        truth[:, :8] = 0
+    return truth
+
+
+def laid_out(channels, layout):
+    order, shape = LAYOUTS[layout]
+    return np.ascontiguousarray(channels.transpose(order)).reshape(shape)
+
+
+def drift_and_hits(way, layout, truth, capped=False):
+    """The worst channel's drift with its mean removed, away from any margin."""
+    order, seen = LAYOUTS[layout][0], np.random.default_rng(0).random((SIDE, SIDE)) < 0.5
+
+    def channels(x):
+        shape = np.array([-1, SIDE, SIDE])[list(order)]
+        return x.reshape(shape).transpose(np.argsort(order))
+
+    def normal(x, _=None):
+        y = gaussian_filter(seen * gaussian_filter(channels(x), (0, 1.5, 1.5)), (0, 1.5, 1.5))
+        return laid_out(y, layout).reshape(x.shape)
+
+    data = normal(laid_out(truth, layout))
+    high = laid_out(truth.max((1, 2), keepdims=True) + 0 * truth, layout) if capped else None
+
+    def solve(apply):
+        x = ahead = np.zeros_like(data)
+        for i in range(100):
+            new = np.clip(ahead - apply(ahead) + data, 0, high)
+            x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
+        inside = channels(x)[:, 16:-8]
+        return inside - inside.mean((1, 2), keepdims=True)
+
+    options = {"tolerance": 0.1, "iterations": 100, "cost_rule": False, "memory": 1 << 26}
+    with nearhit.connect(None, job="j", geometry={}, **options) as cache:
+        if way == "split":
+            operator = cache.split_operator("n", None, solver="plain-fista")
+        else:
+            operator = cache.operator("n", linear=True, solver="plain-fista")
+        cached, exact, counts = solve(operator.wrap(normal)), solve(normal), cache.stats()
+    drifts = np.linalg.norm(cached - exact, axis=(1, 2)) / np.linalg.norm(exact, axis=(1, 2))
+    return drifts.max(), counts["hits_local"] / counts["lookups"]
+
+
+@pytest.mark.parametrize("layout", FOUND)
+@pytest.mark.parametrize("way", ["wrap", "split"])
+@pytest.mark.parametrize("kind", ["dim", "flat", "levels"])
+@pytest.mark.parametrize(("count", "capped"), [(3, False), (5, False), (5, True), (8, True)])
+def test_a_faint_channel_keeps_its_course(layout, way, kind, count, capped):
+    assert drift_and_hits(way, layout, images(count, kind), capped)[0] < 0.02
+
+
+@pytest.mark.parametrize("layout", FOUND)
+@pytest.mark.parametrize("way", ["wrap", "split"])
+def test_channels_that_are_alike_keep_their_hits(layout, way):
+    drift, hits = drift_and_hits(way, layout, images(5, "alike"))
+    assert drift < 0.02 and hits > 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like an image's margin")
+def test_a_faint_channel_in_one_stretch_of_a_flat_vector_keeps_its_course():
+    for count in 8, 10, 12:
+        assert drift_and_hits("split", "end to end", images(count, "flat"))[0] < 0.02
+
+
+def test_a_faint_location_leaves_the_others_their_hits():
+    drift, hits = drift_and_hits("split", "locations", images(20, "dim"))
+    assert drift < 0.02 and hits > 0.1
+
+
+@pytest.mark.parametrize("layout", ["stacked", "last axis", "interleaved"])
+@pytest.mark.parametrize("kind", ["alike", "dim"])
+def test_nodes_find_the_same_channels_wherever_their_rows_begin(layout, kind):
+    x = laid_out(1j * images(5, kind), layout)
+    rows = x.shape[1]
+    cuts = 0, 0, rows // 3 + 1, rows
+    parts = [channels_of_rows(x[:, a:b], a, rows)[1] for a, b in pairwise(cuts)]
+    assert (shares_for_channels(sum(parts)).min() < 0.05) == (kind == "dim")
+
+
+@pytest.mark.parametrize(
+    "x", [np.zeros(999), np.ones(999), np.array(1.0), np.ones((0, 9)), np.arange(4) > 1]
+)
+def test_an_input_with_nothing_to_measure_keeps_the_whole_cap(x):
+    assert share_for_channels(x) == 1
