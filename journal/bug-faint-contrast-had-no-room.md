@@ -22,3 +22,6 @@ or a wide one with such settings, gets no hits and a wide state. The first three
 That one scan, at 12%, needed more: see `bug-markers-showed-too-late.md`.
 
 **Test.** `test_small_scans_keep_room_in_the_contrast` in `tests/cache/test_on_course.py`.
+
+**Layered stacks.** A later review suspected that they come near the limit. Of 178 stacks of 2 to 7 plain layers with faint balls (96 and 128 pixels, 0° to 45°,
+10³ to 10⁶ photons), the worst changed a contrast by 4.8%, and the next by 2.8%. Nothing was changed.

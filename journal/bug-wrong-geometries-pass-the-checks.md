@@ -104,6 +104,14 @@ The second misfit over the first was 0.96 to 1.09 for 13 false stops, and 3.6 an
 **Half the slices.** 75 of 93 fresh scans stop (120000 to 120099). Believing the focus nearer to a face made that 74 to 77, half the limit on the energy 76,
 a lower limit for lattices 76, and higher frequencies 74. No sound scan among them stopped, but plain shapes already pass those limits, so none was kept for two scans.
 
+**Spare layers for a slab of under six layers**, with a higher limit on their gain. These are fresh plates of 4 to 16 slices at 20° to 45°, of which the other checks passed 209 true slabs and 181 halves.
+True ones gain up to 2.6% beside fringes, so no limit catches many halves safely:
+
+| Limit on the gain | 1.2% | 2% | 3% | 5% |
+|---|---|---|---|---|
+| True slabs stopped | 4 | 2 | 0 | 0 |
+| Halves stopped | 26 | 19 | 10 | 5 |
+
 **False stops for the slab.** Five of the twelve come from the mean view's focus alone, with 4% to 11% of the slab's energy outside. A cone in half its slices has 8%, so no limit parts them.
 
 **Frames on their side**, with 96 or 200 binned views in place of 24. Six faint scans reached a clarity of 4.5 at most, where 6.5 is needed.
@@ -113,6 +121,8 @@ a lower limit for lattices 76, and higher frequencies 74. No sound scan among th
 A wrong axis or shuffled frames where the views show little but noise. In an untilted half turn, the two ends can give an axis 0.8 columns off.
 Of 122 tilt trials (78000 to 78059 and 150000 to 150079), those up to 0.46° off had a warning, except for two that were just over 0.2° off.
 [Asking for the slab](asking-for-the-slab.md) and [checking the tilt](checking-the-tilt.md) have the earlier attempts.
+
+A review suspected false stops for the frames' order at steep tilts. None of 420 sound scans at 50° to 70° had one. One cone was stopped for its tilt, and one square got a roll of 3.5°.
 
 ## What no data shows
 

@@ -11,12 +11,12 @@ from nearhit.lamino.simulation.projector import Kind, shapes
 TURN = np.arange(160) * 2.25
 
 
-def rock(axis, roll=0.0, degrees=TURN, noise=0.007):
+def rock(axis, roll=0.0, noise=0.007):
     rng = np.random.default_rng(3)
     centres, radii = rng.uniform(-1, 1, (100, 3)) * [70, 70, 16], rng.uniform(1.5, 6, (100, 1))
     grains = shapes(Kind.ELLIPSOID, centres, radii, rng.choice([-0.002, 0.005, 0.01], 100))
     sample = np.r_[shapes(Kind.ELLIPSOID, [0, 0, 0], [128, 115, 32], 0.005), grains]
-    lines = varied_scans._project(sample, degrees, 0, 64, 160, axis, roll)
+    lines = varied_scans._project(sample, TURN, 0, 64, 160, axis, roll)
     return lines + rng.normal(0, noise, lines.shape)
 
 
@@ -30,11 +30,20 @@ def test_the_roll_is_found_and_a_wrong_one_stops(axis, roll):
     assert verdict(frames, TURN, Given(0, axis, roll)).finding is None
 
 
-@pytest.mark.parametrize("axis", [6.3, 8.3])
-def test_an_upright_axis_is_not_taken_for_a_horizontal_one(axis):
-    found = verdict(rock(axis), TURN, Given(0))
+@pytest.mark.parametrize("seed", [3, 4, 5])
+def test_an_upright_axis_is_not_taken_for_a_horizontal_one(seed):
+    """This sample's top is nearly the mirror image of its bottom."""
+    rng, half, degrees = np.random.default_rng(seed), [192, 172.8, 48], np.arange(240) * 1.5
+    sample = shapes(Kind.ELLIPSOID, [0, 0, 0], half, 1 / 300)
+    while len(sample) <= 100:
+        place, radius = rng.uniform(-1, 1, 3), rng.uniform(1.5, 12)
+        if np.linalg.norm(place) < 0.7:
+            density = rng.choice([-0.4, 0.5, 1, 2]) / 300
+            sample = np.r_[sample, shapes(Kind.ELLIPSOID, place * half, radius, density)]
+    lines = varied_scans._project(sample, degrees, 0, 96, 240, 12.3, 0)
+    found = verdict(lines + rng.normal(0, 0.01, lines.shape), degrees, Given(0))
     assert (found.finding, found.roll) == (None, 0)
-    assert found.axis == pytest.approx(axis, abs=0.1)
+    assert found.axis == pytest.approx(12.3, abs=0.1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise hides the shared columns")
