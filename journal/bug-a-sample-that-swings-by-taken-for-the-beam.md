@@ -19,6 +19,13 @@ Patch levels of those scans and 775 others, sound and under four changes of the 
 
 **Cost.** 18 sags, flickers and slight falls that were followed well are now missed or followed less well. A stored job that had such a correction starts afresh.
 
-**Still open.** Eight of the nine keep their false air, and in one the whole frame's change is followed instead.
+**An edge that alone comes into view** stays the clearest, and the rest darkens roughly as much. So where the air is one column of patches, the rest must now share its course to 30%, not 50%, or to 0.01 in attenuation.
+Without that last allowance, which keeps a sag of 3% followed, that spared 3 of 11 sound scans that were left, and all 20 of 48 dense rods of two to four widths that were altered. It gave up 23 of 1,545 good corrections, and 36 poor or harmful ones.
+Counting the columns that are level with the air spared 4 of the 11, but lost 35 good corrections, and was not kept.
 
-**Test.** `test_a_thick_rod_that_swings_by_is_no_beam`.
+**Fresh scans.** The first rule took 500 scans of such bodies from 14 altered to 4. With both, 2 of another 500 are altered. The first rule altered none of 200 varied scans and 200 of bars.
+
+**Still open.** A plain body of two or more detector widths, whose edge lies near the axis, covers all columns almost at once. If it is faint, it often passes for a beam: 74 of 144 rods that absorb 5 to 10% did.
+One dense body among those last 500 was scaled by a factor of 2.4, as a change that the whole frame shows. `--beam steady` leaves them alone.
+
+**Tests.** tests/scans/test_screening_passers.py, where the faint rod is expected to fail.

@@ -18,6 +18,7 @@ _AIR = 0.01  # the most attenuation that air shows next to the flats
 _BRIGHT_AIR = 0.03  # negative attenuation that only a stronger beam than the flats' explains
 _SURE = 8  # standard errors
 _SHARED = 0.5  # how much the rest of the frame may stray from the air's course, over its change
+_ROUGHLY = 0.3  # the same, if the air is one column of patches
 _IN_STEP = 0.15  # and how much other air, or a fitted course
 _SLIGHT, _STRAIGHT = 0.04, 0.1  # in attenuation, and the share of its variance off a line
 _SMOOTHER = 1.7  # a ratio of variances
@@ -63,14 +64,15 @@ def from_air(
         return None  # that is the air, and it matches the flats throughout
     # An edge comes, covers a patch and goes, whereas a decay never pauses or turns.
     steady = _slow(beside_smooth_beam(air, times)) + error**2 / np.sqrt(len(air)) < close
-    if (
-        steady
-        or _is_shared(air, rest, error)
-        or (
-            _in_step(air, close, attenuation, places.columns) and not _jumps_alone(air, rest, error)
-        )
+    if steady or (
+        _in_step(air, close, attenuation, places.columns) and not _jumps_alone(air, rest, error)
     ):
         return Air(air) if _stays_clearest(air, attenuation, noise) else None
+    if _is_shared(air, rest, error):
+        # The edge of a large sample comes into one column while the rest darkens roughly as much.
+        alone = np.ptp(places.columns[order[alike]]) == 0
+        is_edge = alone and _slow(rest - air) > max(_ROUGHLY**2 * air.var(), _AIR**2)
+        return Air(air) if _stays_clearest(air, attenuation, noise) and not is_edge else None
     # A sample changes slowly, and repeats. What else both parts share is the beam's.
     both = np.stack([air, rest], axis=1)
     quick = np.diff(both, axis=0)

@@ -25,7 +25,7 @@ def flicker(attenuation: np.ndarray, angles: np.ndarray) -> np.ndarray | None:
     order = np.argsort(angles, kind="stable")
     steps, levels = np.diff(angles[order]), thirds(attenuation)[order]
     even = np.quantile(np.abs(steps - np.median(steps)), 0.95) < _EVEN * np.median(steps)
-    if not even or np.quantile(attenuation.min(axis=1), 0.1) < _COVERED:
+    if not even or np.quantile(attenuation.min(axis=1), 0.9) < _COVERED:
         return None
     shared = levels.mean(axis=1)
     size = _scatter(shared, 4)

@@ -175,6 +175,7 @@ class _Screening:
         # Whether the projections gave the beam, and if so whether flats at both ends bear it out.
         self._level: Literal["recorded", "guessed", "closed"] = "recorded"
         self._doubtful: list[int] = []
+        self._air_in_doubt = False  # without checks, nobody is asked, and its change is left alone
 
     def mend(self) -> Scan:
         scan, saturation = self._part, self._pixels.saturation
@@ -541,6 +542,7 @@ class _Screening:
                     f"{-np.expm1(-np.ptp(added[span])):.0%}, and they don't show how much of "
                     f"that is the beam and how much the turning sample. {_SAY_WHICH}"
                 )
+            self._air_in_doubt = shown.absolute
             return
         if not shown.absolute:
             steady = self._attenuation(self._beam * np.exp(-added))[self._sound()]
@@ -555,7 +557,7 @@ class _Screening:
 
     def _follow_flicker(self) -> None:
         source, sound = self._scan.source, self._sound()
-        if source.beam == "steady" or source.normalised == "attenuation":
+        if source.beam == "steady" or source.normalised == "attenuation" or self._air_in_doubt:
             return
         added = flicker(self._attenuation(self._beam)[sound], self._scan.angles[sound])
         if added is not None:
