@@ -4,6 +4,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from contextlib import suppress
 
 import msgspec
 import psutil
@@ -12,6 +13,8 @@ import pytest
 from nearhit.cluster import jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import networks, ranks, tasks
+from nearhit.cluster.launch.stop_signal import StopSignal
+from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.cluster.status import live_members
 from nearhit.errors import NearhitError
 from tests.cluster.network import machines
@@ -206,3 +209,15 @@ def test_all_ranks_end_well_although_the_registry_is_full(tmp_path, start, monke
     monkeypatch.setattr(sys.modules[__name__], "PROGRAM", f"{PROGRAM}        open('{full}', 'x')")
     processes = srun(start, 3, tmp_path / "work", "done")
     assert [process.wait(100) for process in processes] == [0, 0, 0]
+
+
+def test_but_not_because_the_registry_is_missing_for_a_moment(tmp_path):
+    meeting = ranks._Meeting(tmp_path, ranks.Ranks(0, 1), "", 10.0, StopSignal())
+    [answer] = meeting.convene(Cluster.open(tmp_path, create=True))
+    (tmp_path / "registry").rename(tmp_path / "backup")
+    with suppress(RegistryUnavailable):
+        assert not meeting._has_ended(answer.call)
+    (tmp_path / "backup").rename(tmp_path / "registry")
+    assert not meeting._has_ended(answer.call)
+    meeting._end(answer.call)
+    assert meeting._has_ended(answer.call)

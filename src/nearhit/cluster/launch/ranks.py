@@ -22,6 +22,7 @@ import msgspec
 
 from nearhit.clock import awake
 from nearhit.cluster import jobs, resources
+from nearhit.cluster.disk import nfs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import local, local_disks, networks
 from nearhit.cluster.launch.stop_signal import StopSignal
@@ -295,15 +296,23 @@ class _Meeting:
                 time.sleep(0.02)
 
     def _end(self, call: bytes) -> None:
-        """On a full disk, the call is withdrawn, which takes no room."""
         try:
             self._registry.post("ranks/end", call)
         except RegistryUnavailable:
-            if self._registry.peek("ranks/call") == call:
-                self._registry.delete("ranks/call")
+            with suppress(OSError):
+                (mark := self._end_mark(call)).touch()
+                nfs.announce(mark.parent)
 
     def _has_ended(self, call: bytes) -> bool:
-        return self._registry.peek("ranks/end") == call or not self._registry.peek("ranks/call")
+        with suppress(OSError):
+            nfs.refresh((mark := self._end_mark(call)).parent)
+            if mark.exists():
+                return True
+        return self._registry.peek("ranks/end") == call
+
+    def _end_mark(self, call: bytes) -> Path:
+        """An empty file, for which a disk that is too full for a post still has room."""
+        return self._folder / "registry" / f"ended-{call.removeprefix(self._group).hex()}"
 
     def _answer(self, call: bytes) -> _Answer:
         cores = sorted(os.sched_getaffinity(0))
