@@ -12,7 +12,12 @@ SOUND = {
     "temperature": lambda at: f"{at:04d}_{20 + at / 10 + (at > 9) / 5:.1f}C",
     "seconds with a pause": lambda at: f"{at:04d}_{at / 2 + (at > 17) * 30:.1f}s",
 }
+LIKE_REPEATS = pytest.mark.xfail(
+    strict=True, raises=NearhitError, reason="several exposures at each angle have such names"
+)
 SPOILT = {
+    "two exposures at each angle": lambda at: f"{at // 2:04d}_{at % 2}",
+    "six exposures at each angle": lambda at: f"{at // 6:04d}_{at % 6}",
     "a lost file": lambda at: SOUND["blocks"](at + (at > 14)),
     "a lost block": lambda at: SOUND["blocks"](at + 6 * (at > 11)),
     "a lost file in each block": lambda at: f"{at // 6:02d}_{at % 6 + (at % 6 > 3):03d}",
@@ -30,7 +35,15 @@ def write(folder, name):
     return made
 
 
-@pytest.mark.parametrize("names", SOUND)
+@pytest.mark.parametrize(
+    "names",
+    [
+        pytest.param("blocks", marks=LIKE_REPEATS),
+        pytest.param("degrees and minutes", marks=LIKE_REPEATS),
+        "temperature",
+        "seconds with a pause",
+    ],
+)
 def test_a_sound_scan_is_read(tmp_path, names):
     assert_reads_as(write(tmp_path, SOUND[names]), tmp_path, angle_step=10.0)
 

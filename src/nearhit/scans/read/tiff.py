@@ -224,7 +224,7 @@ def read_layout(
     assert projections is not None
     if given is not None and source.skip_angles is None and len(projections) == len(numbered):
         check_pairing(numbered, given, listed=source.angle_step is None)
-    again = starts_again(numbered, source.angle_step) if source.angle_step is not None else None
+    again = starts_again(numbered) if source.angle_step is not None else None
     if len(named) > 1 and abs(source.angle_step or 0) * (len(projections) / len(named) + 1) >= 360:
         again = named[1] if len(projections) > len(named) else again  # each makes a whole turn
     if again:

@@ -18,7 +18,6 @@ _CLOCK = re.compile(
 )
 _DAY = 86_400  # seconds
 _ANGLE_ROUNDING = 1.0  # degrees, as a name may hold whole ones
-_LONGEST_BLOCK = 60  # degrees
 _HOLE = 1.6  # usual steps
 _AS_SORTED = "pass --skip-angles 0 if the first angle is that of {}, and so on in that order"
 
@@ -210,7 +209,7 @@ def _are_multiples(steps: np.ndarray, unit: float) -> bool:
     return bool((np.abs(steps - counts * usual) <= 1.001 * unit * np.maximum(counts, 1)).all())
 
 
-def starts_again(files: list[Path], step: float) -> Path | None:
+def starts_again(files: list[Path]) -> Path | None:
     """The first file at which the fastest counter is back at its start, as in a second scan."""
     fields = [field for field in _fields(files, _WHOLE) if np.ptp(field)]
     if not fields or any(0 not in _steps(field) for field in (*fields, *_fields(files, _DECIMAL))):
@@ -218,19 +217,8 @@ def starts_again(files: list[Path], step: float) -> Path | None:
     for field in reversed(fields):
         again = np.flatnonzero(np.diff(field) < 0) + 1
         if len(again) and _usual_step(field[: again[0]]) and field[again[0]] == field[0]:
-            return None if _are_blocks(fields, int(again[0]), step) else files[again[0]]
+            return files[again[0]]
     return None
-
-
-def _are_blocks(fields: list[np.ndarray], length: int, step: float) -> bool:
-    """Whether two numbers count one turn in three or more equal parts, too short to be scans."""
-    block, within = np.divmod(np.arange(len(fields[0])), length)
-    if len(fields) != 2 or block[-1] < 2 or abs(step) * length > _LONGEST_BLOCK:
-        return False
-    outer, inner = fields
-    regular = (outer - outer[0] == block).all() and (inner == inner[within]).all()
-    even = len(set(np.diff(inner[:length]))) == 1
-    return bool(regular and even and abs(step) * (len(block) - 1) <= 360)
 
 
 def _usual_step(field: np.ndarray) -> float:
