@@ -12,10 +12,14 @@ The signature was read from `forward` on any object. That is now done only for P
 
 **The fourth erred both ways.** A fifth test, by a model, found a `TypeError` wherever any helper in reach had a parameter `location` or `scale`, and the location still lost behind `timed(kernel, x, **kw)` or `self.plan()(x, **kw)`. Callees are now resolved inside comprehensions too. Nothing is guessed where every callee names all its keywords, a function that is only called by name is never guessed, and nor is `scale`. That first lost the location behind `functools.wraps`, as the same test found: the inner signature was read against the outer code. Reading code can't be complete, so a callee that is made later or lies behind more than two guesses is still missed. See `tests/cache/test_forwarded_keywords.py`.
 
-**The sixth watches the call.** Where a function takes `**kwargs` and its code shows no wish for the location, `cache/wrap/watching.py` follows the keywords from frame to frame as it runs. If they reach a function that names or reads `location`, the result is dropped, and this call and all later ones get the keyword. Unlike the first fix, it never passes a keyword that nothing asked for, and it raises if the first run wrote to an argument. Cost: such a function's computations hash their arguments once more and run under a trace hook, which made a Gaussian filter of 1 MB take 5.7 ms instead of 4.9 on a busy machine. Naming `location`, or leaving out `**kwargs`, avoids that. See `tests/cache/test_late_callees.py`.
+**The sixth watches the call.** Where a function takes `**kwargs` and its code shows no wish for the location, `cache/wrap/watching.py` follows the keywords from frame to frame as it runs. If they reach a function that names or reads `location`, the result is dropped, and this call and all later ones get the keyword. Unlike the first fix, it never passes a keyword that nothing asked for, and it raises if the first run wrote to an argument. See `tests/cache/test_late_callees.py`.
 
-**`scale=` was lost in the same way**, as independent testing of the clients by a model found, even where the function popped it itself. The watch now covers both keywords. Since `scale` then becomes part of what a call is, the first call that gives it bypasses the cache, and a wish that shows only later is an error.
+**`scale=` was lost in the same way**, as independent testing of the clients by a model found, even where the function popped it itself. The watch now covers both keywords. Since `scale` then becomes part of what a call is, the watched call bypasses the cache.
 
-**Still open:** a callee that reading can't find, and that is compiled, or runs in another thread or under `torch.compile`. No hook sees those, nor any call while both a debugger and a profiler are at work.
+**Watching every call failed.** The retest, by a model, found solves 2 to 17 times as slow, helpers' variables kept alive, an error under `torch.compile`, and `scale=` forced on callees that had theirs already. Each kind of call is now watched only until it has had an input that is not zero. Where the function binds `scale` with `partial` and also passes its `**kwargs` there, the caller's `scale=` overrides it, as in a direct call.
+
+**Cost.** One slower computation for each kind of call. The retest's solves take 1.06 to 1.16 times as long as unwrapped on a busy machine.
+
+**Still open:** a callee that reading can't find, and that is compiled, runs in another thread or under `torch.compile`, or is chosen only by later inputs. No hook sees those, nor keywords that go through an object such as `SimpleNamespace`, nor any call while both a debugger and a profiler are at work.
 
 Tests: `test_a_function_that_does_not_ask_gets_no_keywords`, and `test_a_function_gets_the_keywords_that_it_takes`.

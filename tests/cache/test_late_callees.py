@@ -2,6 +2,7 @@
 
 import cProfile
 import sys
+import weakref
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -13,6 +14,7 @@ from tests.cache.test_true_results import X, chunk, connect
 
 NAMES = "lambda x, location=0: x * (1 + location)"
 SCALES = "lambda x, scale=1: x * scale"
+OPTIONS = {"scale": 0.5}
 READS = "lambda x, **given: x * (1 + given.get('location', 0))"
 
 
@@ -74,12 +76,58 @@ def test_a_functions_own_scale_reaches_it_and_is_part_of_the_call(function):
             np.testing.assert_array_equal(wrapped(X, **given), given.get("scale", 1) * X)
 
 
-def test_a_scale_that_is_wanted_only_later_is_an_error():
+def test_a_scale_that_is_wanted_only_after_zeros_reaches_the_callee():
     with connect() as cache:
         wrapped = cache.operator("f").wrap(Plan(SCALES).unless_zero)
         wrapped(0 * X, scale=2.0)
-        with pytest.raises(NearhitError, match="needs `scale`"):
-            wrapped(X, scale=2.0)
+        np.testing.assert_array_equal(wrapped(X, scale=2.0), 2 * X)
+        np.testing.assert_array_equal(wrapped(X), X)
+
+
+def with_other_options(x, **given):
+    given.get("verbose")
+    return eval(SCALES)(x, **OPTIONS)
+
+
+@pytest.mark.parametrize(
+    "function", [lambda x, **given: eval(SCALES)(x, 0.5, **given), with_other_options]
+)
+def test_a_callee_with_a_scale_of_its_own_leaves_ours_to_the_cache(function):
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(function)
+        for scale in range(5, 10):
+            np.testing.assert_array_equal(wrapped(X, location=0, scale=float(scale)), 0.5 * X)
+        assert cache.stats()["hits_local"] > 0
+
+
+def test_a_kind_of_call_is_watched_once_and_keeps_no_helpers_variables():
+    hooks, made = [], []
+
+    def helper(x, **given):
+        made.append(weakref.ref(y := x + 1))
+        return y.sum()
+
+    def function(x, **given):
+        for _ in range(20):
+            helper(x, **given)
+        hooks.append(sys.gettrace())
+        assert sum(each() is not None for each in made) <= 1
+        return -x
+
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(function)
+        for location in range(4):
+            wrapped(X, location=location)
+    assert [hook is None for hook in hooks] == [False, True, True, True]
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+def test_a_compiled_module_can_be_wrapped():
+    torch = pytest.importorskip("torch")
+    net, x = torch.compile(torch.nn.Tanh(), backend="eager", fullgraph=True), torch.ones(3)
+    with connect() as cache:
+        for name, function in ("module", net), ("method", net.forward):
+            assert torch.equal(cache.operator(name).wrap(function)(x, location=1), x.tanh())
 
 
 def test_a_profiler_or_a_debugger_keeps_its_hook_and_hides_nothing():

@@ -97,8 +97,8 @@ class Handling(NamedTuple):
 def handling_of(code: CodeType, kwargs: str) -> Handling:
     body = _Body(code, {}, None)
     steps, uses = body.steps, body.uses_of(kwargs)
-    # They may have been copied into another dictionary, unless each use hands them to a call.
-    merges = uses if all(map(_passes_keywords, uses)) else filter(_passes_keywords, steps)
+    may_be_copied = not all(_passes_keywords(use) or _reads_one(use) for use in uses)
+    merges = filter(_passes_keywords, steps if may_be_copied else uses)
     spans = set(map(_span, merges))
     calls = [step for step in steps if step.opname.startswith("CALL")]
     partials = {_span(step)[0] for step in steps if step.argval == "partial"}
@@ -146,6 +146,12 @@ def _texts(code: CodeType) -> Iterator[str]:
 
 def _passes_keywords(step: dis.Instruction) -> bool:
     return step.opname == "DICT_MERGE"
+
+
+def _reads_one(use: dis.Instruction) -> bool:
+    """As in `kwargs.get("name")`, `kwargs["name"]` or `"name" in kwargs`."""
+    by_method = use.opname in _OWN_METHODS and use.argval in ("get", "pop")
+    return by_method or use.opname in ("LOAD_CONST", "CONTAINS_OP")
 
 
 def _loads(step: dis.Instruction, variable: str) -> bool:

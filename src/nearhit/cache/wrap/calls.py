@@ -19,6 +19,7 @@ from nearhit.cache.wrap.watching import Watch
 from nearhit.errors import NearhitError
 
 _Parameter = inspect.Parameter
+_MOST_WATCHED = 64  # kinds of call, for one function
 
 
 class Function:
@@ -35,7 +36,8 @@ class Function:
         self.needs_second = len(positional) > 1 and positional[1].default is _Parameter.empty
         self.may_ask = signatures.takes_any(parameters)
         """Whether a callee that shows only as it runs may want one of our keywords."""
-        self.ignores_scale = False  # as a computation has shown
+        self.watched: set[Hashable] = set()
+        """The kinds of call that have shown no such wish."""
         self.takes_input_alone = not (self.needs_second or self.may_ask or "location" in self.names)
         self.takes_location_alone = "location" in self.names and (
             not self.needs_second or self.positional[0] == "location"
@@ -95,9 +97,6 @@ class Arguments:
         self.out = given.pop("out", None)
         if lacks_second:
             rest.append(location)
-        if function.may_ask:
-            self._withheld = {k: v for k, v in own.items() if k == "scale" or not lacks_second}
-            self.stays_out = "scale" in own and not function.ignores_scale
         self._args = tuple(rest)
         arrays, form = values.take_apart(self._x, function.input_label)
         form = Form() if type(self._x) is np.ndarray else form  # its scope describes it
@@ -116,40 +115,52 @@ class Arguments:
             )
         self._others = given
         identity = (self._identity(form),) if given or form.parts else ()
+        if function.may_ask and len(function.watched) < _MOST_WATCHED:
+            self._kind = frozenset(own), identity, *((x.dtype, x.shape) for x in arrays)
+            if self._kind not in function.watched:
+                self._withheld = {k: v for k, v in own.items() if k == "scale" or not lacks_second}
+                self.stays_out |= "scale" in own
         return RawInput(arrays, location, own.get("scale"), identity)
 
     def compute(self) -> list[Any]:
         """The function's result, in a list that is the only reference to it."""
-        returned = None
-        while self._withheld and not returned:
-            returned = self._watched()
-        returned = returned or [self.function.run(self._x, *self._args, **self._kwargs)]
+        returned = self._watched() if self._withheld else [self._run()]
         self._owns_memory = values.owns_memory(returned[0])
         return returned
 
-    def _watched(self) -> list[Any] | None:
-        """As `compute`. None if a callee wanted one of our keywords, which it gets from now on."""
+    def _run(self, **more: Any) -> Any:
+        return self.function.run(self._x, *self._args, **self._kwargs, **more)
+
+    def _watched(self) -> list[Any]:
+        """As `compute`. A callee that wants one of our keywords gets it, in a second run."""
         function, watch = self.function, Watch(sys._getframe())
         others = {name: value for name, value in self._others.items() if name != "out"}
         read = [*self.request.arrays, *_arrays_in(others)]
-        before = list(map(fingerprint, read))
+        before, first = list(map(fingerprint, read)), []
         try:
             with watch.running():
-                returned = [function.run(self._x, *self._args, **self._kwargs)]
+                first = [function.run(self._x, *self._args, **self._kwargs)]
         except Exception:
             if watch.asked.isdisjoint(self._withheld):
                 raise
-        if not (asked := watch.asked & self._withheld.keys()):
-            function.ignores_scale |= "scale" in self._withheld
-            return returned
-        function.names = function.names | asked
-        if list(map(fingerprint, read)) != before or ("scale" in asked and not self.stays_out):
-            raise NearhitError(
-                f"{function.name} showed too late that it needs `{max(asked)}`; "
-                "give it a parameter of that name"
-            )
-        self._kwargs |= {name: self._withheld.pop(name) for name in asked}
-        return None
+        if asked := {name: self._withheld[name] for name in watch.asked & self._withheld.keys()}:
+            if list(map(fingerprint, read)) != before:
+                raise NearhitError(
+                    f"{function.name} overwrote an argument before it showed that it needs "
+                    f"`{max(asked)}`; give it a parameter of that name"
+                )
+            try:
+                second = [self._run(**asked)]
+            except TypeError as error:
+                if not (first and "multiple values for" in str(error)):
+                    raise
+                first = [self._run()]  # the callee gets its own value, and `out` may be half made
+            else:
+                function.names = function.names | asked.keys()
+                return second
+        if any(x.any() for x in self.request.arrays):  # zeros may take a short cut
+            function.watched.add(self._kind)
+        return first
 
     def private(self, returned: list[Any]) -> Any:
         """What `compute` gave, as the caller may have it."""

@@ -19,8 +19,14 @@ class Watch:
 
     def __call__(self, frame: FrameType, event: str, _: object) -> None:
         caller, code = frame.f_back, frame.f_code
-        if event != "call" or not caller or not (caller is self._origin or caller in self._holders):
+        if event != "call":
             return
+        if frame.f_globals.get("__package__") == "torch._dynamo":  # it would compile this hook
+            self._stop()
+        if not caller or not (caller is self._origin or caller in self._holders):
+            return
+        while self._holders and next(reversed(self._holders)) is not caller:
+            self._holders.popitem()  # it has returned, and its variables may be large
         held = self._holders.get(caller)
         if held is None or caller.f_lasti in handling_of(caller.f_code, held).passed_at:
             named = code.co_argcount + code.co_kwonlyargcount
@@ -39,14 +45,19 @@ class Watch:
     @contextmanager
     def running(self) -> Iterator[None]:
         """It takes whichever of this thread's two hooks no debugger or profiler has."""
-        free = sys.gettrace() is None
-        get, install = (sys.gettrace, sys.settrace) if free else (sys.getprofile, sys.setprofile)
-        if get() is None:
-            install(self)
+        if sys.gettrace() is None:
+            sys.settrace(self)
+        elif sys.getprofile() is None:
+            sys.setprofile(self)
         try:
             yield
         finally:
-            if get() is self:
-                install(None)
+            self._stop()
             self._holders.clear()  # their variables would keep the result alive
             del self._origin
+
+    def _stop(self) -> None:
+        if sys.gettrace() is self:
+            sys.settrace(None)
+        elif sys.getprofile() is self:
+            sys.setprofile(None)

@@ -100,7 +100,8 @@ class Wrapper:
 
     def _is_own(self, function: Callable[..., Any], place: Location) -> bool:
         """Whether the entries at the call's location are those of its function."""
-        self._everywhere = self._everywhere or function
+        if self._everywhere is None:
+            self._everywhere = function
         if place.function is None:
             place.function = function if self._declared.per_location else self._everywhere
         if place.function == function:
