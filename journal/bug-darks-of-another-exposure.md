@@ -5,11 +5,14 @@
 **Cause.** All projections share one dark, that of their usual exposure.
 
 **Fix.** Where darks of several exposures show that this is off by 0.5% of the beam on average, the run stops and says what to do. A dark for each projection would solve such a scan, and was not built.
-Also, an exposure under a tenth of the median was taken for a failed reading, by a rule that was meant for monitors. It is now believed.
+Flats that are equally bright under different declared exposures stop the run too. One wrong entry had made a plate 4.6 times as dense, as the retest found.
+
+**What failed.** An exposure under a tenth of the median counts as a fault, so such sound projections are left out, with a note. We tried believing it. The retest, by a model, found that an aborted
+frame of 1 ms was then amplified, and the dark's error too (39 to 75% off). That was undone, and the lesser bug stays open.
 
 **Still open.** With darks of only one exposure, nothing tells the camera's offset from its current. Flats of 0.5 s with darks of 3 s gave 0.65 of a wide plate's density.
 Stopping would hit every such scan, and most cameras' current is negligible.
 
 **Cost.** Those scans are stopped. No further read.
 
-**Tests.** The last three of `tests/scans/test_odd_references.py`. The very last is expected to fail.
+**Tests.** The last five of `tests/scans/test_odd_references.py`. The last two are expected to fail.

@@ -4,10 +4,12 @@
 
 **Cause.** Flicker was measured in the brighter half of the flats. That half then held both levels, so their gap passed for flicker.
 
-**Fix.** Two levels that lie over 8% and three times their own range apart are told apart first. Air that matches one of them decides. Without air the bright one is kept, as it is for equal numbers.
+**Fix.** Two levels that lie over 8% and three times their own range apart are told apart first. Air that matches one of them decides. Dim flats that clearly have a sample's texture are left out. Otherwise the run stops and asks.
+
+**What failed.** Keeping the bright ones wherever there was no air. The retest, by a model, found a wide plate 21 to 39% too dense if a quarter of its flats had a stronger beam.
 
 **Limit.** Bright flats that are under a quarter of all still count as the odd ones. The tested run then stopped for a negative sample.
 
-**Cost.** No further read.
+**Cost.** Some such scans are stopped. No further read.
 
-**Tests.** The first two of `tests/scans/test_odd_references.py`.
+**Tests.** The first four of `tests/scans/test_odd_references.py`.

@@ -19,7 +19,7 @@ from tests.scans.test_screening_arcs import wide_scan
 
 
 @pytest.mark.parametrize("write", [write_exchange, write_keyed])
-@pytest.mark.parametrize(("dim", "count"), [(6, 10), (7, 10), (2, 3), (20, 30)])
+@pytest.mark.parametrize(("dim", "count"), [(6, 10), (7, 10), (20, 30)])
 def test_most_flats_may_show_a_wide_sample(tmp_path, write, dim, count):
     made, _ = wide_scan(360)
     made.flats = np.concatenate([made.frames[:dim], made.flats[np.arange(count - dim) % 6]])
@@ -31,6 +31,22 @@ def test_most_flats_may_show_a_wide_sample(tmp_path, write, dim, count):
 def test_the_air_says_which_of_two_levels_is_right(tmp_path, write, levels, odd):
     made = scan_with(flats=np.repeat(levels, [6, 4]))
     assert_mended(write(tmp_path / "s.h5", made), [("flat", at) for at in odd])
+
+
+@pytest.mark.parametrize("write", [write_exchange, write_keyed])
+@pytest.mark.parametrize("bright", [[0, 1], [1, 4]])
+def test_without_air_two_even_levels_are_asked_about(tmp_path, write, bright):
+    made, _ = wide_scan(360)
+    made.flats[bright] = made.flats[bright] * 1.12
+    with pytest.raises(NearhitError, match=r"more light than the others.*--flat-file-name"):
+        mends_of(write(tmp_path / "s.h5", made))
+
+
+def test_so_is_one_sound_flat_of_three_whose_noise_nothing_shows(tmp_path):
+    made, _ = wide_scan(360)
+    made.flats = np.concatenate([made.frames[:2], made.flats[:1]])
+    with pytest.raises(NearhitError, match=r"flat 2 of .* had more light than the others"):
+        mends_of(write_exchange(tmp_path / "s.h5", made))
 
 
 def camera_scan(light=(0,) * 10):
@@ -76,6 +92,21 @@ def test_one_dark_is_not_used_for_exposures_that_it_does_not_suit(tmp_path):
     assert not mends_of(path, start_proj=35).left_out
 
 
+def test_an_aborted_projection_is_left_out_and_stops_nothing(tmp_path):
+    on_frames = np.where(np.arange(COUNT) == 50, 0.001, 1)
+    path = timed_scan(tmp_path / "s.nx", [1] * 3 + [3] * 3, [1] * 6, on_frames, 0.003)
+    assert_mended(path, [("projection", 50)])
+
+
+def test_a_flat_that_contradicts_its_exposure_stops_the_run(tmp_path):
+    times = np.r_[np.ones(6), 0.2, np.ones(5 + COUNT)]
+    path = write_keyed(tmp_path / "s.nx", scan_with(), instrument__detector__count_time=times)
+    with pytest.raises(NearhitError, match=r"equally bright.*--bright-ratio"):
+        mends_of(path)
+    assert not mends_of(path, bright_ratio=1.0).left_out
+
+
+@pytest.mark.xfail(strict=True, reason="so short an exposure counts as a fault")
 def test_very_short_exposures_are_believed(tmp_path):
     on_frames = np.repeat([0.15, 2], [20, COUNT - 20])
     assert_mended(timed_scan(tmp_path / "s.nx", [2] * 6, [2] * 6, on_frames, 0), tolerance=0.01)

@@ -13,6 +13,8 @@ from nearhit.scans.prepare.pixel_values import is_full_scale
 
 LEAST_CHANGE = 0.005
 """A beam that changes by less is left alone."""
+NO_READING = 0.1
+"""Of the median exposure or monitor value: less counts as a fault."""
 REPEATS = np.radians(200)
 """From this arc on, half a turn's repeats tell any sample from a beam."""
 
@@ -21,7 +23,6 @@ _ODD_FLAT = 0.08  # in mean attenuation, against the flats taken with it
 _LIT_DARK = 0.005  # of the beam
 _ONE_SIDED, _LEAST_PATCHES = 5, 16
 _HARMONICS = 5
-_NO_READING = 0.1  # of the monitor's median
 _APART = 3  # times their own range: the gap between two levels of flats
 _EVEN = 0.05  # of a change of beam: how much it may vary over the frame
 
@@ -77,8 +78,8 @@ def declared_beam(
     projections: Frames, flats: Frames, monitor: bool
 ) -> tuple[np.ndarray, np.ndarray]:
     """What the exposure times, and the monitor if asked, say of each projection and each flat."""
-    times = _both(projections, flats, projections.exposures, flats.exposures, 0)
-    readings = _both(projections, flats, projections.monitor, flats.monitor, _NO_READING)
+    times = _both(projections, flats, projections.exposures, flats.exposures)
+    readings = _both(projections, flats, projections.monitor, flats.monitor)
     beam = times
     if monitor and projections.monitor is not None:
         integrates = np.log(readings / times).std() < np.log(readings).std()
@@ -88,27 +89,23 @@ def declared_beam(
 
 
 def _both(
-    projections: Frames,
-    flats: Frames,
-    own: np.ndarray | None,
-    theirs: np.ndarray | None,
-    least: float,
+    projections: Frames, flats: Frames, own: np.ndarray | None, theirs: np.ndarray | None
 ) -> np.ndarray:
     """Values for the projections and then the flats. Missing ones are taken from neighbours."""
-    first, second = _valid(own, projections, least), _valid(theirs, flats, least)
+    first, second = _valid(own, projections), _valid(theirs, flats)
     if first is None:
         return np.ones(len(projections) + len(flats))
     return np.concatenate([first, np.full(len(flats), first.mean()) if second is None else second])
 
 
-def _valid(values: np.ndarray | None, frames: Frames, least: float) -> np.ndarray | None:
+def _valid(values: np.ndarray | None, frames: Frames) -> np.ndarray | None:
     if values is None:
         return None
     values = values[frames.indices]
     good = np.isfinite(values) & (values > 0)
     if not good.any():
         return None
-    good &= values > least * np.median(values[good])
+    good &= values > NO_READING * np.median(values[good])
     return np.interp(frames.indices, frames.indices[good], values[good])
 
 
@@ -193,27 +190,43 @@ def _of_another_beam(
     return others
 
 
+def two_levels(flats: np.ndarray, group: np.ndarray) -> tuple[np.ndarray, np.ndarray] | None:
+    """The dim flats and the bright ones, if `_odd_flats` would take their gap for flicker."""
+    if len(group) < 3:
+        return None
+    levels = np.log(flats[group].mean(axis=1))
+    order = np.argsort(levels, kind="stable")
+    first = int(np.diff(levels[order]).argmax()) + 1
+    dim, bright = levels[order[:first]], levels[order[first:]]
+    apart = bright[0] - dim[-1] > max(_ODD_FLAT, _APART * np.ptp(dim), _APART * np.ptp(bright))
+    if apart and len(group) / 4 <= len(bright) < len(dim):
+        return np.sort(group[order[:first]]), np.sort(group[order[first:]])
+    return None
+
+
 def _unsound(
     flats: np.ndarray, group: np.ndarray, time: float, matches_air: MatchesAir
 ) -> dict[int, str]:
-    """The same as `_odd_flats`, which takes two levels for flicker if the dim one has the most."""
-    levels = np.log(flats[group].mean(axis=1))
-    order = np.argsort(levels, kind="stable")
-    if len(group) > 2:
-        first = int(np.diff(levels[order]).argmax()) + 1
-        dim, bright = levels[order[:first]], levels[order[first:]]
-        apart = bright[0] - dim[-1] > max(_ODD_FLAT, _APART * np.ptp(dim), _APART * np.ptp(bright))
-        if apart and len(group) / 4 <= len(bright) < len(dim):
-            parts = {
-                time: np.sort(group[order[:first]]),
-                time + 1e-3: np.sort(group[order[first:]]),
-            }
-            others = _of_another_beam(flats, parts, matches_air)
-            others = others or dict.fromkeys(
-                parts[time].tolist(), "dimmer than the flats taken with it"
-            )
-            return others | _odd_flats(flats, np.setdiff1d(group, list(others)))
-    return _odd_flats(flats, group)
+    """`_odd_flats`, after the one of `two_levels` that the air or a sample's texture refutes."""
+    others: dict[int, str] = {}
+    if parts := two_levels(flats, group):
+        dim, bright = parts
+        others = _of_another_beam(flats, {time: dim, time + 1e-3: bright}, matches_air)
+        logs = [np.log(np.maximum(flats[part], 1e-3 * flats[part].mean())) for part in parts]
+        noise = min(np.diff(each, axis=0).std(axis=1).mean() for each in logs if len(each) > 1)
+        lost = logs[1].mean(axis=0) - logs[0]
+        if not others and lost.std(axis=1).min() > _EVEN * lost.mean() + LEAST_CHANGE + 2 * noise:
+            others = dict.fromkeys(dim.tolist(), "something is in view")
+    return others | _odd_flats(flats, np.setdiff1d(group, list(others)))
+
+
+def contradict_their_exposures(flats: np.ndarray, exposures: np.ndarray) -> bool:
+    """Whether the flats of the longest exposure are no brighter than those of the shortest."""
+    longer = np.log(exposures.max() / exposures.min())
+    ends = (
+        np.median(flats[exposures == end].mean(axis=1)) for end in np.quantile(exposures, [1, 0])
+    )
+    return bool(longer > 2 * _ODD_FLAT and abs(np.log(np.divide(*ends))) < longer / 4)
 
 
 def _odd_flats(flats: np.ndarray, group: np.ndarray) -> dict[int, str]:

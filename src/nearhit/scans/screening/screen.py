@@ -383,6 +383,11 @@ class _Screening:
         self._open = np.where(lit, brightest, np.nan)
 
         exposed, on_flats = beam.declared_beam(scan.projections, flats, monitor=False)
+        if self._checks and beam.contradict_their_exposures(levels[:, lit], on_flats):
+            raise NearhitError(
+                f"the flats in {flats.stack.name} are equally bright, but their declared exposure "
+                "times differ. Correct those, or pass --bright-ratio"
+            )
         declared = self._beam = self._exposed = exposed
         self._doubt_lost()
         if scan.projections.monitor is not None:
@@ -423,6 +428,13 @@ class _Screening:
         reasons = sorted((verdict.reasons | too_bright).items())
         self._left_out += [LeftOut("flat", at, why) for at, why in reasons]
         kept = np.delete(np.arange(len(flats)), list(verdict.reasons))
+        parts = beam.two_levels(levels[:, lit] / on_flats[:, None], kept)
+        if self._checks and parts and (verdict.drift == 1).all():
+            raise NearhitError(
+                f"{numbered('flat', parts[1].tolist())} of {scan.source.path} had more light than "
+                "the others, and no air shows which beam the projections had. "
+                "Pass the right flats with --flat-file-name"
+            )
         self._open = np.where(lit, levels[kept].mean(axis=0), np.nan)
         self._beam = declared / on_flats[kept].mean()
         flats_at = [0, len(self._seen) - 1]
