@@ -9,5 +9,6 @@
   Naming the volume before the error, which would replace an earlier volume with one that is known to be wrong.
 - **Limits:** One node saves nothing, and neither does a job whose registry is down. Without hard links, or if the job without checks has a record already, the command solves again.
   If the user turns to `--allow-negative`, the refused job stays until `nearhit jobs cancel`, as any stopped job does, and the command says so.
+- **Retest:** An independent one, run by a model, found that the refused job's saves on an earlier allocation's machines were named by the new job's id. The pattern now covers both.
 - **Cost:** One more save before a refusal, and a new request to the nodes' disks.
 - **Tests:** `test_the_refused_volume_can_be_had_without_solving_again` and `test_but_never_by_a_command_with_checks`.

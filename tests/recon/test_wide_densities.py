@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from nearhit import NearhitError
-from nearhit.cluster.handle import SECRET_VARIABLE
-from nearhit.cluster.launch import local
+from nearhit.cluster.handle import SECRET_VARIABLE, Cluster
+from nearhit.cluster.launch import local, local_disks
 from nearhit.lamino.simulation import projector
 from nearhit.scans.volumes.writing import open_volume
 from nearhit.state.ledger import Ledger
@@ -95,6 +95,21 @@ def test_the_refused_volume_can_be_had_without_solving_again(tmp_path, monkeypat
     assert sorted(os.listdir(tmp_path)) == ["scan.h5", "site", "v.h5"]
     fresh = solve(scan, name="fresh.h5", **GIVEN, no_checks=True)
     assert distance(read(run.volumes[0]), read(fresh.volumes[0])) < (1e-5 if no_cache else 0.01)
+
+
+def test_the_refused_jobs_saves_on_other_machines_are_named(tmp_path, monkeypatch):
+    scan = scan_of(tmp_path, np.r_[plate(), spots([0.03, -0.03])])
+    at_start(tmp_path, monkeypatch, PATIENT)
+    with pytest.raises(NearhitError, match="floor at zero emptied"):
+        solve(scan, **GIVEN)
+    cluster = Cluster.open(tmp_path / "v.h5.work")
+    away = shutil.copytree(cluster.folder / "nodes/node0", tmp_path / "away/m1-0")
+    with monkeypatch.context() as patch:
+        patch.setattr("socket.gethostname", lambda: "m1")
+        local_disks.note_machine(cluster, away)
+    [notice] = [n for n in solve(scan, **GIVEN, no_checks=True).notices if "may remain" in n]
+    named = set(tmp_path.glob(f"{notice.partition(f'm1:{tmp_path}/')[2]}/*.pack"))
+    assert named and named == set(away.rglob("*.pack"))
 
 
 @pytest.mark.parametrize("out_on_nodes", [False, True])

@@ -377,6 +377,7 @@ class _Run:
         """Nothing will run for this work folder again on the machines of earlier allocations."""
         cluster, run = self._cluster, self._run or (self._seen.run if self._seen else "")
         up = [node for node in cluster.roster.view.in_order if node.up]
+        run = refused.with_its_source(run)
         left = [] if self._options.cluster else local_disks.left_on_other_machines(cluster, run, up)
         return [f"saves may remain, for you to delete, in {', '.join(left)}"] if left else []
 

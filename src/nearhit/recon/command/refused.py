@@ -34,6 +34,11 @@ def take_over(cluster: Cluster, asked: Asked, records: dict[str, JobRecord]) -> 
     return False
 
 
+def with_its_source(run: str) -> str:
+    """A pattern for the run and for any that it was taken over from, whose ending it keeps."""
+    return f"*.{run.rpartition('.')[2]}"
+
+
 def _move(cluster: Cluster, asked: Asked, job: str, record: JobRecord) -> bool:
     # Commands that do this at once, or after one that was killed, all make the same run.
     run = asked.job + record.run.removeprefix(job)
