@@ -1,4 +1,4 @@
-# `wrap(torch.compile(module))` raised at its first call
+# `wrap(torch.compile(module))` raised
 
 **Found by** an independent retest, by a model. 0.2.0 has it too.
 

@@ -7,7 +7,9 @@
 **Fix.** Where most darks are brighter than the darkest, their excess must have half the shot noise that the flats predict for so much light (`screening/odd_darks.py`).
 Otherwise, or if the darkest is zero in only a part, the few dark ones are left out.
 
-**Limit.** A dark that is evenly too low is still trusted if the camera's read noise is as large as that shot noise.
+**What failed.** The noise alone. The retest, by a model, found that a beam whose fine pattern wanders made lit darks look too quiet (7 to 35% too dense). The excess must now lack the beam's pattern too.
+
+**Limit.** A dark that is evenly too low is still trusted if the camera's own noise or pattern is as large as that light's.
 
 **Cost.** Two darks and two flats are read again, in such scans alone.
 

@@ -124,10 +124,12 @@ def test_a_kind_of_call_is_watched_once_and_keeps_no_helpers_variables():
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
 def test_a_compiled_module_can_be_wrapped():
     torch = pytest.importorskip("torch")
-    net, x = torch.compile(torch.nn.Tanh(), backend="eager", fullgraph=True), torch.ones(3)
+    module, x = type("Net", (torch.nn.Module,), {"forward": lambda _, x: x.tanh()}), torch.ones(3)
+    net = torch.compile(module(), backend="eager", fullgraph=True)
     with connect() as cache:
         for name, function in ("module", net), ("method", net.forward):
-            assert torch.equal(cache.operator(name).wrap(function)(x, location=1), x.tanh())
+            wrapped = cache.operator(name).wrap(function)
+            assert all(torch.equal(wrapped(x, location=p), x.tanh()) for p in range(2))
 
 
 def test_a_profiler_or_a_debugger_keeps_its_hook_and_hides_nothing():

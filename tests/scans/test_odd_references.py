@@ -75,6 +75,15 @@ def test_one_sound_dark_still_displaces_those_that_saw_light(tmp_path, light):
     assert_mended(write_exchange(tmp_path / "s.h5", made), [("dark", at) for at in range(1, 10)])
 
 
+def test_also_if_the_beam_has_a_pattern_that_wanders(tmp_path):
+    made, rng = camera_scan(), np.random.default_rng(3)
+    pattern = 1 + 0.1 * rng.standard_normal(GAIN.shape)
+    beams = np.array([OPEN * GAIN * np.roll(pattern, at, 0) for at in range(6)])
+    made.flats = (rng.poisson(beams) + 2000 + DARK).astype("u2")
+    made.darks[:6] += rng.poisson(0.1 * beams).astype("u2")
+    assert mends_of(write_exchange(tmp_path / "s.h5", made), False).dropped("dark") == [*range(6)]
+
+
 def timed_scan(path, on_darks, on_flats, on_frames, current):
     """A beam of one per second, and a dark current as a share of that."""
     made, times = scan_with(on_frames, on_flats), [on_darks, on_flats, on_frames]

@@ -25,13 +25,21 @@ def too_dark(darks: Frames, levels: np.ndarray, brighter: np.ndarray, flats: Fra
     dimmest = np.flatnonzero(brighter)[np.argsort(levels[brighter].mean(axis=1), kind="stable")]
     pair, beam = few_of(darks.only(np.sort(dimmest[:2])), 2), few_of(flats, 2)
     share = (levels[dimmest[0]] - darkest).mean() / (np.median(beam) - darkest.mean())
-    return bool(_noise(pair) < share * _noise(beam) / 2)  # light would have its shot noise
+    lacks_noise = _noise(pair) < share * _noise(beam) / 2
+    # A pattern that wanders adds to the flats' noise, but lit darks would show that pattern too.
+    at = int(levels.mean(axis=1).argmin())
+    excess = _roughness(pair[0].astype(float) - darks.read(at, at + 1)[0])
+    return bool(lacks_noise and excess < share**2 * _roughness(beam[0] - pair[0].astype(float)) / 2)
 
 
 def _noise(pair: np.ndarray) -> float:
     """The variance from frame to frame, up to a factor. Smooth changes don't count."""
     first, second = np.nan_to_num(pair.astype(float))
-    steps = np.abs(np.diff(first - second * first.sum() / second.sum(), axis=1))
+    return _roughness(first - second * first.sum() / second.sum())
+
+
+def _roughness(frame: np.ndarray) -> float:
+    steps = np.abs(np.diff(np.nan_to_num(frame), axis=1))
     return float(np.mean(steps.clip(max=np.quantile(steps, 0.98)) ** 2))
 
 
