@@ -27,6 +27,12 @@ What failed: the limit by itself blamed 60 of 4,000 true solves, since it takes 
 
 Still open: a true solve without `iterations=` that ends within a few calls of such a fall or a step back, before the steps can clear it, and rarely a well-conditioned one. The gates still narrow at any fall, with a warning that speaks of restarts. A false declaration whose steps are made by a few values gets only that warning.
 
+## A norm ball
+
+A FISTA that meets a norm ball stops in one step, as in a restart. If its first hit came just afterwards, that hit was blamed. A loss of momentum now counts only after an inexact result. False errors went from 8 to 0 in 600 such solves through `wrap`, and from 9 to 7 in 5,000 of all kinds. Of 1,000 solvers that do restart, none ends off course in silence, as before.
+
+Still open: the same stop after a hit or a rounded miss. All seven have an operator with only two or three gains, and a norm ball or a box. `test_a_stop_at_a_norm_ball_is_not_blamed_on_an_earlier_inexact_result` shows it.
+
 ## A call after the loop
 
 A test of clients, run by a model, found this too: without `iterations=`, a FISTA that evaluates its answer after the loop gets the error. That last input is `x` without momentum, exactly as in a solver that restarts and then stops, and such a solver can be 30% off. The calls are the same, so the error stays, and names the remedy: announce the iterations. `test_a_restart_that_ends_a_solve_makes_the_calls_of_a_last_evaluation` shows two such solvers whose calls are equal bit for bit, one true and one off course.

@@ -195,6 +195,32 @@ def test_plain_fista_of_low_rank_whose_values_stop_together_gets_no_closing_erro
         closes_quietly("split", gains, 10 * basis @ rng.standard_normal(3), 0.4)
 
 
+def within_a_ball(way, seed):
+    """Plain FISTA of low rank, whose answer has half the norm that the data ask for."""
+    rng = np.random.default_rng(seed)
+    basis = np.linalg.qr(rng.standard_normal((256, 3)))[0]
+    gains = np.float32(basis * np.r_[1, 10 ** rng.uniform(-3, 0, 2)] @ basis.T)
+    truth = np.float32(basis @ rng.standard_normal(3))[None, None]
+    x, ahead, radius = 0 * truth, 0 * truth, np.linalg.norm(truth) / 2
+    with connect(iterations=60) as cache:
+        apply = as_plain_fista(cache, way, lambda x, _=None: x @ gains)
+        for i in range(60):
+            new = ahead - (apply(ahead) - truth @ gains) / 10
+            new *= radius / max(radius, np.linalg.norm(new))
+            x, ahead = new, new + np.float32(i / (i + 3)) * (new - x)
+
+
+def test_a_stop_at_a_norm_ball_is_not_blamed_on_a_later_hit():
+    for seed in 50, 142, 212, 283, 287, 339, 429, 537:
+        within_a_ball("wrap", seed)
+
+
+@pytest.mark.xfail(strict=True, raises=nearhit.NearhitError, reason="it stops as in a restart")
+def test_a_stop_at_a_norm_ball_is_not_blamed_on_an_earlier_inexact_result():
+    for seed in 212, 298, 339, 429:
+        within_a_ball("split", seed)
+
+
 def grains(rng, side):
     return gaussian_filter(rng.standard_normal((1, side, side)), 2) > 0
 
@@ -452,6 +478,19 @@ def test_momentum_with_short_steps_gets_no_hit_before_its_first_swing():
 def test_momentum_that_makes_no_swing_is_noticed(split, caplog):
     outcome = measure(Setting("Heavy ball, short steps", "tomography", 3), "fixed-step", split)
     assert "momentum" in caplog.text and outcome.hits == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a miss is computed exactly")
+def test_a_repeated_call_that_is_late_gets_the_same_answer(monkeypatch):
+    def apply(x):
+        if not np.array_equal(y := wrapped(x), exact(x)):
+            monkeypatch.setattr("nearhit.cache.operator_entries.DEADLINE", -1.0)
+            np.testing.assert_array_equal(wrapped(x), y)
+        return y
+
+    with connect(iterations=150) as cache:
+        wrapped = through(cache, "wrap", "fixed-step")
+        descend(apply, cache.next_iteration)
 
 
 @pytest.mark.parametrize("blend", [False, True])

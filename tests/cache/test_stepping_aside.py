@@ -377,3 +377,14 @@ def test_a_split_operator_gains_or_steps_aside(monkeypatch, solver, useful):
     assert clock[0] < 80 * (0.8 if useful else 1.026)
     assert bool(stats["stepped_aside"]) != useful
     assert stats["seconds_saved"] == pytest.approx(80 - clock[0], rel=0.25)
+
+
+@pytest.mark.xfail(strict=True, reason="a trial waits until the loss budget can pay for it")
+def test_every_resting_location_is_tried_again_within_32_iterations():
+    client, tried, rests = Client(400, told=False), [0] * 16, []
+    for i in range(400):
+        for p, last in enumerate(tried):
+            rests.append(i - last)
+            tried[p] = i if client.call(p, 0.2) > 1 else last
+        client.admission.next_iteration()
+    assert max(rests) <= 33

@@ -249,7 +249,8 @@ class DeclarationCheck:
         after_hit = any(hit for _, hit in path.recent[-_BEFORE:])
         reversal = after_hit and _against_momentum(motion)
         path.since_reversal = 0 if reversal else path.since_reversal + 1
-        path.since_drop = 0 if _has_just_dropped(path) else path.since_drop + 1
+        # A drop that came before any inexact result is the solver's own.
+        path.since_drop = 0 if inexact and _has_just_dropped(path) else path.since_drop + 1
         if inexact and path not in self._witnesses:
             self._witnesses.append(path)
         for within, share in ((_AFTER + 1, _LASTING), (_LATER + 1, _DEEP)):

@@ -1,0 +1,9 @@
+# A location where reuse has not paid can rest for far longer than 32 iterations.
+
+**Open.** A review by a model found it. It costs hits, and never changes an answer.
+
+**Cause.** When its rest ends, a location still waits until the loss budget can pay for its trial. With 16 locations whose lookups cost a fifth of a computation, some are not tried again in 400 iterations.
+
+**Why it stays.** A trial needs four calls to reach a hit. One in every 32 iterations would lose 2.5% of the time at that cost, and over the promised 5% once a lookup costs two fifths of a computation. We did not try to change it.
+
+**Test.** `test_every_resting_location_is_tried_again_within_32_iterations`, an expected failure.
