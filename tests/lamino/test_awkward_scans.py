@@ -2,6 +2,7 @@
 
 import pytest
 
+from benchmarks import plain_scans
 from benchmarks.awkward_scans import opaque, outcome, plate
 from benchmarks.geometry_checks import verdict
 from nearhit.lamino.checks.examine import Given
@@ -46,3 +47,9 @@ def test_an_untilted_arc_with_an_opaque_part_goes_on(seed):
 @pytest.mark.parametrize("seed", still("a false roll", 247))
 def test_an_opaque_bar_gives_a_tilted_half_turn_no_roll(seed):
     assert found(opaque(seed)).roll == 0
+
+
+def test_noise_does_not_pass_for_lost_mass_and_excuse_a_wrong_axis():
+    scan = plain_scans.make(350048)
+    given = Given(scan.tilt, scan.axis - 3, scan.roll)
+    assert verdict(scan.attenuation(), scan.degrees, given).finding.cause == "axis"

@@ -7,6 +7,7 @@ import numpy as np
 
 from nearhit.lamino.checks.sampling import around_the_arc, is_arc
 
+_LUCK = 3.0  # standard errors of the masses' variance
 _APART = 8.0  # standard errors
 _SLOW = 0.15  # columns
 _LOST_AT = 2 / 3  # of the shadow's standard deviation in width: the lever of mass that is lost
@@ -61,6 +62,7 @@ def _pull_of_lost_mass(masses: np.ndarray, mean: np.ndarray, angles: np.ndarray)
     if not is_arc(angles):
         return 0.0
     noise = np.diff(masses[around_the_arc(angles)[0]]).var() / 2
+    noise *= 1 + _LUCK / math.sqrt(len(masses))
     columns, shares = np.arange(len(mean)), mean / mean.sum()
     spread = shares @ (columns - shares @ columns) ** 2
     return _LOST_AT * math.sqrt(max(masses.var() - noise, 0) * max(spread, 0)) / masses.mean()
