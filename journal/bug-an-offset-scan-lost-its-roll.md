@@ -14,6 +14,6 @@
 | 110 untilted plates and layered scans: right | 92 | 93 |
 
 - **Still open:** Most of the 24 have 300 photons a pixel, or only 14 rows. The five false stops for a horizontal axis are scans that the fit can't start on.
-- **What failed:** A second try with a blur of 2.5 pixels found 14 more axes, but left three of those without their roll, where the run had asked.
-- **Cost:** Up to 0.3 s for an untilted turn that the detector cuts.
+- **What failed:** A second try with a blur of 2.5 pixels found 12 more axes, but left three of those without their roll, where the run had asked.
+- **Cost:** About 0.3 s for an untilted turn that the detector cuts.
 - **Tests:** `tests/lamino/test_roll_at_the_edge.py`.

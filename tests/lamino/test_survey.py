@@ -6,6 +6,7 @@ from benchmarks import layered_scans
 from nearhit.lamino.geometry import make_geometry
 from nearhit.lamino.operators import spectra
 from nearhit.lamino.operators.lipschitz import lipschitz
+from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.solver import serial, survey
 
@@ -98,3 +99,16 @@ def test_a_light_plate_beside_dense_grains_is_no_air(spread):
     assert survey.survey(behind_a_scintillator(grain + 0.06, spread), 20).is_wide
     for fits in grain + 0.01, grain + 0.06 * bad_column:
         assert not survey.survey(behind_a_scintillator(fits, spread), 20).cut_at
+
+
+@pytest.mark.parametrize(
+    "level, creeps", [(0.04, False), (-0.04, False), (0.3, False), (0.04, True)]
+)
+@pytest.mark.parametrize("columns", [slice(176, None), slice(160, 172)], ids=["edge", "band"])
+def test_air_that_differs_from_the_flats_is_no_sample_on_the_far_side(columns, level, creeps):
+    angles = np.arange(16) * np.pi / 16
+    ball = projector.shapes(projector.Kind.ELLIPSOID, [0, 0, 0], [42, 38, 18], 0.005)
+    frames = projector.project(ball, angles, 0, 48, 192, 54.3)
+    frames += np.random.default_rng(0).normal(0, 0.007, frames.shape)
+    frames[..., columns] += level * (np.linspace(0, 1, 16)[:, None, None] if creeps else 1)
+    assert not survey.survey(frames, 0).fills_far_side(angles, 192, 54.3)

@@ -297,9 +297,6 @@ class _Examination:
         # The spectra's window fades out most of what views share about an axis near the edge.
         if overlap and not (is_shown and is_central(overlap.axis, width)):
             return overlap
-        is_weighed = not self._is_cut and self._compares_ends(best)
-        if is_shown and is_weighed and balance and agreed.contradicts(balance):
-            return None  # a foil that is opaque edge-on can mislead either
         if is_shown or not balance:
             return agreed if is_shown else None
         is_confirmed = abs(agreed.axis - balance.axis) < 2 * balance.error

@@ -8,7 +8,6 @@ import numpy as np
 from nearhit.lamino.checks.sampling import around_the_arc, is_arc
 
 _LUCK = 3.0  # standard errors of the masses' variance
-_APART = 8.0  # standard errors
 _SLOW = 0.15  # columns
 _LOST_AT = 2 / 3  # of the shadow's standard deviation in width: the lever of mass that is lost
 _AIR = 0.1  # of the darkest column's absorption: the most by which the two rims may differ
@@ -21,9 +20,6 @@ class Estimate(NamedTuple):
     error: float
     noise: float = 0.0
     """For a centre of mass, the part of that error which the views and the flats show."""
-
-    def contradicts(self, other: "Estimate") -> bool:
-        return abs(self.axis - other.axis) > _APART * math.hypot(self.error, other.error)
 
 
 def balance_axis(views: np.ndarray, angles: np.ndarray) -> Estimate | None:

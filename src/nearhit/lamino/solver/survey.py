@@ -21,6 +21,7 @@ DEFAULT_TV_WEIGHT = 1.0
 SURVEY_FRAMES = 16
 
 _AIR = 0.04  # of the peak: the detector's rim sees only air if it stays below this
+_DEEP = 0.15  # of the peak: more than a beam's shape changes
 _UNEVEN = 1.5
 _PLATE, _PLATE_CONTRAST = 0.02, 10  # an attenuation that is no air, unless `_AIR` is this far above
 _RIM_PARTS, _SIGMAS = 8, 4.5
@@ -55,7 +56,7 @@ class Survey(msgspec.Struct, frozen=True):
     spread: float = 1.0
     """The flats' `noise_spread`. TV follows `noise`, and so is weaker by this much."""
     shadow: tuple[int, int] | None = None
-    """The first and the last column that any view shades."""
+    """The first and the last column over which the sample's shadow moves."""
 
     @property
     def whole_noise(self) -> float:
@@ -123,8 +124,10 @@ def survey(projections: np.ndarray, tilt: float) -> Survey:
 
 
 def _shadow(projections: np.ndarray, peak: float, noise: float) -> tuple[int, int] | None:
-    """Columns are judged as the rim is, but count only in runs: a stripe is no shadow."""
-    shaded = _Rim.of(projections.swapaxes(1, 2), slice(None)).shaded(peak, noise)
+    """Only deep shade that comes and goes counts, in a run of columns. The rest may be the beam."""
+    every = _Rim.of(projections.swapaxes(1, 2), slice(None))
+    depths = np.abs(every.levels)
+    shaded = depths - depths.min(axis=0) > _DEEP * peak + _SIGMAS * noise / np.sqrt(every.pixels)
     runs = np.flatnonzero((shaded[:, :-2] & shaded[:, 1:-1] & shaded[:, 2:]).any(axis=(0, 2)))
     return (int(runs[0]), int(runs[-1]) + 2) if len(runs) else None
 
@@ -162,11 +165,9 @@ class _Rim(NamedTuple):
         levels = np.stack([part.mean(axis=2) for part in parts], axis=2)
         return cls(levels, np.array([part.shape[2] for part in parts]))
 
-    def shaded(self, peak: float, noise: float) -> np.ndarray:
-        return np.abs(self.levels) > _AIR * peak + _SIGMAS * noise / np.sqrt(self.pixels)
-
     def views_shaded(self, peak: float, noise: float) -> int:
-        return int(self.shaded(peak, noise)[:, 0].any(axis=1).sum())
+        limit = _AIR * peak + _SIGMAS * noise / np.sqrt(self.pixels)
+        return int((np.abs(self.levels[:, 0]) > limit).any(axis=1).sum())
 
     def is_plate(self, peak: float, noise: float) -> bool:
         """A light plate is no air, however dense its grains. One bad line or view is no plate."""
