@@ -8,6 +8,7 @@ from nearhit.scans.mends import Mends
 from tests.scans.test_screening import mends_of
 
 COLUMNS = np.arange(96) - 48
+TIME = np.linspace(0, 1, 120)
 
 
 def rod(degrees, radius, reach, peak, turn=0.0):
@@ -89,3 +90,13 @@ def test_a_rod_whose_edge_alone_comes_into_view_is_no_beam(tmp_path):
 def test_a_faint_rod_of_eight_detector_widths_that_swings_in_is_no_beam(tmp_path):
     degrees = np.linspace(-75, 75, 130)
     assert mends_for(tmp_path / "s.h5", rod(degrees, 400, 400, 0.1), degrees, 3000) == Mends()
+
+
+@pytest.mark.parametrize("reach", [0, 22], ids=["air on both sides", "air on one side"])
+@pytest.mark.parametrize("course", [0.018 * TIME, 0.04 * np.sin(np.pi * TIME)], ids=["fall", "sag"])
+def test_a_fringe_that_comes_and_goes_leaves_the_air_followed(tmp_path, reach, course):
+    degrees = 180 * TIME
+    lines = rod(0 * degrees, 24, reach, 0.3) + course[:, None, None]
+    lines[:, :, 16:24] += 0.06 - 0.1 * np.sin(np.radians(2 * degrees))[:, None, None] ** 4
+    beam = mends_for(tmp_path / "s.h5", lines, degrees).beam or 1
+    np.testing.assert_allclose(-np.log(beam), course, atol=0.005)

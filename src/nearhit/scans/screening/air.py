@@ -64,15 +64,18 @@ def from_air(
         return None  # that is the air, and it matches the flats throughout
     # An edge comes, covers a patch and goes, whereas a decay never pauses or turns.
     steady = _slow(beside_smooth_beam(air, times)) + error**2 / np.sqrt(len(air)) < close
+    columns = places.columns[order[alike]]
+    both_sides = np.ptp(columns) == np.ptp(places.columns)  # so the sample fits between them
+    clear = both_sides or _stays_clearest(air, attenuation, noise)
     if steady or (
         _in_step(air, close, attenuation, places.columns) and not _jumps_alone(air, rest, error)
     ):
-        return Air(air) if _stays_clearest(air, attenuation, noise) else None
+        return Air(air) if clear else None
     if _is_shared(air, rest, error):
         # The edge of a large sample comes into one column while the rest darkens roughly as much.
-        alone = np.ptp(places.columns[order[alike]]) == 0
+        alone = np.ptp(columns) == 0
         is_edge = alone and _slow(rest - air) > max(_ROUGHLY**2 * air.var(), _AIR**2)
-        return Air(air) if _stays_clearest(air, attenuation, noise) and not is_edge else None
+        return Air(air) if clear and not is_edge else None
     # A sample changes slowly, and repeats. What else both parts share is the beam's.
     both = np.stack([air, rest], axis=1)
     quick = np.diff(both, axis=0)
@@ -86,7 +89,7 @@ def from_air(
         return Air(air, False)
     # A slight decay hardly stands out of the noise, but no edge is as straight across the frame.
     line = np.polynomial.Polynomial.fit(times, air, 1)(times)
-    across = len(np.unique(places.columns[order[alike]])) >= _LEAST_COLUMNS
+    across = len(np.unique(columns)) >= _LEAST_COLUMNS
     straight = _slow(air - line) < _STRAIGHT * line.var()
     return (
         Air(line) if across and straight and _LEAST_CHANGE < line[-1] - line[0] < _SLIGHT else None
@@ -120,8 +123,10 @@ def _slow(values: np.ndarray) -> np.ndarray:
 
 
 def _stays_clearest(air: np.ndarray, attenuation: np.ndarray, noise: float) -> bool:
-    """A large sample that swings by leaves other patches clearer at times. Fringes always are."""
+    """A large sample that swings by leaves other patches clearer at times, but so do fringes."""
     lightest = np.sort(attenuation, axis=1)[:, :_LEAST_PATCHES].mean(axis=1)
+    if np.quantile(lightest, 0.03) < min(air.min(), 0) - 4 * noise - _AIR / 4:
+        return True  # only a fringe is brighter than the beam
     swing = np.ptp(np.quantile(air - lightest, [0.03, 0.97]))
     return bool(swing <= _IN_STEP * np.ptp(air) + 5 * noise)
 
