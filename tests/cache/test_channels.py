@@ -104,6 +104,18 @@ def test_a_faint_channel_in_one_stretch_of_a_flat_vector_keeps_its_course():
         assert drift_and_hits("split", "end to end", images(count, "flat"))[0] < 0.02
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a longer axis counts as space")
+def test_a_dim_channel_among_over_16_keeps_its_course():
+    assert drift_and_hits("split", "last axis", images(24, "dim"), capped=True)[0] < 0.02
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="air looks like a dim channel")
+def test_a_short_stack_with_a_slice_of_air_keeps_its_hits():
+    truth = images(8, "alike")
+    truth[0] = 1e-3 * np.random.default_rng(0).standard_normal((SIDE, SIDE))
+    assert drift_and_hits("wrap", "stacked", truth)[1] > 0.1
+
+
 def test_a_faint_location_leaves_the_others_their_hits():
     drift, hits = drift_and_hits("split", "locations", images(20, "dim"))
     assert drift < 0.02 and hits > 0.1
