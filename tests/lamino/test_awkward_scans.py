@@ -7,6 +7,7 @@ from benchmarks import plain_scans, varied_scans
 from benchmarks.awkward_scans import opaque, outcome, plate
 from benchmarks.geometry_checks import verdict
 from nearhit.lamino.checks.examine import Given
+from nearhit.lamino.simulation.projector import Kind, shapes
 from tests.lamino.open_cases import still
 from tests.lamino.test_examine import balls
 
@@ -65,3 +66,12 @@ def test_a_still_band_in_the_air_does_not_hide_a_half_turns_axis():
     frames[..., 112:117] += 0.05
     assert verdict(frames, degrees, Given(0)).axis == pytest.approx(66.3, abs=0.3)
     assert verdict(frames, degrees, Given(0, 72)).finding.cause == "axis"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its ends alone show too little")
+def test_a_small_sample_gets_no_roll_over_a_half_turn():
+    body = shapes(Kind.ELLIPSOID, [0, 0, 0], [19, 17, 12], 0.006)
+    sample, degrees = np.r_[body, balls(12, -8, 8, 30, 0.006, 23)], np.arange(160) * 1.125
+    frames = varied_scans._project(sample, degrees, 0, 32, 128, 66.3, 0)
+    frames += np.random.default_rng(23).normal(0, 0.008, frames.shape)
+    assert verdict(frames, degrees, Given(0)).roll == 0
