@@ -87,7 +87,9 @@ class _Examination:
         stated = Compare(given.tilt, given.roll or 0.0, assumed)
         views, rival = self._best(stated)
         lean = self._lean()
-        if (rival or not views.is_plausible) and not lean and self._lies_on_its_side(stated):
+        span = self._search.wrong_span(stated, views if rival else None)
+        is_doubted = (rival or not views.is_plausible) and not (lean or span)
+        if is_doubted and self._lies_on_its_side(stated):
             return Verdict(given.axis, given.roll or 0.0, Finding("sideways"))
         # Shuffled views of a square agree a little, since some land near a likeness of their own.
         if not (views.is_plausible and views.is_fair) or self._compares_ends(views):
@@ -105,6 +107,7 @@ class _Examination:
                 self._seen["overlap"] = [lean.axis, _LEAN_AXIS]
         axis, wrong_axis = self._axis(self._under(roll, witness))
         findings = [
+            span,
             Finding("radians") if spans_radians(sampling) else None,
             Finding("degrees") if self._seen.get("degrees") else None,
             Finding("order") if any(map(self._seen.get, _DISORDERS)) else None,

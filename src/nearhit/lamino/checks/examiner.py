@@ -13,7 +13,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from nearhit.lamino.checks import order, outline, overlap
+from nearhit.lamino.checks import order, outline, overlap, span
 from nearhit.lamino.checks.agreement import (
     Agreement,
     Curve,
@@ -54,6 +54,7 @@ Sign = Literal[
     "order",
     "turns",
     "repeats",
+    "likeness",
     "cut",
     "cut sides",
     "edges",
@@ -127,7 +128,7 @@ class Sideways(msgspec.Struct, frozen=True, tag=True):
 
 
 class Look(msgspec.Struct, frozen=True, tag=True):
-    """Gives an `Estimate`, a `Lean` or a 1, if the views show what is looked for."""
+    """Gives an `Estimate`, a `Lean`, a `Likeness` or a 1, if the views show what is looked for."""
 
     at: Sign
 
@@ -265,6 +266,8 @@ class Examiner:
                 return [1.0] * order.is_out_of_order(views, sampling)
             case "turns":
                 return [1.0] * order.circles_several_times(views, sampling)
+            case "likeness":
+                return list(span.facing_likeness(views, sampling))
             case "repeats":
                 return [1.0] * order.repeats_out_of_step(views, sampling)
         return [1.0] * is_negative(views)

@@ -16,6 +16,8 @@ Cause = Literal[
     "degrees",
     "negative",
     "order",
+    "half turn",
+    "full turn",
     "short turn",
 ]
 
@@ -68,6 +70,10 @@ _MESSAGES: dict[Cause, str] = {
     "counts, the flats are too dim: pass ones of the same beam and exposure with --flat-file-name",
     "order": "the projections are not in the order of their angles: frames that look alike are "
     "given angles far apart; name the files, or list the angles, so that the two orders match",
+    "half turn": "the angles span a full turn, but the scan fits a half turn much better{figures}; "
+    "halve the listed angles, or --angle-step",
+    "full turn": "the angles span a half turn, but the scan fits a full turn much better{figures}; "
+    "double the listed angles, or --angle-step",
     "short turn": "the rotation axis is near the detector's edge, so only a full turn measures the "
     "sample's outer part, and {value:.0f} degrees of the turn have no usable projection; "
     "include or measure those angles",

@@ -8,6 +8,7 @@ import numpy as np
 from nearhit.lamino.checks.finding import Cause
 from nearhit.lamino.checks.levels import block_means
 from nearhit.lamino.checks.sampling import Sampling, around_the_arc, is_arc, usual_step
+from nearhit.lamino.checks.span import other_span
 
 _SHORT_ARC, _LONG_ARC = math.radians(20), math.radians(1000)  # spans that suggest wrong units
 _MOST_TURNS, _MOST_PASSES = 4, 8  # interlaced, round a full turn and over an arc
@@ -35,7 +36,7 @@ _STANDS_OUT = 1.1  # of the likeness that the closest pairs have by chance
 
 
 def rival_angles(sampling: Sampling) -> list[tuple[Cause, np.ndarray]]:
-    """The views' angles after each likely mistake: wrong units, or a list that was sorted."""
+    """The views' angles after each likely mistake: wrong units or span, or a sorted list."""
     span, angles = np.ptp(sampling.scan_angles), sampling.angles
     rivals: list[tuple[Cause, np.ndarray]] = []
     if span < _SHORT_ARC:
@@ -45,7 +46,7 @@ def rival_angles(sampling: Sampling) -> list[tuple[Cause, np.ndarray]]:
     if orders := _interlaced(sampling, _MOST_TURNS):
         golden = np.argsort(np.argsort(np.arange(len(sampling.scan_angles)) * _GOLDEN % 1))
         orders.append(sampling.scan_angles[golden][sampling.views])
-    return rivals + [("order", each) for each in orders]
+    return rivals + [("order", each) for each in orders] + other_span(sampling)
 
 
 def spans_radians(sampling: Sampling) -> bool:

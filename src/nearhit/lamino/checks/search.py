@@ -8,11 +8,12 @@ from msgspec.structs import replace
 
 from nearhit.lamino.checks.agreement import Fit, lowest
 from nearhit.lamino.checks.attempt import Attempt
-from nearhit.lamino.checks.examiner import Ask, Compare
+from nearhit.lamino.checks.examiner import Ask, Compare, Look
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.order import rival_angles
 from nearhit.lamino.checks.sampling import Sampling, is_arc
 from nearhit.lamino.checks.second_look import SecondLook, Where
+from nearhit.lamino.checks.span import Likeness
 
 _LEAST_TILT, _MOST_TILT, _MOST_ROLL = 4.0, 80.0, 12.0  # degrees, of those that are tried far off
 _STRIDE = 2.5  # steps between the candidates that are tried far off
@@ -23,6 +24,8 @@ _LIFTS = (np.arange(-16, 17) * _LIFT_STEP).tolist()
 _FAR_STEEPER, _FAR_ROLLED = 25.0, 10.0  # degrees, over which real structure stops agreeing
 _GOOD = 0.7  # agreement
 _ALIKE = 0.01  # agreement of whole views
+_SPANS = "half turn", "full turn"
+_SPAN_CAUTION = 2.0  # under a tilt
 _REFUTED = 0.85  # of a geometry's misfit, in whole views
 
 
@@ -78,6 +81,31 @@ class Search:
         elif not rolled.is_textured:  # what misled the tilt may mislead the roll
             return own, None
         return own if self.refutes(own, rolled) else rolled, None
+
+    def wrong_span(self, stated: Compare, rival: Attempt | None = None) -> Finding | None:
+        """Whether a half turn is listed as a full one, or the reverse.
+
+        A symmetric sample fits both spans, so the views must also tell left from right.
+        That is not needed to outdo a `rival` which stops the job in any case.
+        """
+        rivals = [at for at, (cause, _) in enumerate(self._rivals) if cause in _SPANS]
+        if not rivals:
+            return None
+        own, other = self.tried([stated, replace(stated, rival=rivals[0])])
+        if other.fit.agreement <= own.fit.agreement or not other.outdoes(own):
+            return None
+        if rival and other.outdoes(rival):
+            return self._finding(other, own)
+        likeness = Likeness(*self._ask([Look("likeness")])[0])
+        if not stated.tilt:
+            return self._finding(other, own) if likeness.mirrors else None
+        is_symmetric = likeness.may_repeat and is_arc(self._sampling.angles)
+        if is_symmetric or not other.outdoes(own, _SPAN_CAUTION):
+            return None
+        # The mean view of a half turn leaves a ghost in each, so whole views must agree better too.
+        one, two = self.tried(replace(each.task, whole=True) for each in (own, other))
+        is_sure = two.fit.agreement > one.fit.agreement and self.shows_its_sign(other)
+        return self._finding(other, own) if is_sure else None
 
     def peaks(self, stated: Compare) -> tuple[Attempt, Attempt]:
         """The best near the stated geometry and far from it, however little they gain."""
@@ -191,7 +219,8 @@ class Search:
     def _other_angles(self, task: Compare) -> list[Compare]:
         # An untilted arc compares only its ends, which an interlaced order hardly moves.
         ends = not task.tilt and is_arc(self._sampling.angles)
-        rivals = (at for at, (cause, _) in enumerate(self._rivals) if cause != "order" or not ends)
+        skipped = (*_SPANS, "order") if ends else _SPANS
+        rivals = (at for at, (cause, _) in enumerate(self._rivals) if cause not in skipped)
         return [] if task.mean_view else [replace(task, rival=rival) for rival in rivals]
 
     def _far_off(self, own: Attempt) -> tuple[Attempt, Attempt]:

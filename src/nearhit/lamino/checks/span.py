@@ -1,0 +1,74 @@
+"""A half turn that is listed as a full one, or the reverse."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from nearhit.lamino.checks.agreement import stripes
+from nearhit.lamino.checks.finding import Cause
+from nearhit.lamino.checks.sampling import Sampling, nearest, usual_step
+
+_SLACK = 2.5  # steps by which the last angle may miss a half or a full turn
+_MOST_PAIRS = 12
+_BLURS = 1.0, 2.0  # pixels: the details that are compared lie between them
+_LEAD, _LEFT = 0.05, 0.75  # of a correlation, and of what it lacks
+_SAME = 0.02  # of a correlation
+
+
+class Likeness(NamedTuple):
+    """The correlation of pairs of views, as they are and with one of them mirrored.
+
+    The views of a square, a disc or a lattice come again within a turn, so it fits the other span
+    too. But then they match at least as well without mirroring.
+    """
+
+    plain: float
+    mirrored: float
+
+    @property
+    def mirrors(self) -> bool:
+        return self.mirrored > self.plain + _LEAD and 1 - self.mirrored < _LEFT * (1 - self.plain)
+
+    @property
+    def may_repeat(self) -> bool:
+        return self.mirrored < self.plain + _SAME
+
+
+def other_span(sampling: Sampling) -> list[tuple[Cause, np.ndarray]]:
+    """The views' angles over a full turn if they are listed over a half, and the reverse."""
+    span, slack = np.ptp(sampling.scan_angles), _SLACK * usual_step(sampling.scan_angles)
+    if abs(span - math.pi) <= slack:
+        return [("full turn", 2 * sampling.angles)]
+    return [("half turn", sampling.angles / 2)] if abs(span - 2 * math.pi) <= slack else []
+
+
+def facing_likeness(views: np.ndarray, sampling: Sampling) -> Likeness:
+    """That of the views which face each other under `other_span`."""
+    [(cause, angles)] = other_span(sampling)
+    order = np.argsort(angles)
+    first, second = order[:1], order[-1:]
+    if cause == "full turn":
+        half = order[angles[order] < angles.min() + np.pi]
+        first = half[:: math.ceil(len(half) / _MOST_PAIRS)]
+        second = nearest(angles, angles[first] + np.pi)[0]
+    still = stripes(views.mean(axis=0))
+    matches = []
+    for pair in zip(first, second, strict=True):
+        one, other = (_details(views[at] - still) for at in pair)
+        matches.append((_match(one, other), _match(one, other[:, ::-1])))
+    return Likeness(*np.mean(matches, axis=0).tolist())
+
+
+def _details(view: np.ndarray) -> np.ndarray:
+    from scipy import ndimage  # slow to import
+
+    smooth = ndimage.gaussian_filter(view, _BLURS[0])
+    return np.asarray(smooth - ndimage.gaussian_filter1d(smooth, _BLURS[1], axis=1))
+
+
+def _match(one: np.ndarray, other: np.ndarray) -> float:
+    """The correlation under the shift that suits them best."""
+    size = 2 * one.shape[0], 2 * one.shape[1]
+    products = np.fft.irfft2(np.fft.rfft2(one, size) * np.fft.rfft2(other, size).conj(), size)
+    return float(products.max() / (np.linalg.norm(one) * np.linalg.norm(other) + 1e-30))
