@@ -21,7 +21,7 @@ from nearhit.lamino.checks.order import spans_radians
 from nearhit.lamino.checks.outline import Estimate
 from nearhit.lamino.checks.overlap import Lean
 from nearhit.lamino.checks.sampling import Sampling, around_the_arc, is_arc, usual_step
-from nearhit.lamino.checks.search import Search
+from nearhit.lamino.checks.search import LEAST_TILT, Search
 from nearhit.lamino.checks.second_look import SecondLook, Where
 from nearhit.lamino.checks.shadow import Plate
 
@@ -51,6 +51,10 @@ class Given(NamedTuple):
     slab: tuple[int, int] | None = None
     """The `nz` and `z_offset` of slices that must hold all the structure."""
     nonnegative: bool = True
+    is_cropped: bool = False
+    """Whether the user chose only some of the scan's rows."""
+    is_off_middle: bool = False
+    """Whether those leave out its middle row."""
 
 
 class Verdict(msgspec.Struct, frozen=True):
@@ -113,6 +117,7 @@ class _Examination:
             Finding("order") if any(map(self._seen.get, _DISORDERS)) else None,
             rival,
             Finding("negative") if given.nonnegative and self._seen["negative"] else None,
+            Finding("band") if not rival and self._is_blind_band(views, roll, axis) else None,
             wrong_roll,
             wrong_axis,
         ]
@@ -147,6 +152,21 @@ class _Examination:
             return best, rival
         overwhelms = own.is_measured and best.outdoes(own, _CAUTION)
         return (best, rival) if overwhelms and abs(best.task.tilt) > _SLIGHT else (own, None)
+
+    def _is_blind_band(self, views: Attempt, roll: float, axis: float | None) -> bool:
+        """Whether the chosen rows are too few to show that they hold the sample, at this tilt.
+
+        Tilted rays cross many slices, so a band also shows a sample that lies far from its own.
+        """
+        sampling, given = self._sampling, self._given
+        is_narrow = sampling.height < sampling.width * abs(math.sin(math.radians(given.tilt)))
+        if not (given.is_cropped and is_narrow and self._is_cut and abs(given.tilt) >= LEAST_TILT):
+            return False
+        if not sampling.is_tall:
+            return True
+        if not given.is_off_middle or views.is_plausible or axis is None:
+            return False
+        return not self._second.confirms(Where(given.tilt, roll, sampling.binned(axis)))
 
     def _doubted(self, where: Where, stated: Compare) -> Finding | None:
         """What the views hint at without showing it, if a small solve confirms that."""

@@ -12,6 +12,7 @@ Cause = Literal[
     "roll",
     "sideways",
     "slab",
+    "band",
     "radians",
     "degrees",
     "negative",
@@ -61,6 +62,10 @@ _MESSAGES: dict[Cause, str] = {
     "Pass the first as --lamino-start-row and one past the last as --lamino-end-row (counted "
     "from 0), in place of --slices N. "
     "Or pass --slices all. If the slices are right, check --lamino-angle",
+    "band": "the rows chosen with --start-row and --end-row don't show that the sample lies in "
+    "the slices to be solved, at this tilt. Tilted rays cross many slices, and the middle row "
+    "becomes Z = 0, so the volume may show a sample where there is only air. Choose more rows, "
+    "around the sample, or leave both options out; --binning makes a run quicker",
     "radians": "the angles were read as degrees, but fit the scan much better as radians{figures}; "
     "pass --angle-units radians",
     "degrees": "the angles were read as radians, but fit the scan much better as degrees{figures}; "

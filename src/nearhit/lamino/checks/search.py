@@ -15,7 +15,7 @@ from nearhit.lamino.checks.sampling import Sampling, is_arc
 from nearhit.lamino.checks.second_look import SecondLook, Where
 from nearhit.lamino.checks.span import Likeness
 
-_LEAST_TILT, _MOST_TILT, _MOST_ROLL = 4.0, 80.0, 12.0  # degrees, of those that are tried far off
+LEAST_TILT, _MOST_TILT, _MOST_ROLL = 4.0, 80.0, 12.0  # degrees, of those that are tried far off
 _STRIDE = 2.5  # steps between the candidates that are tried far off
 _ROUGH_PAIRS, _FINALISTS = 3000, 3
 _MOST_STEPS = 16
@@ -198,16 +198,16 @@ class Search:
             return far.outdoes(near)
         # Untilted views agree on some lines under any tilt, but equally under both of its signs.
         if self.shows_its_sign(far):
-            is_slight = abs(far.task.tilt) < _LEAST_TILT
+            is_slight = abs(far.task.tilt) < LEAST_TILT
             return far.outdoes(near) if is_slight else far.fit.agreement > near.fit.agreement
-        return abs(far.task.tilt) > 2 * _LEAST_TILT and far.outdoes(near)
+        return abs(far.task.tilt) > 2 * LEAST_TILT and far.outdoes(near)
 
     def _finding(self, better: Attempt, own: Attempt) -> Finding:
         misfits = better.misfits_against(own) if own.is_measured else None
         tilt = round(better.task.tilt, 2)
         if better.task.rival is not None:
             return Finding(self._rivals[better.task.rival][0], 0.0, misfits)
-        is_level = abs(tilt) < _LEAST_TILT and not self.shows_its_sign(better)
+        is_level = abs(tilt) < LEAST_TILT and not self.shows_its_sign(better)
         return Finding("tilt", 0.0 if is_level else tilt, misfits)
 
     def _mirrored(self, attempt: Attempt) -> Attempt:
@@ -227,7 +227,7 @@ class Search:
         """The best roll under the given tilt, and the best of other tilts and other angles."""
         task, step = own.task, _STRIDE * self._step(own)
         rough = replace(task, pairs=_ROUGH_PAIRS)
-        least, most = np.sin(np.radians([_LEAST_TILT, _MOST_TILT]))
+        least, most = np.sin(np.radians([LEAST_TILT, _MOST_TILT]))
         sines = np.arange(least, most, math.radians(step))  # the peak is equally wide in the sine
         tilts = [] if task.mean_view else np.degrees(np.arcsin(np.r_[sines, -sines])).tolist()
         rolls = np.arange(-_MOST_ROLL, _MOST_ROLL + step, step).tolist()
@@ -256,7 +256,7 @@ class Search:
         if task.lift:
             steps["lift"] = _LIFT_STEP
         sign = np.sign(task.tilt)
-        least = min(abs(task.tilt), _LEAST_TILT) / 1.3  # nearer to 0, any views agree
+        least = min(abs(task.tilt), LEAST_TILT) / 1.3  # nearer to 0, any views agree
 
         def moved(by: dict[str, float]) -> Compare:
             return replace(task, **{name: getattr(task, name) + by[name] for name in by})

@@ -21,6 +21,7 @@ _SHOWN_GAIN, _NEAR_GAIN, _DEPTH_GAIN, _FAR_GAIN = 0.01, 0.03, 0.1, 0.2
 _STEEPER_GAIN = 0.07  # a steeper tilt also makes up for what the model lacks, such as hardening
 _SPARE = 2  # layers beyond each face. More would add more noise than they explain
 _BLUR = 0.008  # of the views' energy: what they may gain from blurring optics, or sharp edges
+_CONFIRMED = 0.6  # of that energy may be left. A slab in the air leaves 0.8 or more
 _LEAST_SHIFT, _STEP = 0.012, 0.025  # of the tilt's sine
 _MOST_STEPS = 5
 _LEAST_SINE, _MOST_SINE = 0.07, 0.98
@@ -48,6 +49,11 @@ class SecondLook:
         """Whether `one` surely fits better, and by this `gain`."""
         better, worse = self._misfits([one, other])
         return _beats(better, worse, gain)
+
+    def confirms(self, given: Where) -> bool:
+        """Whether a volume in the given slab foretells much of what the views show."""
+        [own] = self._misfits([given])
+        return bool(len(own) and own.mean() < _CONFIRMED)
 
     def needs_more_depth(self, given: Where) -> bool:
         """Whether structure lies just beyond a face, where the focus takes it for blur."""

@@ -119,6 +119,7 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
     spec = JobSpec(
         problem, source, scan_stamp, found, volumes, tiles, options.out_on_nodes, request=request
     )
+    frame_rows = scan.layout.projections.stack.shape[1]
     # Labelled so, the volumes need no remaking if the nodes settle on these defaults.
     expected = spec.settle(Settled(axis, roll or 0.0, slab or (nz, z_offset)))
     spec = msgspec.structs.replace(
@@ -133,6 +134,8 @@ def make_job(source: ScanSource, scan: Scan, options: Options) -> tuple[str, Job
         declared=scan.declared(),
         darks=scan.darks_in_use(),
         gaps=wide_share(scan, preparer),
+        cropped=scan.unbinned_height < frame_rows,
+        off_middle=frame_rows // 2 - source.start_row not in range(scan.unbinned_height),
         decoding=scan.decoding_bytes,
     )
     return (job := job_id(spec)), named(spec, job)

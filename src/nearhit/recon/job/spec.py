@@ -96,6 +96,10 @@ class JobSpec(msgspec.Struct, frozen=True):
     """A digest of the projections that the survey read."""
     gaps: float = 0.0
     """The share of the detector that lies in wide gaps, whose filling takes memory."""
+    cropped: bool = False
+    """Whether only some of the scan's rows were chosen."""
+    off_middle: bool = False
+    """Whether those leave out its middle row."""
     declared: str = ""
     """The scan's `declared`, from which the mends were made."""
     darks: str = ""

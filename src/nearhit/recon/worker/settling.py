@@ -24,7 +24,13 @@ def settle(spec: JobSpec, sampling: Sampling, ask: Ask) -> Settled:
     )
     slab = g.nz, g.z_offset
     given = Given(
-        asked.tilt, asked.axis, asked.roll, slab if may_cut else None, spec.problem.nonnegative
+        asked.tilt,
+        asked.axis,
+        asked.roll,
+        slab if may_cut else None,
+        spec.problem.nonnegative,
+        is_cropped=spec.cropped,
+        is_off_middle=spec.off_middle,
     )
     verdict = examine(sampling, given, ask)
     if verdict.finding and asked.checks:

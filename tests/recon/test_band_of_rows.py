@@ -1,0 +1,40 @@
+"""A tilted scan that is cut to a band of rows."""
+
+import pytest
+
+from nearhit import NearhitError
+from nearhit.lamino.checks.examine import Given
+from tests.lamino.test_examine import TURN, balls, seen, verdict
+from tests.recon.test_geometry import solve, write
+
+PLATE = balls(130, -6, 6, 2500)
+RIGHT = {"rotation_axis": 48, "slices": 12, "iterations": 3, "nodes": 1, "overwrite": True}
+
+
+@pytest.fixture(scope="module")
+def scan(tmp_path_factory):
+    return write(tmp_path_factory.mktemp("band") / "scan.h5", PLATE, height=96)
+
+
+@pytest.mark.parametrize("rows", [(8, 32), (70, 82)])
+def test_a_band_whose_slices_are_in_the_air_stops(scan, rows):
+    with pytest.raises(NearhitError, match="Choose more rows"):
+        solve(scan, start_row=rows[0], end_row=rows[1], **RIGHT)
+
+
+@pytest.mark.parametrize(("tilt", "slices"), [(-25, 12), (25, 6)])
+def test_too_few_rows_for_the_checks_stop(scan, tilt, slices):
+    options = RIGHT | {"start_row": 45, "end_row": 51, "slices": slices}
+    with pytest.raises(NearhitError, match="Choose more rows"):
+        solve(scan, tilt, **options)
+    assert solve(scan, tilt, no_checks=True, **options).volumes
+
+
+def test_a_band_round_a_sample_off_the_middle_goes_on(tmp_path):
+    scan = write(tmp_path / "scan.h5", balls(130, 22, 34, 2500), height=96)
+    assert solve(scan, start_row=61, end_row=85, **RIGHT).volumes
+
+
+@pytest.mark.xfail(strict=True, reason="a few rows are also how untilted slices are chosen")
+def test_six_tilted_rows_that_are_called_untilted_stop():
+    assert verdict(seen(PLATE, height=6), TURN, Given(0, 50.3, is_cropped=True)).finding
