@@ -158,6 +158,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 
 | Entry | Bug |
 |---|---|
+| [bug-a-band-of-rows-skipped-the-checks](bug-a-band-of-rows-skipped-the-checks.md) | A tilted band of rows passed with its slices in the air, or with a wrong tilt |
 | [bug-a-bounded-fista-drifted-over-a-faint-sample](bug-a-bounded-fista-drifted-over-a-faint-sample.md) | A true FISTA under an upper bound ended 2 to 4% off over a faint sample. |
 | [bug-a-cloned-data-folder-hid-its-twin](bug-a-cloned-data-folder-hid-its-twin.md) | A node on a copy of another's data folder hid its twin's disk, which then filled up |
 | [bug-a-closed-arena-kept-a-late-page](bug-a-closed-arena-kept-a-late-page.md) | A closed client's arena could keep a huge page that was brought in just after it had been freed |
@@ -185,6 +186,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-full-work-folder-stranded-the-ranks](bug-a-full-work-folder-stranded-the-ranks.md) | Under a launcher, a full work folder made a finished job exit 1, and the other ranks never ended |
 | [bug-a-guarded-fista-ended-off-course-in-silence](bug-a-guarded-fista-ended-off-course-in-silence.md) | A FISTA that guards its objective, falsely declared plain, ended 11 to 14% off without the closing error. |
 | [bug-a-half-removed-work-folder-was-unusable](bug-a-half-removed-work-folder-was-unusable.md) | A kill while a private cluster was being removed made its work folder unusable |
+| [bug-a-half-turn-listed-as-a-full-one](bug-a-half-turn-listed-as-a-full-one.md) | A half turn listed as a full one, or the reverse, passed every check |
 | [bug-a-healthy-node-was-dropped](bug-a-healthy-node-was-dropped.md) | Undisturbed jobs dropped a healthy node |
 | [bug-a-hit-can-be-late-before-the-first-look](bug-a-hit-can-be-late-before-the-first-look.md) | On an overloaded machine, a rare hit comes late because of time that passed before the lookup's first instruction |
 | [bug-a-job-failed-in-silence-without-rank-0](bug-a-job-failed-in-silence-without-rank-0.md) | After rank 0's machine was lost, a job that failed or had not begun ended with status 0 and no word |

@@ -86,19 +86,19 @@ class Search:
         """Whether a half turn is listed as a full one, or the reverse.
 
         A symmetric sample fits both spans, so the views must also tell left from right.
-        That is not needed to outdo a `rival` which stops the job in any case.
+        Under a tilt, it is enough to outdo a `rival` which stops the job in any case.
         """
         rivals = [at for at, (cause, _) in enumerate(self._rivals) if cause in _SPANS]
         if not rivals:
             return None
-        own, other = self.tried([stated, replace(stated, rival=rivals[0])])
-        if other.fit.agreement <= own.fit.agreement or not other.outdoes(own):
-            return None
-        if rival and other.outdoes(rival):
-            return self._finding(other, own)
         likeness = Likeness(*self._ask([Look("likeness")])[0])
-        if not stated.tilt:
-            return self._finding(other, own) if likeness.mirrors else None
+        if not (stated.tilt or likeness.mirrors):
+            return None
+        own, other = self.tried([stated, replace(stated, rival=rivals[0])])
+        if _highest([own, rival or own, other]) is not other or not other.outdoes(own):
+            return None
+        if not stated.tilt or (rival and other.outdoes(rival)):
+            return self._finding(other, own)
         is_symmetric = likeness.may_repeat and is_arc(self._sampling.angles)
         if is_symmetric or not other.outdoes(own, _SPAN_CAUTION):
             return None
