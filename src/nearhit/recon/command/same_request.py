@@ -34,7 +34,7 @@ KEPT = (
 """The fields of `JobSpec` that stay as a run's first command gave them."""
 RENEWED = (
     "source", "scan_stamp", "glimpse", "family", "unsliced", "placeless", "home", "volumes", "gaps",
-    "declared", "darks", "decoding",
+    "declared", "darks", "decoding", "cropped", "off_middle",
 )  # fmt: skip
 """Those that a later command renews: where the same files now lie, and the volumes' labels."""
 
