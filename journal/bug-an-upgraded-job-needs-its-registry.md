@@ -9,3 +9,6 @@
   but only the lost specification held the noise that set the strength of TV, which this release measures differently. Going on could give a volume that neither release would.
 - **Cost:** Such a job's receipts grow by its specification, about 35 bytes for each angle.
 - **Tests:** `test_an_upgraded_job_resumes_without_its_registry`, whose case `never` is expected to fail, and `test_so_it_does_if_it_then_loses_its_registry`.
+
+A retest, by a model, found that a command which joined a running job left its alias off the disks until the next epoch. Each commit now reads that key, which costs one more read of the registry.
+The test is `test_an_alias_that_a_command_adds_during_an_epoch_reaches_the_disks`.

@@ -42,6 +42,18 @@ def test_the_newest_save_and_its_geometry_come_back(rig):
     assert rig.resume()[1].iteration == 3
 
 
+def test_an_alias_that_a_command_adds_during_an_epoch_reaches_the_disks(rig):
+    run = rig.ledger.read().run
+    rig.registry.swap(finding_key(run, "settled"), 0, b"geometry")
+    rig.save(savers := rig.new_epoch(), 1)
+    rig.registry.swap(finding_key(run, "alias"), 0, b"another id")
+    rig.save(savers, 2)
+    assert [recall(rig).finding(run, name) for name in ("settled", "alias")] == [
+        b"geometry",
+        b"another id",
+    ]
+
+
 def restore_without_receipts(rig):
     rig.save(savers := rig.new_epoch(), 1)
     restore = back_up(rig)

@@ -122,9 +122,10 @@ class Ledger:
         self.store_spec(spec)
         return self._change(start, absent=JobRecord(run, self._forgotten_epoch()))
 
-    def findings(self, run: str) -> dict[str, bytes]:
-        """For a receipt."""
-        stored = {name: self._registry.get(finding_key(run, name)) for name in _FINDINGS}
+    def findings(self, run: str, only_alias: bool = False) -> dict[str, bytes]:
+        """For a receipt. Only the alias can change during an epoch, when a command joins."""
+        names = (ALIAS,) if only_alias else _FINDINGS
+        stored = {name: self._registry.get(finding_key(run, name)) for name in names}
         return {name: found.value for name, found in stored.items() if found}
 
     def adopt(

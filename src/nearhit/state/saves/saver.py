@@ -212,7 +212,9 @@ class Saver:
             self._peers.check_open()
             try:
                 with self._waiting("the registry"):
-                    self._findings = self._findings or self._ledger.findings(self._run)
+                    self._findings |= self._ledger.findings(
+                        self._run, only_alias=bool(self._findings)
+                    )
                     saves = self._ledger.commit(self._run, saved).saves
             except RegistryUnavailable as error:
                 raise SaveDelayed(f"the registry doesn't answer: {error}") from None
