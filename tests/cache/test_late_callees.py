@@ -90,7 +90,12 @@ def with_other_options(x, **given):
 
 
 @pytest.mark.parametrize(
-    "function", [lambda x, **given: eval(SCALES)(x, 0.5, **given), with_other_options]
+    "function",
+    [
+        lambda x, **given: eval(SCALES)(x, 0.5, **given),
+        lambda x, **given: partial(eval(SCALES), scale=0.5)(x, **given),
+        with_other_options,
+    ],
 )
 def test_a_callee_with_a_scale_of_its_own_leaves_ours_to_the_cache(function):
     with connect() as cache:
@@ -98,6 +103,19 @@ def test_a_callee_with_a_scale_of_its_own_leaves_ours_to_the_cache(function):
         for scale in range(5, 10):
             np.testing.assert_array_equal(wrapped(X, location=0, scale=float(scale)), 0.5 * X)
         assert cache.stats()["hits_local"] > 0
+
+
+def test_a_location_comes_beside_a_scale_of_the_callees_own_and_through_a_closure():
+    source = "lambda x, scale, location=0: x * scale * (1 + location)"
+
+    def plan(**given):
+        return lambda x: eval(source)(x, 0.5, **given)
+
+    with connect() as cache:
+        direct = cache.operator("f").wrap(lambda x, **given: eval(source)(x, 0.5, **given))
+        closed = cache.operator("g").wrap(lambda x, **given: plan(**given)(x))
+        for wrapped in 2 * (direct, closed):
+            np.testing.assert_array_equal(wrapped(X, location=3, scale=7.0), 2 * X)
 
 
 def test_a_kind_of_call_is_watched_once_and_keeps_no_helpers_variables():

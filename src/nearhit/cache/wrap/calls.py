@@ -149,18 +149,27 @@ class Arguments:
                     f"{function.name} overwrote an argument before it showed that it needs "
                     f"`{max(asked)}`; give it a parameter of that name"
                 )
-            try:
-                second = [self._run(**asked)]
-            except TypeError as error:
-                if not (first and "multiple values for" in str(error)):
-                    raise
-                first = [self._run()]  # the callee gets its own value, and `out` may be half made
-            else:
-                function.names = function.names | asked.keys()
-                return second
-        if any(x.any() for x in self.request.arrays):  # zeros may take a short cut
+            first = self._with_those_it_lacks(asked)
+            function.names = function.names | asked.keys()
+        if not asked and any(x.any() for x in self.request.arrays):  # zeros may take a short cut
             function.watched.add(self._kind)
         return first
+
+    def _with_those_it_lacks(self, asked: dict[str, Any]) -> list[Any]:
+        """Removes from `asked` any keyword for which the callee has a value already."""
+        while True:
+            try:
+                return [self._run(**asked)]
+            except TypeError as error:
+                twice = [
+                    name
+                    for name in asked
+                    if f"multiple values for argument '{name}'"
+                    in str(error).replace("keyword ", "")
+                ]
+                if not twice:
+                    raise
+                del asked[twice[0]]
 
     def private(self, returned: list[Any]) -> Any:
         """What `compute` gave, as the caller may have it."""

@@ -4,7 +4,7 @@ import inspect
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
-from types import FrameType
+from types import CodeType, FrameType
 
 from nearhit.cache.wrap.bytecode import handling_of
 
@@ -16,6 +16,7 @@ class Watch:
         self.asked: set[str] = set()
         self._origin = origin
         self._holders: dict[FrameType, str] = {}  # each with its name for the keywords
+        self._inner: dict[CodeType, str] = {}  # the functions within them that share those
 
     def __call__(self, frame: FrameType, event: str, _: object) -> None:
         caller, code = frame.f_back, frame.f_code
@@ -30,16 +31,22 @@ class Watch:
         held = self._holders.get(caller)
         if held is None or caller.f_lasti in handling_of(caller.f_code, held).passed_at:
             named = code.co_argcount + code.co_kwonlyargcount
-            self.asked.update(code.co_varnames[code.co_posonlyargcount : named])
+            names = set(code.co_varnames[code.co_posonlyargcount : named])
+            keywords = (each for each in caller.f_code.co_consts if type(each) is tuple)
+            if held and any("scale" in each for each in keywords):  # it gives its own
+                names.discard("scale")
+            self.asked |= names
             if code.co_flags & inspect.CO_VARKEYWORDS:
                 place = named + bool(code.co_flags & inspect.CO_VARARGS)
                 self._hold(frame, code.co_varnames[place])
-        for holder, name in list(self._holders.items()):  # a comprehension or inner function
-            if name in code.co_freevars and code in holder.f_code.co_consts:
-                self._hold(frame, name)
+        if code in self._inner:
+            self._hold(frame, self._inner[code])
 
     def _hold(self, frame: FrameType, name: str) -> None:
         self._holders[frame] = name
+        for each in frame.f_code.co_consts:
+            if type(each) is CodeType and name in each.co_freevars:
+                self._inner[each] = name
         self.asked |= handling_of(frame.f_code, name).keys
 
     @contextmanager
