@@ -107,6 +107,12 @@ def test_an_aborted_projection_is_left_out_and_stops_nothing(tmp_path):
     assert_mended(path, [("projection", 50)])
 
 
+def test_closing_flats_may_be_longer_to_make_up_for_a_decayed_beam(tmp_path):
+    times = np.r_[np.ones(6 + 3 + COUNT), [1.25] * 3]
+    made = scan_with(np.linspace(1, 0.8, COUNT))
+    assert_mended(write_keyed(tmp_path / "s.nx", made, 3, instrument__detector__count_time=times))
+
+
 def test_a_flat_that_contradicts_its_exposure_stops_the_run(tmp_path):
     times = np.r_[np.ones(6), 0.2, np.ones(5 + COUNT)]
     path = write_keyed(tmp_path / "s.nx", scan_with(), instrument__detector__count_time=times)

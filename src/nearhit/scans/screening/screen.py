@@ -383,7 +383,15 @@ class _Screening:
         self._open = np.where(lit, brightest, np.nan)
 
         exposed, on_flats = beam.declared_beam(scan.projections, flats, monitor=False)
-        if self._checks and beam.contradict_their_exposures(levels[:, lit], on_flats):
+        everything = scan.layout.projections
+        mixed = flats.stack is everything.stack
+        taken_at = np.searchsorted(everything.indices, flats.indices) * mixed
+        if self._checks and any(
+            beam.contradict_their_exposures(
+                levels[taken_at == at][:, lit], on_flats[taken_at == at]
+            )
+            for at in np.unique(taken_at)
+        ):
             raise NearhitError(
                 f"the flats in {flats.stack.name} are equally bright, but their declared exposure "
                 "times differ. Correct those, or pass --bright-ratio"
@@ -395,8 +403,6 @@ class _Screening:
         if np.abs(exposed[self._chosen] - 1).max() > beam.LEAST_CHANGE:
             self._note_beam("allowed for unequal exposure times", exposed)
 
-        everything = scan.layout.projections
-        mixed = flats.stack is everything.stack
         shown = self._shown_beam(declared)
         if shown and shown.absolute and not shown.proven:
             shown = None  # the flats say more than air that the sample crosses
@@ -417,7 +423,7 @@ class _Screening:
 
         verdict = beam.judge_flats(
             levels[:, lit] / on_flats[:, None],
-            np.searchsorted(everything.indices, flats.indices) if mixed else None,
+            taken_at if mixed else None,
             scan.numbers,
             len(everything),
             misfit,
@@ -437,6 +443,11 @@ class _Screening:
             )
         self._open = np.where(lit, levels[kept].mean(axis=0), np.nan)
         self._beam = declared / on_flats[kept].mean()
+        # The drift is relative to the flats' mean beam, but longer ones weigh more in their mean.
+        means = levels[kept][:, lit].mean(axis=1)
+        weighted = (means / on_flats[kept]).mean() * on_flats[kept].mean() / means.mean()
+        if (verdict.drift != 1).any() and abs(weighted - 1) > beam.LEAST_CHANGE:
+            self._beam = self._beam * weighted
         flats_at = [0, len(self._seen) - 1]
         if mixed:
             taken = np.searchsorted(scan.projections.indices[:-1], flats.indices[kept])
