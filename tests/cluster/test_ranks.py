@@ -1,3 +1,4 @@
+import errno
 import json
 import os
 import shutil
@@ -219,5 +220,18 @@ def test_but_not_because_the_registry_is_missing_for_a_moment(tmp_path):
         assert not meeting._has_ended(answer.call)
     (tmp_path / "backup").rename(tmp_path / "registry")
     assert not meeting._has_ended(answer.call)
+    meeting._end(answer.call)
+    assert meeting._has_ended(answer.call)
+
+
+@pytest.mark.xfail(strict=True, reason="both the post and the mark are new files")
+def test_the_end_is_heard_without_a_free_inode(tmp_path, monkeypatch):
+    def refuse(*_, **__):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    meeting = ranks._Meeting(tmp_path, ranks.Ranks(0, 1), "", 10.0, StopSignal())
+    [answer] = meeting.convene(Cluster.open(tmp_path, create=True))
+    monkeypatch.setattr("nearhit.cluster.registry.folder.draft", refuse)
+    monkeypatch.setattr("pathlib.Path.touch", refuse)
     meeting._end(answer.call)
     assert meeting._has_ended(answer.call)
