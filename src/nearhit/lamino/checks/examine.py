@@ -144,14 +144,16 @@ class _Examination:
         self._is_clipped = self._is_cut and bool(is_plain or self._seen["rods"])
         if best.task.rival is not None and not self._is_clipped:
             return best, rival
-        is_unopposed = rival and not (stated.tilt or own.is_measured)  # no views face each other
-        is_straight = self._seen["edges"] or self._seen["rods"]
-        if is_unopposed and is_straight and not self._search.shows_its_sign(best):
+        if rival and self._is_unmeasured(stated) and not self._search.shows_its_sign(best):
             return own, None
         if not (self._is_short or self._is_clipped):
             return best, rival
         overwhelms = own.is_measured and best.outdoes(own, _CAUTION)
         return (best, rival) if overwhelms and abs(best.task.tilt) > _SLIGHT else (own, None)
+
+    def _is_unmeasured(self, stated: Compare) -> bool:
+        """Whether no untilted views face each other, so that any rival wins unopposed."""
+        return not stated.tilt and not self._search.tried([stated])[0].is_measured
 
     def _is_blind_band(self, views: Attempt, roll: float, axis: float | None) -> bool:
         """Whether the chosen rows are too few to show that they hold the sample, at this tilt.
@@ -195,7 +197,9 @@ class _Examination:
 
     def _lies_on_its_side(self, stated: Compare) -> bool:
         """Whether the views agree far better about a horizontal axis."""
-        if self._is_clipped:
+        if self._is_unmeasured(stated):
+            self._look("across")
+        if self._is_clipped or self._seen.get("across"):
             return False
         best, _ = self._search.best(stated)
         tilts = dict.fromkeys([stated.tilt, -stated.tilt])

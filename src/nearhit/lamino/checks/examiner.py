@@ -25,6 +25,7 @@ from nearhit.lamino.checks.agreement import (
 from nearhit.lamino.checks.depth import Focus
 from nearhit.lamino.checks.levels import (
     is_negative,
+    moves_across,
     shows_broad_shapes,
     shows_only_edges,
     shows_only_rods,
@@ -59,6 +60,7 @@ Sign = Literal[
     "cut sides",
     "edges",
     "rods",
+    "across",
     "end",
     "broad",
 ]
@@ -258,6 +260,8 @@ class Examiner:
                 return [1.0] * shows_broad_shapes(views)
             case "edges":
                 return [1.0] * shows_only_edges(views)
+            case "across":
+                return [1.0] * moves_across(views[around_the_arc(sampling.angles)[0]])
             case "rods":
                 return [1.0] * shows_only_rods(views)
             case "degrees":

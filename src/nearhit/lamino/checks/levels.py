@@ -11,6 +11,8 @@ _NEGATIVE_SHARE = 0.25
 _UPRIGHT = 0.08  # of the change across the views: rods change less than this down them
 _REPEATING = 2.0  # the power of the changes between pixels, over that of the pixels
 _BROAD = 0.29  # of a change, what is left in blocks 4 times as wide. Noise leaves a quarter
+_ACROSS = 2.0  # times the change between rows
+_SLOW = 0.2  # of the change from one view to the next, which holds the noise
 _SOME_VIEWS = 24
 _PATCHES = 6  # across a view
 _TEXTURED = 0.6  # 0 if each patch changes in one direction only, and 1 if in all alike
@@ -41,6 +43,21 @@ def is_negative(views: np.ndarray) -> bool:
     if energy(means - rim) > 10 * energy(rim - means) + _NEGATIVE_SHARE * energy(-means):
         return False
     return energy(-means) > _NEGATIVE_SHARE * energy(abs(means)) > doubt**2 * len(views)
+
+
+def moves_across(views: np.ndarray) -> bool:
+    """Whether mass moves between columns more than between rows, in views ordered by angle.
+
+    Untilted, a turn about a horizontal axis would leave each column's mass as it is.
+    """
+
+    def change(profiles: np.ndarray) -> tuple[float, float]:
+        profiles = profiles - profiles.mean(axis=1, keepdims=True)
+        noise = float(np.diff(profiles, axis=0).var()) / 2
+        return float(profiles.var(axis=0).mean()) - noise, noise
+
+    (across, noise), (down, _) = (change(views.mean(axis=along)) for along in (1, 2))
+    return across > max(_ACROSS * down, _SLOW * noise)
 
 
 def shows_only_rods(views: np.ndarray) -> bool:
