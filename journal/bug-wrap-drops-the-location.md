@@ -16,7 +16,7 @@ The signature was read from `forward` on any object. That is now done only for P
 
 **`scale=` was lost in the same way**, as independent testing of the clients by a model found, even where the function popped it itself. The watch now covers both keywords. Since `scale` then becomes part of what a call is, the watched call bypasses the cache.
 
-**Watching every call failed.** The retest, by a model, found solves 2 to 17 times as slow, helpers' variables kept alive, an error under `torch.compile`, and `scale=` forced on callees that had theirs already. Each kind of call is now watched only until it has had an input that is not zero. A callee's `scale` doesn't count if its caller gives one. Where a `partial` that was made elsewhere binds it, the user's `scale=` overrides that, as in a direct call.
+**Watching every call failed.** The retest, by a model, found solves 2 to 17 times as slow, helpers' variables kept alive, an error under `torch.compile`, and `scale=` forced on callees that had theirs already. Each kind of call is now watched only until it has had an input that is not zero. Where a `partial` binds `scale` and also gets the `**kwargs`, the user's `scale=` overrides it, as in a direct call, even if it was meant for the cache. That is open. We tried ignoring a callee's `scale` wherever its caller names one, and undid it when a retest showed that it withheld wanted values.
 
 **Cost.** One slower computation for each kind of call. The retest's solves take 1.06 to 1.16 times as long as unwrapped on a busy machine.
 

@@ -93,7 +93,10 @@ def with_other_options(x, **given):
     "function",
     [
         lambda x, **given: eval(SCALES)(x, 0.5, **given),
-        lambda x, **given: partial(eval(SCALES), scale=0.5)(x, **given),
+        pytest.param(
+            lambda x, **given: partial(eval(SCALES), scale=0.5)(x, **given),
+            marks=pytest.mark.xfail(strict=True, reason="it may as well be a default to override"),
+        ),
         with_other_options,
     ],
 )

@@ -31,11 +31,7 @@ class Watch:
         held = self._holders.get(caller)
         if held is None or caller.f_lasti in handling_of(caller.f_code, held).passed_at:
             named = code.co_argcount + code.co_kwonlyargcount
-            names = set(code.co_varnames[code.co_posonlyargcount : named])
-            keywords = (each for each in caller.f_code.co_consts if type(each) is tuple)
-            if held and any("scale" in each for each in keywords):  # it gives its own
-                names.discard("scale")
-            self.asked |= names
+            self.asked.update(code.co_varnames[code.co_posonlyargcount : named])
             if code.co_flags & inspect.CO_VARKEYWORDS:
                 place = named + bool(code.co_flags & inspect.CO_VARARGS)
                 self._hold(frame, code.co_varnames[place])
