@@ -353,8 +353,6 @@ def test_a_split_operator_waits_for_hits_only_while_its_inputs_head_somewhere(mo
 def test_a_split_operator_gains_or_steps_aside(monkeypatch, solver, useful):
     """On a clock that only the computing and the making of keys move."""
     clock, of_rows = [0.0], Sketch.of_rows
-    for module in ("reader", "split.results"):
-        monkeypatch.setattr(f"nearhit.cache.{module}.DEADLINE", 10.0)
     monkeypatch.setattr(time, "perf_counter", lambda: clock[0])
 
     def keyed(*arguments):

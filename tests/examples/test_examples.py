@@ -16,16 +16,9 @@ MPIRUN = ["mpirun", "-n", "2", sys.executable, "-m", "mpi4py"]
 # Runs a script with no cost rule and no deadline, so that its hits don't depend on the machine.
 WITHOUT_THE_CLOCK = """
 import functools, os, runpy, sys
-import nearhit
-from nearhit.cache import operator_entries, reader
-from nearhit.cache.remote import cluster_side, fetch
-from nearhit.cache.remote.transport import peers
-from nearhit.cache.solve import handover
-from nearhit.cache.split import results
+import nearhit, nearhit.cache.operator_entries
 nearhit.connect = functools.partial(nearhit.connect, cost_rule=False)
-operator_entries.DEADLINE = reader.DEADLINE = results.DEADLINE = cluster_side.DEADLINE = 60.0
-peers.RoundTrip.within = fetch.FetchTimes.within = lambda *_: True
-handover._COST = 0.0
+nearhit.cache.operator_entries.DEADLINE = 60.0
 del sys.argv[0]
 sys.path.insert(0, os.path.dirname(sys.argv[0]))
 runpy.run_path(sys.argv[0], run_name="__main__")
@@ -70,6 +63,7 @@ def test_mpi_ranks_reuse_each_others_results(tmp_path):
     if not shutil.which("mpirun"):
         pytest.skip("mpirun is not installed")
     with local.private(tmp_path, 2):
-        said = run("mpi_ranks.py", tmp_path, 192, launcher=[*MPIRUN, "-c", WITHOUT_THE_CLOCK])
+        # Large enough that a fetch is cheaper than recomputing, on a busy machine too.
+        said = run("mpi_ranks.py", tmp_path, 192, launcher=MPIRUN)
     assert number("# remote hits", said) > 0
     assert number("drift #%", said) < 1

@@ -6,12 +6,12 @@ from importlib.util import find_spec
 
 import pytest
 
-from tests.examples.test_examples import WITHOUT_THE_CLOCK, number, run
+from tests.examples.test_examples import number, run
 
 pytestmark = pytest.mark.skipif(
     not (find_spec("mpi4py") and shutil.which("mpirun")), reason="needs mpi4py and mpirun"
 )
-THREE_RANKS = ["mpirun", "-n", "3", sys.executable, "-m", "mpi4py", "-c", WITHOUT_THE_CLOCK]
+THREE_RANKS = ["mpirun", "-n", "3", sys.executable, "-m", "mpi4py"]
 UNEVEN = """
 import numpy as np
 from mpi4py import MPI

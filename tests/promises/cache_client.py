@@ -167,8 +167,10 @@ def main():
     while not ending:
         for work in (plain, plain, forced):
             next(work)
-            time.sleep(0.01)
-        next(usual)
+            began = time.monotonic()
+            if work is forced:  # within the pause, so that the others keep their pace
+                next(usual)
+            time.sleep(max(0, began + 0.01 - time.monotonic()))
     for cache in (*caches.values(), for_forced, for_usual):
         cache.close()
 

@@ -127,5 +127,5 @@ def check_cache(calls, figures):
             figures["lookups"] += 1
             figures["hits"] += "label" in call
             figures["remote hits"] += "label" in call and not call["own"]
-    if not figures["hits"] or not figures["wrapped hits"]:
+    if not (figures["hits"] and figures["wrapped hits"] and figures["usual hits"]):
         yield Broken("harness", "lookups or wrapped calls never hit, so they went untested")

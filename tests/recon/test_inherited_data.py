@@ -4,6 +4,7 @@ The archive holds two scans of wide samples, and the work folders that 0.2.0 lef
 stopped in mid-solve. Never remake it with a later version.
 """
 
+import glob
 import shutil
 from functools import partial
 from pathlib import Path
@@ -58,7 +59,7 @@ def test_an_upgraded_job_resumes_without_its_registry(tmp_path, monkeypatch, unt
     def interrupt(progress):
         if (progress.saved_iteration or 0) >= 200:
             raise KeyboardInterrupt
-        if until == "the load" and any(work.rglob("*.receipt")):
+        if until == "the load" and glob.glob(f"{work}/**/*.receipt", recursive=True):
             raise KeyboardInterrupt
 
     with unpacked(ARCHIVE, FOLDER):
