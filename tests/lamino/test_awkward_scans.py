@@ -8,7 +8,7 @@ from benchmarks.awkward_scans import opaque, outcome, plate
 from benchmarks.geometry_checks import verdict
 from nearhit.lamino.checks.examine import Given
 from nearhit.lamino.simulation.projector import Kind, shapes
-from tests.lamino.open_cases import still
+from tests.lamino.open_cases import close_call, still
 from tests.lamino.test_examine import balls
 
 
@@ -31,7 +31,7 @@ def test_a_true_roll_is_found_in_spite_of_a_drift(seed):
     assert found(plate(seed, roll=1.5)).roll == pytest.approx(1.5, abs=0.3)
 
 
-@pytest.mark.parametrize("seed", [200, 1034, 1138, *still("a false axis", 108, 1185)])
+@pytest.mark.parametrize("seed", [200, 1034, 1138, *still("a false axis", 108), close_call(1185)])
 def test_an_opaque_part_gives_no_false_axis(seed):
     assert outcome(opaque(seed)) in ("right", "no axis")
 
@@ -68,10 +68,10 @@ def test_a_still_band_in_the_air_does_not_hide_a_half_turns_axis():
     assert verdict(frames, degrees, Given(0, 72)).finding.cause == "axis"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its ends alone show too little")
-def test_a_small_sample_gets_no_roll_over_a_half_turn():
+@pytest.mark.parametrize("seed", [*still("its ends show too little", 62, 119), close_call(23)])
+def test_a_small_sample_gets_no_roll_over_a_half_turn(seed):
     body = shapes(Kind.ELLIPSOID, [0, 0, 0], [19, 17, 12], 0.006)
-    sample, degrees = np.r_[body, balls(12, -8, 8, 30, 0.006, 23)], np.arange(160) * 1.125
+    sample, degrees = np.r_[body, balls(12, -8, 8, 30, 0.006, seed)], np.arange(160) * 1.125
     frames = varied_scans._project(sample, degrees, 0, 32, 128, 66.3, 0)
-    frames += np.random.default_rng(23).normal(0, 0.008, frames.shape)
+    frames += np.random.default_rng(seed).normal(0, 0.008, frames.shape)
     assert verdict(frames, degrees, Given(0)).roll == 0
