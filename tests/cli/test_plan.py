@@ -22,6 +22,12 @@ def plan(*words):
     return json.loads(CliRunner().invoke(app, list(map(str, words)), catch_exceptions=False).stdout)
 
 
+def test_a_small_job_is_planned_without_a_limit():
+    shape = "--shape", 192, 128, 128, "--slices", 32, "--sample-fits", "--rotation-axis", 64
+    figures = plan(*shape, "--rotation-axis-roll", 0, "--nodes", 3, "--cores", 1)
+    assert figures["memory"] >= figures["least_memory"]
+
+
 def test_a_scan_gives_its_shape_after_ranges_and_binning(tmp_path):
     scan = write_exchange(tmp_path / "scan.h5", make(16, 40, 64))
     assert plan(scan) == plan("--shape", 16, 40, 64, "--slices", "all")

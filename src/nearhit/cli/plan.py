@@ -92,11 +92,12 @@ def plan(
     # `recon` may find the axis at the edge, and solve twice the width. A roll takes a small solve.
     axes = (width / 2, 0.0) if axis is None else (axis,)
     least = max(plan_for(each, rotation_axis_roll is None)[1].least_memory for each in axes)
-    budget = needs.budget(parse_size(memory) if memory else needs.memory, "--memory")
+    full = max(needs.memory, needs.least_memory)  # a small job needs the most before its solve
+    budget = needs.budget(parse_size(memory) if memory else full, "--memory")
     side = geometry.crop.stop - geometry.crop.start
     rows = [
         ("state", needs.state, "solver state"),
-        ("memory", needs.memory, "memory for full speed"),
+        ("memory", full, "memory for full speed"),
         ("iterating_memory", needs.iterating_memory, "  for the iterations only"),
         ("least_memory", least, "least --memory"),
         ("saves_disk", needs.saves_disk, "disk for saves"),
