@@ -27,7 +27,6 @@ Lost mass at first included what noise gives by chance, which excused an axis 3 
 
 **Still open.** A foil that is opaque edge-on at a half turn's ends can move the axis by 10 columns. About 1 in 200 of these scans gets a false roll. Untilted arcs of 150° to 175° with an opaque part are stopped for their tilt, or as lying on their side,
 in about one case of five (fewer since [a later fix](bug-short-untilted-arcs-were-stopped.md)), and so is 1 in 100 moving plates.
-A sound sample of 30% of the width gets a false roll of 0.9° to 2.7° over an untilted half turn, in 14 of 100 scans of one kind (17 before) and 1 of 24 of another.
-That moves its rim by under a pixel. It was found last: its cause was not traced, and no fix was tried.
+A small sample's false roll has [its own entry](bug-a-small-sample-got-a-false-roll.md).
 
 **Cost.** An untilted scan takes 33 more comparisons. **Tests.** `tests/lamino/test_awkward_scans.py`, with expected failures for what is open.

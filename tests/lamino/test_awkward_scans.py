@@ -68,10 +68,18 @@ def test_a_still_band_in_the_air_does_not_hide_a_half_turns_axis():
     assert verdict(frames, degrees, Given(0, 72)).finding.cause == "axis"
 
 
-@pytest.mark.parametrize("seed", [*still("its ends show too little", 62, 119), close_call(23)])
-def test_a_small_sample_gets_no_roll_over_a_half_turn(seed):
+def roll_of_a_small_sample(seed, roll=0):
     body = shapes(Kind.ELLIPSOID, [0, 0, 0], [19, 17, 12], 0.006)
     sample, degrees = np.r_[body, balls(12, -8, 8, 30, 0.006, seed)], np.arange(160) * 1.125
-    frames = varied_scans._project(sample, degrees, 0, 32, 128, 66.3, 0)
+    frames = varied_scans._project(sample, degrees, 0, 32, 128, 66.3, roll)
     frames += np.random.default_rng(seed).normal(0, 0.008, frames.shape)
-    assert verdict(frames, degrees, Given(0)).roll == 0
+    return verdict(frames, degrees, Given(0)).roll
+
+
+@pytest.mark.parametrize("seed", [62, 119, close_call(23), close_call(108)])
+def test_a_small_sample_gets_no_roll_over_a_half_turn(seed):
+    assert roll_of_a_small_sample(seed) == 0
+
+
+def test_a_small_samples_true_roll_is_found_over_a_half_turn():
+    assert roll_of_a_small_sample(52, roll=4) == pytest.approx(4, abs=1.5)

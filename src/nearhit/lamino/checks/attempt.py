@@ -97,13 +97,16 @@ class Attempt(NamedTuple):
             return self.fit.beats(caution * rival)
         return self.is_plausible and self.fit.shows_axis and self.fit.beats(2 * caution * rival)
 
-    def improves_on(self, other: "Attempt", width: float) -> bool:
-        """Whether this surely fits better than a geometry nearby, in a copy of this width."""
+    def improves_on(self, other: "Attempt", width: float, caution: float = 1.0) -> bool:
+        """Whether this surely fits better than a geometry nearby, in a copy of this width.
+
+        Without `caution`, the gain need only exceed what the method itself may add.
+        """
         agreement = self.fit.agreement
         gain = agreement - other.fit.agreement
         variance = self.fit.noise * self.fit.chance * (1 - agreement**2)
         least = _BIAS / width + _JAGGED * (1 - agreement)
-        return gain > least and 2 * gain * agreement > _SURE * variance
+        return gain > least and 2 * gain * agreement > caution * _SURE * variance
 
     def overrules(self, given: "Attempt", width: int) -> bool:
         """Like `improves_on`, but by enough to stop a job."""

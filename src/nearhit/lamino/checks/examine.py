@@ -249,6 +249,7 @@ class _Examination:
         moved = abs(math.radians(found - assumed.task.roll)) * sampling.width / 2
         is_better = best.improves_on(assumed, width) and (best.is_real or best.task.mean_view)
         is_better = is_better and self._search.shows_lean(best, assumed)
+        is_better = is_better and not self._search.owes_to_the_air(best, assumed)
         if given is None:
             return round(found, 3) if is_better and moved > 2 * _SAME else 0.0, None
         if is_better and moved > sampling.close and best.overrules(assumed, width):

@@ -129,13 +129,24 @@ class Sideways(msgspec.Struct, frozen=True, tag=True):
     tilt: float
 
 
+class Ends(msgspec.Struct, frozen=True, tag=True):
+    """Gives the `Fit` of a half turn's untilted ends without the air beside them, if there is any.
+
+    Its axis counts from the first column that is kept. The fields are those of `Compare`.
+    """
+
+    roll: float
+    mean_view: bool
+    lift: float
+
+
 class Look(msgspec.Struct, frozen=True, tag=True):
     """Gives an `Estimate`, a `Lean`, a `Likeness` or a 1, if the views show what is looked for."""
 
     at: Sign
 
 
-Task = Compare | Depths | Outline | Sharpness | Foretell | Sideways | Look
+Task = Compare | Depths | Outline | Sharpness | Foretell | Sideways | Ends | Look
 Ask = Callable[[list[Task]], list[list[float]]]
 """Has the tasks done, in any order and anywhere, and gives their results in order."""
 
@@ -202,6 +213,8 @@ class Examiner:
             return self._look(task.at)
         if isinstance(task, Sideways):
             return self._sideways(task.tilt)
+        if isinstance(task, Ends):
+            return self._ends(task)
         if isinstance(task, Foretell):
             return self._foretell(task)
         if isinstance(task, Compare):
@@ -239,6 +252,18 @@ class Examiner:
             return []
         turned = Examiner(sampling, views, pairs=_SIDEWAYS_PAIRS)
         return turned._do(Compare(tilt, 0.0, sampling.width / 2))
+
+    def _ends(self, task: Ends) -> list[float]:
+        step = usual_step(self._sampling.scan_angles)
+        ends = ends_of_a_half_turn(self._views, self._sampling.angles, step)
+        if ends is None or self._cut_at & {"left", "right"}:
+            return []
+        if (shaded := outline.shaded_columns(ends[:2])) is None:
+            return []
+        still = stripes(self._mean) if task.mean_view else self._mean
+        spectra = Spectra(ends[..., shaded], still[:, shaded], by_rows=task.mean_view)
+        agreement, pairs = self._one_pair(spectra, 1)
+        return list(agreement.compare(pairs, 0.0, math.radians(task.roll), lift=task.lift).fit)
 
     def _look(self, sign: Sign) -> list[float]:
         views, sampling = self._views, self._sampling

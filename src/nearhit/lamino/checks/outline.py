@@ -11,6 +11,10 @@ _LUCK = 3.0  # standard errors of the masses' variance
 _SLOW = 0.15  # columns
 _LOST_AT = 2 / 3  # of the shadow's standard deviation in width: the lever of mass that is lost
 _AIR = 0.1  # of the darkest column's absorption: the most by which the two rims may differ
+_RUN, _FEWEST = 5, 32  # columns: over which a profile is smoothed, and that are kept
+_SHADED = 0.2  # of a profile's range
+_MARGIN = 0.1  # of a shadow's width
+_NEARLY_ALL = 0.9
 
 
 class Estimate(NamedTuple):
@@ -62,3 +66,13 @@ def _pull_of_lost_mass(masses: np.ndarray, mean: np.ndarray, angles: np.ndarray)
     columns, shares = np.arange(len(mean)), mean / mean.sum()
     spread = shares @ (columns - shares @ columns) ** 2
     return _LOST_AT * math.sqrt(max(masses.var() - noise, 0) * max(spread, 0)) / masses.mean()
+
+
+def shaded_columns(views: np.ndarray) -> slice | None:
+    """Those that hold the views' shadows and a margin, unless that is nearly all of them."""
+    profile = np.convolve(views.mean(axis=1).max(axis=0), np.ones(_RUN), "valid")
+    shaded = np.flatnonzero(profile - profile.min() >= _SHADED * np.ptp(profile))
+    first, end, width = int(shaded[0]), int(shaded[-1]) + _RUN, views.shape[2]
+    margin = max(round(_MARGIN * (end - first)), (_FEWEST - (end - first)) // 2)
+    first, end = max(first - margin, 0), min(end + margin, width)
+    return slice(first, end) if end - first < _NEARLY_ALL * width else None

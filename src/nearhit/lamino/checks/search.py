@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from nearhit.lamino.checks.agreement import Fit, lowest
 from nearhit.lamino.checks.attempt import Attempt
-from nearhit.lamino.checks.examiner import Ask, Compare, Look
+from nearhit.lamino.checks.examiner import Ask, Compare, Ends, Look
 from nearhit.lamino.checks.finding import Finding
 from nearhit.lamino.checks.order import rival_angles
 from nearhit.lamino.checks.sampling import Sampling, is_arc
@@ -132,6 +132,22 @@ class Search:
         """
         [other] = self.tried([replace(rolled.task, roll=2 * assumed.task.roll - rolled.task.roll)])
         return other.fit.agreement < assumed.fit.agreement or rolled.outdoes(other)
+
+    def owes_to_the_air(self, rolled: Attempt, assumed: Attempt) -> bool:
+        """Whether the roll's lead is lost without the air beside a half turn's ends.
+
+        A roll moves the air's noise much further than it moves a small sample. In a single pair of
+        views, some roll then makes that noise agree by chance.
+        """
+        task = rolled.task
+        if task.tilt or task.rival is not None:
+            return False
+        rolls = task.roll, assumed.task.roll
+        one, other = self._ask([Ends(roll, task.mean_view, task.lift) for roll in rolls])
+        if not one:
+            return False
+        rolled, assumed = rolled._replace(fit=Fit(*one)), assumed._replace(fit=Fit(*other))
+        return not rolled.improves_on(assumed, self._sampling.shape[1], caution=0)
 
     def _overrules(self, near: Attempt, given: Attempt) -> bool:
         """Whether a tilt of the same sign is far enough off, and good enough, to stop a job."""
