@@ -14,12 +14,12 @@ The signature was read from `forward` on any object. That is now done only for P
 
 **The sixth watches the call.** Where a function takes `**kwargs` and its code shows no wish for the location, `cache/wrap/watching.py` follows the keywords from frame to frame as it runs. If they reach a function that names or reads `location`, the result is dropped, and this call and all later ones get the keyword. Unlike the first fix, it never passes a keyword that nothing asked for, and it raises if the first run wrote to an argument. See `tests/cache/test_late_callees.py`.
 
-**`scale=` was lost in the same way**, as independent testing of the clients by a model found, even where the function popped it itself. The watch now covers both keywords. Since `scale` then becomes part of what a call is, the watched call bypasses the cache.
+**`scale=` was lost in the same way**, as independent testing of the clients by a model found, even where the function popped it itself. We let the watch cover both keywords, and [later undid that](bug-wrap-forced-its-scale-on-callees.md).
 
-**Watching every call failed.** The retest, by a model, found solves 2 to 17 times as slow, helpers' variables kept alive, an error under `torch.compile`, and `scale=` forced on callees that had theirs already. Each kind of call is now watched only until it has had an input that is not zero. Where a `partial` binds `scale` and also gets the `**kwargs`, the user's `scale=` overrides it, as in a direct call, even if it was meant for the cache. That is open. We tried ignoring a callee's `scale` wherever its caller names one, and undid it when a retest showed that it withheld wanted values.
+**Watching every call failed.** The retest, by a model, found solves 2 to 17 times as slow, helpers' variables kept alive, an error under `torch.compile`, and `scale=` forced on callees that had theirs already. Each kind of call is now watched only until it has had an input that is not zero.
 
 **Cost.** One slower computation for each kind of call. The retest's solves take 1.06 to 1.16 times as long as unwrapped on a busy machine.
 
-**Still open:** a callee that reading can't find, and that is compiled, runs in another thread or under `torch.compile`, or is chosen only by later inputs. No hook sees those, nor keywords that go through an object such as `SimpleNamespace`, nor any call while both a debugger and a profiler are at work.
+**Still open:** a callee that reading can't find, and that is compiled, runs in another thread or under `torch.compile`, or is chosen only by later inputs. No hook sees those, nor keywords that go through an object such as `SimpleNamespace`, nor any call while both a debugger and a profiler are at work. And where reading finds a callee that is given a `location` of its own beside the `**kwargs`, the call raises `TypeError`, as a direct one would; 0.2.0 kept the keyword. We left that, since calling on trial is how the first fix failed.
 
 Tests: `test_a_function_that_does_not_ask_gets_no_keywords`, and `test_a_function_gets_the_keywords_that_it_takes`.

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from nearhit import NearhitError
-from tests.cache.test_true_results import X, chunk, connect
+from tests.cache.test_true_results import X, chunk, connect, hidden
 
 NAMES = "lambda x, location=0: x * (1 + location)"
 SCALES = "lambda x, scale=1: x * scale"
@@ -67,21 +67,25 @@ def reads_its_scale(x, **given):
         Plan(SCALES).merged,
         Plan(SCALES).bound,
         Plan(SCALES).in_parts,
+        Plan(SCALES).unless_zero,
+        hidden(eval(SCALES)),
     ],
 )
-def test_a_functions_own_scale_reaches_it_and_is_part_of_the_call(function):
+def test_only_a_parameter_of_that_name_gets_the_scale_and_others_are_told(function, caplog):
     with connect() as cache:
-        wrapped = cache.operator("f").wrap(function)
+        named = cache.operator("f").wrap(lambda x, scale=1, **_: function(x, scale=scale))
         for given in 2 * [{}, {"scale": 0.5}, {}, {"scale": 2.0}]:
-            np.testing.assert_array_equal(wrapped(X, **given), given.get("scale", 1) * X)
+            np.testing.assert_array_equal(named(X, **given), given.get("scale", 1) * X)
+        unnamed = cache.operator("g").wrap(function)
+        unnamed(X)
+        assert "`scale=`" not in caplog.text
+        for x in X, 0 * X, 2 * X:
+            np.testing.assert_array_equal(unnamed(x, scale=2.0), x)
+            assert caplog.text.count("`scale=`") == 1
 
 
-def test_a_scale_that_is_wanted_only_after_zeros_reaches_the_callee():
-    with connect() as cache:
-        wrapped = cache.operator("f").wrap(Plan(SCALES).unless_zero)
-        wrapped(0 * X, scale=2.0)
-        np.testing.assert_array_equal(wrapped(X, scale=2.0), 2 * X)
-        np.testing.assert_array_equal(wrapped(X), X)
+def kernel(x, scale=1):
+    return x * scale
 
 
 def with_other_options(x, **given):
@@ -93,10 +97,12 @@ def with_other_options(x, **given):
     "function",
     [
         lambda x, **given: eval(SCALES)(x, 0.5, **given),
-        pytest.param(
-            lambda x, **given: partial(eval(SCALES), scale=0.5)(x, **given),
-            marks=pytest.mark.xfail(strict=True, reason="it may as well be a default to override"),
-        ),
+        lambda x, **given: partial(eval(SCALES), scale=0.5)(x, **given),
+        lambda x, **given: partial(kernel, scale=0.5)(x, **given),
+        lambda x, **given: kernel(x, 0.5, **given),
+        lambda x, **given: kernel(x, scale=0.5, **given),
+        lambda x, **given: kernel(x, **(OPTIONS | given)),
+        hidden(partial(kernel, scale=0.5)),
         with_other_options,
     ],
 )
@@ -119,6 +125,13 @@ def test_a_location_comes_beside_a_scale_of_the_callees_own_and_through_a_closur
         closed = cache.operator("g").wrap(lambda x, **given: plan(**given)(x))
         for wrapped in 2 * (direct, closed):
             np.testing.assert_array_equal(wrapped(X, location=3, scale=7.0), 2 * X)
+
+
+@pytest.mark.xfail(strict=True, raises=TypeError, reason="it is passed on as in a direct call")
+def test_a_named_callee_that_is_given_a_location_of_its_own_leaves_ours_to_the_cache():
+    with connect() as cache:
+        wrapped = cache.operator("f").wrap(lambda x, **given: chunk(x, 1, **given))
+        np.testing.assert_array_equal(wrapped(X, location=3), 2 * X)
 
 
 def test_a_kind_of_call_is_watched_once_and_keeps_no_helpers_variables():

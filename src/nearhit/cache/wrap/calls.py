@@ -20,6 +20,7 @@ from nearhit.errors import NearhitError
 
 _Parameter = inspect.Parameter
 _MOST_WATCHED = 64  # kinds of call, for one function
+_HAS_A_LOCATION = "multiple values for argument 'location'"  # from a callee that is given its own
 
 
 class Function:
@@ -29,13 +30,15 @@ class Function:
         self.run, self.name = function, name
         parameters = signatures.parameters_of(function)
         positional = [p for p in parameters if p.kind <= _Parameter.POSITIONAL_OR_KEYWORD]
-        self.names = {p.name for p in parameters} | signatures.asked_for(function)
+        self.names = {p.name for p in parameters}
+        if signatures.asks_for_location(function):
+            self.names.add("location")
         self.input_name = positional[0].name if positional else "x"
         self.positional = [p.name for p in positional[1:]]  # after the input
         self.takes_any_number = any(p.kind == _Parameter.VAR_POSITIONAL for p in parameters)
         self.needs_second = len(positional) > 1 and positional[1].default is _Parameter.empty
         self.may_ask = signatures.takes_any(parameters)
-        """Whether a callee that shows only as it runs may want one of our keywords."""
+        """Whether a callee that shows only as it runs may want the location."""
         self.watched: set[Hashable] = set()
         """The kinds of call that have shown no such wish."""
         self.takes_input_alone = not (self.needs_second or self.may_ask or "location" in self.names)
@@ -57,7 +60,7 @@ class Arguments:
         self._kwargs, self._owns_memory = kwargs, False
         self._withheld: dict[str, Any] = {}
         self.stays_out = False
-        """Whether the cache must stay out, as while `scale` may yet prove to be the function's."""
+        """Whether the cache must stay out of this call."""
         # Most calls give an array and a location alone.
         plain = len(args) == 1 and type(args[0]) is np.ndarray and function.takes_input_alone
         if plain and len(kwargs) == ("location" in kwargs):
@@ -115,11 +118,11 @@ class Arguments:
             )
         self._others = given
         identity = (self._identity(form),) if given or form.parts else ()
-        if function.may_ask and len(function.watched) < _MOST_WATCHED:
-            self._kind = frozenset(own), identity, *((x.dtype, x.shape) for x in arrays)
+        withholds = function.may_ask and "location" in own and not lacks_second
+        if withholds and len(function.watched) < _MOST_WATCHED:
+            self._kind = identity, *((x.dtype, x.shape) for x in arrays)
             if self._kind not in function.watched:
-                self._withheld = {k: v for k, v in own.items() if k == "scale" or not lacks_second}
-                self.stays_out |= "scale" in own
+                self._withheld = {"location": location}
         return RawInput(arrays, location, own.get("scale"), identity)
 
     def compute(self) -> list[Any]:
@@ -132,7 +135,7 @@ class Arguments:
         return self.function.run(self._x, *self._args, **self._kwargs, **more)
 
     def _watched(self) -> list[Any]:
-        """As `compute`. A callee that wants one of our keywords gets it, in a second run."""
+        """As `compute`. A callee that wants the location gets it, in a second run."""
         function, watch = self.function, Watch(sys._getframe())
         others = {name: value for name, value in self._others.items() if name != "out"}
         read = [*self.request.arrays, *_arrays_in(others)]
@@ -143,33 +146,24 @@ class Arguments:
         except Exception:
             if watch.asked.isdisjoint(self._withheld):
                 raise
-        if asked := {name: self._withheld[name] for name in watch.asked & self._withheld.keys()}:
+        if "location" in watch.asked:
             if list(map(fingerprint, read)) != before:
                 raise NearhitError(
                     f"{function.name} overwrote an argument before it showed that it needs "
-                    f"`{max(asked)}`; give it a parameter of that name"
+                    "`location`; give it a parameter of that name"
                 )
-            first = self._with_those_it_lacks(asked)
-            function.names = function.names | asked.keys()
-        if not asked and any(x.any() for x in self.request.arrays):  # zeros may take a short cut
+            try:
+                second = [self._run(**self._withheld)]
+            except TypeError as error:
+                if _HAS_A_LOCATION not in str(error).replace("keyword ", ""):
+                    raise
+                first = [self._run()]
+            else:
+                function.names = function.names | {"location"}
+                return second
+        if any(x.any() for x in self.request.arrays):  # zeros may take a short cut
             function.watched.add(self._kind)
         return first
-
-    def _with_those_it_lacks(self, asked: dict[str, Any]) -> list[Any]:
-        """Removes from `asked` any keyword for which the callee has a value already."""
-        while True:
-            try:
-                return [self._run(**asked)]
-            except TypeError as error:
-                twice = [
-                    name
-                    for name in asked
-                    if f"multiple values for argument '{name}'"
-                    in str(error).replace("keyword ", "")
-                ]
-                if not twice:
-                    raise
-                del asked[twice[0]]
 
     def private(self, returned: list[Any]) -> Any:
         """What `compute` gave, as the caller may have it."""

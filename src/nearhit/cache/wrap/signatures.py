@@ -14,7 +14,6 @@ from typing import Any
 from nearhit.cache.wrap.bytecode import KeywordUse, identity, is_python
 
 OWN = frozenset({"scale", "location"})
-_GUESSED = frozenset({"location"})  # `scale` is too common a name
 _ANY = Parameter("args", Parameter.VAR_POSITIONAL)
 _MOST_FUNCTIONS, _MOST_GUESSES = 1000, 2  # that are looked at for one, and in a row
 
@@ -45,23 +44,23 @@ def _documented_by(function: Any) -> list[Parameter]:
     return [Parameter(name, Parameter.KEYWORD_ONLY, default=None) for name in sorted(named)]
 
 
-def asked_for(function: Callable[..., Any]) -> set[str]:
-    """Those that it names, or that it reads from its `**kwargs` or passes on with them.
+def asks_for_location(function: Callable[..., Any]) -> bool:
+    """Whether it names `location`, or reads it from its `**kwargs` or passes it on with them.
 
-    Many a function passes its `**kwargs` to a library that would refuse ours.
+    Many a function passes its `**kwargs` to a library that would refuse it.
     """
-    names: set[str] = set()
     found, seen = [(function, 0)], {(identity(function), False)}
     for each, guesses in islice(found, _MOST_FUNCTIONS):
         with suppress(Exception):  # a proxy may raise anything when it is looked at
             own, sure, guessed = _looks_at(each, guesses < _MOST_GUESSES)
-            names |= own & (_GUESSED if guesses else OWN)
+            if "location" in own:
+                return True
             for callees, count in (sure, guesses), (guessed, guesses + 1):
                 for callee in filter(callable, callees):
                     if (key := (identity(callee), bool(count))) not in seen:
                         seen.add(key)
                         found.append((callee, count))
-    return names
+    return False
 
 
 def _looks_at(function: Any, guessing: bool) -> tuple[set[str], list[Any], list[Any]]:
@@ -81,10 +80,9 @@ def _looks_at(function: Any, guessing: bool) -> tuple[set[str], list[Any], list[
         return names, [decorated if owner is None else MethodType(decorated, owner)], []
     use = KeywordUse(body, parameters[-1].name)
     ends = [_is_an_end(callee) for callee in use.callees if callee is not dict]
-    keys = use.keys & _GUESSED if any(ends) else use.keys
     if not guessing or (all(ends) and (ends or not use.escapes)):
-        return names | keys, use.callees, []
-    return names | keys, use.callees, use.guesses()
+        return names | use.keys, use.callees, []
+    return names | use.keys, use.callees, use.guesses()
 
 
 def takes_any(parameters: list[Parameter]) -> bool:
