@@ -69,6 +69,28 @@ def test_one_damaged_dark_does_not_displace_the_sound_ones(tmp_path, fault):
     assert_mended(write_exchange(tmp_path / "s.h5", made), [("dark", 0)])
 
 
+def patterned_scan(pattern):
+    made = camera_scan()
+    made.frames, made.flats, made.darks = (
+        (each + pattern).astype("u2") for each in (made.frames, made.flats, made.darks)
+    )
+    return made
+
+
+@pytest.mark.parametrize("shape", [GAIN.shape, GAIN.shape[1:]], ids=["pixels", "columns"])
+def test_nor_does_it_if_the_offset_has_a_fixed_pattern(tmp_path, shape):
+    made = patterned_scan(np.random.default_rng(4).normal(0, 150, shape))
+    made.darks[0] //= 2
+    assert_mended(write_exchange(tmp_path / "s.h5", made), [("dark", 0)])
+
+
+def test_a_dark_that_may_be_the_damaged_or_the_only_sound_one_is_asked_about(tmp_path):
+    made = patterned_scan(2000 * (GAIN - 1))
+    made.darks[0] //= 2
+    with pytest.raises(NearhitError, match=r"damaged, or these saw light.*--dark-file-name"):
+        mends_of(write_exchange(tmp_path / "s.h5", made))
+
+
 @pytest.mark.parametrize("light", [0.02, 0.3, 1])
 def test_one_sound_dark_still_displaces_those_that_saw_light(tmp_path, light):
     made = camera_scan([0] + [light] * 9)

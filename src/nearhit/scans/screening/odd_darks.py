@@ -8,12 +8,16 @@ from nearhit.scans.prepare.pixel_values import few_of
 from nearhit.scans.screening.beam import LEAST_CHANGE, NO_READING
 
 _SAME_EXPOSURE = 0.02
+_OPEN_SHUTTER = 0.9  # of the beam
+_SURE, _MOSTLY = 5, 0.5  # a correlation: in standard errors, and by itself
 
 
-def too_dark(darks: Frames, levels: np.ndarray, brighter: np.ndarray, flats: Frames) -> bool:
+def too_dark(
+    darks: Frames, levels: np.ndarray, brighter: np.ndarray, flats: Frames, checks: bool
+) -> bool:
     """Whether the few darks that are not `brighter` are damaged, and the others saw no light.
 
-    `levels` are the darks' patches, and `flats` are sound ones.
+    `levels` are the darks' patches, and `flats` are sound ones. With `checks`, doubt stops the run.
     """
     if 2 * brighter.sum() <= len(brighter):
         return False
@@ -25,22 +29,58 @@ def too_dark(darks: Frames, levels: np.ndarray, brighter: np.ndarray, flats: Fra
     dimmest = np.flatnonzero(brighter)[np.argsort(levels[brighter].mean(axis=1), kind="stable")]
     pair, beam = few_of(darks.only(np.sort(dimmest[:2])), 2), few_of(flats, 2)
     share = (levels[dimmest[0]] - darkest).mean() / (np.median(beam) - darkest.mean())
-    lacks_noise = _noise(pair) < share * _noise(beam) / 2
-    # A pattern that wanders adds to the flats' noise, but lit darks would show that pattern too.
+    if not 0 < share < _OPEN_SHUTTER:
+        return False
     at = int(levels.mean(axis=1).argmin())
-    excess = _roughness(pair[0].astype(float) - darks.read(at, at + 1)[0])
-    return bool(lacks_noise and excess < share**2 * _roughness(beam[0] - pair[0].astype(float)) / 2)
+    damaged = _is_damaged(darks.read(at, at + 1)[0], pair, beam, share)
+    if damaged is None and checks:
+        raise NearhitError(
+            f"{np.count_nonzero(~brighter)} of the darks in {darks.stack.name} read about "
+            f"{darkest.mean():.4g}, and the others {usual.mean():.4g}: either those are damaged, "
+            "or these saw light. Pass the right ones with --dark-file-name"
+        )
+    return bool(damaged)
+
+
+def _is_damaged(
+    darkest: np.ndarray, pair: np.ndarray, flats: np.ndarray, share: float
+) -> bool | None:
+    """Whether a `pair` of darks exceeds the `darkest` by no light. None if the signs conflict.
+
+    As light, that excess would be this `share` of the beam in two `flats`.
+    """
+    darkest, pair, flats = (np.nan_to_num(each.astype(float)) for each in (darkest, pair, flats))
+    own, excess, again, beam, later = map(_steps, (darkest, *(pair - darkest), *(flats - pair)))
+    # Damage takes away some of the camera's own pattern, whereas light adds the beam's.
+    chance = _SURE / np.sqrt(len(excess))
+    of_camera = _correlation(excess, own) if darkest.any() else 1
+    like_camera, like_beam = of_camera > chance, _correlation(excess, later) > chance
+    noise, least = _noise(pair), share * _noise(flats) / 2  # light would have its shot noise
+    if noise >= least:
+        added = noise - 2 * np.mean(excess * again)  # less the darkest's own
+        return None if not like_beam and (like_camera or added < least) else False
+    if like_beam:  # a pattern that wanders adds to the flats' noise, so light can seem too quiet
+        in_full = excess @ later > share * (beam @ later) / 2
+        return False if in_full and not like_camera else None
+    smooth = excess @ excess < share**2 * (beam @ beam) / 2
+    return True if smooth or of_camera > _MOSTLY else None
+
+
+def _correlation(first: np.ndarray, second: np.ndarray) -> float:
+    return float(first @ second / (np.linalg.norm(first) * np.linalg.norm(second) or 1))
 
 
 def _noise(pair: np.ndarray) -> float:
     """The variance from frame to frame, up to a factor. Smooth changes don't count."""
-    first, second = np.nan_to_num(pair.astype(float))
-    return _roughness(first - second * first.sum() / second.sum())
+    first, second = pair
+    return float(np.mean(_steps(first - second * first.sum() / second.sum()) ** 2))
 
 
-def _roughness(frame: np.ndarray) -> float:
-    steps = np.abs(np.diff(np.nan_to_num(frame), axis=1))
-    return float(np.mean(steps.clip(max=np.quantile(steps, 0.98)) ** 2))
+def _steps(frame: np.ndarray) -> np.ndarray:
+    """From each pixel to the next in its row, with those of hot pixels clipped."""
+    steps = np.diff(frame, axis=1).ravel()
+    most = np.quantile(np.abs(steps), 0.98)
+    return steps.clip(-most, most)
 
 
 def check_dark_current(

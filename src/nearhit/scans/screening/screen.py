@@ -612,7 +612,7 @@ class _Screening:
             own = np.flatnonzero(darks_for(frames, darks) & ~empty)
             own = own if len(own) else np.flatnonzero(~empty)
             lit = beam.lit_darks(levels[own], flat_level)
-            while odd_darks.too_dark(darks.only(own), levels[own], lit, sound_flats):
+            while odd_darks.too_dark(darks.only(own), levels[own], lit, sound_flats, self._checks):
                 reasons |= dict.fromkeys(own[~lit].tolist(), "darker than the other darks")
                 lit = beam.lit_darks(levels[own := own[lit]], flat_level)
             reasons |= dict.fromkeys(own[lit].tolist(), "saw light")
