@@ -8,7 +8,7 @@
   The same scans are now whole, and 5% to 18% off. If another edge cuts such a sample, an axis in the outer 30% stops the run, as it did for the nearer edge.
   None of 946 sound scans of a centred sample is widened, with stripes, fringes, spread noise or 25 photons a pixel.
 - **What failed:** Counting any column that differs from the flats. An independent retest by a model found that a beam whose far flank had moved by 4% then stopped a sound scan, or widened it.
-  Now only shade counts that comes and goes, by over 15% of the peak. So a far part that is fainter than that is still cut off.
+  Now only shade counts that comes and goes, by over 15% of the peak. That [lost a light part beside a dense pin](bug-a-dense-pin-hid-a-light-samples-reach.md).
 - **Cost:** Such a volume is up to twice as wide, and `plan --sample-fits` doesn't allow for that. A wide sample with its axis in the middle 40% is still cropped to the detector's width.
   A job that an earlier release began keeps its grid.
-- **Tests:** The last two in `tests/recon/test_off_centre.py`, and the last in `tests/lamino/test_survey.py`.
+- **Tests:** Those for the far side in `tests/recon/test_off_centre.py` and `tests/lamino/test_survey.py`.

@@ -9,6 +9,7 @@ from nearhit.lamino.operators.lipschitz import lipschitz
 from nearhit.lamino.simulation import projector
 from nearhit.lamino.simulation.scan import Simulation, Simulator
 from nearhit.lamino.solver import serial, survey
+from tests.lamino.open_cases import still
 
 
 def surveyed(**options):
@@ -112,3 +113,26 @@ def test_air_that_differs_from_the_flats_is_no_sample_on_the_far_side(columns, l
     frames += np.random.default_rng(0).normal(0, 0.007, frames.shape)
     frames[..., columns] += level * (np.linspace(0, 1, 16)[:, None, None] if creeps else 1)
     assert not survey.survey(frames, 0).fills_far_side(angles, 192, 54.3)
+
+
+HALF_TURN = np.arange(16) * np.pi / 16
+
+
+def beside_a_bead(distance, depth):
+    centres, radii = [[0, distance, 0], [0, 10, 0]], [[42, 38, 18], [9, 9, 9]]
+    sample = projector.shapes(projector.Kind.ELLIPSOID, centres, radii, [depth / 84, 0.25])
+    frames = projector.project(sample, HALF_TURN, 0, 48, 192, 54.3)
+    return frames + np.random.default_rng(0).normal(0, 0.003, frames.shape)
+
+
+@pytest.mark.parametrize("depth", [0.3, 0.06, *still("the beam may change as much", 0.015)])
+def test_a_light_sample_on_the_far_side_shows_beside_a_dense_bead(depth):
+    assert survey.survey(beside_a_bead(90, depth), 0).fills_far_side(HALF_TURN, 192, 54.3)
+
+
+@pytest.mark.parametrize("columns", [slice(None), slice(16), slice(170, None)])
+def test_a_beam_that_sways_is_no_light_sample_beside_a_dense_bead(columns):
+    frames = beside_a_bead(0, 0.3)
+    frames[..., columns] += 0.04 * np.sin(HALF_TURN)[:, None, None] ** 8
+    found = survey.survey(frames, 0)
+    assert not (found.cut_at or found.fills_far_side(HALF_TURN, 192, 54.3))

@@ -112,3 +112,14 @@ def test_such_a_half_turn_stops_if_the_detector_cuts_the_sample_elsewhere(tmp_pa
     _, scan = far_side_scan(tmp_path, 20, 36, 22)
     with pytest.raises(NearhitError, match="only a full turn"):
         solve(scan, 20, slices=20, rotation_axis=22)
+
+
+@pytest.mark.parametrize("degrees", [TURN / 2, TURN], ids=["half turn", "full turn"])
+def test_a_dense_pin_does_not_hide_a_light_sample_far_from_the_axis(tmp_path, degrees):
+    body = projector.shapes(projector.Kind.ELLIPSOID, [0, 42, 0], [20, 24, 8], 0.003)
+    pin = projector.shapes(projector.Kind.CYLINDER, [0, 0, 0], [3, 3, 10], 0.7)
+    scan = write(tmp_path / "scan.h5", np.r_[body, pin], 0, 20, axis=26, degrees=degrees)
+    volume = read(solve(scan, 0, rotation_axis=26).volumes[0])
+    assert volume.shape == (20, 138, 138)
+    truth = projector.sample_rows(body, 138, 20).swapaxes(0, 1)
+    assert distance(volume[truth > 0], truth[truth > 0]) < 0.15

@@ -24,6 +24,7 @@ _AIR = 0.04  # of the peak: the detector's rim sees only air if it stays below t
 _DEEP = 0.15  # of the peak: more than a beam's shape changes
 _UNEVEN = 1.5
 _PLATE, _PLATE_CONTRAST = 0.02, 10  # an attenuation that is no air, unless `_AIR` is this far above
+_SWAY = 0.05  # the attenuation that an unsteady beam may feign in a few views
 _RIM_PARTS, _SIGMAS = 8, 4.5
 _LOW = 0.03  # a quantile, with room for air that is a little over zero
 _APART = 4  # pixels, whose noise is independent even behind a scintillator
@@ -124,12 +125,28 @@ def survey(projections: np.ndarray, tilt: float) -> Survey:
 
 
 def _shadow(projections: np.ndarray, peak: float, noise: float) -> tuple[int, int] | None:
-    """Only deep shade that comes and goes counts, in a run of columns. The rest may be the beam."""
+    """Only changing shade counts, in a run of columns. The rest may be the beam."""
     every = _Rim.of(projections.swapaxes(1, 2), slice(None))
-    depths = np.abs(every.levels)
-    shaded = depths - depths.min(axis=0) > _DEEP * peak + _SIGMAS * noise / np.sqrt(every.pixels)
+    depths, doubt = np.abs(every.levels), _SIGMAS * noise / np.sqrt(every.pixels)
+    shaded = depths - depths.min(axis=0) > _DEEP * peak + doubt
+    shaded |= _passing_shade(every.levels) > _least_matter(peak) + doubt  # a pin may set the peak
     runs = np.flatnonzero((shaded[:, :-2] & shaded[:, 1:-1] & shaded[:, 2:]).any(axis=(0, 2)))
     return (int(runs[0]), int(runs[-1]) + 2) if len(runs) else None
+
+
+def _passing_shade(levels: np.ndarray) -> np.ndarray:
+    """The part of `[view, column, part]` that comes and goes again, and that the edges lack.
+
+    A beam that creeps doesn't come back, and one that flickers or sways does so at an edge too.
+    """
+    before, after = np.minimum.accumulate(levels), np.minimum.accumulate(levels[::-1])[::-1]
+    passing = levels - np.maximum(before, after)
+    return np.asarray(np.minimum(levels, passing - passing[:, [0, -1]].max(axis=1, keepdims=True)))
+
+
+def _least_matter(peak: float) -> float:
+    """An attenuation that is no air, however dense the rest of the sample is."""
+    return max(_PLATE, _AIR * peak / _PLATE_CONTRAST)
 
 
 def _views_cut(
@@ -148,6 +165,7 @@ def _views_cut(
     if cuts["left"] and cuts["right"]:  # which settles the grid; stored jobs' ids hold these edges
         cuts = {edge: rim.views_shaded(peak, noise) for edge, rim in rims.items()}
     else:
+        cuts = {edge: cuts[edge] or rim.views_crossed(peak, spread) for edge, rim in rims.items()}
         cuts |= {edge: len(projections) for edge, rim in rims.items() if rim.is_plate(peak, spread)}
     return {edge: views for edge, views in cuts.items() if views}, spread
 
@@ -169,10 +187,16 @@ class _Rim(NamedTuple):
         limit = _AIR * peak + _SIGMAS * noise / np.sqrt(self.pixels)
         return int((np.abs(self.levels[:, 0]) > limit).any(axis=1).sum())
 
+    def views_crossed(self, peak: float, noise: float) -> int:
+        """By a light part, though a dense pin has set the peak. One line or view doesn't count."""
+        limit = max(_SWAY, _least_matter(peak)) + _SIGMAS * noise / np.sqrt(self.pixels)
+        views = int((self.levels.min(axis=1) > limit).any(axis=1).sum())
+        return views if views > 1 else 0
+
     def is_plate(self, peak: float, noise: float) -> bool:
         """A light plate is no air, however dense its grains. One bad line or view is no plate."""
         lasting = np.median(self.levels.min(axis=1), axis=0)
-        limit = max(_PLATE, _AIR * peak / _PLATE_CONTRAST) + _SIGMAS * noise / np.sqrt(self.pixels)
+        limit = _least_matter(peak) + _SIGMAS * noise / np.sqrt(self.pixels)
         return bool((lasting > limit).any())
 
     @property
