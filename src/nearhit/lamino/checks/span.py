@@ -4,6 +4,7 @@ import math
 from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from nearhit.lamino.checks.agreement import stripes
 from nearhit.lamino.checks.finding import Cause
@@ -61,10 +62,16 @@ def facing_likeness(views: np.ndarray, sampling: Sampling) -> Likeness:
 
 
 def _details(view: np.ndarray) -> np.ndarray:
-    from scipy import ndimage  # slow to import
+    smooth = _blurred(_blurred(view.T, _BLURS[0]).T, _BLURS[0])
+    return smooth - _blurred(smooth, _BLURS[1])
 
-    smooth = ndimage.gaussian_filter(view, _BLURS[0])
-    return np.asarray(smooth - ndimage.gaussian_filter1d(smooth, _BLURS[1], axis=1))
+
+def _blurred(rows: np.ndarray, sigma: float) -> np.ndarray:
+    """Along each row. Importing SciPy's filter would add 16 MB to every examination's peak."""
+    reach = round(4 * sigma)
+    bell = np.exp(-0.5 * (np.arange(-reach, reach + 1) / sigma) ** 2)
+    padded = np.pad(rows, ((0, 0), (reach, reach)), "symmetric")
+    return sliding_window_view(padded, len(bell), axis=1) @ (bell / bell.sum())
 
 
 def _match(one: np.ndarray, other: np.ndarray) -> float:
