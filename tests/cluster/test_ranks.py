@@ -11,7 +11,7 @@ import msgspec
 import psutil
 import pytest
 
-from nearhit.cluster import jobs
+from nearhit.cluster import cluster_folder, jobs
 from nearhit.cluster.handle import Cluster
 from nearhit.cluster.launch import networks, ranks, tasks
 from nearhit.cluster.launch.stop_signal import StopSignal
@@ -224,7 +224,6 @@ def test_but_not_because_the_registry_is_missing_for_a_moment(tmp_path):
     assert meeting._has_ended(answer.call)
 
 
-@pytest.mark.xfail(strict=True, reason="both the post and the mark are new files")
 def test_the_end_is_heard_without_a_free_inode(tmp_path, monkeypatch):
     def refuse(*_, **__):
         raise OSError(errno.ENOSPC, "No space left on device")
@@ -235,3 +234,5 @@ def test_the_end_is_heard_without_a_free_inode(tmp_path, monkeypatch):
     monkeypatch.setattr("pathlib.Path.touch", refuse)
     meeting._end(answer.call)
     assert meeting._has_ended(answer.call)
+    cluster_folder.clear(tmp_path)
+    assert not os.listdir(tmp_path)

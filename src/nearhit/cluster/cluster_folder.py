@@ -26,6 +26,7 @@ _OWN_TREES = (
 _OWN_FILES = (
     *(f"nodes/*/{name}" for name in ("lock", "disk.json", last_user.NAME, ".draft-*")),
     *(f"nodes/*/logs/{name}.log" for name in ("standby", "worker-*")),
+    "registry/ended-*",
     ".draft-*",
     "cluster.log",
 )

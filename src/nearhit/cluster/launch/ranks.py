@@ -139,6 +139,7 @@ class _Meeting:
     def convene(self, cluster: Cluster) -> list[_Answer]:
         self._cluster = cluster
         self._registry.post("ranks/call", self._nonce)
+        self._make_spare_mark()
         answers = [self._answer(self._nonce)]
 
         def answer_of(rank: int) -> _Answer | None:
@@ -300,8 +301,7 @@ class _Meeting:
             self._registry.post("ranks/end", call)
         except RegistryUnavailable:
             with suppress(OSError):
-                (mark := self._end_mark(call)).touch()
-                nfs.announce(mark.parent)
+                nfs.announce(self._make_spare_mark().rename(self._end_mark(call)).parent)
 
     def _has_ended(self, call: bytes) -> bool:
         with suppress(OSError):
@@ -313,6 +313,13 @@ class _Meeting:
     def _end_mark(self, call: bytes) -> Path:
         """An empty file, for which a disk that is too full for a post still has room."""
         return self._folder / "registry" / f"ended-{call.removeprefix(self._group).hex()}"
+
+    def _make_spare_mark(self) -> Path:
+        """Ahead of time, since the disk may have no free inode by the end."""
+        spare = self._folder / "registry" / "ended-spare"
+        with suppress(OSError):
+            spare.touch()
+        return spare
 
     def _answer(self, call: bytes) -> _Answer:
         cores = sorted(os.sched_getaffinity(0))
