@@ -10,5 +10,7 @@
 - **Limits:** One node saves nothing, and neither does a job whose registry is down. Without hard links, or if the job without checks has a record already, the command solves again.
   If the user turns to `--allow-negative`, the refused job stays until `nearhit jobs cancel`, as any stopped job does, and the command says so.
 - **Retest:** An independent one, run by a model, found that the refused job's saves on an earlier allocation's machines were named by the new job's id. The pattern now covers both.
+- **Open:** On one node, or while the registry is full, the refused solve is still done again: `test_a_refused_solve_on_one_node_is_taken_over_too` is expected to fail.
+  Neither can commit a save. We weighed keeping the refused draft in its place, and did not build it: the nodes would have to finish a volume that is known to be wrong, and another job would have to name it.
 - **Cost:** One more save before a refusal, and a new request to the nodes' disks.
 - **Tests:** `test_the_refused_volume_can_be_had_without_solving_again` and `test_but_never_by_a_command_with_checks`.

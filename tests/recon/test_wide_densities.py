@@ -97,6 +97,35 @@ def test_the_refused_volume_can_be_had_without_solving_again(tmp_path, monkeypat
     assert distance(read(run.volumes[0]), read(fresh.volumes[0])) < (1e-5 if no_cache else 0.01)
 
 
+KILLED_AT = """
+import os, pkgutil, sys
+if "--no-checks" in sys.orig_argv:
+    setattr(pkgutil.resolve_name({!r}), {!r}, lambda *_, **__: os._exit(9))
+"""
+
+
+@pytest.mark.parametrize("step", ["cancel", "release"])
+def test_a_kill_during_the_take_over_leaves_nothing_behind(tmp_path, monkeypatch, step):
+    scan = scan_of(tmp_path, np.r_[plate(), spots([0.03, -0.03])])
+    at_start(tmp_path, monkeypatch, PATIENT + KILLED_AT.format("nearhit.recon.queue.endings", step))
+    with pytest.raises(NearhitError, match="floor at zero emptied"):
+        solve(scan, **GIVEN)
+    words = "--normalised", "attenuation", "--rotation-axis", 32, "--nodes", 2, "--no-cache"
+    killed = start_recon(scan, tmp_path / "v.h5", *words, "--no-checks")
+    said = killed.communicate(timeout=200)[0]
+    assert killed.returncode == 9, said
+    assert solve(scan, **GIVEN, no_checks=True).resumed_from
+    assert sorted(os.listdir(tmp_path)) == ["scan.h5", "site", "v.h5"]
+
+
+@pytest.mark.xfail(strict=True, reason="the solve is handed over as a save, and one node has none")
+def test_a_refused_solve_on_one_node_is_taken_over_too(tmp_path):
+    scan = scan_of(tmp_path, np.r_[plate(), spots([0.03, -0.03])])
+    with pytest.raises(NearhitError, match="floor at zero emptied"):
+        solve(scan, **GIVEN, nodes=1)
+    assert solve(scan, **GIVEN, nodes=1, no_checks=True).resumed_from
+
+
 def test_the_refused_jobs_saves_on_other_machines_are_named(tmp_path, monkeypatch):
     scan = scan_of(tmp_path, np.r_[plate(), spots([0.03, -0.03])])
     at_start(tmp_path, monkeypatch, PATIENT)

@@ -145,6 +145,8 @@ class _Run:
         if self.job not in records and self._finds_a_save_elsewhere(records):
             records = self._find_job()
         job = self.job
+        if options.no_checks:
+            refused.cancel_source(cluster, job, records)
         self.spec = named(asked.spec, job)
         self._ledger = Ledger(cluster.registry, job)
         self._job_records = JobRecords(cluster.registry, job)

@@ -34,6 +34,16 @@ def take_over(cluster: Cluster, asked: Asked, records: dict[str, JobRecord]) -> 
     return False
 
 
+def cancel_source(cluster: Cluster, own: str, records: dict[str, JobRecord]) -> None:
+    """End the refused run whose save this job has. A killed command may have left that half done."""
+    if own in records and (ending := records[own].run.removeprefix(own)):
+        for job, record in records.items():
+            has_stopped = record.status not in ("running", "done")
+            if job != own and record.run == job + ending and has_stopped:
+                with suppress(UnknownJob):
+                    endings.cancel(cluster, job, record.run)
+
+
 def with_its_source(run: str) -> str:
     """A pattern for the run and for any that it was taken over from, whose ending it keeps."""
     return f"*.{run.rpartition('.')[2]}"
@@ -55,5 +65,4 @@ def _move(cluster: Cluster, asked: Asked, job: str, record: JobRecord) -> bool:
     ledger.store_spec(msgspec.json.encode(spec))
     why = f"it has the save of job {job}, and waits for its command"
     ledger.adopt(run, Receipt(record.saved, record.saves, findings), record.epoch, None, why)
-    endings.cancel(cluster, job, record.run)
     return True
