@@ -184,6 +184,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-found-roll-raised-the-least-memory](bug-a-found-roll-raised-the-least-memory.md) | A roll that the nodes found could raise the least `--memory` that `plan` gave |
 | [bug-a-full-disk-destroyed-the-report](bug-a-full-disk-destroyed-the-report.md) | A full disk destroyed the earlier report, and the stump blocked the command |
 | [bug-a-full-log-ended-the-job](bug-a-full-log-ended-the-job.md) | A disk that was full for a moment ended the job, if the command's log lay on it |
+| [bug-a-full-standard-output-gave-a-traceback](bug-a-full-standard-output-gave-a-traceback.md) | Commands ended in a traceback when their standard output was on a full disk |
 | [bug-a-full-work-folder-stranded-the-ranks](bug-a-full-work-folder-stranded-the-ranks.md) | Under a launcher, a full work folder made a finished job exit 1, and the other ranks never ended |
 | [bug-a-guarded-fista-ended-off-course-in-silence](bug-a-guarded-fista-ended-off-course-in-silence.md) | A FISTA that guards its objective, falsely declared plain, ended 11 to 14% off without the closing error. |
 | [bug-a-half-removed-work-folder-was-unusable](bug-a-half-removed-work-folder-was-unusable.md) | A kill while a private cluster was being removed made its work folder unusable |

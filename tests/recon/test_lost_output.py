@@ -21,3 +21,15 @@ def test_a_job_finishes_although_its_log_takes_nothing(scan, tmp_path, monkeypat
     with open(sink, "wb") as file:
         assert subprocess.run(line, stdout=file, stderr=file, timeout=200).returncode == 0
     assert read(tmp_path / "v.h5").any() and os.listdir(tmp_path) == ["v.h5"]
+
+
+@pytest.mark.parametrize("unbuffered", ["", "1"])
+@pytest.mark.parametrize("kind", ["trial", "info", "help"])
+def test_a_result_that_cannot_be_printed_is_an_error(scan, tmp_path, monkeypatch, kind, unbuffered):
+    monkeypatch.setenv("PYTHONUNBUFFERED", unbuffered)
+    trial = "--lamino-angle", TILT, "--reconstruction-type", "try", "--out", tmp_path / "v.h5"
+    words = {"trial": ("recon", scan, *trial), "info": ("info", scan), "help": ("--help",)}[kind]
+    with open("/dev/full", "wb") as full:
+        ended = subprocess.run(command(*words), stdout=full, stderr=subprocess.PIPE, text=True)
+    assert ended.returncode == 1 and "Traceback" not in ended.stderr
+    assert ended.stderr.endswith("error: cannot write standard output: No space left on device\n")

@@ -12,7 +12,7 @@ from nearhit.cli.cluster import cluster_app
 from nearhit.cli.compare import compare
 from nearhit.cli.demo import demo
 from nearhit.cli.info import info
-from nearhit.cli.lossy import lossy
+from nearhit.cli.lossy import explained, lossy
 from nearhit.cli.node import node
 from nearhit.cli.plan import plan
 from nearhit.cli.recon import recon
@@ -60,7 +60,7 @@ def main() -> None:
     sys.argv[1:] = map(move_login_to_environment, sys.argv[1:])  # so that no message can show it
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="surrogateescape")  # a file's name is printed as it is
-    sys.stderr = lossy(sys.stderr)
+    sys.stdout, sys.stderr = explained(sys.stdout), lossy(sys.stderr)
     try:
         with limits.heeding(), refusing_other_encodings():
             app()
