@@ -1,8 +1,11 @@
 """Jobs under `--memory`, and `nearhit plan`."""
 
+import importlib
 import json
 import os
 import subprocess
+import sys
+import tracemalloc
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, suppress
 
@@ -13,12 +16,17 @@ import pytest
 import nearhit
 from nearhit.cluster.launch import local
 from nearhit.errors import NearhitError
+from nearhit.lamino.checks.examine import Given, examine
+from nearhit.lamino.checks.examiner import Examiner
+from nearhit.lamino.checks.sampling import Sampling
 from nearhit.lamino.geometry import make_geometry
+from nearhit.lamino.simulation import projector
 from nearhit.lamino.solver.survey import wide_grid
 from nearhit.recon.job.memory import STREAMED_COPIES, MemoryNeeds, size_text
 from nearhit.recon.queue import capacity
 from nearhit.state.disks.protocol import Space
 from tests.recon.jobs import TILT, command, distance, read, simulate
+from tests.recon.test_geometry import balls
 
 NODES, SLICES = 3, 40
 
@@ -91,6 +99,29 @@ def test_the_least_memory_holds_the_largest_examination_of_a_small_job(tmp_path)
     needs = needs_of(simulate(tmp_path / "scan.h5", size=160, slices=SLICES, angles=256))
     report = solve(tmp_path, "volume.h5", memory=needs.least_memory, iterations=2)
     assert report.peak_memory + (53 << 20) < needs.least_memory  # the agent and the cache process
+
+
+@pytest.mark.parametrize(("height", "width"), [(256, 128), (32, 512), (16, 1024)])
+def test_the_plan_holds_the_arrays_of_a_half_turns_examination(height, width):
+    angles = np.radians(np.arange(180))
+    sampling = Sampling(angles, height, width)
+    copy = projector.project(balls(), sampling.angles, 0.0, height, width, width / 2)
+    copy = (copy + np.random.default_rng(0).normal(0, 0.007, copy.shape)).astype(np.float32)
+    for name in ("scipy.ndimage", "scipy.sparse"):  # they count among the processes
+        importlib.import_module(name)
+    tracemalloc.start()
+    try:
+        examine(sampling, Given(0.0), Examiner(sampling, copy).do)
+        peak = copy.nbytes + tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak < MemoryNeeds.of(make_geometry(angles, 0, height, width), 1, 1).examining
+
+
+def test_an_agent_does_without_numpy():
+    modules = "cluster.launch.process", "state.disks.service", "recon.agent.caretaker"
+    code = "".join(f"import nearhit.{name}; " for name in modules)
+    subprocess.check_call([sys.executable, "-c", f"{code}import sys; exit('numpy' in sys.modules)"])
 
 
 @pytest.fixture(scope="module")

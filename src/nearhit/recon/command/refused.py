@@ -35,7 +35,7 @@ def take_over(cluster: Cluster, asked: Asked, records: dict[str, JobRecord]) -> 
 
 
 def cancel_source(cluster: Cluster, own: str, records: dict[str, JobRecord]) -> None:
-    """End the refused run whose save this job has. A killed command may have left that half done."""
+    """End the refused run whose save this job has. A killed command may have left it half done."""
     if own in records and (ending := records[own].run.removeprefix(own)):
         for job, record in records.items():
             has_stopped = record.status not in ("running", "done")

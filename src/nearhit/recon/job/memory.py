@@ -9,8 +9,9 @@ import numpy as np
 from nearhit.cache.local.codes import WHOLE, code_bytes, kept_bytes
 from nearhit.cache.split.owed import owed_bytes
 from nearhit.errors import NearhitError
-from nearhit.lamino.checks.sampling import Sampling
+from nearhit.lamino.checks.sampling import Sampling, is_arc
 from nearhit.lamino.geometry import Geometry
+from nearhit.lamino.native.fft import fast_length
 from nearhit.lamino.operators.planes import Planes, piece_width
 from nearhit.lamino.solver import state
 from nearhit.recon.comm.socket_exchange import LEAST_LANES
@@ -35,8 +36,10 @@ _HALO_BYTES = 64
 """For each voxel of a row: TV's fronts, the halos, and the copies that these differ from."""
 _BEFORE_THE_SOLVE = 125 << 20
 """The same three processes while the scan is examined, before there is an exchange or a solver."""
-_EXAMINING = 5.5
+_EXAMINING, _EXAMINING_AN_ARC = 5.5, 7
 """The leader's peak while it examines the small copy of the scan, in such copies."""
+_BESIDE_SMOOTHING, _SMOOTHING = 5, 36
+"""Such copies while a spectrum is smoothed, and bytes for each pair of frequencies along a side."""
 _REFITTING, _MOST_REFITTING = 20, 40 << 20
 """What a small solve takes beside that copy: so many more of them, up to so many bytes."""
 
@@ -431,12 +434,24 @@ def examining_threads(
     if not limit:
         return cores
     each = _FRAMES_PER_THREAD * max(4 * geometry.height * geometry.width, BATCH_BYTES)
+    each = max(each, _smoothing(_sampling(geometry)))
     binning = _Binning.of(geometry, bin_factor)
     room = limit - _PROCESSES - _examining(geometry) - binning.references - decoding
     return max(min(room // (each + binning.thread), cores), 1)
 
 
 def _examining(geometry: Geometry) -> int:
-    sampling = Sampling(np.array(geometry.angles), geometry.height, geometry.width)
+    sampling = _sampling(geometry)
     copy = 4 * len(sampling.views) * sampling.size
-    return max(int(_EXAMINING * copy), copy + min(_REFITTING * copy, _MOST_REFITTING))
+    refitting = copy + min(_REFITTING * copy, _MOST_REFITTING)
+    copies = _EXAMINING_AN_ARC if is_arc(sampling.angles) else _EXAMINING
+    return max(int(copies * copy), refitting, _BESIDE_SMOOTHING * copy + _smoothing(sampling))
+
+
+def _sampling(geometry: Geometry) -> Sampling:
+    return Sampling(np.array(geometry.angles), geometry.height, geometry.width)
+
+
+def _smoothing(sampling: Sampling) -> int:
+    """It is large for a band of a few rows, which the small copy hardly bins."""
+    return _SMOOTHING * (2 * fast_length(max(sampling.shape))) ** 2

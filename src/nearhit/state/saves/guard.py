@@ -1,12 +1,15 @@
 """Keeping the last save on two disks until the next one replaces it."""
 
 from contextlib import suppress
+from typing import TYPE_CHECKING
 
 from nearhit.clock import awake
 from nearhit.cluster.registry.base import RegistryUnavailable
 from nearhit.state.errors import SaveDelayed, StateLost
 from nearhit.state.records import Manifest
-from nearhit.state.saves.saver import Saver
+
+if TYPE_CHECKING:  # it would bring NumPy, and 13 MB, into every agent
+    from nearhit.state.saves.saver import Saver
 
 LOOK_SECONDS = 0.25
 _RETRY_SECONDS = 2.0
@@ -28,7 +31,7 @@ class CopyGuard:
     with each save, and `look` every `LOOK_SECONDS` from one thread. Another calls `scrub`.
     """
 
-    def __init__(self, saver: Saver) -> None:
+    def __init__(self, saver: "Saver") -> None:
         self.problem = ""
         """Why the last save is not on two disks, in words for the user."""
         self.lost = False
