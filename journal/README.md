@@ -216,6 +216,8 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-a-refused-thread-raised-in-the-solver](bug-a-refused-thread-raised-in-the-solver.md) | A client that could start no thread raised `RuntimeError` in the user's solver |
 | [bug-a-rejected-step-goes-unseen-after-stepping-aside](bug-a-rejected-step-goes-unseen-after-stepping-aside.md) | A falsely declared FISTA got no closing error if the cache stepped aside just after the hit that harmed it. |
 | [bug-a-renewed-certificate-ended-every-node](bug-a-renewed-certificate-ended-every-node.md) | Once a renewed client certificate's predecessor had expired, any new connection to etcd ended the node |
+| [bug-a-restored-registry-named-dead-workers](bug-a-restored-registry-named-dead-workers.md) | A registry that was restored under running nodes named dead workers, and the job stood still |
+| [bug-a-restored-registry-went-back-to-a-save-that-was-still-held](bug-a-restored-registry-went-back-to-a-save-that-was-still-held.md) | After a restore, a node that had been down sent the job back to the backup's save |
 | [bug-a-restored-work-folder-began-again](bug-a-restored-work-folder-began-again.md) | A work folder from a backup began again although the local disks held a save, or needed two nodes to find it |
 | [bug-a-resume-kept-the-mends-of-older-exposures](bug-a-resume-kept-the-mends-of-older-exposures.md) | A large scan's job kept its mends after its linked exposure times had been corrected |
 | [bug-a-resume-kept-the-wrong-darks](bug-a-resume-kept-the-wrong-darks.md) | A job resumed after its darks' exposure times had been corrected |

@@ -8,6 +8,7 @@ import subprocess
 from contextlib import ExitStack, contextmanager
 
 import numpy as np
+import pytest
 
 import nearhit
 from nearhit.cluster.handle import SECRET_VARIABLE, Cluster
@@ -181,6 +182,33 @@ def test_nodes_follow_an_etcd_that_is_restored_from_a_backup(scan, tmp_path, mon
             wait_for(lambda: len(Cluster.open(etcd.url).members()) == 2, "the nodes to join again")
             nearhit.reconstruct(scan, out=tmp_path / "after.h5", **options)
     np.testing.assert_allclose(read(tmp_path / "after.h5"), read(tmp_path / "before.h5"), atol=1e-6)
+
+
+def test_workers_that_a_restored_etcd_never_knew_finish_the_job(scan, tmp_path, monkeypatch, gate):
+    monkeypatch.setenv(SECRET_VARIABLE, "s" * 32)
+    data, backup, out = tmp_path / "m0", tmp_path / "backup", tmp_path / "v.h5"
+    options = {"lamino_angle": TILT, "slices": 16, "iterations": 200, "no_cache": True}
+    nearhit.reconstruct(scan, out=tmp_path / "wanted.h5", nodes=2, **options)
+
+    def leave_once_saved(progress):
+        if progress.saved_iteration:
+            raise KeyboardInterrupt
+
+    with running_etcd(tmp_path, 1) as etcd, gate.shut(100):
+        options |= {"cluster": etcd.url, "save_every": 10}
+        with nodes_on(etcd.url, tmp_path) as cluster:
+            with pytest.raises(KeyboardInterrupt):
+                nearhit.reconstruct(scan, out=out, progress=leave_once_saved, **options)
+            [(job, before)] = list_jobs(cluster.registry).items()
+        restart(etcd, lambda: shutil.copytree(data, backup))
+        with nodes_on(etcd.url, tmp_path) as cluster:
+            ledger = Ledger(cluster.registry, job)
+            wait_for(lambda: ledger.read().epoch > before.epoch, "new workers")
+            restart(etcd, lambda: (shutil.rmtree(data), backup.rename(data)))
+            gate.open()
+            ledger = Ledger(Cluster.open(etcd.url).registry, job)
+            wait_for(lambda: ledger.read().status == "done", "the job's end")
+    np.testing.assert_allclose(read(out), read(tmp_path / "wanted.h5"), atol=1e-6)
 
 
 def test_sigusr1_saves_a_job_of_one_rank(scan, tmp_path):

@@ -91,12 +91,19 @@ def test_an_old_disk_does_not_bring_back_a_cancelled_run(solve, tmp_path, monkey
     assert run_until(new.saved.iteration + 10)[1].run == new.run != old.run
 
 
-@pytest.mark.parametrize("backed_up_at", [0, 20])
-def test_nodes_find_the_last_save_without_a_command(solve, wanted, tmp_path, backed_up_at):
+@pytest.mark.parametrize(("backed_up_at", "is_still_held"), [(0, False), (20, False), (20, True)])
+def test_nodes_find_the_last_save_without_a_command(
+    solve, wanted, tmp_path, backed_up_at, is_still_held
+):
     work = tmp_path / "v.h5.work"
     stop_after(solve, backed_up_at)
     shutil.copytree(work / "registry", tmp_path / "backup")
+    packs = {path: path.read_bytes() for path in work.glob("nodes/*/state/*/*.pack")}
     saved = stop_after(solve, backed_up_at + 50)
+    if is_still_held:  # as by a node that was down meanwhile
+        saved = stop_after(solve, saved + 10)
+        for path, pack in packs.items():
+            path.write_bytes(pack)
     shutil.rmtree(work / "registry")
     (tmp_path / "backup").rename(work / "registry")
     with local.private(work, 2) as cluster:

@@ -36,6 +36,8 @@ MOST_IN_RECORD = 16
 """A larger team is stored apart from the job's record."""
 _INVITATION_SECONDS = 0.5
 """How long a worker that has read of a large team waits to be told who is in it."""
+_SEAT_SECONDS = 5.0
+"""How often a worker without an epoch checks that the others can look it up."""
 
 
 class Elector:
@@ -54,6 +56,9 @@ class Elector:
         """That of the record when it was last read."""
         self._free: list[Worker] = []
         self._retrying: Future[None] | None = None
+        self._seat = self._job_records.endpoint(name)
+        self._seat.post(listener.endpoint)
+        self._seated_at = awake()
 
     def next_epoch(self, on_step: Callable[[], None]) -> Join | None:
         """Wait, as a spare if need be, for a new epoch with this worker. None if the job ends."""
@@ -83,6 +88,8 @@ class Elector:
                 self._canvasser.invited.wait(after)
                 self._canvasser.invited.clear()
                 record, progress = self._read_record(), self._job_records.progress.peek()
+                if record and record.status == "running":
+                    self._keep_seat()
                 beat = (progress.epoch, progress.beat) if progress and progress.beat else None
                 return election.RegistryRead(record, beat, [n.name for n in self._candidates()])
             case election.ProbeTeam(epoch, workers):
@@ -95,8 +102,8 @@ class Elector:
                 orders = self._job_records.orders.peek()
                 return election.Probed(found, orders.settings.nodes if orders else None)
             case election.CheckSave(record, reachable):
-                missing = available(self._cluster, self._job, record, reachable)
-                if not (missing and self._catches_up(record)):
+                if not self._catches_up(record):
+                    missing = available(self._cluster, self._job, record, reachable)
                     return election.SaveChecked(missing)
             case election.Propose(record) if not record.saved and self._catches_up(record):
                 pass
@@ -122,6 +129,13 @@ class Elector:
                 )
                 self._job_records.progress.post(waiting)
         return None
+
+    def _keep_seat(self) -> None:
+        """A restored registry names the workers of its backup's time."""
+        if awake() - self._seated_at > _SEAT_SECONDS:
+            self._seated_at = awake()
+            if self._seat.peek() != self._listener.endpoint:
+                self._seat.post(self._listener.endpoint)
 
     def _catches_up(self, record: JobRecord) -> bool:
         """Whether the disks knew of a later save, as they do after a registry is restored."""

@@ -65,7 +65,6 @@ def serve(assignment: jobs.Assignment) -> None:
     spec = read_spec(ledger.spec())
     listener = Listener(assignment.host, node.agent[0], cluster.secret)
     job_records = JobRecords(cluster.registry, job)
-    job_records.endpoint(node.name).post(listener.endpoint)
     elector = Elector(cluster, job, node.name, listener, spec)
     lost, led, watch = None, False, BetweenEpochs()
     lost_errors = LostErrors(_start_afresh)
