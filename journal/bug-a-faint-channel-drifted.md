@@ -18,9 +18,9 @@ Of 600 random deblurrings with 2 to 8 channels, 28 had a channel over 2% off, th
 
 **Open.** Of 600 fresh solves, three end 2.7 to 3.5% off in one channel. One is an image of 32 pixels with a margin. In two the channels lie end to end in a flat vector, where a faint one looks like an image's empty margin. Taking a flat vector's eighths for channels cost ordinary samples a fifth to a third of their hits, so we left it out.
 
-A retest by a model found two more, both open:
+A retest by a model found two more:
 
-- An axis of 17 or more still counts as space, and a faint channel along it ends 3 to 47% off, as before.
-- A chunk of up to 16 slices loses all its hits (22 to 28% before) if one slice is noisy air, which looks like a dim channel. We keep the fix, since a wrong channel is worse than lost hits. A higher limit would mend the first case and widen this one; we did not try it.
+- [An axis of 17 or more counted as space](bug-a-faint-channel-on-a-long-axis-drifted.md).
+- A chunk of up to 16 slices loses all its hits (22 to 28% before) if one slice is noisy air, which looks like a dim channel. That is open. We tried leaving out channels whose variance is over 0.55 of their mean square, as air's is. Air got its hits back. But with another blur for each channel, 13 of 60 dim sparse channels then ended up to 17% off, and 7 of 60 signed ones up to 118%. We undid it, since a wrong channel is worse than lost hits.
 
 **Tests.** `tests/cache/test_channels.py`, with expected failures for the open cases, except the small image.

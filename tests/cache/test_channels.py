@@ -9,8 +9,10 @@ from scipy.ndimage import gaussian_filter
 import nearhit
 from nearhit.cache.keys.channels import (
     channels_of_rows,
+    long_axes_of_rows,
     share_for_channels,
     shares_for_channels,
+    shares_for_long_axes,
 )
 
 SIDE = 48
@@ -38,6 +40,10 @@ def images(count, kind):
         truth[1] = (1 + truth[1] / 10) / 300
     elif kind == "flat":
         truth[1] = 1 + truth[1] / 300
+    elif kind == "scaled":
+        truth[1] /= 300
+    elif kind == "fading":
+        truth = 1 + truth * np.float32(np.geomspace(300, 1 / 300, count).clip(0, 1))[:, None, None]
     elif kind == "levels":
         truth = truth / 100 + np.arange(1, count + 1, dtype=np.float32)[:, None, None]
         truth[:, :8] = 0
@@ -104,9 +110,44 @@ def test_a_faint_channel_in_one_stretch_of_a_flat_vector_keeps_its_course():
         assert drift_and_hits("split", "end to end", images(count, "flat"))[0] < 0.02
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a longer axis counts as space")
 def test_a_dim_channel_among_over_16_keeps_its_course():
     assert drift_and_hits("split", "last axis", images(24, "dim"), capped=True)[0] < 0.02
+
+
+@pytest.mark.parametrize(
+    ("way", "layout", "kind", "capped"),
+    [
+        ("wrap", "last axis", "flat", True),
+        ("wrap", "last axis", "fading", True),
+        ("split", "stacked", "flat", False),
+        ("split", "last axis", "dim", False),
+        ("split", "last axis", "scaled", False),
+    ],
+)
+def test_other_faint_channels_along_a_long_axis_keep_their_course(way, layout, kind, capped):
+    assert drift_and_hits(way, layout, images(19, kind), capped)[0] < 0.02
+
+
+@pytest.mark.parametrize("layout", ["stacked", "last axis"])
+@pytest.mark.parametrize("way", ["wrap", "split"])
+def test_a_volume_with_a_slice_of_air_keeps_its_hits(way, layout):
+    truth = images(20, "alike")
+    truth[0] = 1e-3 * np.random.default_rng(0).standard_normal((SIDE, SIDE))
+    assert drift_and_hits(way, layout, truth)[1] > 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a volume's air")
+def test_a_dim_channel_without_a_level_limits_hits_along_a_long_axis():
+    assert share_for_channels(images(20, "scaled") * (images(20, "alike") > 1)) < 0.05
+
+
+@pytest.mark.parametrize("layout", ["stacked", "last axis"])
+@pytest.mark.parametrize("kind", ["alike", "dim"])
+def test_nodes_find_the_same_channels_along_a_long_axis(layout, kind):
+    x = laid_out(1j * images(20, kind), layout)
+    rows = x.shape[1]
+    parts = [long_axes_of_rows(x[:, a:b], a, rows) for a, b in pairwise((0, 0, 1, 7, rows, rows))]
+    assert [share < 0.05 for share in shares_for_long_axes(sum(parts))] == 2 * [kind == "dim"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="air looks like a dim channel")

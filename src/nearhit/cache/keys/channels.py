@@ -8,6 +8,10 @@ set of values that a flat vector may interleave.
 Its structure is the geometric mean of the differences in random pairs of its values. Each pair is
 weighted by its smaller value, so that the edge to an empty margin doesn't count.
 
+A longer axis is more often space, where air is faint too. So an index along it limits hits only if
+its values lie on a level, as those of air don't. Rounding spoils any dim channel beside a bright
+one, so it is finer wherever a neighbour has far more structure.
+
 The sums are tables with a column for each channel. They add up over blocks of rows.
 """
 
@@ -24,6 +28,9 @@ _SAMPLES, _FEWEST = 2048, 64  # in all, and for a channel that is to be judged
 _LASTS = 8  # calls at the most, and one in so many of those so far
 _AMPLE = 0.06  # of the whole's root mean square: the least structure that bears the whole cap
 _FAINT = 0.4  # below this share the cap falls steeply, since streaks and ringing pass for structure
+_LONGEST = 256  # of the longer axes that are looked at
+_JUMP = 4.0  # in structure, from a faint channel to its neighbour
+_LEVEL = 0.25  # the most that the variance is of the mean square, for values on a level
 
 
 def lifetime(iteration: int) -> int:
@@ -34,12 +41,13 @@ def lifetime(iteration: int) -> int:
 def share_for_channels(x: np.ndarray) -> float:
     """How much of the cap on errors the faintest channel of a whole array can bear."""
     x = np.atleast_1d(x)
-    return float(shares_for_channels(channels_of_rows(x[None], 0, len(x))[1]).min())
+    short = shares_for_channels(channels_of_rows(x[None], 0, len(x))[1]).min()
+    return min(float(short), shares_for_long_axes(long_axes_of_rows(x[None], 0, len(x)))[0])
 
 
-def no_channels(locations: int) -> tuple[np.ndarray, np.ndarray]:
-    """`channels_of_rows` for inputs that can't be looked at."""
-    return np.zeros((4, locations)), np.zeros((4, CHANNELS))
+def no_channels(locations: int) -> tuple[np.ndarray, ...]:
+    """`channels_of_rows` and `long_axes_of_rows` for inputs that can't be looked at."""
+    return np.zeros((4, locations)), np.zeros((4, CHANNELS)), np.zeros((5, 0))
 
 
 def channels_of_rows(x: np.ndarray, first_row: int, rows: int) -> tuple[np.ndarray, np.ndarray]:
@@ -60,13 +68,56 @@ def channels_of_rows(x: np.ndarray, first_row: int, rows: int) -> tuple[np.ndarr
     return table[:, : len(x)], table[:, len(x) :]
 
 
+def long_axes_of_rows(x: np.ndarray, first_row: int, rows: int) -> np.ndarray:
+    """Likewise for each index of the longer axes, with an empty column around each axis."""
+    whole, tables = (rows, *x.shape[2:]), [np.zeros((5, 0))]
+    for axis, n in enumerate(whole):
+        if _MOST < n <= _LONGEST and 4 * n * n < math.prod(whole):  # or it is an image's side
+            tables.append(table := np.zeros((5, n + 2)))
+            columns = table[:, 1 + (0 if axis else first_row) : -1][:, : x.shape[axis + 1]]
+            if x.size:
+                columns[:] = _sums_along(x, axis + 1)[:, : columns.shape[1]]
+    return np.concatenate(tables, axis=1)
+
+
 def shares_for_channels(sums: np.ndarray) -> np.ndarray:
     """How much of the whole input's cap on errors each channel can bear."""
-    count, squares, weights, logs = sums
+    count, squares, weights, logs = sums[:4]
     with np.errstate(all="ignore"):
         shares = np.exp(logs / weights) / np.sqrt(squares.sum() / count.sum()) / _AMPLE
         shares = np.minimum(shares, (shares / _FAINT) ** 3)
     return np.where(count >= _FEWEST, np.fmin(shares, 1.0), 1.0)
+
+
+def shares_for_long_axes(sums: np.ndarray) -> tuple[float, float]:
+    """The same for the faintest channel along the longer axes: in hits, and in rounding."""
+    if not sums.size:
+        return 1.0, 1.0
+    (_, squares, weights, logs, variances), shares = sums, shares_for_channels(sums)
+    with np.errstate(all="ignore"):
+        structure = np.exp(logs / weights)
+        apart = np.fmax(np.roll(structure, 1), np.roll(structure, -1)) > _JUMP * structure
+    on_a_level = variances < _LEVEL * squares
+    return float(shares[on_a_level].min(initial=1)), float(shares[apart].min(initial=1))
+
+
+def _sums_along(x: np.ndarray, axis: int) -> np.ndarray:
+    across = np.moveaxis(x, axis, -1)
+    values = across[_lines(across.shape[:-1])].astype(complex if x.dtype.kind == "c" else float)
+    with np.errstate(all="ignore"):
+        sizes, gaps = np.abs(values), np.abs(values - np.roll(values, 1, 0))
+        weights = np.minimum(sizes, np.roll(sizes, 1, 0)) * (gaps > 0)
+        logs = weights * np.log(gaps + 1e-300)
+        sums: np.ndarray = np.sum([np.ones_like(sizes), sizes**2, weights, logs, gaps**2 / 2], 1)
+        return sums * (x.size / values.size)
+
+
+@lru_cache(16)
+def _lines(shape: tuple[int, ...]) -> tuple[np.ndarray, ...]:
+    """Random places, in the order of their locations."""
+    size = math.prod(shape)
+    at = np.random.default_rng(0).choice(size, min(size, _FEWEST), replace=False)
+    return np.unravel_index(at[np.argsort(at // (size // shape[0]), kind="stable")], shape)
 
 
 @lru_cache(16)

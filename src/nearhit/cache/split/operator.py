@@ -16,7 +16,14 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from nearhit.cache.context import Context
-from nearhit.cache.keys.channels import channels_of_rows, lifetime, no_channels, shares_for_channels
+from nearhit.cache.keys.channels import (
+    channels_of_rows,
+    lifetime,
+    long_axes_of_rows,
+    no_channels,
+    shares_for_channels,
+    shares_for_long_axes,
+)
 from nearhit.cache.keys.contrast import SUMS, contrast_of_array, contrast_of_rows
 from nearhit.cache.keys.key import RESOLUTION, accepted_distance, fingerprint
 from nearhit.cache.local.codes import PIECE
@@ -107,7 +114,9 @@ class SplitOperator:
         self._key_seconds = 0.0
         self._contrast = np.zeros(SUMS)  # of the rows whose keys were made last
         # Likewise, where errors last. Otherwise they are too small to spoil a faint channel.
-        self._channels = () if gates.forgets else no_channels(layout.locations)
+        self._channels: tuple[np.ndarray, ...] = ()
+        if not gates.forgets:
+            self._channels = no_channels(layout.locations)
         self._keyed = 0  # calls of `keys_of`
         # The seconds that a whole location takes to travel, or 0 if they aren't worth saving.
         self._travelling: float | None = None
@@ -148,7 +157,8 @@ class SplitOperator:
         keys = self._context.sketch.of_rows(lines.swapaxes(0, 1), layout.first_row)
         self._contrast = contrast_of_array(inputs, np.square(keys, dtype=float).sum())
         if self._channels and (self._keyed % lifetime(self._keyed) == 0 or layout.streams > 1):
-            self._channels = channels_of_rows(inputs, layout.first_row, layout.shape[0])
+            rows = inputs, layout.first_row, layout.shape[0]
+            self._channels = *channels_of_rows(*rows), long_axes_of_rows(*rows)
         self._keyed += 1
         keys = np.pad(keys, ((0, 0), (0, (layout.images - 1) * keys.shape[1])))
         if self._solver is None:
@@ -326,8 +336,10 @@ class SplitOperator:
         solve.contrast = solve.policy.share_of_cap(contrast)
         faintness: Each = 1.0
         if channels:
-            of_locations, shared = map(shares_for_channels, channels)
-            solve.contrast = min(solve.contrast, float(shared.min()))
+            of_locations, shared = map(shares_for_channels, channels[:2])
+            in_hits, in_rounding = shares_for_long_axes(channels[2])
+            solve.contrast = min(solve.contrast, float(shared.min()), in_hits)
+            solve.finer = in_rounding / solve.contrast if in_rounding < solve.contrast else 1.0
             faintness = of_locations / np.maximum(of_locations, solve.contrast)
         size = fit.norm * solve.contrast
         done = max(len(solve.hits), self._iteration)
