@@ -30,7 +30,7 @@ _RETRY_SECONDS = 0.1
 _ENDED_RUNS = 100
 _LOST = "the registry had lost this job's save"
 ALIAS = "alias"
-_FINDINGS = ("settled", "content", "exact", ALIAS)
+_FINDINGS = ("settled", "examined", "content", "exact", ALIAS)
 """The findings without which a save can't be found or used."""
 
 

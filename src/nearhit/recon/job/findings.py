@@ -56,6 +56,8 @@ class Findings:
 
     def __init__(self, registry: Registry, run: str) -> None:
         self.settled = _Finding(registry, finding_key(run, "settled"), Settled)
+        self.examined = _Finding(registry, finding_key(run, "examined"), bool)
+        """Absent if `settled` has passed only the checks of 0.2.0, which were fewer."""
         self.samples = _Finding(registry, finding_key(run, "samples"), bytes)
         """The pixels for the misfit, so that the end of the job need not read the scan."""
         self.content = _Finding(registry, finding_key(run, "content"), bytes)
@@ -63,7 +65,7 @@ class Findings:
         self.exact = _Finding(registry, finding_key(run, "exact"), bool)
         """Whether it is solved without the cache, which may depend on the nodes that it had."""
         self.refused = _Finding(registry, finding_key(run, "refused"), bool)
-        """Whether the checks have refused the solved volume."""
+        """Whether the checks have refused the solved volume, or an earlier release's geometry."""
         self.alias = _Finding(registry, finding_key(run, ALIAS), Alias)
 
 

@@ -10,8 +10,10 @@ from itertools import count
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from nearhit.cluster.handle import Cluster, Member
+from nearhit.errors import NearhitError
 from nearhit.lamino.checks.examiner import Examiner, Task
 from nearhit.lamino.checks.sampling import Sampling
 from nearhit.libc import trim_heaps
@@ -61,22 +63,44 @@ class Examination:
             given = Settled(g.axis, request.roll or 0.0, (g.nz, g.z_offset))
             settled = self._findings.settled.keep(given)
         if settled := mesh.share(settled, Settled | None):
+            is_due = mesh.rank == 0 and request.checks and not self._findings.examined.get()
+            if mesh.share(is_due, bool):
+                self._check_inherited(settled, files)
             return asked.settle(settled)
         asked.check_thickness_is_known()
-        sampling = Sampling(np.array(g.angles), g.height, g.width)
-        if not sampling.is_enough:
-            settled = None if mesh.rank else settling.settle(asked, sampling, lambda _: [])
-        else:
-            settled = self._examine(sampling, files)
-        if settled:
+        if settled := self._settle(asked, files):
             settling.check_room(self._cluster, self._job, asked, asked.settle(settled), self._team)
+            self._findings.examined.keep(True)
             settled = self._findings.settled.keep(settled)
-        if self._node.memory:
-            trim_heaps()
         return asked.settle(mesh.share(settled, Settled))
 
-    def _examine(self, sampling: Sampling, files: Files) -> Settled | None:
+    def _check_inherited(self, settled: Settled, files: Files) -> None:
+        """Collective. The saves fit no other geometry, so it is checked as if it had been given."""
+        assert self._asked.request
+        given = replace(self._asked.request, axis=settled.axis, roll=settled.roll)
+        try:
+            if self._settle(replace(self._asked, request=given), files):
+                self._findings.examined.keep(True)
+        except settling.Unfit as refusal:
+            self._findings.refused.keep(True)
+            raise NearhitError(
+                f"{refusal}. An earlier release began this job: with the same options, --restart "
+                "examines the scan afresh, and --no-checks goes on from the last save"
+            ) from None
+        self._mesh.barrier()
+
+    def _settle(self, spec: JobSpec, files: Files) -> Settled | None:
         """Collective. Only the leader gets the result."""
+        g = spec.problem.geometry
+        sampling = Sampling(np.array(g.angles), g.height, g.width)
+        if not sampling.is_enough:
+            return None if self._mesh.rank else settling.settle(spec, sampling, lambda _: [])
+        settled = self._examine(spec, sampling, files)
+        if self._node.memory:
+            trim_heaps()
+        return settled
+
+    def _examine(self, spec: JobSpec, sampling: Sampling, files: Files) -> Settled | None:
         if (copy := self._small_copy(sampling, files)) is None:
             return None
         with ThreadPoolExecutor(self._threads, "examine") as pool:
@@ -84,9 +108,7 @@ class Examination:
             if self._mesh.rank:
                 self._help(examiner)
                 return None
-            settled = settling.settle(
-                self._asked, sampling, lambda each: self._deal(examiner, each)
-            )
+            settled = settling.settle(spec, sampling, lambda each: self._deal(examiner, each))
         dismissal = (_TASKS, next(self._rounds), 0)
         for rank in self._examiners[1:]:
             self._send(rank, dismissal, None)

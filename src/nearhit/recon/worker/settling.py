@@ -14,6 +14,10 @@ from nearhit.recon.queue.admission import Queue
 from nearhit.recon.queue.capacity import check_nodes
 
 
+class Unfit(NearhitError):
+    """The checks have refused a geometry."""
+
+
 def settle(spec: JobSpec, sampling: Sampling, ask: Ask) -> Settled:
     """Raises if the job must stop."""
     asked, g = spec.request, spec.problem.geometry
@@ -34,13 +38,13 @@ def settle(spec: JobSpec, sampling: Sampling, ask: Ask) -> Settled:
     )
     verdict = examine(sampling, given, ask)
     if verdict.finding and asked.checks:
-        raise NearhitError(verdict.finding.message(asked.column))
+        raise Unfit(verdict.finding.message(asked.column))
     axis = g.axis if verdict.axis is None else verdict.axis
     missing = missing_arc(g.angles, asked.tilt, g.width, axis)
     seen = spec.survey
     is_cut_far_out = seen.cut_at and seen.fills_far_side(g.angles, g.width, axis)
     if missing and asked.checks and (seen.is_cut_near(g.width, axis) or is_cut_far_out):
-        raise NearhitError(Finding("short turn", missing).message())
+        raise Unfit(Finding("short turn", missing).message())
     return Settled(float(axis), float(verdict.roll), slab, verdict.axis is None)
 
 
