@@ -40,6 +40,10 @@ _SEAT_SECONDS = 5.0
 """How often a worker without an epoch checks that the others can look it up."""
 
 
+class Unseated(Exception):
+    """The registry was restored, or the job restarted. A new worker must read it again."""
+
+
 class Elector:
     """Takes one worker through the elections of its job."""
 
@@ -89,7 +93,7 @@ class Elector:
                 self._canvasser.invited.clear()
                 record, progress = self._read_record(), self._job_records.progress.peek()
                 if record and record.status == "running":
-                    self._keep_seat()
+                    self._check_seat()
                 beat = (progress.epoch, progress.beat) if progress and progress.beat else None
                 return election.RegistryRead(record, beat, [n.name for n in self._candidates()])
             case election.ProbeTeam(epoch, workers):
@@ -130,12 +134,11 @@ class Elector:
                 self._job_records.progress.post(waiting)
         return None
 
-    def _keep_seat(self) -> None:
-        """A restored registry names the workers of its backup's time."""
+    def _check_seat(self) -> None:
         if awake() - self._seated_at > _SEAT_SECONDS:
             self._seated_at = awake()
             if self._seat.peek() != self._listener.endpoint:
-                self._seat.post(self._listener.endpoint)
+                raise Unseated("the registry no longer names this worker")
 
     def _catches_up(self, record: JobRecord) -> bool:
         """Whether the disks knew of a later save, as they do after a registry is restored."""

@@ -31,7 +31,7 @@ from nearhit.recon.queue.admission import Queue
 from nearhit.recon.queue.held import hold_if_released
 from nearhit.recon.worker import worker_log
 from nearhit.recon.worker.disk_wait import STALL_SECONDS, DiskWaits
-from nearhit.recon.worker.elector import Elector
+from nearhit.recon.worker.elector import Elector, Unseated
 from nearhit.recon.worker.epoch import RECOVERABLE, Epoch
 from nearhit.recon.worker.listener import Listener
 from nearhit.recon.worker.lost_errors import LostErrors
@@ -204,6 +204,8 @@ def main() -> None:
     try:
         if line := sys.stdin.readline():
             serve(msgspec.json.decode(line, type=jobs.Assignment))
+    except Unseated as error:
+        _start_afresh(str(error))
     except Exception:
         log.exception("the worker failed")
         worker_log.end_process(1)
