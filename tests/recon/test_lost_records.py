@@ -133,6 +133,14 @@ def test_a_command_that_is_ended_after_its_job_is_done_finishes(solve, tmp_path,
     assert sorted(os.listdir(tmp_path)) == ["run.json", "v.h5"]
 
 
+def test_fewer_nodes_take_over_the_others_saves(solve, wanted, tmp_path):
+    saved = stop_after(solve, stop_after(solve, 20, nodes=4) + 20)
+    holders = {pack.parents[2].name for pack in tmp_path.glob("v.h5.work/nodes/*/state/*/*.pack")}
+    assert holders == {"node0", "node1"}
+    assert solve(nodes=3).resumed_from[-1] >= saved
+    assert distance(read(tmp_path / "v.h5"), wanted) < 1e-5
+
+
 def test_cancel_deletes_the_saves_that_it_can_reach_and_names_the_rest(solve, tmp_path):
     stop_after(solve, 10)
     cluster = Cluster.open(work := tmp_path / "v.h5.work")
