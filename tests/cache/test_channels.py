@@ -157,6 +157,16 @@ def test_a_short_stack_with_a_slice_of_air_keeps_its_hits():
     assert drift_and_hits("wrap", "stacked", truth)[1] > 0.1
 
 
+@pytest.mark.parametrize(
+    ("real", "imaginary", "faint"),
+    [(1, 1e-3, True), (1e-3, 1, True), (1, 1, False), (1, 0, False), (1, 1e-6, False)],
+)
+def test_a_complex_inputs_parts_are_channels_unless_one_is_mere_rounding(real, imaginary, faint):
+    first, second = images(2, "alike")
+    share = share_for_channels(real * first + 1j * imaginary * second)
+    assert share < 0.01 if faint else share == 1
+
+
 def test_a_faint_location_leaves_the_others_their_hits():
     drift, hits = drift_and_hits("split", "locations", images(20, "dim"))
     assert drift < 0.02 and hits > 0.1

@@ -2,8 +2,8 @@
 
 An unknown can hold several images, such as colours or materials. Errors are capped at a share of
 its whole norm, which a bright one can make up alone, and the steps from one to the next pass for
-`contrast`. So each possible channel is measured by itself: every index of a short axis, and every
-set of values that a flat vector may interleave.
+`contrast`. So each possible channel is measured by itself: every index of a short axis, every set
+of values that a flat vector may interleave, and the real and imaginary parts.
 
 Its structure is the geometric mean of the differences in random pairs of its values. Each pair is
 weighted by its smaller value, so that the edge to an empty margin doesn't count.
@@ -22,12 +22,13 @@ import numpy as np
 
 _PERIODS = 5, 6, 7, 8  # which also part two, three and four channels
 _AXES, _MOST = 3, 16  # short axes that are looked at, and the most channels along one
-CHANNELS = _AXES * _MOST + sum(_PERIODS)
+CHANNELS = _AXES * _MOST + sum(_PERIODS) + 2
 """The columns of a table, of which some may be empty."""
 _SAMPLES, _FEWEST = 2048, 64  # in all, and for a channel that is to be judged
 _LASTS = 8  # calls at the most, and one in so many of those so far
 _AMPLE = 0.06  # of the whole's root mean square: the least structure that bears the whole cap
 _FAINT = 0.4  # below this share the cap falls steeply, since streaks and ringing pass for structure
+_ROUNDING = 2e-5  # of a complex input's norm: a smaller part is taken for rounding errors
 _LONGEST = 256  # of the longer axes that are looked at
 _JUMP = 4.0  # in structure, from a faint channel to its neighbour
 _LEVEL = 0.25  # the most that the variance is of the mean square, for values on a level
@@ -64,7 +65,10 @@ def channels_of_rows(x: np.ndarray, first_row: int, rows: int) -> tuple[np.ndarr
         squares = np.broadcast_to(sizes * sizes, labels.shape)
         terms = None, squares.ravel(), weights.ravel(), (weights * np.log(gaps + 1e-300)).ravel()
         sums = [np.bincount(labels.ravel(), each, len(x) + CHANNELS) for each in terms]
-        table = np.array(sums) * (x.size / max(len(at), 1))
+        table = np.array(sums, float)
+        if values.dtype.kind == "c":
+            table[:, -2:] = _sums_of_parts(values, partners[0])
+        table *= x.size / max(len(at), 1)
     return table[:, : len(x)], table[:, len(x) :]
 
 
@@ -99,6 +103,15 @@ def shares_for_long_axes(sums: np.ndarray) -> tuple[float, float]:
         apart = np.fmax(np.roll(structure, 1), np.roll(structure, -1)) > _JUMP * structure
     on_a_level = variances < _LEVEL * squares
     return float(shares[on_a_level].min(initial=1)), float(shares[apart].min(initial=1))
+
+
+def _sums_of_parts(values: np.ndarray, partners: np.ndarray) -> np.ndarray:
+    parts, norm = np.array([values.real, values.imag]), np.linalg.norm(values)
+    sizes, gaps = np.abs(parts), np.abs(parts - parts[:, partners])
+    weights = np.minimum(sizes, sizes[:, partners]) * (gaps > 0)
+    weights[np.linalg.norm(parts, axis=1) < _ROUNDING * norm] = 0
+    logs = weights * np.log(gaps + 1e-300)
+    return np.array([[len(values)] * 2, [norm**2] * 2, weights.sum(1), logs.sum(1)])
 
 
 def _sums_along(x: np.ndarray, axis: int) -> np.ndarray:
