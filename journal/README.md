@@ -300,6 +300,7 @@ Each says who found it, how it showed, its cause, the fix, its cost and its test
 | [bug-finished-job-begins-again](bug-finished-job-begins-again.md) | A job that finished as its command came back began again from nothing |
 | [bug-finished-parts-deleted](bug-finished-parts-deleted.md) | A finished `--out-on-nodes` volume was deleted by a rerun, or by restoring the registry |
 | [bug-flush-true-for-unreadable-results](bug-flush-true-for-unreadable-results.md) | `flush()` was True for results that no other node could read |
+| [bug-flush-trusted-its-own-view-of-the-shards](bug-flush-trusted-its-own-view-of-the-shards.md) | `flush()` said True after a cache process had restarted, or while only this client avoided one |
 | [bug-flush-was-true-beside-a-paused-shard](bug-flush-was-true-beside-a-paused-shard.md) | `flush()` said True while a node that indexes the results was paused |
 | [bug-fork-keeps-the-work-folders-lock](bug-fork-keeps-the-work-folders-lock.md) | A program that forked during `reconstruct` got an error for a finished job |
 | [bug-full-disk-blocks-cancel](bug-full-disk-blocks-cancel.md) | On a full disk, `jobs cancel` could not free it |

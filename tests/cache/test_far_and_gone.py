@@ -184,6 +184,18 @@ def test_flush_is_false_while_a_shard_that_was_told_earlier_is_paused(tmp_path, 
             assert not maker.flush(2)
 
 
+def test_flush_is_false_while_this_client_alone_avoids_a_shard(tmp_path, monkeypatch):
+    with joining(tmp_path, monkeypatch, 3) as (cluster, join):
+        eventually(lambda: all(member.cache for member in cluster.members()))
+        members = cluster.members()
+        monkeypatch.setattr(cluster, "members", lambda *_: members)  # none is marked down
+        fill(maker := join(0), range(60))
+        with paused(members[2].pids.cache):
+            eventually(lambda: not maker.flush(0.1) and len(maker._remote.placement.ring.peers) < 3)
+            assert not maker.flush(0.3)
+        assert maker.flush(20)
+
+
 @pytest.mark.xfail(strict=True, reason="only a live client moves its keys to new shards")
 def test_a_closed_clients_results_outlast_the_joining_of_nodes(tmp_path, monkeypatch):
     monkeypatch.setenv(SOCKETS_ONLY_VARIABLE, "1")

@@ -1,6 +1,9 @@
 """A client and its node: finding one late, sharing its memory, and a truthful `flush`."""
 
+import copy
+import os
 import resource
+import signal
 import threading
 import time
 import tracemalloc
@@ -239,3 +242,25 @@ def test_new_clients_of_a_paused_cache_process_leave_room_for_earlier_ones(pair,
     monkeypatch.setattr("nearhit.cache.remote.cluster_side._FIRST_QUOTA", 0.01)
     with paused(cluster.members()[0].pids.cache):
         assert join(0).capacity + first.capacity <= 64 * MB
+
+
+@pytest.mark.parametrize("node", [0, 1])
+def test_flush_notices_a_restarted_cache_process_without_the_registry(pair, monkeypatch, node):
+    cluster, join = pair
+    fill(maker := join(0), range(40))
+    members, old = cluster.members, cluster.members()[node].pids.cache
+
+    def down(max_age=0.0):
+        raise RegistryUnavailable("down")
+
+    monkeypatch.setattr(maker._remote._membership, "cluster", stale := copy.copy(cluster))
+    monkeypatch.setattr(stale, "members", down)
+    eventually(lambda: maker._remote._membership._error)
+    os.kill(old, signal.SIGKILL)
+    eventually(lambda: members()[node].pids.cache not in (old, None) and members()[node].cache)
+    eventually(maker.flush)
+    user = join(1)
+    eventually(lambda: hits(user, range(40)) == 40)
+    maker.close()
+    heir = join(0)
+    eventually(lambda: len(heir._remote.tenancy.inherited) == 40)

@@ -77,7 +77,7 @@ def publish(cache, job, location, x, change):
     (owner,) = store._remote.placement.ring.owners([entry.bucket])
     call = Call(owner, protocol.Publish(job, [entry], []))
     exchange([call], soon(), patient=True)
-    assert call.reply == protocol.Done() and store.flush(20)
+    assert isinstance(call.reply, protocol.Done) and store.flush(20)
 
 
 @pytest.mark.parametrize("sockets", ["", "1"])

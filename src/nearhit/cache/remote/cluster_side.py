@@ -177,8 +177,10 @@ class Remote:
 
     def flush(self, timeout: float) -> bool:
         deadline = time.monotonic() + timeout
+        self._active = True
+        self._stirred.set()
         tenancy, published = self.tenancy, self.publisher.flush(timeout)
-        if not tenancy.up_to_date:
+        if self._has_large or not tenancy.up_to_date:  # its node may have restarted
             tenancy.report(deadline, self.publisher.published)
         while self._has_large and not tenancy.is_served:
             if not tenancy.may_be_served or time.monotonic() + _RETRY > deadline:
@@ -275,7 +277,8 @@ class Remote:
             members = self._membership.members
             if any(each.name == self._holder.node and not each.up for each in members):
                 self.tenancy.unsettle()
-            if members != self._members and not self._closed.is_set():
+            changed = members != self._members or self.placement.has_restarts
+            if changed and not self._closed.is_set():
                 if not self._holder.node:
                     self._settle()
                 self.placement.follow(members)

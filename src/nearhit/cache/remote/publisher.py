@@ -139,7 +139,8 @@ class Publisher:
         if len(self._added) > 2 * len(self._own_entries.index) + _BATCH:
             oldest = [self._added.popleft() for _ in range(len(self._added))]
             self._added.extendleft(entry for entry in reversed(oldest) if entry.stored)
-        return all_answer and not (failed or additions or removals)
+        is_sent = all_answer and not (failed or additions or removals)
+        return is_sent and self._placement.is_shared(ring)
 
     def _keep_keys_alive(self, ring: Ring) -> bool:
         """Shards drop the keys of a silent job. After a long pause or cut, send all again.

@@ -71,6 +71,15 @@ class ShardRing:
         """All the work that a request causes, over this client's part of it."""
         return 2 + _RELAY_WORK * self._grid.axes * (self.gateway is not None)
 
+    @property
+    def has_restarts(self) -> bool:
+        """Whether a cache process has restarted since `follow`, whatever the registry says."""
+        return any(peer.has_restarted for peer in self.peers.values())
+
+    def is_shared(self, ring: Ring) -> bool:
+        """Whether other clients look for keys where this ring puts them."""
+        return not self.has_restarts and ring.peers == list(self.peers.values())
+
     def follow(self, members: Sequence[Member]) -> None:
         here = next((member.host for member in members if member.name == self.home), None)
         peers, lives, new_hosts = {}, dict[str, object](), []
@@ -78,7 +87,7 @@ class ShardRing:
             if member.up and member.cache is not None:
                 name = member.name
                 lives[name] = member.cache, member.pids.cache, member.life
-                if lives[name] == self._lives.get(name):
+                if lives[name] == self._lives.get(name) and not self.peers[name].has_restarted:
                     peers[name] = self.peers[name]
                 else:
                     peers[name] = Peer(name, member.cache, self._addresses, self._secret)

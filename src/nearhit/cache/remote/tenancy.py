@@ -72,7 +72,9 @@ class Tenancy:
     def is_served(self) -> bool:
         """Whether other nodes can fetch from this client's arena."""
         home = self._placement.peers.get(self._holder.node)
-        return home is not None and home is self._home and self._served and not home.silent_since
+        if home is None or home is not self._home:
+            return False
+        return self._served and not (home.silent_since or home.has_restarted)
 
     @property
     def may_be_served(self) -> bool:

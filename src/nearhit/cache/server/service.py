@@ -6,6 +6,7 @@ moment. It loads nothing heavy, not even NumPy.
 
 import asyncio
 import gc
+import os
 import resource
 import time
 from collections import Counter, defaultdict
@@ -40,6 +41,7 @@ class CacheService:
 
     def __init__(self, secret: bytes, memory: int) -> None:
         self.secret = secret
+        self.life = int.from_bytes(os.urandom(7)) + 1
         self.memory = self._most = memory
         self._claims: dict[ClientSession, protocol.Claim] = {}
         self.totals: Counter[str] = Counter()
@@ -177,7 +179,7 @@ class CacheService:
     def _publish(self, request: protocol.Publish, reply: _Reply) -> Iterator[None]:
         self.publish(request)
         self.keep_sweeping()
-        reply(protocol.Done())
+        reply(protocol.Done(self.life))
         yield from ()
 
     def _sweep(self) -> Iterator[None]:
@@ -246,7 +248,9 @@ class ClientSession(FrameProtocol):
             case protocol.Subscribe(job):
                 service.scheduler.submit((job, "background"), self._subscribe(header))
             case protocol.Report():
-                self._reply(service.tenants.update(header, service.arena_budget))
+                quota = service.tenants.update(header, service.arena_budget)
+                quota.life = service.life
+                self._reply(quota)
                 service.keep_sweeping()
             case protocol.Listing():
                 service.tenants.note(header)

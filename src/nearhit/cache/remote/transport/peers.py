@@ -73,6 +73,8 @@ class Peer:
         self.address = address
         self.round_trip = RoundTrip()
         self.way: Way | None = None  # None if it is reached directly
+        self.has_restarted = False  # so a process that knows nothing answers in its place
+        self._life = 0
         self._addresses = addresses
         self._secret = secret
         self._lock = threading.Lock()
@@ -124,6 +126,11 @@ class Peer:
         if not patient:
             self._late_in_a_row = 0
         self._keep(link)
+
+    def note_life(self, life: int) -> None:
+        with self._lock:
+            self._life = self._life or life
+            self.has_restarted |= life not in (0, self._life)
 
     def failed(self, link: Link | None) -> None:
         """A request ran out of time on `link`, or broke it."""
@@ -239,6 +246,8 @@ def exchange(calls: Sequence[Call], deadline: float, *, patient: bool = False) -
     for bundle in bundles:
         bundle.hand_out(patient)
     for call in calls:
+        if isinstance(call.reply, protocol.Done | protocol.Quota):
+            call.peer.note_life(call.reply.life)
         if call.seconds and isinstance(call.request, protocol.Query | protocol.Ping):
             trip = call.peer.round_trip
             if call.reply is not None:

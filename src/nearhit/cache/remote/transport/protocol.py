@@ -139,6 +139,9 @@ class Relay(Message):
 class Done(Message):
     """The request was carried out."""
 
+    life: int = 0
+    """In answer to `Publish`, a number of this cache process's own."""
+
 
 class Shed(Message):
     """The request was not worth answering: it had expired, or asked for too much."""
@@ -175,6 +178,8 @@ class Quota(Message):
     """What `size` would be if every client needed all that it wants."""
     served: bool = True
     """False if the node can't open the client's arena, as from another machine."""
+    life: int = 0
+    """As in `Done`."""
 
 
 class Relayed(Message):
