@@ -162,7 +162,7 @@ def test_a_short_stack_with_a_slice_of_air_keeps_its_hits():
     [(1, 1e-3, True), (1e-3, 1, True), (1, 1, False), (1, 0, False), (1, 1e-6, False)],
 )
 def test_a_complex_inputs_parts_are_channels_unless_one_is_mere_rounding(real, imaginary, faint):
-    first, second = images(2, "alike")
+    first, second = np.random.default_rng(0).random((2, SIDE, SIDE))
     share = share_for_channels(real * first + 1j * imaginary * second)
     assert share < 0.01 if faint else share == 1
 
